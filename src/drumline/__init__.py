@@ -1,0 +1,38 @@
+"""Drumline: preprocess huge data and train on it with a lockstep gang, on one cluster runtime."""
+
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from drumline.core.api import *  # noqa: F403
+    from drumline.data.api import *  # noqa: F403
+    from drumline.errors import *  # noqa: F403
+    from drumline.gang.api import *  # noqa: F403
+
+__version__ = "0.1.0"
+
+# Lowest layer first, so that a name loads only the layers that it needs.
+_PUBLIC_MODULES = ("errors", "core.api", "data.api", "gang.api")
+
+
+def _public_names() -> list[str]:
+    return [name for module in _PUBLIC_MODULES for name in import_module(f"drumline.{module}").__all__]
+
+
+if not TYPE_CHECKING:
+    # Nodes and controllers import this package too, and must not pay for NumPy and Polars.
+    def __getattr__(name: str) -> Any:
+        if name == "__all__":
+            return _public_names()
+        if name == "torch":
+            return import_module("drumline.torch")
+        if not name.startswith("_"):
+            for path in _PUBLIC_MODULES:
+                module = import_module(f"drumline.{path}")
+                if name in module.__all__:
+                    globals()[name] = getattr(module, name)
+                    return globals()[name]
+        raise AttributeError(f"module 'drumline' has no attribute {name!r}")
+
+    def __dir__() -> list[str]:
+        return _public_names()

@@ -1,0 +1,1 @@
+"""The controller: membership, slots, jobs, generations and commits."""

@@ -1,0 +1,1 @@
+"""Lazy datasets and the batch engine that runs them on actors."""

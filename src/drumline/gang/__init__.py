@@ -1,0 +1,1 @@
+"""The barrier stage: generations, epoch plan, loader, collectives and checkpoints."""

@@ -1,0 +1,1 @@
+"""One machine: its slots, workers, object store and checkpoint copies."""

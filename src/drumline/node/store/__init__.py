@@ -1,0 +1,1 @@
+"""The node's object store: a shared-memory arena that spills to disk."""

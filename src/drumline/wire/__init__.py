@@ -1,0 +1,1 @@
+"""Framing, authentication and calls, and the messages that daemons exchange."""

@@ -1,0 +1,270 @@
+"""Requests to the leading controller, from nodes and programs. Each is safe to repeat."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from drumline.errors import Error
+from drumline.wire.frames import Request
+from drumline.wire.nouns import Bundle, Caller, Lease, NodeInfo, Program
+
+
+class NotLeaderError(Error):
+    """This controller stands by, or has lost its term."""
+
+
+class Leader(Struct, frozen=True):
+    cluster: str  # Made with the first record, so it tells an empty disk from a new cluster.
+    term: int
+
+
+class FindLeader(Request[Leader]):
+    """The first request on a connection, and its ping. Raises `NotLeaderError`."""
+
+
+# From nodes.
+
+
+class Copy(Struct, frozen=True):
+    """A bundle on a node's disk that matches its digests."""
+
+    bundle: Bundle
+    revision: int | None  # None until its commit is noted.
+
+
+class Register(Request[int]):
+    """Returns the node's incarnation. If that is not `node.incarnation`, the node was dead: it ends its
+    workers and drivers, and keeps its objects and copies. A new process presents incarnation 0.
+    """
+
+    node: NodeInfo
+    pid: int
+    dir: str
+    versions: dict[str, str]
+    cluster: str | None  # As last seen, and kept on the node's disk, like the term.
+    highest_term: int
+    leases: list[Lease]
+    drivers: list[Caller]
+    copies: list[Copy]
+
+
+class Heartbeat(Request[None]):
+    """Raises `FencedError` if the node has been declared dead: it then registers again."""
+
+    store_bytes: int
+    spilled_bytes: int
+
+
+class LeaseEnded(Request[None]):
+    """Its worker is gone, or never started in time."""
+
+    lease: str
+
+
+class DriverEnded(Request[None]):
+    caller: Caller
+    exit_code: int | None  # None if it was killed or stopped from outside: it starts again.
+
+
+class CopyLost(Request[None]):
+    bundle: Bundle
+
+
+# From programs.
+
+
+class OpenJob(Request[Caller]):
+    """Start a job for a program that was not submitted."""
+
+    key: str  # Random, so that a repeat opens no second job.
+    name: str
+    versions: dict[str, str]  # A mismatch with any node's raises `ClusterUnavailableError`.
+
+
+class Attach(Request[list[NodeInfo]]):
+    """Sent on each new connection. Returns the live nodes; `NodesChanged` notices follow.
+
+    A job that was not submitted ends when its driver's connection closes.
+    """
+
+    caller: Caller
+    is_driver: bool  # Workers that start tasks attach too.
+
+
+class CloseJob(Request[None]):
+    caller: Caller
+    state: Literal["finished", "failed", "cancelled"]
+
+
+class NodesChanged(Request[None]):
+    joined: list[NodeInfo]
+    died: list[str]
+
+
+class JobEnded(Request[None]):
+    """To a program whose job was cancelled, or whose attempt was superseded."""
+
+    reason: str
+
+
+class WantLeases(Request[None]):
+    """How many leases the pool should hold in all. Sent on each change and each new connection.
+
+    Lowering it takes nothing back: the holder ends a lease with `StopWorker`. The pool's leases end
+    when its process is gone.
+    """
+
+    caller: Caller
+    pool: str  # Unique in the job.
+    kind: Literal["batch", "actor"]
+    slots: int  # For each lease. May be 0.
+    count: int
+    avoid: list[str] = []  # Nodes.
+
+
+class LeasesChanged(Request[None]):
+    """All that the pool holds now. A revoked lease is taken after a short grace."""
+
+    pool: str
+    leases: list[Lease]
+    revoked: list[str]
+
+
+class Lend(Request[None]):
+    """Let batch work use these leases' slots while their workers wait, or take them back."""
+
+    caller: Caller
+    leases: list[str]
+    lent: bool
+
+
+class SetValue(Request[bytes | None]):
+    """Set a small value that lasts as long as the job, unless it is set. Returns what was there."""
+
+    caller: Caller
+    key: str
+    value: bytes | None  # None deletes it.
+
+
+class GetValue(Request[bytes | None]):
+    caller: Caller
+    key: str
+
+
+# Runs.
+
+
+class Saved(Struct, frozen=True):
+    bundle: Bundle
+    holders: list[NodeInfo]  # The live ones, which may be none.
+
+
+class Run(Struct, frozen=True):
+    id: str
+    name: str | None
+    state: Literal["open", "finished", "failed"]
+    generations: int  # How many have been granted.
+    saved: Saved | None
+    error: str | None = None
+
+
+class OpenRun(Request[Run]):
+    """The job's `index`-th `train` call. A later attempt of the job gets the same run back.
+
+    With `resume`, the run starts from the newest checkpoint of that name. Raises `ResumeError` if there
+    is none, if its run is still going, or if `terms` differ from its own.
+    """
+
+    caller: Caller
+    index: int
+    name: str | None
+    workers: int
+    slots_per_worker: int
+    terms: dict[str, str]
+    resume: bool
+
+
+class Placement(Struct, frozen=True):
+    generation: int
+    leases: list[Lease]  # By rank. Neighbouring ranks share a node; the gang is spread over the nodes.
+    saved: Saved | None  # Where this generation starts.
+
+
+class AdmitGang(Request[Placement]):
+    """Wait for all of the slots. Raises `GangRefusedError` if they can never fit, or on the timeout."""
+
+    caller: Caller
+    run: str
+    after: int  # Generations up to this one are aborted first; -1 at the start.
+    queue_timeout_s: float | None
+    avoid_pairs: list[tuple[str, str]] = []  # Nodes that could not talk to each other.
+
+
+class AbortGeneration(Request[None]):
+    caller: Caller
+    run: str
+    generation: int
+    reason: str
+
+
+class GenerationAborted(Request[None]):
+    """To the driver, when a member's lease or node has gone."""
+
+    run: str
+    generation: int
+    reason: str
+
+
+class Commit(Request[None]):
+    """Answers once the checkpoint is saved. Raises `FencedError` if its generation is over.
+
+    A final bundle finishes the run and frees its slots.
+    """
+
+    caller: Caller
+    bundle: Bundle
+    holders: list[str]
+
+
+class FailRun(Request[None]):
+    caller: Caller
+    run: str
+    error: str
+
+
+class GetRun(Request[Run]):
+    run: str
+
+
+class FindCheckpoint(Request[Saved | None]):
+    """The newest saved checkpoint of a name, or of a run's id."""
+
+    name: str
+
+
+# From the command line.
+
+
+class Submit(Request[str]):
+    """Returns the job's id. The program's bundle is already on `holders`."""
+
+    program: Program
+    holders: list[str]
+
+
+class CancelJob(Request[None]):
+    job: str
+
+
+class DeleteCheckpoint(Request[None]):
+    run: str
+
+
+class RemoveNode(Request[None]):
+    """Stop waiting for a node that will not return."""
+
+    node: str
+
+
+class ListNodes(Request[list[NodeInfo]]):
+    """The live nodes."""

@@ -1,0 +1,110 @@
+"""The frame format: a fixed header, then a MessagePack body typed by the request's class."""
+
+import struct
+import zlib
+from enum import IntEnum
+from functools import cache
+from typing import Any, Generic, NamedTuple, TypeVar, get_args
+
+import msgspec
+
+from drumline.errors import Error
+
+R = TypeVar("R")
+
+HEADER = struct.Struct("<BIQI")
+MAX_BODY_BYTES = 256 * 2**20
+
+
+class Request(msgspec.Struct, Generic[R]):
+    """A message whose reply has the type `R`. Its class name is its name on the wire."""
+
+
+class ConnectionLostError(Error, ConnectionError):
+    """The peer is unreachable, hung up, or broke the protocol. A request may or may not have run."""
+
+
+class RemoteError(Error):
+    """The peer's handler failed unexpectedly, which is a bug."""
+
+
+class FencedError(Error):
+    """The sender's term, attempt or generation has been superseded."""
+
+
+class Kind(IntEnum):
+    CALL = 1
+    NOTICE = 2
+    REPLY = 3
+    FAILURE = 4
+
+
+class Header(NamedTuple):
+    kind: int
+    code: int
+    call_id: int
+    body_bytes: int
+
+
+@cache
+def code_of(request_type: type) -> int:
+    return zlib.crc32(request_type.__name__.encode())
+
+
+@cache
+def _decoder(body_type: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(body_type)
+
+
+@cache
+def reply_type(request_type: Any) -> Any:
+    return get_args(request_type.__orig_bases__[0])[0]
+
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+def _frame(kind: Kind, code: int, call_id: int, value: object) -> bytes:
+    body = _encode(value)
+    if len(body) > MAX_BODY_BYTES:
+        raise Error(f"a message of {len(body):,} bytes is over the limit of {MAX_BODY_BYTES:,}")
+    return HEADER.pack(kind, code, call_id, len(body)) + body
+
+
+def request_frame(request: Request[Any], call_id: int = 0) -> bytes:
+    """Encode a call, or with no id a notice, which gets no reply."""
+    return _frame(Kind.CALL if call_id else Kind.NOTICE, code_of(type(request)), call_id, request)
+
+
+def reply_frame(call_id: int, value: object) -> bytes:
+    return _frame(Kind.REPLY, 0, call_id, value)
+
+
+def failure_frame(call_id: int, error: BaseException) -> bytes:
+    """Encode an error. Drumline's own are raised again by class; any other becomes `RemoteError`."""
+    named = (type(error).__name__, str(error)) if isinstance(error, Error) else ("RemoteError", repr(error))
+    return _frame(Kind.FAILURE, 0, call_id, named)
+
+
+def parse_header(data: bytes | bytearray | memoryview, offset: int = 0) -> Header:
+    header = Header(*HEADER.unpack_from(data, offset))
+    if not Kind.CALL <= header.kind <= Kind.FAILURE or header.body_bytes > MAX_BODY_BYTES:
+        raise ConnectionLostError("the peer sent a malformed or oversized frame")
+    return header
+
+
+def decode(body_type: Any, body: bytes | bytearray | memoryview) -> Any:
+    try:
+        return _decoder(body_type).decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ConnectionLostError(f"the peer sent a malformed message: {error}") from None
+
+
+def decode_failure(body: bytes | bytearray | memoryview) -> Error:
+    name, message = decode(tuple[str, str], body)
+    classes: list[type[Error]] = [Error]
+    for known in classes:
+        if known.__name__ == name:
+            return known(message)
+        classes += known.__subclasses__()
+    return RemoteError(f"{name}: {message}")

@@ -1,0 +1,130 @@
+"""Requests to a node, from the controller and from programs."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from drumline.wire.frames import Request
+from drumline.wire.nouns import Bundle, Caller, Lease, NodeInfo, Program
+
+# From the controller, on the connection that the node opened. A lower term gets `FencedError`.
+
+
+class DriverOrder(Struct, frozen=True):
+    caller: Caller
+    program: Program
+    holders: list[NodeInfo]
+
+
+class Assign(Request[None]):
+    """All that the node should be running. A lease that is left out ends at once, with its worker.
+
+    A lease whose worker has not started within 10 s expires on the node's own clock.
+    """
+
+    term: int
+    version: int  # Rises within a term; a late one is ignored.
+    leases: list[Lease]
+    drivers: list[DriverOrder]
+    attempts: dict[str, int]  # Each running job's current attempt. Other jobs' objects are deleted.
+
+
+class NoteCommit(Request[None]):
+    """Record durably that the bundle is saved, as of this revision of the controller's records."""
+
+    term: int
+    bundle: Bundle
+    revision: int
+
+
+class CopyBundle(Request[None]):
+    """Fetch a saved bundle from its holders, check it, fsync it and note its commit."""
+
+    term: int
+    bundle: Bundle
+    revision: int
+    holders: list[NodeInfo]
+
+
+class PruneBundles(Request[None]):
+    """Delete the owner's bundles whose order is below `keep`'s, or all of them."""
+
+    term: int
+    owner: str
+    keep: Bundle | None
+
+
+# From programs.
+
+
+class WorkerInfo(Struct, frozen=True):
+    address: str
+    pid: int
+
+
+class StartWorker(Request[WorkerInfo]):
+    """Fork the lease's worker, waiting briefly for the lease to arrive. Raises `FencedError` without it.
+
+    The worker's output and its end are sent as notices on this connection. Its end ends the lease.
+    """
+
+    caller: Caller
+    lease: str
+
+
+class StopWorker(Request[None]):
+    """Kill the worker and end its lease, whether or not a controller leads."""
+
+    caller: Caller
+    lease: str
+
+
+class SignalWorker(Request[None]):
+    caller: Caller
+    lease: str
+    signal: int
+
+
+class WorkerOutput(Request[None]):
+    lease: str
+    stream: Literal["stdout", "stderr"]
+    lines: list[str]
+
+
+class WorkerEnded(Request[None]):
+    lease: str
+    cause: Literal["exited", "memory", "stopped", "lease ended"]
+    detail: str
+
+
+class Part(Struct, frozen=True):
+    """A part comes inline, or from an object in any of some stores, or is already held."""
+
+    digest: str  # xxh3-128, in hex.
+    size: int
+    inline: bytes | None = None
+    objects: list[tuple[str, str]] = []  # Store address and object name.
+
+
+class HoldBundle(Request[None]):
+    """Fetch and check every part that is not yet held, and answer once all of it is fsynced."""
+
+    caller: Caller | None
+    bundle: Bundle
+    parts: list[Part]
+
+
+class ReadPart(Request[bytes]):
+    """Up to `length` bytes. The reader checks the digest. Raises `DataLostError` if it is not here."""
+
+    bundle: Bundle
+    digest: str
+    offset: int
+    length: int
+
+
+class ReadLog(Request[bytes]):
+    """A submitted driver's output from `offset` on. Empty if there is no more yet."""
+
+    caller: Caller
+    offset: int

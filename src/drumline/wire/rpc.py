@@ -1,0 +1,207 @@
+"""Calls and notices in both directions over one connection, on an event loop."""
+
+import asyncio
+import itertools
+import logging
+import socket
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar, cast
+
+from drumline.errors import Error
+from drumline.wire import frames
+from drumline.wire.auth import DIAL_TIMEOUT_S, Gate, dial_async
+from drumline.wire.frames import HEADER, ConnectionLostError, Header, Kind, R, Request
+
+log = logging.getLogger(__name__)
+Q = TypeVar("Q", bound=Request[Any])
+
+_background: set[asyncio.Task[Any]] = set()
+
+
+def spawn(work: Coroutine[Any, Any, R]) -> asyncio.Task[R]:
+    """Run a coroutine in the background. The loop itself keeps only a weak reference to a task."""
+    task = asyncio.get_running_loop().create_task(work)
+    _background.add(task)
+    task.add_done_callback(_background.discard)
+    return task
+
+
+class Routes:
+    """Handlers by request type. Each takes the connection and the request, and may return an awaitable.
+
+    Handlers start in the order of arrival. A coroutine runs to its end even if the caller hangs up.
+    """
+
+    def __init__(self) -> None:
+        self.by_code: dict[int, tuple[type, Callable[[Connection, Any], Any]]] = {}
+
+    def add(self, request_type: type[Q], handler: "Callable[[Connection, Q], Any]") -> None:
+        self.by_code[frames.code_of(request_type)] = request_type, handler
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, routes: Routes | None) -> None:
+        self.closed = False
+        self._routes = routes or Routes()
+        self._unparsed = bytearray()
+        self._call_ids = itertools.count(1)
+        self._calls: dict[int, tuple[type, asyncio.Future[Any]]] = {}
+        self._close_callbacks: list[Callable[[], object]] = []
+
+    @property
+    def idle(self) -> bool:
+        return not self._calls
+
+    @property
+    def local_host(self) -> str:
+        """This machine's address on the route to the peer."""
+        return cast(str, self._transport.get_extra_info("sockname")[0])
+
+    @property
+    def unsent_bytes(self) -> int:
+        return self._transport.get_write_buffer_size()
+
+    def call(self, request: Request[R]) -> asyncio.Future[R]:
+        """Send now, in order. The future fails with `ConnectionLostError` if the connection ends first."""
+        future: asyncio.Future[R] = asyncio.get_running_loop().create_future()
+        if self.closed:
+            future.set_exception(ConnectionLostError("the connection is closed"))
+        else:
+            call_id = next(self._call_ids)
+            self._write(frames.request_frame(request, call_id))
+            self._calls[call_id] = type(request), future
+        return future
+
+    def notify(self, request: Request[Any]) -> None:
+        """Send now, in order, with no reply. Does nothing on a closed connection."""
+        self._write(frames.request_frame(request))
+
+    def on_close(self, callback: Callable[[], object]) -> None:
+        if self.closed:
+            asyncio.get_running_loop().call_soon(callback)
+        else:
+            self._close_callbacks.append(callback)
+
+    def close(self) -> None:
+        """Fail the calls in flight, and hang up once what was written has been sent."""
+        if self.closed:
+            return
+        self.closed = True
+        self._transport.close()
+        for _, future in self._calls.values():
+            if not future.done():
+                future.set_exception(ConnectionLostError("the connection was lost"))
+        self._calls.clear()
+        for callback in self._close_callbacks:
+            asyncio.get_running_loop().call_soon(callback)
+        self._close_callbacks.clear()
+
+    def abort(self) -> None:
+        """Close, and drop unsent bytes: for a peer that has stopped reading."""
+        self.close()
+        self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close()
+
+    def data_received(self, data: bytes) -> None:
+        unparsed, at = self._unparsed, 0
+        unparsed += data
+        try:
+            while len(unparsed) - at >= HEADER.size and not self.closed:
+                header = frames.parse_header(unparsed, at)
+                end = at + HEADER.size + header.body_bytes
+                if end > len(unparsed):
+                    break
+                body, at = unparsed[at + HEADER.size : end], end
+                if header.kind <= Kind.NOTICE:
+                    self._serve(header, body)
+                else:
+                    self._settle(header, body)
+        except ConnectionLostError as error:
+            log.warning("dropping a connection: %s", error)
+            self.abort()
+        del unparsed[:at]
+
+    def _write(self, frame: bytes) -> None:
+        if not self.closed and not self._transport.is_closing():
+            self._transport.write(frame)
+
+    def _settle(self, header: Header, body: bytearray) -> None:
+        if header.call_id not in self._calls:
+            raise ConnectionLostError("the peer answered a call that was never made")
+        request_type, future = self._calls[header.call_id]
+        if future.done():
+            pass
+        elif header.kind == Kind.FAILURE:
+            future.set_exception(frames.decode_failure(body))
+        else:
+            future.set_result(frames.decode(frames.reply_type(request_type), body))
+        del self._calls[header.call_id]
+
+    def _serve(self, header: Header, body: bytearray) -> None:
+        if header.code not in self._routes.by_code:
+            if header.call_id:
+                self._fail(header.call_id, frames.RemoteError("the peer does not serve this request"))
+            return
+        request_type, handler = self._routes.by_code[header.code]
+        request = frames.decode(request_type, body)
+        try:
+            result = handler(self, request)
+            if isinstance(result, Awaitable):
+                spawn(self._reply_later(header.call_id, result))
+            elif header.call_id:
+                self._write(frames.reply_frame(header.call_id, result))
+        except Exception as error:
+            self._fail(header.call_id, error)
+
+    async def _reply_later(self, call_id: int, pending: Awaitable[Any]) -> None:
+        try:
+            result = await pending
+            if call_id:
+                self._write(frames.reply_frame(call_id, result))
+        except asyncio.CancelledError:
+            self._fail(call_id, ConnectionLostError("the peer gave up on the call"))
+            raise
+        except Exception as error:
+            self._fail(call_id, error)
+
+    def _fail(self, call_id: int, error: Exception) -> None:
+        if not isinstance(error, Error):
+            log.error("a handler failed", exc_info=error)
+        if call_id:
+            self._write(frames.failure_frame(call_id, error))
+
+
+async def adopt(sock: socket.socket, routes: Routes | None = None) -> Connection:
+    """Make a connection of an authenticated socket."""
+    _, connection = await asyncio.get_running_loop().create_connection(lambda: Connection(routes), sock=sock)
+    return connection
+
+
+async def connect(
+    address: str, key: bytes, routes: Routes | None = None, timeout_s: float | None = DIAL_TIMEOUT_S
+) -> Connection:
+    return await adopt(await dial_async(address, key, timeout_s), routes)
+
+
+class Server:
+    """Runs `on_caller` for each socket that a gate admits."""
+
+    def __init__(self, gate: Gate, on_caller: Callable[[socket.socket], Coroutine[Any, Any, object]]) -> None:
+        self.address = gate.address
+        self._gate = gate
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(gate.fileno(), lambda: [spawn(on_caller(sock)) for sock in gate.admit()])
+
+    def close(self) -> None:
+        """Stop listening. Open connections stay open."""
+        self._loop.remove_reader(self._gate.fileno())
+        self._gate.close()
+
+
+def serve(gate: Gate, routes: Routes) -> Server:
+    return Server(gate, lambda sock: adopt(sock, routes))

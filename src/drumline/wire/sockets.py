@@ -1,0 +1,84 @@
+"""TCP sockets with Drumline's options, and whole-buffer reads and writes on them."""
+
+import asyncio
+import socket
+from collections.abc import Callable
+from typing import Any
+
+from drumline.wire.frames import ConnectionLostError
+
+LOOPBACK = "127.0.0.1"
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host, int(port)
+
+
+def tune(sock: socket.socket) -> socket.socket:
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # A machine that lost power never closes its connections. A paused process still answers probes.
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 15)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)
+    return sock
+
+
+def new_socket() -> socket.socket:
+    return tune(socket.socket())
+
+
+def listen(host: str, port: int) -> socket.socket:
+    listener = socket.create_server((host, port), backlog=socket.SOMAXCONN)
+    listener.setblocking(False)
+    return listener
+
+
+def receive_into(sock: socket.socket, target: memoryview) -> None:
+    while target:
+        if not (count := sock.recv_into(target)):
+            raise ConnectionLostError("the peer closed the connection")
+        target = target[count:]
+
+
+def receive_exactly(sock: socket.socket, count: int) -> bytearray:
+    data = bytearray(count)
+    receive_into(sock, memoryview(data))
+    return data
+
+
+async def _until_ready(
+    sock: socket.socket, watch: Callable[..., Any], unwatch: Callable[[int], Any], silence_s: float | None
+) -> None:
+    ready, fd = asyncio.Event(), sock.fileno()
+    watch(fd, ready.set)
+    try:
+        async with asyncio.timeout(silence_s):
+            await ready.wait()
+    finally:
+        unwatch(fd)
+
+
+async def receive_into_async(sock: socket.socket, target: memoryview, silence_s: float | None = None) -> None:
+    """Fill `target` from a non-blocking socket. Raises `TimeoutError` after `silence_s` without a byte."""
+    loop = asyncio.get_running_loop()
+    while target:
+        try:
+            count = sock.recv_into(target)
+        except BlockingIOError:
+            await _until_ready(sock, loop.add_reader, loop.remove_reader, silence_s)
+            continue
+        if not count:
+            raise ConnectionLostError("the peer closed the connection")
+        target = target[count:]
+
+
+async def send_async(sock: socket.socket, data: bytes | memoryview, silence_s: float | None = None) -> None:
+    """Copy `data` into a non-blocking socket, so that its memory may be reused on return."""
+    loop, rest = asyncio.get_running_loop(), memoryview(data)
+    while rest:
+        try:
+            rest = rest[sock.send(rest) :]
+        except BlockingIOError:
+            await _until_ready(sock, loop.add_writer, loop.remove_writer, silence_s)
