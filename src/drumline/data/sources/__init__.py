@@ -1,0 +1,1 @@
+"""Where rows come from: files, frames in the driver, and ranges."""

@@ -1,0 +1,57 @@
+"""What the engine needs from any source of rows."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any, Protocol
+
+import polars as pl
+from msgspec import Struct
+
+
+class Split(Struct, frozen=True, array_like=True, gc=False):
+    """A part of the input that is read alone. It travels pickled, and is never stored."""
+
+    bytes: int  # About how much input it covers; compressed input counts as if it were expanded.
+    place: Any  # Only the source that made it knows what this holds.
+
+
+class Tally(Struct):
+    """What a read did besides yielding rows. The caller owns it, and `read` adds to it."""
+
+    bad_records: int = 0  # Skipped, or with a value set to null, because the user asked for that.
+
+
+class Source(Protocol):
+    """Rows in a fixed order. It pickles small, however much input there is."""
+
+    schema: pl.Schema
+
+    @property
+    def label(self) -> str:
+        """One line for people, such as `read_csv(logs/*.csv)`."""
+
+    @property
+    def identity(self) -> str:
+        """With the pins, decides the rows. It is the same in every process, and holds no secret."""
+
+    @property
+    def fixed_blocks(self) -> bool:
+        """Whether the user chose the splits, so that each must stay a partition of its own."""
+
+    def pin(self) -> bytes:
+        """In the driver, blocking: the input as it is now (files, sizes, versions), in a versioned format."""
+
+    def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
+        """In the driver, pure: the input in row order. Large files are cut and tiny ones packed.
+
+        There is always at least one split, even for no rows.
+        """
+
+    def read(
+        self, splits: Sequence[Split], columns: Sequence[str] | None, predicate: pl.Expr | None, tally: Tally
+    ) -> Iterator[pl.DataFrame]:
+        """In an executor: the rows that pass `predicate`, in order, as one or more frames of bounded size.
+
+        The frames have exactly `columns` (None for all, never empty), which need not include the
+        predicate's. Where they are cut depends only on the arguments. Raises `InputError`, or
+        `DataLostError` for a file that differs from its pin.
+        """
