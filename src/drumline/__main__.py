@@ -1,0 +1,3 @@
+from drumline.cli import main
+
+main()

@@ -1,0 +1,45 @@
+"""The `drumline` command."""
+
+import sys
+
+import typer
+
+from drumline import __version__
+from drumline.cli import cluster, status
+from drumline.cli.common import Dir
+from drumline.cli.output import printable
+from drumline.errors import Error
+
+app = typer.Typer(
+    help="Preprocess huge data and train on it with a lockstep gang, on one cluster runtime.",
+    add_completion=False,
+    no_args_is_help=True,
+    pretty_exceptions_enable=False,
+    rich_markup_mode=None,
+)
+
+
+def _show_version(asked: bool) -> None:
+    if asked:
+        print(f"drumline {__version__}")
+        raise typer.Exit
+
+
+@app.callback()
+def _common_options(
+    dir: Dir = None,
+    version: bool = typer.Option(False, "--version", callback=_show_version, help="Show the version."),
+) -> None:
+    pass
+
+
+for _command in (cluster.up, cluster.down, status.status):
+    app.command()(_command)
+
+
+def main() -> None:
+    try:
+        app(prog_name="drumline")
+    except (Error, OSError) as error:
+        print("error:", "\n".join(map(printable, str(error).split("\n"))), file=sys.stderr)
+        sys.exit(1)

@@ -1,0 +1,62 @@
+"""Commands that start, stop and shrink a cluster."""
+
+from typing import Annotated
+
+from typer import Argument, Option
+
+from drumline.cli.common import Dir, ask
+from drumline.cli.output import counted, size
+from drumline.launch.folder import ClusterFolder
+from drumline.launch.local import LocalCluster, Wishes
+from drumline.launch.sizes import LaunchError
+from drumline.wire.control_messages import RemoveNode
+from drumline.wire.status_messages import GetStatus
+
+Memory = Annotated[str | None, Option(metavar="SIZE", help="Each node's store, such as 256MB or 2GB.")]
+Slots = Annotated[int | None, Option(help="How many tasks or gang members each node runs at once.")]
+
+
+def up(
+    nodes: Annotated[int | None, Option(help="How many logical nodes.")] = None,
+    slots: Slots = None,
+    memory: Memory = None,
+    controllers: Annotated[int | None, Option(help="1, or 3 or 5 with their records in etcd.")] = None,
+    dir: Dir = None,
+) -> None:
+    """Start a cluster on this host, or restart whichever of its processes are down.
+
+    An option that is left out keeps the cluster's setting. A new cluster is sized to fit this host.
+    """
+    cluster = LocalCluster(ClusterFolder(dir))
+    shape = cluster.up(Wishes(nodes, slots, memory, controllers))
+    print(
+        f"The cluster in {cluster.folder.path} is up: {counted(shape.nodes, 'node')} of "
+        f"{counted(shape.slots, 'slot')} and {size(shape.store_capacity)}, "
+        f"{counted(len(shape.controllers), 'controller')}."
+    )
+    running = cluster.running()
+    if len(cluster.started) < len(running):
+        print(f"Started: {', '.join(cluster.started) or 'nothing, since all were running'}.")
+    if paused := [id for id, daemon in running.items() if daemon.paused]:
+        print(f"Paused, and left alone: {', '.join(sorted(paused))}.")
+    if shape.nodes == 1:
+        print("Training needs a second node, since a checkpoint is saved on two.")
+
+
+def down(dir: Dir = None) -> None:
+    """Stop all of the cluster's processes. Checkpoints stay."""
+    folder = ClusterFolder(dir)
+    if not folder.shape_file.exists():
+        print(f"There is no cluster in {folder.path}.")
+    elif LocalCluster(folder).down():
+        print(f"The cluster in {folder.path} is stopped.")
+    else:
+        print(f"The cluster in {folder.path} was not running.")
+
+
+def remove_node(node: Annotated[str, Argument(help="The node's id.")], dir: Dir = None) -> None:
+    """Stop waiting for a node that will not return."""
+    if node not in {known.id for known in ask(dir, GetStatus()).nodes}:
+        raise LaunchError(f"there is no node {node!r}: `drumline status` lists them")
+    ask(dir, RemoveNode(node))
+    print(f"Removed {node}.")

@@ -1,0 +1,79 @@
+"""The options that every command takes, and its link to the cluster."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from drumline.errors import ClusterUnavailableError
+from drumline.launch.discovery import Endpoint, find_cluster
+from drumline.wire.frames import R, Request
+from drumline.wire.leader import LeaderLink
+from drumline.wire.pool import ConnectionPool
+
+PATIENCE_S = 15.0  # Outlasts a change of leader.
+
+
+def _nearest_dir(context: typer.Context, dir: Path | None) -> Path | None:
+    """Let `--dir` stand before the command's name as well as after it."""
+    if dir is not None:
+        context.meta["dir"] = dir
+    return context.meta.get("dir")
+
+
+Dir = Annotated[
+    Path | None,
+    typer.Option(
+        "--dir",
+        callback=_nearest_dir,
+        metavar="FOLDER",
+        help="The cluster's folder.  [default: $DRUMLINE_DIR, or ~/.drumline]",
+    ),
+]
+Json = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
+
+
+def endpoint_of(dir: Path | None) -> Endpoint:
+    if (endpoint := find_cluster(dir)) is None:
+        raise ClusterUnavailableError(
+            "no cluster is up: start one with `drumline up`, or name one with --dir"
+        )
+    return endpoint
+
+
+@dataclass
+class Client:
+    leader: LeaderLink
+    nodes: ConnectionPool
+
+    async def ask(self, request: Request[R]) -> R:
+        # The link's own patience does not cover a leader that falls silent after it was found.
+        try:
+            async with asyncio.timeout(PATIENCE_S + 1):
+                return await self.leader.call(request, PATIENCE_S)
+        except TimeoutError:
+            raise ClusterUnavailableError(f"the controller did not answer in {PATIENCE_S:.0f} s") from None
+
+
+@contextlib.asynccontextmanager
+async def connected(dir: Path | None) -> AsyncIterator[Client]:
+    endpoint = endpoint_of(dir)
+    key = endpoint.token.encode()
+    client = Client(LeaderLink(endpoint.addresses, key), ConnectionPool(key))
+    try:
+        yield client
+    finally:
+        client.leader.close()
+        client.nodes.close()
+
+
+def ask(dir: Path | None, request: Request[R]) -> R:
+    async def once() -> R:
+        async with connected(dir) as client:
+            return await client.ask(request)
+
+    return asyncio.run(once())

@@ -1,0 +1,175 @@
+"""Commands that show what the cluster is doing."""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from drumline.cli.common import Dir, Json, ask
+from drumline.cli.output import counted, print_json, print_table, size
+from drumline.errors import ClusterUnavailableError
+from drumline.launch.folder import ClusterFolder
+from drumline.launch.processes import Daemon
+from drumline.wire.status_messages import (
+    ControllerStatus,
+    GangStatus,
+    GetStatus,
+    JobStatus,
+    MemberStatus,
+    NodeStatus,
+    Status,
+)
+
+MAX_ROWS = 32
+RECENT_ENDED = 5
+
+
+def status(json: Json = False, dir: Dir = None) -> None:
+    """Show controllers, nodes, jobs and gangs, and what each job waits for."""
+    try:
+        current = ask(dir, GetStatus())
+    except ClusterUnavailableError as error:
+        seen = _seen_from_outside(dir)
+        if json:
+            print_json(msgspec.to_builtins(seen) | {"error": str(error)})
+        elif seen.controllers or any(node.state == "alive" for node in seen.nodes):
+            _show(seen)
+        raise
+    if json:
+        print_json(current)
+    else:
+        _show(current)
+
+
+def _seen_from_outside(dir: Path | None) -> Status:
+    """With no leader to ask, tell which of the folder's processes are running."""
+    folder, seen = ClusterFolder(dir), Status([], [], [], [])
+    if (dir is None and os.environ.get("DRUMLINE_ADDRESS")) or not (shape := folder.read_shape()):
+        return seen
+    for id, address in zip(shape.controller_ids, shape.controllers, strict=True):
+        if daemon := Daemon.running_from(folder.pid_file(id)):
+            seen.controllers.append(ControllerStatus(id, address, daemon.pid, str(folder.disk(id)), False))
+    for id in shape.node_ids:
+        if daemon := Daemon.running_from(folder.pid_file(id)):
+            seen.nodes.append(
+                NodeStatus(
+                    id=id,
+                    state="alive",
+                    pid=daemon.pid,
+                    dir=str(folder.disk(id)),
+                    address="",
+                    slots=shape.slots,
+                    slots_used=0,
+                    store_capacity=shape.store_capacity,
+                    store_bytes=0,
+                    spilled_bytes=0,
+                )
+            )
+    return seen
+
+
+def _show(current: Status) -> None:
+    alive = [node for node in current.nodes if node.state == "alive"]
+    print(
+        f"{len(alive):,} of {counted(len(current.nodes), 'node')} alive, "
+        f"{sum(node.slots_used for node in alive):,} of {counted(sum(node.slots for node in alive), 'slot')} "
+        f"in use, {size(sum(node.store_bytes for node in alive))} stored, "
+        f"{size(sum(node.spilled_bytes for node in alive))} spilled"
+    )
+    if current.controllers:
+        rows = [(c.id, "leader" if c.leader else "standby", c.address, c.pid) for c in current.controllers]
+        print_table(["controller", "role", "address", "pid"], rows, "Controllers")
+    _show_nodes(current.nodes)
+    ended = [job.id for job in current.jobs if job.state != "running"][-RECENT_ENDED:]
+    jobs = [job for job in current.jobs if job.state == "running" or job.id in ended]
+    if jobs:
+        show_jobs(jobs, "Jobs")
+    _show_stages([job for job in jobs if job.state == "running"])
+    _show_gangs([gang for gang in current.gangs if gang.job in {job.id for job in jobs}])
+
+
+def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
+    title = "Nodes"
+    if len(nodes) > MAX_ROWS:
+        title += f" ({MAX_ROWS} of {len(nodes):,}, the dead and the fullest first; --json has all)"
+        nodes = sorted(nodes, key=lambda n: (n.state == "alive", -n.store_bytes - n.spilled_bytes))[:MAX_ROWS]
+    rows = [
+        (
+            node.id,
+            node.state,
+            f"{node.slots_used}/{node.slots}",
+            f"{size(node.store_bytes)} of {size(node.store_capacity)}",
+            size(node.spilled_bytes),
+            node.address,
+            node.pid,
+        )
+        for node in nodes
+    ]
+    if rows:
+        print_table(["node", "state", "slots", "store", "spilled", "address", "pid"], rows, title)
+
+
+def show_jobs(jobs: Sequence[JobStatus], title: str | None = None) -> None:
+    rows = [
+        (
+            job.id,
+            job.name,
+            job.state,
+            job.node,
+            max(len(job.attempt_nodes) - 1, 0),
+            job.exit_code,
+            job.waiting_for,
+        )
+        for job in jobs
+    ]
+    print_table(["job", "name", "state", "node", "restarts", "exit", "waiting for"], rows, title)
+
+
+def _show_stages(jobs: Sequence[JobStatus]) -> None:
+    rows = [
+        (job.id, stage.name, f"{stage.done:,}/{stage.tasks:,}", f"{stage.rows:,}", stage.redone_tasks)
+        for job in jobs
+        for stage in job.stages
+    ]
+    if rows:
+        print_table(["job", "stage", "tasks", "rows", "redone"], rows, "Stages")
+
+
+def _show_gangs(gangs: Sequence[GangStatus]) -> None:
+    rows = [
+        (
+            gang.run,
+            gang.name,
+            gang.state,
+            f"{gang.slots_held}/{gang.slots_needed}",
+            gang.generation,
+            gang.epoch,
+            gang.step,
+            None
+            if gang.saved_step is None
+            else f"{gang.saved_step} on {','.join(gang.saved_on) or 'no live node'}",
+            " ".join(f"{name}={value:.4g}" for name, value in gang.metrics.items()),
+        )
+        for gang in gangs
+    ]
+    if rows:
+        columns = ["run", "name", "state", "slots", "generation", "epoch", "step", "saved", "metrics"]
+        print_table(columns, rows, "Gangs")
+    for gang in gangs:
+        if gang.state == "running" and gang.members:
+            _show_members(gang)
+
+
+def _show_members(gang: GangStatus) -> None:
+    members, title = gang.members, f"Ranks of {gang.name or gang.run}"
+    if len(members) > MAX_ROWS:
+        title += f" (the slowest {MAX_ROWS} of {len(members)}; --json has all)"
+        members = sorted(members, key=lambda member: -member.data_s - member.compute_s)[:MAX_ROWS]
+    rows = [(member.rank, member.node, member.pid, *_time_shares(member)) for member in members]
+    print_table(["rank", "node", "pid", "data", "compute", "all-reduce"], rows, title)
+
+
+def _time_shares(member: MemberStatus) -> list[str]:
+    spent = (member.data_s, member.compute_s, member.all_reduce_s)
+    return [f"{seconds:.1f} s ({seconds / (sum(spent) or 1):.0%})" for seconds in spent]

@@ -1,0 +1,32 @@
+"""The controllers' durable records: SQLite for a lone controller, etcd for three."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from drumline.control.records.interface import (
+    MAX_BYTES_PER_WRITE,
+    MAX_KEYS_PER_WRITE,
+    Peer,
+    Records,
+    RecordsError,
+    Term,
+    TermLostError,
+)
+
+__all__ = [
+    "MAX_BYTES_PER_WRITE",
+    "MAX_KEYS_PER_WRITE",
+    "Peer",
+    "Records",
+    "RecordsError",
+    "Term",
+    "TermLostError",
+    "open_records",
+]
+
+
+async def open_records(id: str, dir: Path | str, peers: Sequence[Peer], host: str, token: str) -> Records:
+    """Open this controller's records. `peers` lists all controllers, this one too, or none if it is alone."""
+    from drumline.control.records.sqlite import SqliteRecords
+
+    return await SqliteRecords.open(Path(dir))

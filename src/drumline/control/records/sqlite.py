@@ -1,0 +1,137 @@
+"""A lone controller's records, in one SQLite file."""
+
+import asyncio
+import logging
+import sqlite3
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Self, TypeVar
+
+from drumline.control.records.interface import RecordsError, TermLostError, check_size
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+FORMAT_VERSION = 1
+RETRY_INTERVAL_S = 1.0
+SCHEMA = f"""
+    BEGIN IMMEDIATE;
+    CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+    CREATE TABLE counters (term INTEGER NOT NULL, revision INTEGER NOT NULL);
+    INSERT INTO counters VALUES (0, 0);
+    PRAGMA user_version = {FORMAT_VERSION};
+    COMMIT;
+"""
+
+
+def _connect(path: Path) -> sqlite3.Connection:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    try:
+        database = sqlite3.connect(path, check_same_thread=False)
+        (version,) = database.execute("PRAGMA user_version").fetchone()
+        if version not in (0, FORMAT_VERSION):
+            raise RecordsError(f"{path} has format {version}, and this Drumline reads {FORMAT_VERSION}")
+        database.execute("PRAGMA journal_mode = WAL")
+        database.execute("PRAGMA synchronous = FULL")  # Anything less can lose a commit with the power.
+        if version == 0:
+            database.executescript(SCHEMA)
+    except sqlite3.Error as error:
+        raise RecordsError(f"cannot open the records in {path}: {error}") from None
+    return database
+
+
+class SqliteRecords:
+    def __init__(self, database: sqlite3.Connection) -> None:
+        self._database = database
+        self._thread = ThreadPoolExecutor(1, "records")  # One thread keeps the writes in order.
+        self._announcements: dict[str, bytes] = {}
+        self._term: SqliteTerm | None = None
+
+    @classmethod
+    async def open(cls, dir: Path) -> Self:
+        return cls(await asyncio.to_thread(_connect, dir / "records.sqlite"))
+
+    async def campaign(self) -> "SqliteTerm":
+        self._end_term()
+        while True:
+            try:
+                self._term = SqliteTerm(self, *await self.transact(_begin_term))
+            except sqlite3.OperationalError as error:
+                log.error("cannot write the records: %s", error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            else:
+                return self._term
+
+    async def announce(self, key: str, value: bytes) -> None:
+        self._announcements[key] = value
+
+    async def announcements(self) -> dict[str, bytes]:
+        return dict(self._announcements)
+
+    async def close(self) -> None:
+        self._end_term()
+        await asyncio.wrap_future(self._thread.submit(self._database.close))
+        self._thread.shutdown()
+
+    def transact(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
+        def run() -> T:
+            with self._database:
+                self._database.execute("BEGIN IMMEDIATE")
+                return work(self._database)
+
+        return asyncio.shield(asyncio.wrap_future(self._thread.submit(run)))
+
+    def _end_term(self) -> None:
+        if self._term:
+            self._term.lost.set()
+
+
+def _begin_term(database: sqlite3.Connection) -> tuple[int, int]:
+    database.execute("UPDATE counters SET term = term + 1, revision = revision + 1")
+    number, revision = database.execute("SELECT term, revision FROM counters").fetchone()
+    return number, revision
+
+
+class SqliteTerm:
+    def __init__(self, records: SqliteRecords, number: int, revision: int) -> None:
+        self.number, self.revision = number, revision
+        self.lost = asyncio.Event()
+        self._records = records
+        self._failed = False  # Known on the records' thread, so that no queued write passes a failed one.
+
+    async def load(self) -> dict[str, bytes]:
+        return await self._guarded(lambda database: dict(database.execute("SELECT key, value FROM records")))
+
+    async def write(self, changes: Mapping[str, bytes | None]) -> int:
+        check_size(changes)
+        puts = [(key, value) for key, value in changes.items() if value is not None]
+        deletes = [(key,) for key, value in changes.items() if value is None]
+
+        def apply(database: sqlite3.Connection) -> int:
+            database.executemany("REPLACE INTO records VALUES (?, ?)", puts)
+            database.executemany("DELETE FROM records WHERE key = ?", deletes)
+            database.execute("UPDATE counters SET revision = revision + 1")
+            return int(database.execute("SELECT revision FROM counters").fetchone()[0])
+
+        revision = await self._guarded(apply)
+        self.revision = max(self.revision, revision)
+        return revision
+
+    async def _guarded(self, work: Callable[[sqlite3.Connection], T]) -> T:
+        def run(database: sqlite3.Connection) -> T:
+            if self._failed or database.execute("SELECT term FROM counters").fetchone() != (self.number,):
+                raise TermLostError("it was superseded")
+            self._failed = True
+            result = work(database)
+            database.commit()
+            self._failed = False
+            return result
+
+        try:
+            if self.lost.is_set():
+                raise TermLostError("it has ended")
+            return await self._records.transact(run)
+        except (TermLostError, sqlite3.OperationalError) as error:  # The second is a full or failing disk.
+            self.lost.set()
+            raise TermLostError(f"term {self.number} is over: {error}") from None

@@ -1,0 +1,111 @@
+"""A cluster's folder on this host: its token, its shape, and where each process keeps its files."""
+
+import contextlib
+import fcntl
+import os
+import secrets
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from drumline.launch.sizes import LaunchError
+
+FORMAT_VERSION = 1
+DEFAULT_DIR = "~/.drumline"
+
+
+class Shape(Struct, frozen=True):
+    controllers: list[str]  # Their addresses, which nodes and programs keep across restarts.
+    nodes: int
+    slots: int
+    store_capacity: int
+    version: int = FORMAT_VERSION
+
+    @property
+    def controller_ids(self) -> list[str]:
+        return [f"c{index}" for index in range(len(self.controllers))]
+
+    @property
+    def node_ids(self) -> list[str]:
+        return [f"n{index}" for index in range(self.nodes)]
+
+
+class _Versioned(Struct):
+    version: int
+
+
+def write_durably(path: Path, data: bytes) -> None:
+    """Replace the file whole, readable by its owner alone."""
+    draft = path.with_name(path.name + ".new")
+    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
+
+
+class ClusterFolder:
+    def __init__(self, path: Path | str | None = None) -> None:
+        self.path = Path(path or os.environ.get("DRUMLINE_DIR") or DEFAULT_DIR).expanduser().absolute()
+        self.token_file = self.path / "token"
+        self.shape_file = self.path / "cluster.json"
+        self.stopped_marker = self.path / "stopped"  # Tells `drumline down` from a crash.
+
+    def disk(self, id: str) -> Path:
+        return self.path / ("controllers" if id.startswith("c") else "nodes") / id
+
+    def log_file(self, id: str) -> Path:
+        return self.path / "logs" / f"{id}.log"
+
+    def config_file(self, id: str) -> Path:
+        return self.path / "run" / f"{id}.json"
+
+    def pid_file(self, id: str) -> Path:
+        return self.path / "run" / f"{id}.pid"
+
+    @contextlib.contextmanager
+    def locked(self) -> Iterator[None]:
+        """Make the folder if need be, and keep out any other `up` or `down`."""
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for name in ("controllers", "nodes", "logs", "run"):
+            (self.path / name).mkdir(mode=0o700, exist_ok=True)
+        with open(self.path / "run" / "lock", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
+
+    def read_token(self) -> str:
+        try:
+            token = self.token_file.read_text().strip()
+        except OSError as error:
+            raise LaunchError(f"cannot read the token in {self.token_file}: {error.strerror}") from None
+        if not token:
+            raise LaunchError(f"the token in {self.token_file} is empty")
+        return token
+
+    def ensure_token(self) -> str:
+        if not self.token_file.exists():
+            write_durably(self.token_file, secrets.token_hex(32).encode() + b"\n")
+        return self.read_token()
+
+    def read_shape(self) -> Shape | None:
+        if not self.shape_file.exists():
+            return None
+        data = self.shape_file.read_bytes()
+        try:
+            if (version := msgspec.json.decode(data, type=_Versioned).version) != FORMAT_VERSION:
+                raise LaunchError(
+                    f"{self.shape_file} has format {version}, and this Drumline reads {FORMAT_VERSION}"
+                )
+            return msgspec.json.decode(data, type=Shape)
+        except msgspec.DecodeError as error:
+            raise LaunchError(f"{self.shape_file} is damaged: {error}") from None
+
+    def write_shape(self, shape: Shape) -> None:
+        write_durably(self.shape_file, msgspec.json.format(msgspec.json.encode(shape)) + b"\n")

@@ -1,0 +1,198 @@
+"""A cluster of logical nodes on this host: start what is down, and stop it all."""
+
+import os
+import resource
+import subprocess
+import sys
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from drumline.control.config import ControllerConfig
+from drumline.control.records import Peer
+from drumline.launch import ports, processes, sizes
+from drumline.launch.discovery import Endpoint
+from drumline.launch.folder import ClusterFolder, Shape
+from drumline.launch.processes import Daemon
+from drumline.launch.readiness import wait_until_ready
+from drumline.launch.sizes import LaunchError
+from drumline.node.config import NodeConfig
+
+CONTROLLER_COUNTS = (1, 3, 5)
+MAX_NODES = 2000
+# What names the launching program's own cluster and job would mislead the daemons' children.
+PROGRAM_VARIABLES = ("DIR", "ADDRESS", "JOB", "ATTEMPT", "NODE")
+
+
+@dataclass(frozen=True)
+class Wishes:
+    """None keeps what the folder has, or for a new cluster takes the default."""
+
+    nodes: int | None = None
+    slots: int | None = None
+    memory: str | int | None = None
+    controllers: int | None = None
+
+    def __post_init__(self) -> None:
+        if self.nodes is not None and not 1 <= self.nodes <= MAX_NODES:
+            raise LaunchError(f"a cluster on one host has 1 to {MAX_NODES:,} nodes, not {self.nodes}")
+        if self.slots is not None and self.slots < 1:
+            raise LaunchError(f"a node needs at least one slot, not {self.slots}")
+        if self.memory is not None:
+            sizes.parse_memory(self.memory)
+        if self.controllers not in (None, *CONTROLLER_COUNTS):
+            raise LaunchError(f"a cluster has 1, 3 or 5 controllers, not {self.controllers}")
+
+
+@dataclass
+class LocalCluster:
+    folder: ClusterFolder
+    lifeline_fd: int | None = None
+    inherited_fds: Sequence[int] = ()
+    started: dict[str, subprocess.Popen[bytes]] = field(default_factory=dict)
+
+    def running(self) -> dict[str, Daemon]:
+        pid_files = self.folder.pid_file("*").parent.glob("*.pid")
+        return {path.stem: daemon for path in pid_files if (daemon := Daemon.running_from(path))}
+
+    def up(self, wishes: Wishes) -> Shape:
+        """Start whichever processes are down, on what is left of their disks, and wait until they serve."""
+        with self.folder.locked():
+            running, before = self.running(), self.folder.read_shape()
+            shape = self._reshape(before, wishes, running) if before else _new_shape(wishes)
+            token = self.folder.read_token() if before else self.folder.ensure_token()
+            if shape != before:
+                self.folder.write_shape(shape)
+            self.folder.stopped_marker.unlink(missing_ok=True)
+            try:
+                daemons = running | self._start_missing(shape, token, running)
+                retired = before.node_ids[shape.nodes :] if before else []
+                wait_until_ready(self.folder, Endpoint(shape.controllers, token), daemons, retired)
+            except BaseException:
+                if not running:  # Otherwise what was started may be part of the cure.
+                    self._stop()
+                raise
+        return shape
+
+    def down(self) -> int:
+        """Stop every process and keep their disks. Returns how many were running."""
+        with self.folder.locked():
+            self.folder.stopped_marker.touch()
+            return self._stop()
+
+    def _stop(self) -> int:
+        running = self.running()
+        # Controllers go first, or they would record the nodes' end as failures.
+        for prefix in "cn":
+            processes.stop([daemon for id, daemon in running.items() if id.startswith(prefix)])
+        for child in self.started.values():
+            child.poll()
+        return len(running)
+
+    def _reshape(self, before: Shape, wishes: Wishes, running: dict[str, Daemon]) -> Shape:
+        if wishes.controllers not in (None, len(before.controllers)):
+            raise LaunchError(
+                f"the cluster in {self.folder.path} keeps its records on {len(before.controllers)} "
+                f"controller(s), and that cannot change: use another --dir"
+            )
+        addresses = before.controllers
+        if not running and len(addresses) == 1 and not ports.is_free(addresses[0]):
+            addresses = ports.choose_addresses(1)  # No process remembers the old one.
+        capacity = sizes.parse_memory(wishes.memory) if wishes.memory else before.store_capacity
+        shape = Shape(addresses, wishes.nodes or before.nodes, wishes.slots or before.slots, capacity)
+        only_grows = shape.nodes >= before.nodes and shape == msgspec.structs.replace(
+            before, nodes=shape.nodes
+        )
+        if running and not only_grows:
+            raise LaunchError(
+                f"the cluster in {self.folder.path} is running with {before.nodes} nodes of {before.slots} "
+                f"slots and {before.store_capacity // 2**20}MB: only more nodes can be added without "
+                f"`drumline down`"
+            )
+        return shape
+
+    def _start_missing(self, shape: Shape, token: str, running: dict[str, Daemon]) -> dict[str, Daemon]:
+        allow_many_files()
+        environment = daemon_environment(token)
+        with ports.claim(shape.controllers) as claim:
+            fds = [claim.fileno(), *self.inherited_fds]
+            return {
+                config.id: self._start(config, environment, fds)
+                for config in self._configs(shape)
+                if config.id not in running
+            }
+
+    def _configs(self, shape: Shape) -> list[ControllerConfig | NodeConfig]:
+        peers = list(map(Peer, shape.controller_ids, shape.controllers))
+        controllers = [
+            ControllerConfig(
+                id=peer.id,
+                dir=str(self.folder.disk(peer.id)),
+                address=peer.address,
+                peers=peers if len(peers) > 1 else [],
+                lifeline_fd=self.lifeline_fd,
+            )
+            for peer in peers
+        ]
+        nodes = [
+            NodeConfig(
+                id=id,
+                dir=str(self.folder.disk(id)),
+                controllers=shape.controllers,
+                slots=shape.slots,
+                store_capacity=shape.store_capacity,
+                lifeline_fd=self.lifeline_fd,
+            )
+            for id in shape.node_ids
+        ]
+        return [*controllers, *nodes]
+
+    def _start(
+        self, config: ControllerConfig | NodeConfig, environment: dict[str, str], fds: list[int]
+    ) -> Daemon:
+        self.folder.disk(config.id).mkdir(mode=0o700, exist_ok=True)
+        self.folder.config_file(config.id).write_bytes(msgspec.json.encode(config))
+        with open(self.folder.log_file(config.id), "ab") as log:
+            self.started[config.id] = child = subprocess.Popen(
+                daemon_command(config, str(self.folder.config_file(config.id))),
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=environment,
+                # A lasting cluster must not depend on the folder that it was started from.
+                cwd=self.folder.path if self.lifeline_fd is None else None,
+                pass_fds=fds if self.lifeline_fd is None else [*fds, self.lifeline_fd],
+                start_new_session=True,
+            )
+        daemon = Daemon.of(child.pid)
+        daemon.record(self.folder.pid_file(config.id))
+        return daemon
+
+
+def _new_shape(wishes: Wishes) -> Shape:
+    nodes = wishes.nodes or sizes.default_nodes()
+    return Shape(
+        controllers=ports.choose_addresses(wishes.controllers or 1),
+        nodes=nodes,
+        slots=wishes.slots or sizes.default_slots(nodes),
+        store_capacity=sizes.parse_memory(wishes.memory or sizes.default_memory(nodes)),
+    )
+
+
+def daemon_command(config: ControllerConfig | NodeConfig, config_file: str) -> list[str]:
+    module = "drumline.node" if isinstance(config, NodeConfig) else "drumline.control"
+    return [sys.executable, "-P", "-m", module, config_file]  # -P: the user's files shadow no module.
+
+
+def daemon_environment(token: str) -> dict[str, str]:
+    dropped = {f"DRUMLINE_{name}" for name in PROGRAM_VARIABLES}
+    return {name: value for name, value in os.environ.items() if name not in dropped} | {
+        "DRUMLINE_TOKEN": token
+    }
+
+
+def allow_many_files() -> None:
+    """A controller has a socket for each node, and the usual soft limit is 1,024."""
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))

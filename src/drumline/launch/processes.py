@@ -1,0 +1,112 @@
+"""Daemons as process groups, found again from their pid files."""
+
+import contextlib
+import os
+import signal
+import time
+from collections.abc import Collection
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple, Self
+
+import msgspec
+from msgspec import Struct
+
+from drumline.launch.sizes import LaunchError
+
+GRACE_S = 5.0
+KILL_PATIENCE_S = 60.0
+POLL_INTERVAL_S = 0.01
+
+
+class _Stat(NamedTuple):
+    state: str
+    group: int
+    threads: int
+    started_ticks: int
+
+    @property
+    def ended(self) -> bool:
+        # The first thread is a zombie while the others still hold the process's ports and locks.
+        return self.state in "ZX" and self.threads <= 1
+
+
+def _stat(pid: int | str) -> _Stat | None:
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    return _Stat(fields[0].decode(), int(fields[2]), int(fields[17]), int(fields[19]))
+
+
+@cache
+def _boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
+class Daemon(Struct, frozen=True):
+    """Names one process for good: a reused pid has another start, counted from boot, not by the clock."""
+
+    pid: int
+    started_ticks: int
+    boot_id: str
+
+    @classmethod
+    def of(cls, pid: int) -> Self:
+        stat = _stat(pid)
+        return cls(pid, stat.started_ticks if stat else -1, _boot_id())
+
+    @classmethod
+    def running_from(cls, pid_file: Path) -> Self | None:
+        try:
+            daemon = msgspec.json.decode(pid_file.read_bytes(), type=cls)
+        except (FileNotFoundError, msgspec.DecodeError):  # Torn only by a power loss, which ended it too.
+            return None
+        return daemon if daemon.running else None
+
+    def record(self, pid_file: Path) -> None:
+        pid_file.write_bytes(msgspec.json.encode(self))
+
+    @property
+    def running(self) -> bool:
+        return self._state() is not None
+
+    @property
+    def paused(self) -> bool:
+        return self._state() == "T"
+
+    def _state(self) -> str | None:
+        stat = _stat(self.pid)
+        if stat and not stat.ended and (stat.started_ticks, _boot_id()) == (self.started_ticks, self.boot_id):
+            return stat.state
+        return None
+
+
+def occupied_groups(groups: Collection[int]) -> set[int]:
+    """Return those of the process groups that still have a process that has not ended."""
+    stats = (_stat(name) for name in os.listdir("/proc") if name.isdigit())
+    return {stat.group for stat in stats if stat and stat.group in groups and not stat.ended}
+
+
+def _signal_groups(groups: Collection[int], number: int) -> None:
+    for group in groups:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(group, number)
+
+
+def _wait_until_empty(groups: set[int], patience_s: float) -> set[int]:
+    deadline = time.monotonic() + patience_s
+    while groups and (groups := occupied_groups(groups)) and time.monotonic() < deadline:
+        time.sleep(POLL_INTERVAL_S)
+    return groups
+
+
+def stop(daemons: Collection[Daemon]) -> None:
+    """End each daemon's whole process group, paused or not, and return once nothing of it is left."""
+    groups = {daemon.pid for daemon in daemons if daemon.running}
+    _signal_groups(groups, signal.SIGTERM)
+    _signal_groups(groups, signal.SIGCONT)
+    groups = _wait_until_empty(groups, GRACE_S)
+    _signal_groups(groups, signal.SIGKILL)
+    if groups := _wait_until_empty(groups, KILL_PATIENCE_S):
+        raise LaunchError(f"the process groups {sorted(groups)} were killed, but have not ended")

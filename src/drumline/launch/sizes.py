@@ -1,0 +1,53 @@
+"""How large a cluster on this host is, unless the user says."""
+
+import os
+import re
+from pathlib import Path
+
+from drumline.errors import Error
+
+UNITS = {"": 1, "k": 2**10, "m": 2**20, "g": 2**30, "t": 2**40}
+MIN_STORE_BYTES = 16 * 2**20
+MAX_DEFAULT_STORE_BYTES = 4 * 2**30
+STORES_SHARE_OF_MEMORY = 0.3
+
+
+class LaunchError(Error):
+    """A cluster cannot be started or stopped as asked."""
+
+
+def parse_memory(memory: str | int) -> int:
+    """Return the bytes of a store size such as "256MB". Units are powers of 1,024."""
+    match = re.fullmatch(r"\s*(\d+(?:\.\d+)?)\s*(?:([kmgt])i?)?b?\s*", str(memory).lower())
+    if not match:
+        raise LaunchError(f"cannot read the memory size {memory!r}: write it like 256MB or 2GB")
+    size = int(float(match[1]) * UNITS[match[2] or ""])
+    if size < MIN_STORE_BYTES:
+        raise LaunchError(f"a store of {size:,} bytes is too small: give each node at least 16MB")
+    return size
+
+
+def _cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def _memory_bytes() -> int:
+    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    for path in map(Path, ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")):
+        if path.exists() and (limit := path.read_text().strip()).isdigit():
+            limits.append(int(limit))
+    return min(limits)
+
+
+def default_nodes() -> int:
+    """At least two, since a checkpoint is saved on two. More let a run go on after losing one."""
+    return min(4, max(2, _cores() // 2))
+
+
+def default_slots(nodes: int) -> int:
+    return max(2 if nodes <= 2 else 1, _cores() // nodes)
+
+
+def default_memory(nodes: int) -> int:
+    share = int(_memory_bytes() * STORES_SHARE_OF_MEMORY / nodes) // 2**20 * 2**20
+    return max(MIN_STORE_BYTES, min(share, MAX_DEFAULT_STORE_BYTES))

@@ -1,0 +1,62 @@
+"""Real clusters for tests. `tests.support.cluster.Cluster` has the helpers."""
+
+import contextlib
+import os
+
+import pytest
+
+from tests.support.cluster import Cluster
+
+SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _no_outside_cluster(tmp_path_factory):
+    """No test may reach the developer's own cluster."""
+    with pytest.MonkeyPatch.context() as patch:
+        for name in [name for name in os.environ if name.startswith("DRUMLINE_")]:
+            patch.delenv(name)
+        patch.setenv("DRUMLINE_DIR", str(tmp_path_factory.mktemp("no-cluster")))
+        yield
+
+
+@contextlib.contextmanager
+def _cluster_maker(tmp_path_factory):
+    with contextlib.ExitStack() as stack:
+
+        def make(up=True, **options):
+            cluster = stack.enter_context(contextlib.closing(Cluster(tmp_path_factory.mktemp("test"))))
+            return cluster.up(**SMALL | options) if up else cluster
+
+        yield make
+
+
+@pytest.fixture
+def make_cluster(tmp_path_factory):
+    """`make_cluster(nodes=, slots=, memory=, controllers=)` starts a cluster for this test alone."""
+    with _cluster_maker(tmp_path_factory) as make:
+        yield make
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    """Three nodes of two slots, which the test may break."""
+    return make_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """Three nodes of two slots for a whole file, whose tests must leave them healthy."""
+    with _cluster_maker(tmp_path_factory) as make:
+        yield make()
+
+
+@pytest.fixture(scope="module")
+def connected(shared_cluster):
+    """Connects the test process itself to `shared_cluster`, so that tests can call `dl.*` directly."""
+    import drumline as dl
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("DRUMLINE_DIR", str(shared_cluster.dir))
+        with dl.connect():
+            yield shared_cluster

@@ -1,0 +1,152 @@
+"""A real cluster, driven only through the command line, signals and its folders, as a user could."""
+
+import itertools
+import json
+import os
+import shutil
+import signal
+import sys
+import textwrap
+from pathlib import Path
+
+from tests.support.processes import Program, clean_environment, kill_group
+from tests.support.waiting import PATIENCE_S, wait_for
+
+
+class Cluster:
+    """Machines are named by id: nodes "n0", "n1", ... and controllers "c0", "c1", ..."""
+
+    def __init__(self, root):
+        self.dir = Path(root) / "cluster"
+        self.work = Path(root) / "work"  # Programs are written and run here.
+        self.work.mkdir(parents=True)
+        self.env = clean_environment(DRUMLINE_DIR=self.dir)
+        self._programs = []
+        self._serials = itertools.count()
+
+    # The command line.
+
+    def start_cli(self, *arguments, env=None):
+        return self._launch([sys.executable, "-P", "-m", "drumline", *arguments], env)
+
+    def cli(self, *arguments, check=True, timeout=180, env=None):
+        return self.start_cli(*arguments, env=env).wait(timeout, check)
+
+    def json(self, *arguments):
+        return json.loads(self.cli(*arguments, "--json").stdout)
+
+    def up(self, **options):
+        """Start it, or restart whatever is down."""
+        self.cli("up", *(f"--{name}={value}" for name, value in options.items()))
+        return self
+
+    def down(self):
+        self.cli("down")
+
+    def status(self):
+        return self.json("status")
+
+    def wait_for_status(self, condition, what="the status", timeout=PATIENCE_S):
+        """Return the first true value of `condition(status)`."""
+        return wait_for(lambda: condition(self.status()), what, timeout)
+
+    def wait_for_node(self, id, state):
+        self.wait_for_status(
+            lambda status: any(node["id"] == id and node["state"] == state for node in status["nodes"]),
+            f"{id} to be {state}",
+        )
+
+    def leader(self):
+        return self.wait_for_status(lambda status: [c["id"] for c in status["controllers"] if c["leader"]])[0]
+
+    # Programs.
+
+    def write(self, source, name=None):
+        """Save a program, or with a name a module beside it."""
+        path = self.work / (name or f"program_{next(self._serials)}.py")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(textwrap.dedent(source))
+        return path
+
+    def start(self, program, *arguments, env=None):
+        """Start a program, given as source text or as a `Path`."""
+        path = program if isinstance(program, Path) else self.write(program)
+        return self._launch([sys.executable, path, *arguments], env)
+
+    def run(self, program, *arguments, check=True, timeout=180, env=None):
+        return self.start(program, *arguments, env=env).wait(timeout, check)
+
+    # Faults. These need no leader.
+
+    def pid(self, id):
+        return json.loads((self.dir / "run" / f"{id}.pid").read_text())["pid"]
+
+    def disk(self, id):
+        return self.dir / ("controllers" if id.startswith("c") else "nodes") / id
+
+    def kill(self, *ids):
+        self.pause(*ids)  # So that none of them sees another die.
+        for id in ids:
+            kill_group(self.pid(id))
+
+    def pause(self, *ids):
+        for id in ids:
+            os.killpg(self.pid(id), signal.SIGSTOP)
+
+    def resume(self, *ids):
+        for id in ids:
+            os.killpg(self.pid(id), signal.SIGCONT)
+
+    def wipe(self, *ids):
+        """Kill the machines and remove their disks."""
+        self.kill(*ids)
+        for id in ids:
+            shutil.rmtree(self.disk(id))
+
+    def copy_disk(self, id):
+        """Return a copy of a running machine's disk at one instant, for `roll_back`."""
+        copy = self.work / f"disk-{id}-{next(self._serials)}"
+        self.pause(id)
+        try:
+            shutil.copytree(self.disk(id), copy, ignore=_sockets)
+        finally:
+            self.resume(id)
+        return copy
+
+    def roll_back(self, id, copy):
+        """Kill the machine and give it an old disk."""
+        self.wipe(id)
+        shutil.copytree(copy, self.disk(id))
+
+    # For the fixtures.
+
+    @property
+    def address(self):
+        """A value for $DRUMLINE_ADDRESS."""
+        return ",".join(json.loads((self.dir / "cluster.json").read_text())["controllers"])
+
+    @property
+    def token(self):
+        return (self.dir / "token").read_text().strip()
+
+    def log(self, id):
+        return (self.dir / "logs" / f"{id}.log").read_text(errors="replace")
+
+    def close(self):
+        """Stop everything. The end of each log is printed, which pytest shows only for a failure."""
+        for program in self._programs:
+            program.kill()
+        if self.dir.exists():
+            self.down()
+        for path in sorted(self.dir.glob("logs/*.log"))[:16]:
+            print(f"--- {path.name}", *self.log(path.stem).splitlines()[-30:], sep="\n")
+        for disks in ("controllers", "nodes"):  # pytest keeps its last few folders, and these are large.
+            shutil.rmtree(self.dir / disks, ignore_errors=True)
+
+    def _launch(self, command, env):
+        self._programs.append(program := Program(command, self.env | (env or {}), self.work))
+        return program
+
+
+def _sockets(folder, names):
+    return [name for name in names if Path(folder, name).is_socket()]

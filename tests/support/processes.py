@@ -1,0 +1,99 @@
+"""Processes as seen from outside, and programs whose output a test can follow."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import psutil
+
+from drumline.launch.processes import occupied_groups
+from tests.support.waiting import PATIENCE_S, wait_for
+
+
+def is_running(pid):
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def kill_group(pid):
+    """Return once no process of the group is left."""
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(pid, signal.SIGKILL)
+    wait_for(lambda: not occupied_groups([pid]), f"process group {pid} to end")
+
+
+def clean_environment(**variables):
+    """This process's environment, naming no cluster but the one in `variables`."""
+    kept = {name: value for name, value in os.environ.items() if not name.startswith("DRUMLINE_")}
+    return kept | {"PYTHONUNBUFFERED": "1"} | {name: str(value) for name, value in variables.items()}
+
+
+class Program:
+    """A running command, in a process group of its own. Its output goes to files, so it never blocks."""
+
+    def __init__(self, command, env, cwd):
+        self._files = Path(tempfile.mkdtemp(prefix="output-", dir=cwd))
+        with open(self._files / "stdout", "wb") as stdout, open(self._files / "stderr", "wb") as stderr:
+            self.process = subprocess.Popen(
+                [str(word) for word in command],
+                env=env,
+                cwd=cwd,
+                stdin=subprocess.DEVNULL,
+                stdout=stdout,
+                stderr=stderr,
+                start_new_session=True,
+                # A test run that was started in the background ignores Ctrl-C, and children inherit that.
+                preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+            )
+        self.pid = self.process.pid
+
+    @property
+    def stdout(self):
+        return (self._files / "stdout").read_text(errors="replace")
+
+    @property
+    def stderr(self):
+        return (self._files / "stderr").read_text(errors="replace")
+
+    @property
+    def output(self):
+        return self.stdout + self.stderr
+
+    @property
+    def returncode(self):
+        return self.process.poll()
+
+    def wait_for_output(self, text, timeout=PATIENCE_S):
+        with self._showing_output():
+            wait_for(lambda: self.returncode is not None or text in self.output, repr(text), timeout)
+            assert text in self.output, f"it ended with {self.returncode} and never printed {text!r}"
+        return self
+
+    def wait(self, timeout=180, check=True):
+        """With `check`, fail unless it ends with 0."""
+        with self._showing_output():
+            self.process.wait(timeout)
+            assert not check or self.returncode == 0, f"it ended with {self.returncode}"
+        return self
+
+    def interrupt(self):
+        """Press Ctrl-C."""
+        os.killpg(self.pid, signal.SIGINT)
+
+    def kill(self):
+        if self.returncode is None:
+            kill_group(self.pid)
+            self.process.wait()
+
+    @contextlib.contextmanager
+    def _showing_output(self):
+        try:
+            yield
+        except (AssertionError, subprocess.TimeoutExpired) as error:
+            error.add_note(f"{self.process.args}\n--- stdout\n{self.stdout}\n--- stderr\n{self.stderr}")
+            raise
