@@ -1,0 +1,86 @@
+"""Which cluster a program joins, and how its sessions end when it does."""
+
+import atexit
+import contextlib
+import os
+import sys
+import threading
+from functools import cache
+
+from drumline.core.context import current_worker, in_worker
+from drumline.core.failures import ExitWatch
+from drumline.core.session import Session, final_state
+from drumline.errors import Error
+from drumline.launch.discovery import find_cluster
+from drumline.launch.private import PrivateCluster
+from drumline.wire.nouns import Caller
+
+_sessions: list[Session] = []  # Innermost last.
+_lock = threading.RLock()
+
+
+def connect(
+    *, nodes: int | None = None, slots: int | None = None, memory: str | int | None = None
+) -> Session:
+    """Join a cluster, and return the session, which is also a context manager.
+
+    With no arguments this is the session that is already open, or else one on the cluster named by
+    `$DRUMLINE_DIR` or `$DRUMLINE_ADDRESS`, or else one on a private cluster. With any argument it is
+    always a new private cluster: `nodes` logical nodes, each with `slots` slots and a store of `memory`.
+    """
+    private = (nodes, slots, memory) != (None, None, None)
+    if _sessions and not private:
+        return _sessions[-1]
+    with _lock:
+        if _sessions and not private:
+            return _sessions[-1]
+        if in_worker():
+            if private:
+                raise Error("code in a worker cannot start a private cluster")
+            worker = current_worker()
+            session = Session(worker.controllers, worker.key, worker.caller, worker)
+        else:
+            _watch_exit()
+            if not private and (endpoint := find_cluster()):
+                session = Session(endpoint.addresses, endpoint.token.encode(), _submitted_as())
+            else:
+                session = _start_private(nodes, slots, memory)
+        _sessions.append(session)
+        session.at_close.callback(_sessions.remove, session)
+        return session
+
+
+def disconnect() -> None:
+    """Close the open session, if there is one. A program that just ends need not call this."""
+    if _sessions and not in_worker():
+        _sessions[-1].close()
+
+
+def _submitted_as() -> Caller | None:
+    if "DRUMLINE_JOB" not in os.environ:
+        return None
+    return Caller(os.environ["DRUMLINE_JOB"], int(os.environ["DRUMLINE_ATTEMPT"]))
+
+
+def _start_private(nodes: int | None, slots: int | None, memory: str | int | None) -> Session:
+    with contextlib.ExitStack() as unless_connected:
+        cluster = PrivateCluster(nodes, slots, memory)
+        unless_connected.callback(cluster.close)
+        print(f"Started a private Drumline cluster in {cluster.dir}", file=sys.stderr, flush=True)
+        session = Session(cluster.endpoint.addresses, cluster.endpoint.token.encode())
+        session.dir = cluster.dir
+        session.at_close.push(unless_connected.pop_all())
+    return session
+
+
+@cache
+def _watch_exit() -> None:
+    watch = ExitWatch()
+
+    def close_sessions() -> None:
+        for session in reversed(list(_sessions)):
+            session.close(final_state(watch.uncaught))
+
+    atexit.register(close_sessions)
+    # A forked child has no loop thread, and must not end its parent's job.
+    os.register_at_fork(after_in_child=_sessions.clear)

@@ -1,0 +1,57 @@
+"""Errors as users should read them: the first cause once, in their own frames."""
+
+import os
+import sys
+import traceback
+from types import TracebackType
+
+import drumline
+from drumline.errors import Error, TaskError
+
+_PACKAGE = os.path.dirname(drumline.__file__) + os.sep
+_PLUMBING = (_PACKAGE, "<frozen importlib.")
+
+
+def task_error(error: BaseException, where: str) -> TaskError:
+    """Describe an exception of user code, such as `where="rank 3"`. One that is already described stays."""
+    if isinstance(error, TaskError):
+        return error
+    return TaskError(f"{where} failed:\n\n{user_traceback(error)}")
+
+
+def user_traceback(error: BaseException) -> str:
+    report = traceback.TracebackException.from_exception(error)
+    _hide_plumbing(report)
+    return "".join(report.format()).rstrip()
+
+
+def _hide_plumbing(report: traceback.TracebackException) -> None:
+    report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(_PLUMBING)]
+    for other in (report.__cause__, report.__context__, *(report.exceptions or ())):
+        if other is not None:
+            _hide_plumbing(other)
+
+
+def print_uncaught(error: Error | KeyboardInterrupt) -> None:
+    """Show where the program called Drumline, and the error, without what lies beneath the call."""
+    frames = traceback.extract_tb(error.__traceback__)
+    own = [frame.filename.startswith(_PACKAGE) for frame in frames]
+    shown = traceback.StackSummary.from_list(frames[: own.index(True)] if True in own else frames)
+    heading = ["Traceback (most recent call last):\n"] if shown else []
+    sys.stderr.write("".join([*heading, *shown.format(), *traceback.format_exception_only(error)]))
+
+
+class ExitWatch:
+    """Notes the exception that ends the program, and prints Drumline's own briefly."""
+
+    def __init__(self) -> None:
+        self.uncaught: BaseException | None = None
+        self._previous_hook, sys.excepthook = sys.excepthook, self._on_uncaught
+
+    def _on_uncaught(self, kind: type[BaseException], error: BaseException, tb: TracebackType | None) -> None:
+        if not hasattr(sys, "ps1"):  # At a prompt, the program goes on.
+            self.uncaught = error
+        if isinstance(error, Error | KeyboardInterrupt):
+            print_uncaught(error)
+        else:
+            self._previous_hook(kind, error, tb)

@@ -1,0 +1,79 @@
+"""An event loop on a background thread, which the user's threads wait on."""
+
+import asyncio
+import contextlib
+import threading
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+import uvloop
+
+from drumline.errors import Error
+
+T = TypeVar("T")
+
+CLEANUP_TIMEOUT_S = 10.0
+
+
+class LoopThread:
+    def __init__(self) -> None:
+        self.loop = uvloop.new_event_loop()
+        self.failure: Error | None = None
+        self._waited_for: set[asyncio.Task[Any]] = set()
+        self._thread = threading.Thread(target=self.loop.run_forever, name="drumline", daemon=True)
+        self._thread.start()
+
+    def run(self, work: Coroutine[Any, Any, T], despite_failure: bool = False) -> T:
+        """Wait for a coroutine. Ctrl-C cancels it and waits for its cleanup; a second Ctrl-C does not."""
+        if threading.current_thread() is self._thread:
+            work.close()
+            raise RuntimeError("a blocking call was made on Drumline's own thread")
+        if self.failure and not despite_failure:
+            work.close()
+            raise self.fresh_failure()
+        started: list[asyncio.Task[T]] = []
+        done = threading.Event()
+
+        def start() -> None:
+            started.append(task := self.loop.create_task(work))
+            self._waited_for.add(task)
+            task.add_done_callback(self._waited_for.discard)
+            task.add_done_callback(lambda _: done.set())
+            if self.failure and not despite_failure:
+                task.cancel()
+
+        try:
+            self.loop.call_soon_threadsafe(start)
+            done.wait()
+        except BaseException:
+            self.loop.call_soon_threadsafe(lambda: [task.cancel() for task in started])
+            if done.wait(CLEANUP_TIMEOUT_S) and not started[0].cancelled():
+                started[0].exception()
+            raise
+        if self.failure and not despite_failure and (started[0].cancelled() or started[0].exception()):
+            raise self.fresh_failure()
+        return started[0].result()
+
+    def fresh_failure(self) -> Error:
+        assert self.failure
+        return type(self.failure)(*self.failure.args)
+
+    def fail(self, error: Error) -> None:
+        """On the loop: make every `run`, now and later, raise this."""
+        if self.failure is None:
+            self.failure = error
+            for task in self._waited_for:
+                task.cancel()
+
+    def stop(self) -> None:
+        self.run(self._cancel_the_rest(), despite_failure=True)
+        self.loop.call_soon_threadsafe(self.loop.stop)
+        self._thread.join()
+        self.loop.close()
+
+    async def _cancel_the_rest(self) -> None:
+        tasks = asyncio.all_tasks() - {asyncio.current_task()}
+        for task in tasks:
+            task.cancel()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(asyncio.gather(*tasks, return_exceptions=True), CLEANUP_TIMEOUT_S)

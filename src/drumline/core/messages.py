@@ -1,0 +1,46 @@
+"""Requests to a worker, from the program that leased it; and a worker's requests for the user's modules."""
+
+from msgspec import Struct
+
+from drumline.wire.frames import Request
+
+
+class Environment(Struct, frozen=True):
+    """What a worker needs to run a program's code as the program itself would."""
+
+    driver: str  # Serves the user's modules, and keeps the job's tasks, actors and refs.
+    working_dir: str | None
+    import_path: list[str]  # For compiled modules, which do not travel but may be on this machine too.
+    shadowing: list[str]  # The user's modules that are named like a standard one.
+    script: tuple[str, str] | None  # Path and text, for tracebacks.
+
+
+class Setup(Request[None]):
+    """The first request to a worker."""
+
+    environment: Environment
+
+
+class Construct(Request[None]):
+    """Build the worker's actor from a pickled class and arguments."""
+
+    payload: bytes
+
+
+class Invoke(Request[bytes]):
+    """Call a method of the worker's actor. Arguments and result are pickled."""
+
+    method: str
+    arguments: bytes
+
+
+class Module(Struct, frozen=True):
+    path: str | None  # None for a namespace package.
+    source: bytes
+    package_path: list[str] | None
+
+
+class FindModule(Request[Module | None]):
+    """The user's own module of this name, or None if it is installed or unknown."""
+
+    name: str

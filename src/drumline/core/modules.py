@@ -1,0 +1,154 @@
+"""The user's own modules reach workers on demand: a worker's import asks the driver for the source.
+
+So nothing is scanned or bundled, and lazy imports need no special care.
+"""
+
+import contextlib
+import linecache
+import os
+import site
+import sys
+import sysconfig
+from collections.abc import Sequence
+from importlib.abc import MetaPathFinder, SourceLoader
+from importlib.machinery import ModuleSpec, PathFinder
+from importlib.util import decode_source, find_spec
+from pathlib import Path
+from types import CodeType, ModuleType
+
+from drumline.core.messages import Environment, FindModule, Module
+from drumline.wire.channel import Channel
+
+
+def _installed_folders() -> tuple[str, ...]:
+    folders = [sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()]
+    return tuple(folder + os.sep for folder in folders)
+
+
+class ModuleLibrary:
+    """The driver's side. Each source is read once, so all workers of a run see the same code."""
+
+    def __init__(self) -> None:
+        self._installed = _installed_folders()
+        self._modules: dict[str, Module] = {}
+        for name, module in list(sys.modules.items()):
+            if name != "__main__" and type(module) is ModuleType and self._is_own(name, module.__dict__):
+                self.find(name)
+
+    def environment(self, driver: str) -> Environment:
+        working_dir = script = None
+        with contextlib.suppress(OSError):
+            working_dir = os.getcwd()
+        if path := getattr(sys.modules["__main__"], "__file__", None):
+            script = path, "".join(linecache.getlines(path))
+        import_path = [os.path.abspath(entry) for entry in sys.path if entry or working_dir]
+        return Environment(
+            driver,
+            working_dir,
+            [entry for entry in import_path if not (entry + os.sep).startswith(self._installed)],
+            [name for name in self._modules if name in sys.stdlib_module_names],
+            script,
+        )
+
+    def find(self, name: str) -> Module | None:
+        if name not in self._modules and (module := self._read(name)):
+            self._modules[name] = module
+        return self._modules.get(name)
+
+    def _is_own(self, name: str, attributes: dict[str, object]) -> bool:
+        path = attributes.get("__file__")
+        if name.partition(".")[0] == "drumline" or not isinstance(path, str):
+            return False
+        return path.endswith(".py") and not path.startswith(self._installed)
+
+    def _read(self, name: str) -> Module | None:
+        if name in sys.modules:
+            attributes = getattr(sys.modules[name], "__dict__", {})
+            path, folders = attributes.get("__file__"), attributes.get("__path__")
+        elif spec := self._locate(name):
+            path, folders = spec.origin, spec.submodule_search_locations
+        else:
+            # Test runners load a module by its path, and may leave out the packages above it.
+            has_children = any(loaded.startswith(name + ".") for loaded in list(sys.modules))
+            return Module(None, b"", []) if has_children else None
+        package_path = None if folders is None else [os.path.abspath(folder) for folder in folders]
+        if path is None and package_path is not None:
+            installed = any(folder.startswith(self._installed) for folder in package_path)
+            return None if installed else Module(None, b"", package_path)
+        if not self._is_own(name, {"__file__": path}):
+            return None
+        try:
+            return Module(os.path.abspath(path), Path(path).read_bytes(), package_path)
+        except OSError:
+            return None
+
+    def _locate(self, name: str) -> ModuleSpec | None:
+        """Search without importing anything."""
+        parent, _, child = name.rpartition(".")
+        if not parent:
+            return find_spec(name)
+        package = self.find(parent)
+        if package is None or not package.package_path:
+            return None
+        # By its last name alone, or a namespace package would look for its parent in `sys.modules`.
+        spec = PathFinder.find_spec(child, package.package_path)
+        if spec and spec.origin is None:
+            folders = [os.path.join(folder, child) for folder in package.package_path]
+            spec.submodule_search_locations = [folder for folder in folders if os.path.isdir(folder)]
+        return spec
+
+
+def _remember_lines(path: str, text: str) -> None:
+    """Let tracebacks show the code that ran, whatever is at that path on this machine."""
+    linecache.cache[path] = len(text), None, text.splitlines(keepends=True), path
+
+
+class _ShippedLoader(SourceLoader):
+    def __init__(self, path: str, source: bytes) -> None:
+        self._path, self._source = path, source
+
+    def get_filename(self, fullname: str) -> str:
+        return self._path
+
+    def get_data(self, path: str) -> bytes:
+        return self._source if path == self._path else Path(path).read_bytes()
+
+    def get_code(self, fullname: str) -> CodeType | None:
+        _remember_lines(self._path, decode_source(self._source))
+        return super().get_code(fullname)
+
+
+class _DriverFinder(MetaPathFinder):
+    def __init__(self, environment: Environment, key: bytes) -> None:
+        self._driver, self._key = environment.driver, key
+        self._standard = sys.stdlib_module_names - set(environment.shadowing)
+        self._shipped: set[str] = set()
+
+    def find_spec(
+        self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        parent = fullname.rpartition(".")[0]
+        if fullname in self._standard or (parent and parent not in self._shipped):
+            return None
+        # A connection for each import, since imports happen on any thread and in forked children.
+        with contextlib.closing(Channel.open(self._driver, self._key, timeout_s=None)) as channel:
+            module = channel.call(FindModule(fullname))
+        if module is None:
+            return None
+        self._shipped.add(fullname)
+        loader = _ShippedLoader(module.path, module.source) if module.path else None
+        spec = ModuleSpec(fullname, loader, origin=module.path)
+        spec.has_location = module.path is not None
+        spec.submodule_search_locations = module.package_path
+        return spec
+
+
+def adopt_environment(environment: Environment, key: bytes) -> None:
+    """The worker's side."""
+    if environment.working_dir:
+        with contextlib.suppress(OSError):
+            os.chdir(environment.working_dir)
+    if environment.script:
+        _remember_lines(*environment.script)
+    sys.path += [entry for entry in environment.import_path if entry not in sys.path]
+    sys.meta_path.insert(0, _DriverFinder(environment, key))

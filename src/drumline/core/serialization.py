@@ -1,0 +1,72 @@
+"""Pickling of code and values, with errors that say what could not travel."""
+
+import pickle
+import struct
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import cloudpickle
+
+from drumline.errors import Error
+
+ALIGNMENT = 64
+_COUNT = struct.Struct("<cI")
+_WITH_BUFFERS = b"B"  # A plain pickle starts with another byte.
+_PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes})
+
+
+class PicklingError(Error, TypeError):
+    """An object cannot be sent to another process."""
+
+
+def dumps(obj: object, what: str, on_buffer: Callable[[pickle.PickleBuffer], object] | None = None) -> bytes:
+    try:
+        data: bytes = cloudpickle.dumps(obj, protocol=5, buffer_callback=on_buffer)
+    except Exception as error:
+        raise PicklingError(
+            f"{what} cannot be pickled, so it cannot be sent to another process: {error}. "
+            "Create such objects inside the code that runs remotely"
+        ) from None
+    return data
+
+
+def loads(data: bytes | bytearray | memoryview) -> Any:
+    return pickle.loads(data)
+
+
+def is_plain(values: Sequence[object]) -> bool:
+    """Say whether `pickle` will do for all of them: it starts several times faster than `cloudpickle`."""
+    return _PLAIN_TYPES.issuperset(map(type, values))
+
+
+def pack(obj: object, what: str) -> list[bytes | memoryview]:
+    """Return pieces to concatenate. Arrays are not copied, and lie aligned so that `unpack` need not copy."""
+    if type(obj) in _PLAIN_TYPES:
+        return [pickle.dumps(obj, 5)]
+    buffers: list[pickle.PickleBuffer] = []
+    data = dumps(obj, what, buffers.append)
+    if not buffers:
+        return [data]
+    parts: list[bytes | memoryview] = [data, *(buffer.raw() for buffer in buffers)]
+    header = _COUNT.pack(_WITH_BUFFERS, len(parts)) + struct.pack(f"<{len(parts)}Q", *map(len, parts))
+    pieces: list[bytes | memoryview] = [header]
+    offset = len(header)
+    for part in parts:
+        padding = -offset % ALIGNMENT
+        pieces += bytes(padding), part
+        offset += padding + len(part)
+    return pieces
+
+
+def unpack(data: bytes | memoryview) -> Any:
+    """Rebuild an object. Its arrays are read-only views of `data`."""
+    if data[0] != _WITH_BUFFERS[0]:
+        return pickle.loads(data)
+    view, parts = memoryview(data), []
+    sizes = struct.Struct(f"<{_COUNT.unpack_from(view)[1]}Q")
+    offset = _COUNT.size + sizes.size
+    for size in sizes.unpack_from(view, _COUNT.size):
+        offset += -offset % ALIGNMENT
+        parts.append(view[offset : offset + size])
+        offset += size
+    return pickle.loads(parts[0], buffers=parts[1:])
