@@ -128,3 +128,9 @@ class ReadLog(Request[bytes]):
 
     caller: Caller
     offset: int
+
+
+class ListParts(Request[list[Part]]):
+    """The digest and size of each part of a bundle. Raises `DataLostError` if it is not here."""
+
+    bundle: Bundle

@@ -1,0 +1,164 @@
+"""A node: connects its store, workers, vault and drivers to the controller and to programs."""
+
+import os
+import socket
+import time
+
+import msgspec
+
+from drumline.node import linux
+from drumline.node.attempts import Attempts
+from drumline.node.config import NodeConfig
+from drumline.node.drivers import Drivers
+from drumline.node.folder import NodeFolder
+from drumline.node.forker import Forker
+from drumline.node.membership import Membership
+from drumline.node.processes import Processes
+from drumline.node.store.service import StoreService
+from drumline.node.vault import Vault
+from drumline.node.warm_parent import Fork
+from drumline.node.workers import Workers
+from drumline.wire.auth import Gate
+from drumline.wire.control_messages import CopyLost, Heartbeat, LeaseEnded, Register
+from drumline.wire.node_messages import (
+    Assign,
+    CopyBundle,
+    HoldBundle,
+    ListParts,
+    NoteCommit,
+    PruneBundles,
+    ReadPart,
+)
+from drumline.wire.nouns import Caller, Lease, NodeInfo
+from drumline.wire.pool import ConnectionPool
+from drumline.wire.rpc import Connection, Routes, serve, spawn
+from drumline.wire.sockets import split_address
+from drumline.wire.versions import installed_versions
+
+# Beside a store this large, a warm parent's memory is of no account.
+STAY_WARM_STORE_BYTES = 128 * 10**6
+
+
+def _advertised_host(config: NodeConfig) -> str:
+    if config.advertise or config.host != "0.0.0.0":
+        return config.advertise or config.host
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:  # Sends nothing: it only picks the route.
+        probe.connect(split_address(config.controllers[0]))
+        return str(probe.getsockname()[0])
+
+
+class Node:
+    def __init__(self, config: NodeConfig, folder: NodeFolder, key: bytes) -> None:
+        self._config, self._folder = config, folder
+        self._advertise = _advertised_host(config)
+        self._attempts = Attempts()
+        self._last_assignment = (-1, -1)
+        self._membership = membership = Membership(self, folder, config.controllers, key)
+        self._processes = Processes()
+        forker = Forker(self._processes, stay_warm=config.store_capacity >= STAY_WARM_STORE_BYTES)
+        forker.expect_work(False)
+        self._versions = installed_versions()
+        self._store = StoreService(
+            folder.store, config.store_capacity, key, config.host, self._advertise, self._check_caller
+        )
+        self._workers = Workers(
+            forker, self._fork_order, self._check_caller, lambda lease: membership.notify(LeaseEnded(lease))
+        )
+        pool = ConnectionPool(key)
+        self._vault = Vault(
+            folder.vault, self._store.fetch, pool, lambda bundle: membership.notify(CopyLost(bundle))
+        )
+        self._drivers = Drivers(config, folder, self._processes, pool, membership.call)
+
+        membership.obey(Assign, self._assign)
+        membership.obey(NoteCommit, lambda order: self._vault.note_commit(order.bundle, order.revision))
+        membership.obey(
+            CopyBundle, lambda order: self._vault.copy(order.bundle, order.revision, order.holders)
+        )
+        membership.obey(PruneBundles, lambda order: self._vault.prune(order.owner, order.keep))
+        self._routes = Routes()
+        self._routes.add(HoldBundle, self._hold_bundle)
+        self._routes.add(ReadPart, self._read_part)
+        self._routes.add(ListParts, lambda _, request: self._vault.list_parts(request.bundle))
+        self._store.add_routes(self._routes)
+        self._workers.add_routes(self._routes)
+        self._drivers.add_routes(self._routes)
+        self._gate = Gate(key, config.host, config.port, self._advertise)
+        self._info = NodeInfo(
+            id=config.id,
+            incarnation=0,
+            address=self._gate.address,
+            store_address=self._store.address,
+            host=linux.machine_name(),
+            slots=config.slots,
+            store_capacity=config.store_capacity,
+        )
+
+    async def run(self) -> None:
+        """Serve until cancelled, and then leave no process or spill file."""
+        try:
+            self._vault.load()
+            serve(self._gate, self._routes)
+            spawn(self._vault.scrub_forever())
+            await self._membership.keep()
+        finally:
+            await self._processes.kill_all()
+            self._store.close()
+
+    def registration(self) -> Register:
+        self._last_assignment = (-1, -1)
+        return Register(
+            node=self._info,
+            pid=os.getpid(),
+            dir=str(self._folder.path),
+            versions=self._versions,
+            cluster=self._folder.allegiance.cluster,
+            highest_term=self._folder.allegiance.highest_term,
+            leases=self._workers.leases,
+            drivers=self._drivers.callers,
+            copies=self._vault.copies,
+        )
+
+    def on_registered(self, request: Register, incarnation: int) -> None:
+        if incarnation != request.node.incarnation:
+            # Only what the old incarnation ran: the new one's first assignment may be here already.
+            for lease in request.leases:
+                self._workers.end(lease.id)
+            for caller in request.drivers:
+                self._drivers.end(caller)
+            self._info = msgspec.structs.replace(self._info, incarnation=incarnation)
+
+    def heartbeat(self) -> Heartbeat:
+        return Heartbeat(self._store.stored_bytes, self._store.spilled_bytes)
+
+    def on_heartbeat_answered(self) -> None:
+        if self._attempts.forget_unannounced(time.monotonic()):
+            self._drop_ended_jobs()
+
+    def _assign(self, order: Assign) -> None:
+        if (order.term, order.version) < self._last_assignment:
+            return
+        self._last_assignment = order.term, order.version
+        self._attempts.announce(order.attempts)
+        self._workers.assign(order.leases)
+        self._drivers.assign(order.drivers)
+        self._drop_ended_jobs()
+
+    def _drop_ended_jobs(self) -> None:
+        self._store.keep_only_jobs(jobs := self._attempts.jobs)
+        self._folder.keep_only_jobs(jobs)
+
+    def _check_caller(self, caller: Caller) -> None:
+        self._attempts.check(caller, time.monotonic())
+
+    def _fork_order(self, lease: Lease) -> Fork:
+        scratch = str(self._folder.scratch_of(lease.caller.job))
+        return Fork(self._info, lease, self._config.controllers, self._config.host, self._advertise, scratch)
+
+    async def _hold_bundle(self, _: Connection, request: HoldBundle) -> None:
+        if request.caller:
+            self._check_caller(request.caller)
+        await self._vault.hold(request.bundle, request.parts)
+
+    async def _read_part(self, _: Connection, request: ReadPart) -> bytes:
+        return await self._vault.read(request.bundle, request.digest, request.offset, request.length)

@@ -1,0 +1,142 @@
+"""Runs submitted programs, keeps their logs, and reports how they end."""
+
+import asyncio
+import contextlib
+import io
+import logging
+import shutil
+import signal
+import sys
+import zipfile
+from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
+
+from drumline.errors import Error
+from drumline.node import disk, linux
+from drumline.node.bundle_client import read_part
+from drumline.node.config import NodeConfig
+from drumline.node.environment import driver_environment
+from drumline.node.folder import NodeFolder
+from drumline.node.processes import Exit, Process, Processes
+from drumline.wire.control_messages import DriverEnded
+from drumline.wire.node_messages import DriverOrder, ReadLog
+from drumline.wire.nouns import Caller
+from drumline.wire.pool import ConnectionPool
+from drumline.wire.rpc import Connection, Routes, spawn
+
+log = logging.getLogger(__name__)
+
+LOG_CHUNK_BYTES = 2**20
+LOGS_KEPT = 200
+FAILED_START_PAUSE_S = 1.0
+_OUTSIDE_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
+
+
+def _reported_code(outcome: Exit) -> int | None:
+    """None starts the program again. A crash of its own gets the code that a shell would give."""
+    if -outcome.code in _OUTSIDE_SIGNALS:
+        return None
+    return outcome.code if outcome.code >= 0 else 128 - outcome.code
+
+
+def _unpack(archive: bytes, target: Path) -> None:
+    with zipfile.ZipFile(io.BytesIO(archive)) as files:
+        files.extractall(target)
+
+
+def _read_log(path: Path, offset: int) -> bytes:
+    try:
+        with path.open("rb") as file:
+            file.seek(offset)
+            return file.read(LOG_CHUNK_BYTES)
+    except FileNotFoundError:
+        return b""
+
+
+def _begin_log(path: Path, in_use: set[Path]) -> None:
+    path.parent.mkdir(exist_ok=True)
+    with contextlib.suppress(FileNotFoundError):  # Another driver's start is trimming them too.
+        for old in sorted(set(path.parent.iterdir()) - in_use, key=lambda p: p.stat().st_mtime)[:-LOGS_KEPT]:
+            old.unlink()
+    path.write_bytes(b"")
+
+
+class _Driver:
+    def __init__(self) -> None:
+        self.process: Process | None = None
+        self.reported = False
+
+
+class Drivers:
+    def __init__(
+        self,
+        config: NodeConfig,
+        folder: NodeFolder,
+        processes: Processes,
+        pool: ConnectionPool,
+        report: Callable[[DriverEnded], Awaitable[None]],
+    ) -> None:
+        self._config, self._folder = config, folder
+        self._processes, self._pool, self._report = processes, pool, report
+        self._assigned: dict[Caller, _Driver] = {}  # An ended one stays, so that it is not started twice.
+
+    @property
+    def callers(self) -> list[Caller]:
+        """Includes those whose end no leader has heard of, or a new leader would start them again."""
+        return [caller for caller, driver in self._assigned.items() if not driver.reported]
+
+    def add_routes(self, routes: Routes) -> None:
+        routes.add(ReadLog, self._read_log)
+
+    def assign(self, orders: Iterable[DriverOrder]) -> None:
+        wanted = {order.caller: order for order in orders}
+        for caller in self._assigned.keys() - wanted.keys():
+            self.end(caller)
+        for caller, order in wanted.items():
+            if caller not in self._assigned:
+                self._assigned[caller] = _Driver()
+                spawn(self._run(order, self._assigned[caller]))
+
+    def end(self, caller: Caller) -> None:
+        if (driver := self._assigned.pop(caller, None)) and driver.process:
+            driver.process.kill()
+
+    def _log_of(self, caller: Caller) -> Path:
+        return self._folder.logs / Path(f"{caller.job}.{caller.attempt}.log").name
+
+    def _read_log(self, _: Connection, request: ReadLog) -> Awaitable[bytes]:
+        return disk.off_loop(_read_log, self._log_of(request.caller), request.offset)
+
+    async def _run(self, order: DriverOrder, driver: _Driver) -> None:
+        try:
+            code = await self._run_process(order, driver)
+        except (Error, OSError, ValueError, zipfile.BadZipFile) as error:
+            problem = f"node {self._config.id} could not start {order.program.script}: {error}"
+            log.error("%s", problem)
+            with contextlib.suppress(OSError):
+                await disk.off_loop(self._log_of(order.caller).write_text, f"drumline: {problem}\n")
+            await asyncio.sleep(FAILED_START_PAUSE_S)
+            code = None
+        with contextlib.suppress(Error):  # A refusal is an answer too: the attempt was over already.
+            await self._report(DriverEnded(order.caller, code))
+        driver.reported = True
+
+    async def _run_process(self, order: DriverOrder, driver: _Driver) -> int | None:
+        caller, program, log_path = order.caller, order.program, self._log_of(order.caller)
+        home = self._folder.scratch_of(caller.job) / f"program.{caller.attempt}"
+        await disk.off_loop(_begin_log, log_path, set(map(self._log_of, self._assigned)))
+        archive = await read_part(self._pool, order.holders, program.bundle, program.bundle.root)
+        await disk.off_loop(_unpack, archive, home)
+        if self._assigned.get(caller) is not driver:
+            await disk.off_loop(shutil.rmtree, home, True)
+            return None
+        with log_path.open("ab") as output:
+            driver.process = self._processes.start(
+                [sys.executable, str(home / program.script), *program.arguments],
+                cwd=program.working_dir if Path(program.working_dir).is_dir() else home,
+                env=driver_environment(self._config.controllers, self._config.id, caller),
+                stdout=output,
+                stderr=output,
+                preexec_fn=linux.adopt_orphans,
+            )
+        return _reported_code(await driver.process.ended)

@@ -1,0 +1,30 @@
+"""The environment variables of workers and submitted drivers."""
+
+import os
+from collections.abc import Sequence
+
+from drumline.wire.nouns import Caller
+
+# A recomputed block, or a successor's plan, must not depend on the order of a set of strings.
+_REPEATABLE = {"PYTHONHASHSEED": "0"}
+_PLAIN_OUTPUT = {"PYTHONUNBUFFERED": "1", "PYTHONIOENCODING": "utf-8:backslashreplace"}
+_ONE_THREAD = dict.fromkeys(
+    ("POLARS_MAX_THREADS", "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1"
+)
+_ALLOCATORS = {
+    "JE_ARROW_MALLOC_CONF": "background_thread:false",
+}
+
+
+def worker_environment() -> dict[str, str]:
+    return _REPEATABLE | _ALLOCATORS | dict(os.environ) | _PLAIN_OUTPUT | _ONE_THREAD
+
+
+def driver_environment(controllers: Sequence[str], node: str, caller: Caller) -> dict[str, str]:
+    job = {
+        "DRUMLINE_ADDRESS": ",".join(controllers),
+        "DRUMLINE_JOB": caller.job,
+        "DRUMLINE_ATTEMPT": str(caller.attempt),
+        "DRUMLINE_NODE": node,
+    }
+    return _REPEATABLE | dict(os.environ) | _PLAIN_OUTPUT | job

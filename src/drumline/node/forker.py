@@ -1,0 +1,84 @@
+"""The node's side of the warm parent: starts it when needed, and has it fork workers."""
+
+import asyncio
+import contextlib
+import socket
+import sys
+
+import msgspec
+
+from drumline.errors import WorkerCrashedError
+from drumline.node.environment import worker_environment
+from drumline.node.processes import Process, Processes
+from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork, Reap
+from drumline.wire.node_messages import WorkerInfo
+
+IDLE_PARENT_S = 10.0
+
+
+class _Parent:
+    def __init__(self, processes: Processes) -> None:
+        self.sock, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self.sock.setblocking(False)
+        with theirs:
+            command = [sys.executable, "-P", "-m", "drumline.node.warm_parent", str(theirs.fileno())]
+            self.process = processes.start(command, env=worker_environment(), pass_fds=[theirs.fileno()])
+
+    def reap(self, pid: int) -> None:
+        with contextlib.suppress(OSError):  # If it has ended, its workers have passed to the node.
+            self.sock.send(msgspec.msgpack.encode(Reap(pid)))
+
+    async def fork(self, order: Fork, outputs: list[int]) -> WorkerInfo | str:
+        socket.send_fds(self.sock, [msgspec.msgpack.encode(order)], outputs)
+        answer = await asyncio.get_running_loop().sock_recv(self.sock, MAX_MESSAGE_BYTES)
+        if not answer:
+            raise ConnectionError
+        forked: WorkerInfo | str = msgspec.msgpack.decode(answer, type=WorkerInfo | str)
+        return forked
+
+
+class Forker:
+    """With `stay_warm` the parent always runs. Without, an idle node is spared its memory."""
+
+    def __init__(self, processes: Processes, stay_warm: bool) -> None:
+        self._processes = processes
+        self._stay_warm = stay_warm
+        self._parent: _Parent | None = None
+        self._turn = asyncio.Lock()
+        self._idle_timer: asyncio.TimerHandle | None = None
+
+    def expect_work(self, expected: bool) -> None:
+        if expected and self._idle_timer:
+            self._idle_timer.cancel()
+            self._idle_timer = None
+        if expected or self._stay_warm:
+            with contextlib.suppress(OSError):  # `fork` tries again, and has someone to tell.
+                self._running_parent()
+        elif self._parent and not self._idle_timer:
+            self._idle_timer = asyncio.get_running_loop().call_later(IDLE_PARENT_S, self._retire_parent)
+
+    async def fork(self, order: Fork, outputs: list[int]) -> tuple[WorkerInfo, Process]:
+        async with self._turn:
+            try:
+                parent = self._running_parent()
+                forked = await parent.fork(order, outputs)
+                if isinstance(forked, WorkerInfo):
+                    process = self._processes.watch(forked.pid)
+                    process.ended.add_done_callback(lambda _: parent.reap(process.pid))
+                    return forked, process
+            except ConnectionError:
+                self._retire_parent()
+                forked = "the process that forks them ended; see the node's log"
+            except OSError as error:
+                forked = str(error)
+        raise WorkerCrashedError(f"node {order.node.id} could not start a worker: {forked}")
+
+    def _running_parent(self) -> _Parent:
+        if self._parent is None or self._parent.process.ended.done():
+            self._parent = _Parent(self._processes)
+        return self._parent
+
+    def _retire_parent(self) -> None:
+        if self._parent:
+            self._parent.process.kill()
+        self._parent = None

@@ -1,0 +1,69 @@
+"""The kernel features that tie a node's processes together."""
+
+import contextlib
+import ctypes
+import fcntl
+import os
+import signal
+from pathlib import Path
+
+_PR_SET_CHILD_SUBREAPER = 36
+_prctl = ctypes.CDLL(None).prctl
+
+
+def end_group_with_this_process() -> None:
+    """Lead a process group that the kernel kills when this process ends, however it ends.
+
+    Closing one end of a pipe signals the owner of the other end. The owner is made the group, and the
+    signal SIGKILL. Both ends are armed, since they close in no promised order.
+    """
+    if os.getpgrp() != os.getpid():
+        os.setpgid(0, 0)
+    for end in os.pipe():
+        fcntl.fcntl(end, fcntl.F_SETOWN, -os.getpid())
+        fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
+
+
+def adopt_orphans() -> None:
+    """Become the parent of any descendant whose own parent ends. This lasts across `exec`."""
+    _prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+
+
+def volunteer_for_oom_kill() -> None:
+    """Have the kernel kill this process, which can be retried, before the node or the machine's others."""
+    with contextlib.suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_text("800")
+
+
+def oom_kills() -> int:
+    """How many processes this machine has killed for memory."""
+    _, found, rest = Path("/proc/vmstat").read_text().partition("\noom_kill ")
+    return int(rest.split()[0]) if found else 0
+
+
+def child_pids() -> list[int]:
+    """The main thread's children, which include all adopted orphans."""
+    return [int(pid) for pid in Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()]
+
+
+def _stat_field(pid: int, number: int) -> bytes:
+    """A field of /proc/PID/stat, as proc(5) numbers them. The name before it may hold spaces."""
+    with open(f"/proc/{pid}/stat", "rb", buffering=0) as stat:
+        return stat.read().rpartition(b")")[2].split()[number - 3]
+
+
+def is_stopped(pid: int) -> bool:
+    """Say whether a signal stopped the process. One that a debugger or profiler holds does not count."""
+    return _stat_field(pid, 3) == b"T"
+
+
+def exit_code_of(pid: int) -> int:
+    """The exit code of a process that has ended but is not yet reaped; negative for a signal."""
+    return os.waitstatus_to_exitcode(int(_stat_field(pid, 52)))
+
+
+def machine_name() -> str:
+    """The same for all processes of one running kernel. Cloned machines often share a host name."""
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text()
+    return f"{os.uname().nodename}/{boot_id[:8]}"

@@ -1,0 +1,54 @@
+"""The node's process, from start to exit."""
+
+import asyncio
+import logging
+import os
+import resource
+import signal
+from pathlib import Path
+from typing import NoReturn
+
+import uvloop
+
+from drumline.errors import Error
+from drumline.node import linux
+from drumline.node.config import NodeConfig
+from drumline.node.daemon import Node
+from drumline.node.folder import NodeFolder
+
+log = logging.getLogger(__name__)
+
+SHUTDOWN_S = 3.0
+
+
+async def _serve(config: NodeConfig, key: bytes) -> None:
+    loop, stop = asyncio.get_running_loop(), asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(number, stop.set)
+    if (lifeline := config.lifeline_fd) is not None:
+        loop.add_reader(lifeline, lambda: (loop.remove_reader(lifeline), stop.set()))
+    node = Node(config, NodeFolder(Path(config.dir).resolve()), key)
+    running = asyncio.create_task(node.run())
+    running.add_done_callback(lambda _: stop.set())
+    await stop.wait()
+    if running.cancel():
+        await asyncio.wait([running], timeout=SHUTDOWN_S)
+    else:
+        running.result()
+
+
+def run(config: NodeConfig) -> NoReturn:
+    """Be a node until SIGTERM, SIGINT or the lifeline's end. The whole process group ends with it."""
+    name = config.id.replace("%", "%%")
+    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
+    linux.end_group_with_this_process()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    try:
+        if not (token := os.environ.get("DRUMLINE_TOKEN")):
+            raise Error("set $DRUMLINE_TOKEN to the cluster's token")
+        uvloop.new_event_loop().run_until_complete(_serve(config, token.encode()))
+    except (Error, OSError) as error:
+        log.error("the node cannot run: %s", error)
+        os._exit(1)
+    os._exit(0)  # Without waiting for a thread that is stuck on the disk.

@@ -1,0 +1,129 @@
+"""The node's standing with the leading controller: registration, heartbeats, and whose orders count."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, Protocol
+
+from drumline.errors import Error
+from drumline.node.folder import NodeFolder
+from drumline.wire.auth import WrongKeyError
+from drumline.wire.control_messages import Heartbeat, Leader, NotLeaderError, Register
+from drumline.wire.frames import ConnectionLostError, FencedError, R, Request
+from drumline.wire.leader import LeaderLink
+from drumline.wire.rpc import Connection, Routes
+
+log = logging.getLogger(__name__)
+
+REFUSED_RETRY_S = 1.0
+
+
+class Member(Protocol):
+    def registration(self) -> Register: ...
+    def on_registered(self, request: Register, incarnation: int) -> None: ...
+    def heartbeat(self) -> Heartbeat: ...
+    def on_heartbeat_answered(self) -> None: ...
+
+
+class _HeartbeatLink(LeaderLink):
+    """The heartbeat doubles as the link's ping, which halves the idle load on the leader."""
+
+    beat: Callable[[Connection], Awaitable[None]]
+
+    async def _ping(self, connection: Connection) -> None:
+        await self.beat(connection)
+
+
+class Membership:
+    def __init__(self, member: Member, folder: NodeFolder, controllers: Sequence[str], key: bytes) -> None:
+        self._member, self._folder, self._controllers, self._key = member, folder, controllers, key
+        self._orders = Routes()
+        self._leader: Connection | None = None
+        self._link: LeaderLink | None = None
+        self._has_joined = False
+        self._last_refusal = ""
+
+    def obey(self, order_type: type[Request[Any]], handler: Callable[[Any], object]) -> None:
+        """Handle an order if it comes from the leader that the node follows, in its highest term."""
+
+        def fenced(connection: Connection, order: Any) -> object:
+            if connection is not self._leader or order.term < self._folder.allegiance.highest_term:
+                raise FencedError(f"the node does not follow the controller of term {order.term}")
+            return handler(order)
+
+        self._orders.add(order_type, fenced)
+
+    def notify(self, request: Request[None]) -> None:
+        """For news that the next registration would carry anyway."""
+        if self._leader:
+            self._leader.notify(request)
+
+    async def call(self, request: Request[R]) -> R:
+        """Repeat the request until a leader answers it, however long that takes."""
+        while True:
+            try:
+                if self._link:
+                    return await self._link.call(request, patience_s=None)
+            except WrongKeyError:
+                pass
+            await asyncio.sleep(REFUSED_RETRY_S)
+
+    async def keep(self) -> None:
+        """Runs until cancelled, unless the token is wrong from the start."""
+        while True:
+            self._link = link = _HeartbeatLink(self._controllers, self._key, self._orders, self._register)
+            link.beat = self._beat
+            try:
+                while True:
+                    closed = asyncio.Event()
+                    (await link.wait(patience_s=None)).on_close(closed.set)
+                    await closed.wait()
+            except WrongKeyError as error:
+                if not self._has_joined:
+                    raise
+                await self._wait_out(str(error))
+            finally:
+                link.close()
+
+    async def _register(self, connection: Connection, leader: Leader) -> None:
+        known = self._folder.allegiance
+        objection = None
+        if known.cluster not in (None, leader.cluster):
+            objection = f"{self._folder.path} belongs to cluster {known.cluster}, not {leader.cluster}"
+        elif leader.term < known.highest_term:
+            objection = f"the controller is in term {leader.term}, but term {known.highest_term} has begun"
+        else:
+            self._leader = None
+            await self._folder.follow(leader.cluster, leader.term)
+            self._leader = connection
+        # Sent despite an objection: it is how a controller with an old or empty disk finds that out.
+        request = self._member.registration()
+        try:
+            incarnation = await connection.call(request)
+        except (ConnectionLostError, NotLeaderError):
+            raise
+        except Error as error:
+            objection = objection or str(error)
+        if objection:
+            connection.abort()
+            await self._wait_out(objection)
+            raise NotLeaderError(objection)
+        log.info("joined as incarnation %d, in term %d", incarnation, leader.term)
+        self._has_joined, self._last_refusal = True, ""
+        self._member.on_registered(request, incarnation)
+
+    async def _beat(self, connection: Connection) -> None:
+        try:
+            await connection.call(self._member.heartbeat())
+        except (ConnectionLostError, NotLeaderError):
+            raise
+        except Error as error:
+            log.warning("registering again: %s", error)
+            raise ConnectionLostError(str(error)) from None
+        self._member.on_heartbeat_answered()
+
+    async def _wait_out(self, refusal: str) -> None:
+        if refusal != self._last_refusal:
+            log.error("cannot join: %s", refusal)
+        self._last_refusal = refusal
+        await asyncio.sleep(REFUSED_RETRY_S)

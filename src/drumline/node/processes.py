@@ -1,0 +1,111 @@
+"""Watches the node's processes: their ends, their stops, and whatever they leave running."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+from typing import Any, Literal, NamedTuple
+
+from drumline.node import linux
+
+STOP_CHECK_INTERVAL_S = 0.25
+STOP_CHECKS_BEFORE_KILL = 3
+
+Cause = Literal["exited", "memory", "stopped", "lease ended"]
+
+
+class Exit(NamedTuple):
+    cause: Cause
+    code: int  # Negative for a signal.
+
+    def describe(self) -> str:
+        if self.cause == "lease ended":
+            return "its lease ended"
+        if self.cause == "stopped":
+            return "its process was stopped by a signal, so its node killed it"
+        if self.cause == "memory":
+            return "its process was killed because the machine ran out of memory"
+        if self.code < 0:
+            return f"its process was ended by signal {-self.code} ({signal.strsignal(-self.code)})"
+        return f"its process exited with code {self.code}"
+
+
+class Process:
+    """A descendant that nobody reaps before `ended` is set, so its pid stays its own."""
+
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        self.ended: asyncio.Future[Exit] = asyncio.get_running_loop().create_future()
+        self._cause: Cause | None = None
+        self._checks_found_stopped = 0
+        self._oom_kills_before = linux.oom_kills()
+
+    def signal(self, number: int) -> None:
+        if not self.ended.done():
+            os.kill(self.pid, number)
+
+    def kill(self, cause: Cause = "lease ended") -> None:
+        self._cause = self._cause or cause
+        self.signal(signal.SIGKILL)
+
+    def kill_if_stopped(self) -> None:
+        # Checks are counted, not timed: while the whole node is paused there are none.
+        self._checks_found_stopped = self._checks_found_stopped + 1 if linux.is_stopped(self.pid) else 0
+        if self._checks_found_stopped >= STOP_CHECKS_BEFORE_KILL:
+            self.kill("stopped")
+
+    def note_end(self) -> None:
+        code = linux.exit_code_of(self.pid)
+        cause: Cause = "exited"
+        if code == -signal.SIGKILL:
+            cause = self._cause or ("memory" if linux.oom_kills() > self._oom_kills_before else "exited")
+        self.ended.set_result(Exit(cause, code))
+
+
+class Processes:
+    """Workers and drivers adopt their own orphans, so a child that the node does not know is a leftover."""
+
+    def __init__(self) -> None:
+        linux.adopt_orphans()
+        self._loop = asyncio.get_running_loop()
+        self._watched: dict[int, Process] = {}
+        self._next_check: asyncio.TimerHandle | None = None
+
+    def start(self, command: list[str], **options: Any) -> Process:
+        child = subprocess.Popen(command, stdin=subprocess.DEVNULL, **options)
+        child.returncode = 0  # Keeps `subprocess` from reaping it behind our back.
+        return self.watch(child.pid)
+
+    def watch(self, pid: int) -> Process:
+        if pid in self._watched:
+            return self._watched[pid]
+        pidfd = os.pidfd_open(pid)
+        self._watched[pid] = process = Process(pid)
+        self._loop.add_reader(pidfd, self._on_end, process, pidfd)
+        self._next_check = self._next_check or self._loop.call_later(STOP_CHECK_INTERVAL_S, self._check)
+        return process
+
+    async def kill_all(self) -> None:
+        while self._watched:
+            for process in self._watched.values():
+                process.kill()
+            await asyncio.wait([process.ended for process in self._watched.values()])
+
+    def _on_end(self, process: Process, pidfd: int) -> None:
+        self._loop.remove_reader(pidfd)
+        os.close(pidfd)
+        del self._watched[process.pid]
+        process.note_end()
+        with contextlib.suppress(ChildProcessError):  # A worker is the warm parent's to reap.
+            os.waitpid(process.pid, os.WNOHANG)
+        for pid in linux.child_pids():
+            if pid not in self._watched:
+                self.watch(pid).kill()
+
+    def _check(self) -> None:
+        self._next_check = (
+            self._loop.call_later(STOP_CHECK_INTERVAL_S, self._check) if self._watched else None
+        )
+        for process in self._watched.values():
+            process.kill_if_stopped()

@@ -1,0 +1,111 @@
+"""The process that workers are forked from. It imports the heavy libraries once, and never user code."""
+
+import contextlib
+import gc
+import os
+import socket
+import sys
+import traceback
+from collections.abc import Callable
+from importlib import import_module
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+from msgspec import Struct
+
+from drumline.node import linux
+from drumline.node.worker_start import WorkerStart
+from drumline.wire.auth import Gate
+from drumline.wire.node_messages import WorkerInfo
+from drumline.wire.nouns import Lease, NodeInfo
+
+# By name, because these lie above the node: only this process may load them.
+WORKER_MODULE = "drumline.core.worker"
+WARM_MODULES = ("numpy", "polars")
+MAX_MESSAGE_BYTES = 2**16
+
+
+class Fork(Struct, tag=True):
+    """Comes with the worker's stdout and stderr. The answer is a `WorkerInfo`, or why there is none."""
+
+    node: NodeInfo
+    lease: Lease
+    controllers: list[str]
+    host: str
+    advertise: str
+    scratch: str
+
+
+class Reap(Struct, tag=True):
+    """The node has read this worker's exit code."""
+
+    pid: int
+
+
+def serve(node: socket.socket, key: bytes) -> None:
+    gc.disable()
+    for name in WARM_MODULES:
+        import_module(name)
+    main = import_module(WORKER_MODULE).main
+    decoder = msgspec.msgpack.Decoder(Fork | Reap)
+    gc.freeze()  # A collection in a worker would otherwise copy every page that holds an object.
+    gc.enable()
+    while True:
+        message, outputs, _, _ = socket.recv_fds(node, MAX_MESSAGE_BYTES, 2)
+        if not message:
+            return
+        order = decoder.decode(message)
+        if isinstance(order, Reap):
+            os.waitpid(order.pid, 0)
+            continue
+        answer: WorkerInfo | str
+        try:
+            with contextlib.closing(Gate(key, order.host, advertise=order.advertise)) as gate:
+                if (pid := os.fork()) == 0:
+                    node.close()
+                    _be_worker(main, _start_of(order, key, gate), outputs)
+                answer = WorkerInfo(gate.address, pid)
+        except OSError as error:
+            answer = str(error)
+        for output in outputs:
+            os.close(output)
+        node.send(msgspec.msgpack.encode(answer))
+
+
+def _start_of(order: Fork, key: bytes, gate: Gate) -> WorkerStart:
+    return WorkerStart(
+        key,
+        gate,
+        order.node,
+        order.lease,
+        order.controllers,
+        order.host,
+        order.advertise,
+        Path(order.scratch),
+    )
+
+
+def _be_worker(main: Callable[[WorkerStart], object], start: WorkerStart, outputs: list[int]) -> NoReturn:
+    code = 1
+    try:
+        for output, target in zip(outputs, (1, 2), strict=True):
+            os.dup2(output, target)
+            os.close(output)
+        linux.adopt_orphans()
+        linux.volunteer_for_oom_kill()
+        if numpy_random := sys.modules.get("numpy.random"):
+            numpy_random.seed()  # Or every worker would draw the same numbers.
+        start.scratch.mkdir(parents=True, exist_ok=True)
+        main(start)
+        code = 0
+    except SystemExit as leaving:
+        code = leaving.code if isinstance(leaving.code, int) else int(leaving.code is not None)
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(code)  # Output is unbuffered, and the user's threads must not keep the slot.
+
+
+if __name__ == "__main__":
+    serve(socket.socket(fileno=int(sys.argv[1])), os.environ["DRUMLINE_TOKEN"].encode())

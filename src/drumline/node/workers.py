@@ -1,0 +1,168 @@
+"""Runs one worker for each lease that a program uses, and tells the program and controller of its end."""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Literal
+
+from drumline.errors import WorkerCrashedError
+from drumline.node.forker import Forker
+from drumline.node.leases import LeaseTable
+from drumline.node.output import OutputPipe
+from drumline.node.processes import Exit, Process
+from drumline.node.warm_parent import Fork
+from drumline.wire.frames import FencedError
+from drumline.wire.node_messages import (
+    SignalWorker,
+    StartWorker,
+    StopWorker,
+    WorkerEnded,
+    WorkerInfo,
+    WorkerOutput,
+)
+from drumline.wire.nouns import Caller, Lease
+from drumline.wire.rpc import Connection, Routes, spawn
+
+LEASE_ARRIVAL_S = 3.0
+MAX_UNSENT_OUTPUT_BYTES = 2**20
+
+Stream = Literal["stdout", "stderr"]
+STREAMS: tuple[Stream, ...] = ("stdout", "stderr")
+
+
+class _Worker:
+    def __init__(self, lease: Lease, listener: Connection) -> None:
+        self.lease = lease
+        self.listener = listener
+        self.started: asyncio.Future[WorkerInfo] = asyncio.get_running_loop().create_future()
+        self.process: Process | None = None
+
+    def open_output(self, stream: Stream, cleanup: contextlib.ExitStack) -> int:
+        """Return the end that the worker writes."""
+        ours, theirs = os.pipe()
+        cleanup.callback(OutputPipe(ours, partial(self._emit, stream), self._congested).close)
+        return theirs
+
+    def _emit(self, stream: Stream, lines: list[str]) -> None:
+        self.listener.notify(WorkerOutput(self.lease.id, stream, lines))
+
+    def _congested(self) -> bool:
+        return not self.listener.closed and self.listener.unsent_bytes > MAX_UNSENT_OUTPUT_BYTES
+
+
+class Workers:
+    def __init__(
+        self,
+        forker: Forker,
+        fork_order: Callable[[Lease], Fork],
+        check_caller: Callable[[Caller], None],
+        report_ended: Callable[[str], None],
+    ) -> None:
+        self._forker, self._fork_order = forker, fork_order
+        self._check_caller, self._report_ended = check_caller, report_ended
+        self._table = LeaseTable()
+        self._running: dict[str, _Worker] = {}
+        self._assigned = asyncio.Event()
+        self._expiry_timer: asyncio.TimerHandle | None = None
+
+    @property
+    def leases(self) -> list[Lease]:
+        return list(self._table.held.values())
+
+    def add_routes(self, routes: Routes) -> None:
+        routes.add(StartWorker, self._start)
+        routes.add(StopWorker, self._stop)
+        routes.add(SignalWorker, self._signal)
+
+    def assign(self, leases: Iterable[Lease]) -> None:
+        withdrawn, already_ended = self._table.assign(leases, time.monotonic())
+        for lease_id in withdrawn + already_ended:
+            self._vacate(lease_id)
+        self._assigned.set()
+        self._forker.expect_work(bool(self._table.held))
+        self._expire_unused()
+
+    def end(self, lease_id: str) -> None:
+        self._table.end(lease_id)
+        self._vacate(lease_id)
+        self._forker.expect_work(bool(self._table.held))
+
+    def _vacate(self, lease_id: str) -> None:
+        """The controller hears of the end only once the process is gone, and its slots are really free."""
+        if (worker := self._running.get(lease_id)) is None:
+            self._report_ended(lease_id)
+        elif worker.process:
+            worker.process.kill()
+
+    def _expire_unused(self) -> None:
+        now = time.monotonic()
+        for lease_id in self._table.expired(now):
+            self.end(lease_id)
+        if self._expiry_timer:
+            self._expiry_timer.cancel()
+        if (expiry := self._table.next_expiry()) is not None:
+            self._expiry_timer = asyncio.get_running_loop().call_later(expiry - now, self._expire_unused)
+
+    def _lease_of(self, caller: Caller, lease_id: str) -> Lease | None:
+        self._check_caller(caller)
+        lease = self._table.held.get(lease_id)
+        if lease and lease.caller != caller:
+            raise FencedError(f"lease {lease_id} belongs to another job or attempt")
+        return lease
+
+    async def _start(self, connection: Connection, request: StartWorker) -> WorkerInfo:
+        # The controller tells the node and the program at once, and the program may be the quicker.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LEASE_ARRIVAL_S):
+                while not (
+                    self._lease_of(request.caller, request.lease) or self._table.has_ended(request.lease)
+                ):
+                    self._assigned.clear()
+                    await self._assigned.wait()
+        if (lease := self._lease_of(request.caller, request.lease)) is None:
+            raise FencedError(f"lease {request.lease} has ended, or never reached its node")
+        if lease.id not in self._running:
+            self._table.use(lease.id)
+            self._running[lease.id] = _Worker(lease, connection)
+            spawn(self._run(self._running[lease.id]))
+        worker = self._running[lease.id]
+        worker.listener = connection
+        return await worker.started
+
+    def _stop(self, _: Connection, request: StopWorker) -> None:
+        self._lease_of(request.caller, request.lease)
+        self.end(request.lease)
+
+    def _signal(self, _: Connection, request: SignalWorker) -> None:
+        self._lease_of(request.caller, request.lease)
+        if (worker := self._running.get(request.lease)) and worker.process:
+            worker.process.signal(request.signal)
+
+    async def _run(self, worker: _Worker) -> None:
+        try:
+            outcome = await self._run_process(worker)
+            worker.listener.notify(WorkerEnded(worker.lease.id, outcome.cause, outcome.describe()))
+        except WorkerCrashedError as error:
+            worker.started.set_exception(error)
+        except OSError as error:
+            message = f"node {worker.lease.node} could not start a worker: {error}"
+            worker.started.set_exception(WorkerCrashedError(message))
+        del self._running[worker.lease.id]
+        self.end(worker.lease.id)
+
+    async def _run_process(self, worker: _Worker) -> Exit:
+        with contextlib.ExitStack() as cleanup:
+            outputs: list[int] = []
+            try:
+                outputs.extend(worker.open_output(stream, cleanup) for stream in STREAMS)
+                info, worker.process = await self._forker.fork(self._fork_order(worker.lease), outputs)
+            finally:
+                for output in outputs:
+                    os.close(output)
+            worker.started.set_result(info)
+            if worker.lease.id not in self._table.held:
+                worker.process.kill()
+            return await worker.process.ended
