@@ -48,15 +48,20 @@ def _unreachable(address: str, error: BaseException) -> BaseException:
     return error
 
 
+def introduce(sock: socket.socket, address: str, key: bytes) -> None:
+    """Do the caller's half of the handshake on a connected blocking socket."""
+    answer, expected = _answer(key, bytes(receive_exactly(sock, GREETING_BYTES)), address)
+    sock.sendall(answer)
+    _check(receive_exactly(sock, PROOF_BYTES), expected, address)
+
+
 def dial(address: str, key: bytes, timeout_s: float | None = DIAL_TIMEOUT_S) -> socket.socket:
     """Return an authenticated blocking socket."""
     sock = new_socket()
     try:
         sock.settimeout(timeout_s)
         sock.connect(split_address(address))
-        answer, expected = _answer(key, bytes(receive_exactly(sock, GREETING_BYTES)), address)
-        sock.sendall(answer)
-        _check(receive_exactly(sock, PROOF_BYTES), expected, address)
+        introduce(sock, address, key)
     except BaseException as error:
         sock.close()
         raise _unreachable(address, error) from None

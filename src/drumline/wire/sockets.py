@@ -5,7 +5,7 @@ import socket
 from collections.abc import Callable
 from typing import Any
 
-from drumline.wire.frames import ConnectionLostError
+from drumline.wire.frames import HEADER, ConnectionLostError, Header, parse_header
 
 LOOPBACK = "127.0.0.1"
 
@@ -82,3 +82,12 @@ async def send_async(sock: socket.socket, data: bytes | memoryview, silence_s: f
             rest = rest[sock.send(rest) :]
         except BlockingIOError:
             await _until_ready(sock, loop.add_writer, loop.remove_writer, silence_s)
+
+
+async def receive_frame_async(
+    sock: socket.socket, silence_s: float | None = None
+) -> tuple[Header, bytearray]:
+    await receive_into_async(sock, start := memoryview(bytearray(HEADER.size)), silence_s)
+    header = parse_header(start)
+    await receive_into_async(sock, memoryview(body := bytearray(header.body_bytes)), silence_s)
+    return header, body

@@ -12,14 +12,17 @@ from drumline.errors import Error
 from drumline.wire.frames import Request
 from drumline.wire.nouns import Caller
 
+SILENT_SOURCE_S = 3.0
+
 
 class Keep(IntEnum):
     """How much an object deserves memory. The lowest leaves first."""
 
     CACHED = 0  # A copy of another node's object: dropped, not spilled.
-    INTERMEDIATE = 1
-    VALUE = 2
-    ROWS = 3
+    RECOVERY = 1  # Read again only if something is lost.
+    INTERMEDIATE = 2
+    VALUE = 3
+    ROWS = 4
 
 
 class UnreadableError(Error):
@@ -68,3 +71,89 @@ class DemoteGroup(Request[None]):
     """Mark a group as kept only for recovery, so that it spills before anything else."""
 
     group: str
+
+
+# From a `Store` client. Its handles last until it releases them or its first connection closes.
+
+
+class Arena(Struct):
+    client: int
+    path: str  # Opens the arena on the node's host...
+    label: str  # ...if the link's target holds this.
+
+
+class Place(Struct, array_like=True):
+    handle: int
+    size: int
+    offset: int
+    file: str | None  # None for the arena.
+
+
+class OpenStore(Request[Arena]):
+    caller: Caller
+
+
+class Reserve(Request[Place | None]):
+    """None if `memory_only` and there is no room."""
+
+    client: int
+    size: int
+    keep: Keep
+    memory_only: bool
+
+
+class Seal(Request[ObjectInfo]):
+    client: int
+    handle: int
+    name: str
+    note: bytes
+
+
+class Pin(Request[Place]):
+    client: int
+    name: str
+    sources: list[str]
+
+
+class Gather(Request[Place]):
+    client: int
+    ranges: list[Range]
+
+
+class Release(Request[None]):
+    client: int
+    handle: int
+
+
+class WritePlace(Request[bool]):
+    """For a client on another host. False if the disk is full."""
+
+    client: int
+    handle: int
+    offset: int
+    data: bytes
+
+
+class ReadPlace(Request[bytes]):
+    client: int
+    handle: int
+    offset: int
+    length: int
+
+
+# To a store address. The raw bytes follow the reply.
+
+
+class ReadRanges(Request[list[int]]):
+    """Returns each range's length. A length of -1 asks for the whole object."""
+
+    ranges: list[Range]
+
+
+class ReadBuckets(Request[list[bytes]]):
+    """Returns each object's index entries for these buckets."""
+
+    group: str
+    keys: list[str]
+    start: int
+    stop: int

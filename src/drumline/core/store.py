@@ -1,0 +1,265 @@
+"""A process's client of its node's object store."""
+
+import contextlib
+import mmap
+import os
+import socket
+import time
+import weakref
+from collections import deque
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from drumline.core.shuffle_reads import BucketReader
+from drumline.errors import OutOfSpaceError
+from drumline.wire import buckets as layout
+from drumline.wire import store_messages as m
+from drumline.wire.channel import Channel
+from drumline.wire.frames import ConnectionLostError, R, Request
+from drumline.wire.idle import is_readable
+from drumline.wire.nouns import Caller, NodeInfo
+from drumline.wire.store_messages import Keep, ObjectInfo, Range
+
+# Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
+Buffer: TypeAlias = Any
+
+FULL_DISK_PATIENCE_S = 20.0
+FULL_DISK_RETRY_S = 0.25
+REMOTE_CHUNK_BYTES = 4 * 2**20
+MAX_WRITE_BUFFERS = 1024
+PADDING = bytes(8)
+
+
+def _as_bytes(buffer: Buffer) -> memoryview:
+    view = memoryview(buffer)
+    return view.cast("B") if view.nbytes else memoryview(b"")
+
+
+def _write_all(fd: int, offset: int, views: list[memoryview]) -> None:
+    """A system call fills fresh pages without a fault for each, and reports a full disk."""
+    for first in range(0, len(views), MAX_WRITE_BUFFERS):
+        rest = deque(views[first : first + MAX_WRITE_BUFFERS])
+        while rest:
+            written = os.pwritev(fd, list(rest), offset)
+            offset += written
+            while rest and written >= len(rest[0]):
+                written -= len(rest.popleft())
+            if written:
+                rest[0] = rest[0][written:]
+
+
+class _Pins:
+    """The connection that owns this process's pins. Views keep it open after their store is closed."""
+
+    def __init__(self, node: NodeInfo, key: bytes, caller: Caller) -> None:
+        self._channel, self._pid = Channel.open(node.address, key, timeout_s=None), os.getpid()
+        weakref.finalize(self, self._channel.close).atexit = False
+        arena = self._channel.call(m.OpenStore(caller))
+        self.client, self.arena_fd = arena.client, None
+        with contextlib.suppress(OSError):
+            if arena.label in os.readlink(arena.path):
+                self.arena_fd = os.open(arena.path, os.O_RDWR)
+                weakref.finalize(self, os.close, self.arena_fd).atexit = False
+                self.arena = mmap.mmap(self.arena_fd, 0, prot=mmap.PROT_READ)
+
+    def release(self, handle: int) -> None:
+        if os.getpid() == self._pid:  # A forked child must not unpin what its parent reads.
+            with contextlib.suppress(ConnectionLostError):
+                self._channel.notify(m.Release(self.client, handle))
+
+
+class Gathering:
+    """A read that the node performs while this process does something else."""
+
+    def __init__(self, store: "Store", channel: Channel, call_id: int) -> None:
+        self._store, self._channel, self._call_id = store, channel, call_id
+        self._outcome: memoryview | Exception | None = None
+
+    def fileno(self) -> int:
+        """Readable once `result` would not wait."""
+        return self._channel.fileno()
+
+    def done(self) -> bool:
+        return self._outcome is not None or is_readable(self._channel.sock)
+
+    def result(self) -> memoryview:
+        if self._outcome is None:
+            try:
+                with self._store._using(self._channel):
+                    place = self._channel.finish(m.Gather, self._call_id)
+                self._outcome = self._store._view(place)
+            except (m.UnreadableError, OutOfSpaceError) as error:
+                self._outcome = error
+        if isinstance(self._outcome, Exception):
+            raise self._outcome
+        return self._outcome
+
+    def cancel(self) -> None:
+        self._store._cancelled.append(self)
+
+
+class Store:
+    """Blocking and thread-safe, with no thread of its own. Shares the arena if the node is on this host.
+
+    Calls raise `ConnectionLostError` once the node has gone or the store is closed.
+    """
+
+    def __init__(self, node: NodeInfo, key: bytes, caller: Caller) -> None:
+        self.address = node.store_address
+        self._node, self._key, self._caller = node, key, caller
+        self._open_pins: _Pins | None = _Pins(node, key, caller)
+        self._idle: list[Channel] = []
+        self._busy: set[Channel] = set()
+        self._cancelled: list[Gathering] = []
+        self._buckets = BucketReader(key)
+
+    def put(self, name: str, buffers: Sequence[Buffer], keep: Keep, note: bytes = b"") -> ObjectInfo:
+        """Store the buffers back to back. If the name is taken, that object stays and is returned."""
+        views, pins = [view for view in map(_as_bytes, buffers) if view], self._pins
+        size, deadline = sum(map(len, views)), time.monotonic() + FULL_DISK_PATIENCE_S
+        while True:
+            for memory_only in (False, True):
+                if (place := self._call(m.Reserve(pins.client, size, keep, memory_only))) is None:
+                    continue
+                try:
+                    if self._write(place, views):
+                        return self._call(m.Seal(pins.client, place.handle, name, note))
+                except BaseException:
+                    pins.release(place.handle)
+                    raise
+                pins.release(place.handle)
+            if time.monotonic() > deadline:
+                raise OutOfSpaceError(
+                    f"node {self._node.id} has no room for {size:,} bytes: its store is full, and its disk "
+                    f"has refused writes for {FULL_DISK_PATIENCE_S:.0f} s. Free some disk space, or add nodes."
+                )
+            time.sleep(FULL_DISK_RETRY_S)
+
+    def put_buckets(
+        self, name: str, buckets: Sequence[Sequence[Buffer]], keep: Keep, note: bytes = b""
+    ) -> ObjectInfo:
+        """Store an indexed object, whose buckets `read_buckets` can read by range."""
+        views = [[_as_bytes(buffer) for buffer in bucket] for bucket in buckets]
+        sizes = [sum(map(len, bucket)) for bucket in views]
+        index = layout.build_index(sizes)
+        buffers: list[Buffer] = [index, PADDING[: -len(index) % 8]]
+        for bucket, size in zip(views, sizes, strict=True):
+            buffers += bucket
+            if size % 8:
+                buffers.append(PADDING[: -size % 8])
+        return self.put(name, buffers, keep, note)
+
+    def get(self, name: str, sources: Sequence[str] = ()) -> memoryview:
+        """Read in place, pinned until the view is collected. The node fetches a remote object once."""
+        return self._view(self._call(m.Pin(self._pins.client, name, list(sources))))
+
+    def read_buckets(
+        self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int
+    ) -> dict[str, list[memoryview]]:
+        """Read buckets `start` to `stop - 1` of each object, with one request to each source."""
+        return self._buckets.read(group, keys_by_source, start, stop)
+
+    def gather(self, ranges: Sequence[Range]) -> Gathering:
+        """Have the node read these ranges, back to back, into one temporary buffer."""
+        for gathering in [gathering for gathering in self._cancelled if gathering.done()]:
+            self._cancelled.remove(gathering)
+            with contextlib.suppress(m.UnreadableError, OutOfSpaceError):
+                gathering.result()
+        channel = self._channel()
+        return Gathering(self, channel, channel.begin(m.Gather(self._pins.client, list(ranges))))
+
+    def delete(self, names: Sequence[str]) -> None:
+        self._call(m.DeleteObjects(self._caller, list(names)))
+
+    def close(self) -> None:
+        """Interrupt calls in other threads. Views that are still in use stay valid."""
+        self._open_pins = None
+        self._buckets.close()
+        self._cancelled.clear()
+        for channel in list(self._busy):
+            with contextlib.suppress(OSError):
+                channel.sock.shutdown(socket.SHUT_RDWR)
+        while self._idle:
+            self._idle.pop().close()
+
+    @property
+    def _pins(self) -> _Pins:
+        if (pins := self._open_pins) is None:
+            raise ConnectionLostError(f"the store of node {self._node.id} is closed")
+        return pins
+
+    def _channel(self) -> Channel:
+        try:
+            channel = self._idle.pop()
+        except IndexError:
+            channel = Channel.open(self._node.address, self._key, timeout_s=None)
+        self._busy.add(channel)
+        return channel
+
+    @contextlib.contextmanager
+    def _using(self, channel: Channel) -> Iterator[None]:
+        try:
+            yield
+        except BaseException:
+            channel.close()  # It may have been interrupted in the middle of a frame.
+            raise
+        else:
+            self._idle.append(channel)
+        finally:
+            self._busy.discard(channel)
+
+    def _call(self, request: Request[R]) -> R:
+        with self._using(channel := self._channel()):
+            return channel.call(request)
+
+    def _write(self, place: m.Place, views: list[memoryview]) -> bool:
+        """Return False if the disk refuses."""
+        pins = self._pins
+        if pins.arena_fd is None:
+            at = 0
+            for view in views or [memoryview(b"")]:
+                for start in range(0, max(len(view), 1), REMOTE_CHUNK_BYTES):
+                    chunk = bytes(view[start : start + REMOTE_CHUNK_BYTES])
+                    if not self._call(m.WritePlace(pins.client, place.handle, at + start, chunk)):
+                        return False
+                at += len(view)
+        elif place.file is None:
+            _write_all(pins.arena_fd, place.offset, views)
+        else:
+            try:
+                with open(place.file, "wb", buffering=0) as file:
+                    _write_all(file.fileno(), 0, views)
+            except OSError:
+                return False
+        return True
+
+    def _view(self, place: m.Place) -> memoryview:
+        pins = self._pins
+        if pins.arena_fd is None or not place.size:
+            try:
+                return self._download(place)
+            finally:
+                pins.release(place.handle)
+        mapping = pins.arena
+        if place.file is not None:
+            try:
+                with open(place.file, "rb") as file:
+                    mapping = mmap.mmap(file.fileno(), place.size, prot=mmap.PROT_READ)
+            except (OSError, ValueError) as error:
+                pins.release(place.handle)
+                raise m.UnreadableError(f"{self.address} cannot read a spill file: {error}") from None
+        # Every view of the bytes keeps this array alive, so its end is the last reader's.
+        owner = np.frombuffer(mapping, np.uint8, place.size, place.offset)
+        weakref.finalize(owner, pins.release, place.handle).atexit = False
+        return owner.data
+
+    def _download(self, place: m.Place) -> memoryview:
+        data = np.empty(place.size, np.uint8).data
+        for start in range(0, place.size, REMOTE_CHUNK_BYTES):
+            length = min(REMOTE_CHUNK_BYTES, place.size - start)
+            data[start : start + length] = self._call(
+                m.ReadPlace(self._pins.client, place.handle, start, length)
+            )
+        return data.toreadonly()

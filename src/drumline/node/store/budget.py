@@ -1,0 +1,183 @@
+"""Decides what lives in the arena and what on disk. No I/O: each event returns the effects to perform.
+
+An object displaces only objects that deserve memory less, and otherwise goes straight to disk. So the
+first rows stay resident however often they are scanned, and no request waits on a reader's pin.
+"""
+
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from enum import Enum, auto
+from typing import NamedTuple
+
+from drumline.node.store.free_space import FreeSpace, rounded
+from drumline.wire.store_messages import Keep
+
+READ_SHARE = 0.25
+MAX_READ_RESERVE_BYTES = 512 * 2**20
+
+
+@dataclass(eq=False, slots=True)
+class Extent:
+    """Room for one object, or for one read when `keep` is None. It starts pinned by its writer."""
+
+    id: int
+    size: int
+    keep: Keep | None
+    memory_only: bool = False
+    offset: int | None = None
+    on_disk: bool = False
+    pins: int = 1
+    named: bool = False  # An extent without a name goes with its last pin.
+    spilling: bool = False
+
+    @property
+    def temporary(self) -> bool:
+        return self.keep in (None, Keep.CACHED)
+
+
+class Do(Enum):
+    GRANT = auto()
+    REFUSE = auto()
+    SPILL = auto()
+    FORGET = auto()  # A cached copy has been dropped.
+    UNLINK = auto()
+
+
+class Effect(NamedTuple):
+    do: Do
+    extent: Extent
+
+
+class Budget:
+    def __init__(self, capacity: int) -> None:
+        self.spilled_bytes = 0
+        self._free = FreeSpace(capacity)
+        self._capacity = self._free.bytes
+        # The rest is for reads, so that a full store cannot block what would drain it.
+        self._object_limit = self._capacity - min(int(capacity * READ_SHARE), MAX_READ_RESERVE_BYTES)
+        self._object_bytes = 0
+        self._leaving_bytes = 0
+        self._disk_is_full = False
+        self._resident: dict[Keep, dict[Extent, None]] = {keep: {} for keep in Keep}  # Oldest first.
+        self._waiting: deque[Extent] = deque()
+
+    @property
+    def stored_bytes(self) -> int:
+        return self._capacity - self._free.bytes
+
+    def request(self, extent: Extent) -> list[Effect]:
+        """Ends, now or after some spills, in a `GRANT`, or a `REFUSE` if it was for memory only."""
+        if not self._waiting:
+            self._disk_is_full = False
+        self._waiting.append(extent)
+        return self._advance()
+
+    def seal(self, extent: Extent) -> None:
+        assert extent.keep is not None
+        extent.named = True
+        if extent.offset is not None:
+            self._resident[extent.keep][extent] = None
+
+    def demote(self, extent: Extent) -> None:
+        if extent.keep is not None and extent in self._resident[extent.keep]:
+            del self._resident[extent.keep][extent]
+            self._resident[Keep.RECOVERY][extent] = None
+        extent.keep = Keep.RECOVERY
+
+    def pin(self, extent: Extent) -> None:
+        extent.pins += 1
+
+    def unpin(self, extent: Extent) -> list[Effect]:
+        extent.pins -= 1
+        return self._reclaim(extent) + self._advance()
+
+    def delete(self, extent: Extent) -> list[Effect]:
+        extent.named = False
+        return self._reclaim(extent) + self._advance()
+
+    def spill_ended(self, extent: Extent, written: bool) -> list[Effect]:
+        extent.spilling = False
+        self._leaving_bytes -= rounded(extent.size)
+        self._disk_is_full |= not written
+        if written:
+            self._place_on_disk(extent)
+        return self._reclaim(extent) + self._advance()
+
+    def _advance(self) -> list[Effect]:
+        effects: list[Effect] = []
+        while self._waiting:
+            extent = self._waiting[0]
+            if not self._place_in_arena(extent):
+                if evictions := self._evict_for(extent):
+                    effects += evictions
+                    continue
+                if self._leaving_bytes:
+                    break
+                if not extent.memory_only:
+                    self._place_on_disk(extent)
+            placed = extent.on_disk or extent.offset is not None
+            effects.append(Effect(Do.GRANT if placed else Do.REFUSE, self._waiting.popleft()))
+        return effects
+
+    def _place_in_arena(self, extent: Extent) -> bool:
+        if not extent.temporary and self._object_bytes + rounded(extent.size) > self._object_limit:
+            return False
+        # Short-lived extents keep to the top, so that they leave no holes between objects.
+        extent.offset = self._free.take(extent.size, from_top=extent.temporary)
+        if extent.offset is not None and not extent.temporary:
+            self._object_bytes += rounded(extent.size)
+        return extent.offset is not None
+
+    def _place_on_disk(self, extent: Extent) -> None:
+        extent.on_disk = True
+        self.spilled_bytes += extent.size
+
+    def _evict_for(self, extent: Extent) -> list[Effect]:
+        """Start moving out enough to make room, or nothing if that would not be enough."""
+        if self._leaving_bytes:
+            return []
+        size = rounded(extent.size)
+        over_limit = 0 if extent.temporary else self._object_bytes + size - self._object_limit
+        # With enough bytes free but no hole for them, move as much again.
+        short = over_limit if over_limit > 0 else size - self._free.bytes if size > self._free.bytes else size
+        victims = []
+        for victim in self._candidates(extent, cached_too=over_limit <= 0):
+            victims.append(victim)
+            if (short := short - rounded(victim.size)) <= 0:
+                return [self._evict(victim) for victim in victims]
+        return []
+
+    def _candidates(self, extent: Extent, cached_too: bool) -> Iterator[Extent]:
+        for keep, resident in self._resident.items():
+            if keep is Keep.CACHED:
+                if not cached_too:
+                    continue
+            elif self._disk_is_full or not (extent.temporary or keep < (extent.keep or 0)):
+                return
+            yield from (victim for victim in reversed(resident) if not victim.pins)
+
+    def _evict(self, victim: Extent) -> Effect:
+        if victim.keep is Keep.CACHED:
+            victim.named = False
+            self._reclaim(victim)
+            return Effect(Do.FORGET, victim)
+        victim.spilling = True
+        self._leaving_bytes += rounded(victim.size)
+        return Effect(Do.SPILL, victim)
+
+    def _reclaim(self, extent: Extent) -> list[Effect]:
+        if extent.pins or extent.spilling:
+            return []
+        if extent.offset is not None and (extent.on_disk or not extent.named):
+            self._free.give(extent.offset, extent.size)
+            extent.offset = None
+            if extent.keep is not None:
+                self._resident[extent.keep].pop(extent, None)
+            if not extent.temporary:
+                self._object_bytes -= rounded(extent.size)
+        if extent.on_disk and not extent.named:
+            extent.on_disk = False
+            self.spilled_bytes -= extent.size
+            return [Effect(Do.UNLINK, extent)]
+        return []

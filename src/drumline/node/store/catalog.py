@@ -1,0 +1,104 @@
+"""The store's objects by name."""
+
+import asyncio
+import contextlib
+from collections.abc import Collection, Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from drumline.node.store.budget import Extent
+from drumline.node.store.space import Space
+from drumline.wire.store_messages import ObjectInfo, UnreadableError
+
+# Nothing tells this node when the original is deleted.
+CACHE_LIFE_S = 5.0
+
+
+class Stored(NamedTuple):
+    info: ObjectInfo
+    extent: Extent
+
+
+class Catalog:
+    def __init__(self, folder: Path, capacity: int, address: str) -> None:
+        self.address = address
+        self.space = Space(folder, capacity, on_forget=self._forget_copy)
+        self._groups: dict[str, dict[str, Stored]] = {}
+        self._copies: dict[str, Extent] = {}
+        self._copy_names: dict[Extent, str] = {}
+
+    def add(self, info: ObjectInfo, extent: Extent) -> ObjectInfo:
+        """Name an extent, unless the name is taken. Returns the object that has the name."""
+        group, _, key = info.name.rpartition("/")
+        stored = self._groups.setdefault(group, {}).setdefault(key, Stored(info, extent))
+        if stored.extent is extent:
+            self.space.budget.seal(extent)
+        return stored.info
+
+    def add_copy(self, name: str, extent: Extent) -> None:
+        self._copies[name], self._copy_names[extent] = extent, name
+        self.space.budget.seal(extent)
+        asyncio.get_running_loop().call_later(CACHE_LIFE_S, self._expire_copy, extent)
+
+    def find(self, name: str) -> Extent | None:
+        group, _, key = name.rpartition("/")
+        stored = self._groups.get(group, {}).get(key)
+        return stored.extent if stored else None
+
+    def find_copy(self, name: str) -> Extent | None:
+        return self._copies.get(name)
+
+    @contextlib.contextmanager
+    def reading(self, names: Iterable[str]) -> Iterator[list[Extent]]:
+        """Pin these objects. Raises `UnreadableError` if one is missing."""
+        extents = []
+        try:
+            for name in names:
+                if (extent := self.find(name)) is None:
+                    raise UnreadableError(f"{self.address} does not hold {name}")
+                self.space.budget.pin(extent)
+                extents.append(extent)
+            yield extents
+        finally:
+            for extent in extents:
+                self.space.unpin(extent)
+
+    def list(self, prefix: str) -> list[ObjectInfo]:
+        groups = (objects for group, objects in self._groups.items() if group.startswith(prefix))
+        return [stored.info for objects in groups for stored in objects.values()]
+
+    def demote(self, group: str) -> None:
+        for stored in self._groups.get(group, {}).values():
+            self.space.budget.demote(stored.extent)
+
+    def delete(self, name: str) -> None:
+        group, _, key = name.rpartition("/")
+        if stored := self._groups.get(group, {}).pop(key, None):
+            self.space.delete(stored.extent)
+            if not self._groups[group]:
+                del self._groups[group]
+        if copy := self._copies.get(name):
+            self._delete_copy(copy)
+
+    def delete_group(self, group: str) -> None:
+        for stored in self._groups.pop(group, {}).values():
+            self.space.delete(stored.extent)
+
+    def keep_only_jobs(self, jobs: Collection[str]) -> None:
+        for group in [group for group in self._groups if group.partition("/")[0] not in jobs]:
+            self.delete_group(group)
+        for name in [name for name in self._copies if name.partition("/")[0] not in jobs]:
+            self.delete(name)
+
+    def _expire_copy(self, extent: Extent) -> None:
+        if extent.named and extent.pins:
+            asyncio.get_running_loop().call_later(CACHE_LIFE_S, self._expire_copy, extent)
+        elif extent.named:
+            self._delete_copy(extent)
+
+    def _delete_copy(self, extent: Extent) -> None:
+        self._forget_copy(extent)
+        self.space.delete(extent)
+
+    def _forget_copy(self, extent: Extent) -> None:
+        del self._copies[self._copy_names.pop(extent)]

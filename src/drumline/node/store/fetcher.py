@@ -1,0 +1,90 @@
+"""Reads byte ranges from any store, this one included, straight into their targets."""
+
+import asyncio
+import contextlib
+import socket
+from collections import defaultdict
+from collections.abc import AsyncIterator, Sequence
+from functools import partial
+
+from drumline.node.store.catalog import Catalog
+from drumline.node.store.sender import copy_pieces, pieces_of, read_pieces
+from drumline.wire import frames
+from drumline.wire.auth import dial_async
+from drumline.wire.idle import IdleSockets
+from drumline.wire.sockets import receive_frame_async, receive_into_async, send_async
+from drumline.wire.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError
+
+SOURCES_AT_ONCE = 16
+
+
+class Fetcher:
+    def __init__(self, catalog: Catalog, key: bytes) -> None:
+        self._catalog, self._key = catalog, key
+        self._idle = IdleSockets()
+
+    def close(self) -> None:
+        self._idle.close()
+
+    async def gather(self, ranges: Sequence[Range], target: memoryview) -> None:
+        """Fill `target` with the ranges, back to back. Nothing writes to it once this has ended."""
+        by_source: dict[str, list[tuple[Range, memoryview]]] = defaultdict(list)
+        at = 0
+        for wanted in ranges:
+            by_source[wanted.source].append((wanted, target[at : (at := at + wanted.length)]))
+        queue, failures = iter(by_source.items()), list[UnreadableError]()
+
+        async def work_through_sources() -> None:
+            for source, wants in queue:
+                if failures:
+                    return
+                try:
+                    await self._fill(source, [r for r, _ in wants], [view for _, view in wants])
+                except UnreadableError as error:
+                    failures.append(error)
+
+        await asyncio.gather(*(work_through_sources() for _ in range(min(SOURCES_AT_ONCE, len(by_source)))))
+        if failures:
+            raise failures[0]
+
+    async def whole(self, source: str, name: str) -> bytes:
+        ranges = [Range(source, name, 0, -1)]
+        if source == self._catalog.address:
+            with self._catalog.reading([name]) as extents:
+                return bytes(await read_pieces(self._catalog, pieces_of(self._catalog, ranges, extents)))
+        async with self.stream(source, ranges) as (sock, [size]):
+            await receive_into_async(sock, memoryview(data := bytearray(size)), SILENT_SOURCE_S)
+        return bytes(data)
+
+    @contextlib.asynccontextmanager
+    async def stream(
+        self, source: str, ranges: list[Range]
+    ) -> AsyncIterator[tuple[socket.socket, list[int]]]:
+        """Yield a socket that is about to deliver the ranges, and their lengths."""
+        sock = None
+        try:
+            sock = self._idle.take(source) or await dial_async(source, self._key, SILENT_SOURCE_S)
+            await send_async(sock, frames.request_frame(ReadRanges(ranges), 1), SILENT_SOURCE_S)
+            header, body = await receive_frame_async(sock, SILENT_SOURCE_S)
+            if header.kind == frames.Kind.FAILURE:
+                raise frames.decode_failure(body)
+            yield sock, frames.decode(list[int], body)
+            self._idle.give(source, sock)
+            sock = None
+        except OSError as error:
+            raise UnreadableError(f"{source} cannot be read: {str(error) or 'it is silent'}") from None
+        finally:
+            if sock:
+                sock.close()
+
+    async def _fill(self, source: str, ranges: list[Range], targets: list[memoryview]) -> None:
+        if source == self._catalog.address:
+            with self._catalog.reading(wanted.name for wanted in ranges) as extents:
+                pieces = pieces_of(self._catalog, ranges, extents)
+                await self._catalog.space.off_loop(
+                    extents, partial(copy_pieces, self._catalog, pieces, targets)
+                )
+            return
+        async with self.stream(source, ranges) as (sock, _):
+            for target in targets:
+                await receive_into_async(sock, target, SILENT_SOURCE_S)

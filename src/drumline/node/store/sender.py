@@ -1,0 +1,125 @@
+"""Serves the bytes of objects on the store's own port, apart from the node's calls and heartbeats."""
+
+import socket
+from collections.abc import Iterator, Sequence
+from functools import partial
+from typing import NamedTuple
+
+from drumline.node.store.budget import Extent
+from drumline.node.store.catalog import Catalog
+from drumline.wire import buckets, frames
+from drumline.wire.sockets import receive_frame_async, send_async
+from drumline.wire.store_messages import Range, ReadBuckets, ReadRanges, UnreadableError
+
+STAGING_BYTES = 2**20
+DIRECT_BYTES = 2**15
+# A paused reader must not keep its pins for ever.
+STALLED_READER_S = 60.0
+
+
+class Piece(NamedTuple):
+    extent: Extent
+    offset: int
+    length: int
+
+
+def pieces_of(catalog: Catalog, ranges: Sequence[Range], extents: Sequence[Extent]) -> list[Piece]:
+    pieces = [
+        Piece(e, r.offset, e.size if r.length < 0 else r.length) for r, e in zip(ranges, extents, strict=True)
+    ]
+    return _checked(catalog, pieces)
+
+
+def _checked(catalog: Catalog, pieces: list[Piece]) -> list[Piece]:
+    if any(offset < 0 or length < 0 or offset + length > extent.size for extent, offset, length in pieces):
+        raise UnreadableError(f"{catalog.address} was asked for bytes beyond the end of an object")
+    return pieces
+
+
+def copy_pieces(catalog: Catalog, pieces: Sequence[Piece], targets: Sequence[memoryview]) -> None:
+    """Copy from pinned extents. May wait for the disk."""
+    for (extent, offset, _), target in zip(pieces, targets, strict=True):
+        try:
+            catalog.space.read_into(extent, offset, target)
+        except OSError as error:
+            raise UnreadableError(f"{catalog.address} cannot read a spill file: {error}") from None
+
+
+def _joined(catalog: Catalog, pieces: Sequence[Piece]) -> memoryview:
+    joined, targets, at = memoryview(bytearray(sum(piece.length for piece in pieces))), [], 0
+    for piece in pieces:
+        targets.append(joined[at : (at := at + piece.length)])
+    copy_pieces(catalog, pieces, targets)
+    return joined
+
+
+async def read_pieces(catalog: Catalog, pieces: Sequence[Piece]) -> memoryview:
+    return await catalog.space.off_loop((piece.extent for piece in pieces), partial(_joined, catalog, pieces))
+
+
+def _sends(pieces: Sequence[Piece]) -> Iterator[list[Piece]]:
+    """Large pieces in the arena go alone and in place. The rest is staged, a bounded amount at a time."""
+    staged: list[Piece] = []
+    room = STAGING_BYTES
+    for extent, offset, length in pieces:
+        if extent.offset is not None and length >= DIRECT_BYTES:
+            yield from filter(None, [staged, [Piece(extent, offset, length)]])
+            staged, room = [], STAGING_BYTES
+            continue
+        while length:
+            taken = min(length, room)
+            staged.append(Piece(extent, offset, taken))
+            offset, length, room = offset + taken, length - taken, room - taken
+            if not room:
+                yield staged
+                staged, room = [], STAGING_BYTES
+    if staged:
+        yield staged
+
+
+async def _send(catalog: Catalog, sock: socket.socket, reply: bytes, pieces: Sequence[Piece]) -> None:
+    await send_async(sock, reply, STALLED_READER_S)
+    for group in _sends(pieces):
+        if len(group) == 1 and group[0].extent.offset is not None:
+            data = catalog.space.in_arena(*group[0])
+        else:
+            try:
+                data = await read_pieces(catalog, group)
+            except UnreadableError as error:
+                # Too late for an error reply: hanging up is all that the reader can understand.
+                raise frames.ConnectionLostError(str(error)) from None
+        await send_async(sock, data, STALLED_READER_S)
+
+
+async def _answer(catalog: Catalog, sock: socket.socket, header: frames.Header, body: bytearray) -> None:
+    if header.code == frames.code_of(ReadRanges):
+        ranges = frames.decode(ReadRanges, body).ranges
+        with catalog.reading(wanted.name for wanted in ranges) as extents:
+            pieces = pieces_of(catalog, ranges, extents)
+            await _send(catalog, sock, frames.reply_frame(header.call_id, [p.length for p in pieces]), pieces)
+    elif header.code == frames.code_of(ReadBuckets):
+        request = frames.decode(ReadBuckets, body)
+        with catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
+            offset, length = buckets.index_range(request.start, request.stop)
+            joined = await read_pieces(
+                catalog, _checked(catalog, [Piece(e, offset, length) for e in extents])
+            )
+            entries = [bytes(joined[at : at + length]) for at in range(0, len(joined), length)]
+            pieces = [Piece(e, *buckets.data_range(own)) for e, own in zip(extents, entries, strict=True)]
+            await _send(catalog, sock, frames.reply_frame(header.call_id, entries), _checked(catalog, pieces))
+    else:
+        raise frames.ConnectionLostError("the peer sent an unknown request")
+
+
+async def serve_reader(catalog: Catalog, sock: socket.socket) -> None:
+    sock.setblocking(False)
+    with sock:
+        try:
+            while True:
+                header, body = await receive_frame_async(sock)
+                try:
+                    await _answer(catalog, sock, header, body)
+                except UnreadableError as error:
+                    await send_async(sock, frames.failure_frame(header.call_id, error), STALLED_READER_S)
+        except OSError:
+            return

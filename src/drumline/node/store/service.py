@@ -1,0 +1,199 @@
+"""The store as the node's workers and programs see it."""
+
+import asyncio
+import itertools
+import operator
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+from drumline.node.store.budget import Extent
+from drumline.node.store.catalog import Catalog
+from drumline.node.store.fetcher import Fetcher
+from drumline.node.store.sender import serve_reader
+from drumline.wire import buckets
+from drumline.wire import store_messages as m
+from drumline.wire.auth import Gate
+from drumline.wire.frames import FencedError
+from drumline.wire.nouns import Caller
+from drumline.wire.rpc import Connection, Routes, Server
+from drumline.wire.sockets import receive_into_async
+
+
+@dataclass
+class _Client:
+    caller: Caller
+    pinned: dict[int, Extent] = field(default_factory=dict)
+
+
+class StoreService:
+    def __init__(
+        self,
+        dir: Path,
+        capacity: int,
+        key: bytes,
+        host: str,
+        advertise: str | None,
+        check_caller: Callable[[Caller], None],
+    ) -> None:
+        gate = Gate(key, host, advertise=advertise)
+        self.address = gate.address
+        self._check_caller = check_caller
+        self._catalog = Catalog(dir / "spill", capacity, self.address)
+        self._space = self._catalog.space
+        self._fetcher = Fetcher(self._catalog, key)
+        self._server = Server(gate, partial(serve_reader, self._catalog))
+        self._clients: dict[int, _Client] = {}
+        self._ids = itertools.count(1)
+        self._arriving: dict[str, asyncio.Event] = {}
+
+    @property
+    def stored_bytes(self) -> int:
+        return self._space.budget.stored_bytes
+
+    @property
+    def spilled_bytes(self) -> int:
+        return self._space.budget.spilled_bytes
+
+    def add_routes(self, routes: Routes) -> None:
+        routes.add(m.OpenStore, self._open)
+        routes.add(m.Reserve, self._reserve)
+        routes.add(m.Seal, self._seal)
+        routes.add(m.Pin, self._pin)
+        routes.add(m.Gather, self._gather)
+        routes.add(m.Release, self._release)
+        routes.add(m.WritePlace, self._write)
+        routes.add(m.ReadPlace, self._read)
+        routes.add(m.SumBuckets, self._sum_buckets)
+        routes.add(m.DeleteObjects, self._delete)
+        routes.add(m.ListObjects, lambda _, request: self._catalog.list(request.prefix))
+        routes.add(m.DemoteGroup, lambda _, request: self._catalog.demote(request.group))
+
+    def keep_only_jobs(self, jobs: Collection[str]) -> None:
+        self._catalog.keep_only_jobs(jobs)
+
+    async def fetch(self, source: str, name: str) -> bytes:
+        return await self._fetcher.whole(source, name)
+
+    def close(self) -> None:
+        self._server.close()
+        self._fetcher.close()
+        self._space.close()
+
+    def _open(self, connection: Connection, request: m.OpenStore) -> m.Arena:
+        client = next(self._ids)
+        self._clients[client] = _Client(request.caller)
+        connection.on_close(partial(self._forget_client, client))
+        return m.Arena(client, self._space.arena_path, self._space.label)
+
+    def _forget_client(self, client: int) -> None:
+        for extent in self._clients.pop(client).pinned.values():
+            self._space.unpin(extent)
+
+    def _hand_over(self, connection: Connection, client: int, extent: Extent) -> m.Place:
+        """Pass one pin to the client, which may have gone while the extent was being filled."""
+        if connection.closed or client not in self._clients:
+            self._space.unpin(extent)
+            raise FencedError("the store's client has gone")
+        self._clients[client].pinned[handle := next(self._ids)] = extent
+        if extent.on_disk:
+            return m.Place(handle, extent.size, 0, self._space.file_of(extent))
+        return m.Place(handle, extent.size, extent.offset or 0, None)
+
+    async def _reserve(self, connection: Connection, request: m.Reserve) -> m.Place | None:
+        extent = await self._space.reserve(request.size, request.keep, request.memory_only)
+        return self._hand_over(connection, request.client, extent) if extent else None
+
+    def _seal(self, _: Connection, request: m.Seal) -> m.ObjectInfo:
+        client = self._clients[request.client]
+        extent = client.pinned.pop(request.handle)
+        try:
+            self._check_caller(client.caller)
+            return self._catalog.add(m.ObjectInfo(request.name, extent.size, request.note), extent)
+        finally:
+            self._space.unpin(extent)
+
+    def _release(self, _: Connection, request: m.Release) -> None:
+        if (client := self._clients.get(request.client)) and request.handle in client.pinned:
+            self._space.unpin(client.pinned.pop(request.handle))
+
+    async def _pin(self, connection: Connection, request: m.Pin) -> m.Place:
+        name = request.name
+        while not (extent := self._catalog.find(name) or self._catalog.find_copy(name)):
+            if name not in self._arriving:
+                self._arriving[name] = asyncio.Event()
+                try:
+                    return self._hand_over(
+                        connection, request.client, await self._copy(name, request.sources)
+                    )
+                finally:
+                    self._arriving.pop(name).set()
+            await self._arriving[name].wait()
+        self._space.budget.pin(extent)
+        return self._hand_over(connection, request.client, extent)
+
+    async def _copy(self, name: str, sources: list[str]) -> Extent:
+        failure = m.UnreadableError(f"{self.address} does not hold {name}")
+        for source in (source for source in sources if source != self.address):
+            extent = None
+            try:
+                async with self._fetcher.stream(source, [m.Range(source, name, 0, -1)]) as (sock, [size]):
+                    extent, target = await self._space.reserve_to_fill(size, m.Keep.CACHED)
+                    await receive_into_async(sock, target, m.SILENT_SOURCE_S)
+            except m.UnreadableError as error:
+                failure = error
+                if extent:
+                    self._space.unpin(extent)
+            else:
+                self._catalog.add_copy(name, extent)
+                return extent
+        raise failure
+
+    async def _gather(self, connection: Connection, request: m.Gather) -> m.Place:
+        extent, target = await self._space.reserve_to_fill(sum(r.length for r in request.ranges), None)
+        try:
+            await self._fetcher.gather(request.ranges, target)
+        except m.UnreadableError:
+            self._space.unpin(extent)
+            raise
+        return self._hand_over(connection, request.client, extent)
+
+    async def _write(self, _: Connection, request: m.WritePlace) -> bool:
+        extent = self._clients[request.client].pinned[request.handle]
+        try:
+            await self._space.off_loop(
+                [extent], partial(self._space.write, extent, request.offset, request.data)
+            )
+        except OSError:
+            return False
+        return True
+
+    async def _read(self, _: Connection, request: m.ReadPlace) -> bytes:
+        extent = self._clients[request.client].pinned[request.handle]
+        return await self._space.off_loop(
+            [extent], partial(self._space.read, extent, request.offset, request.length)
+        )
+
+    async def _sum_buckets(self, _: Connection, request: m.SumBuckets) -> list[int]:
+        totals: list[int] = []
+        with self._catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
+            for extent in extents:
+                try:
+                    sizes = await self._space.off_loop([extent], partial(self._bucket_sizes, extent))
+                except OSError as error:
+                    raise m.UnreadableError(f"{self.address} cannot read a spill file: {error}") from None
+                totals = list(map(operator.add, totals, sizes)) if totals else sizes
+                await asyncio.sleep(0)  # Heartbeats share this loop.
+        return totals
+
+    def _bucket_sizes(self, extent: Extent) -> list[int]:
+        length = buckets.index_bytes(self._space.read(extent, 0, buckets.ENTRY_BYTES))
+        return buckets.bucket_sizes(self._space.read(extent, 0, length))
+
+    def _delete(self, _: Connection, request: m.DeleteObjects) -> None:
+        self._check_caller(request.caller)
+        for name in request.names:
+            self._catalog.delete(name)
+        for group in request.groups:
+            self._catalog.delete_group(group)

@@ -1,0 +1,136 @@
+"""The arena and the spill folder: performs the budget's decisions and moves bytes in and out."""
+
+import asyncio
+import contextlib
+import itertools
+import mmap
+import os
+import secrets
+import shutil
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from drumline.errors import OutOfSpaceError
+from drumline.node.store.budget import Budget, Do, Effect, Extent
+from drumline.wire.rpc import spawn
+from drumline.wire.store_messages import Keep
+
+T = TypeVar("T")
+DISK_THREADS = 4
+
+
+class Space:
+    def __init__(self, folder: Path, capacity: int, on_forget: Callable[[Extent], None]) -> None:
+        self.budget = Budget(capacity)
+        self._folder, self._on_forget = folder.absolute(), on_forget
+        # The names and digests of an earlier process's spill files went with it.
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir(parents=True, mode=0o700)
+        # An anonymous file cannot be left behind, however the node ends.
+        self.label = f"drumline-{secrets.token_hex(8)}"
+        self._fd = os.memfd_create(self.label)
+        os.ftruncate(self._fd, capacity)
+        self.arena_path = f"/proc/{os.getpid()}/fd/{self._fd}"
+        self._arena = memoryview(mmap.mmap(self._fd, capacity))
+        self._ids = itertools.count(1)
+        self._requests: dict[Extent, asyncio.Future[bool]] = {}
+        self._disk = ThreadPoolExecutor(DISK_THREADS, "disk")
+
+    def close(self) -> None:
+        self._disk.shutdown(wait=False, cancel_futures=True)
+        shutil.rmtree(self._folder, ignore_errors=True)
+
+    async def reserve(self, size: int, keep: Keep | None, memory_only: bool = False) -> Extent | None:
+        """Return a pinned extent. Must not be cancelled."""
+        extent = Extent(next(self._ids), size, keep, memory_only)
+        self._requests[extent] = granted = asyncio.get_running_loop().create_future()
+        self._perform(self.budget.request(extent))
+        return extent if await granted else None
+
+    async def reserve_to_fill(self, size: int, keep: Keep | None) -> tuple[Extent, memoryview]:
+        """Return a pinned extent and its bytes, for the node itself to write."""
+        extent = await self.reserve(size, keep)
+        assert extent is not None
+        if not extent.on_disk:
+            return extent, self.in_arena(extent, 0, size)
+        try:
+            return extent, await self.off_loop([extent], lambda: self._map_new_file(extent))
+        except OSError as error:
+            self.unpin(extent)
+            raise OutOfSpaceError(f"no room for {size:,} bytes in the store or on disk: {error}") from None
+
+    def unpin(self, extent: Extent) -> None:
+        self._perform(self.budget.unpin(extent))
+
+    def delete(self, extent: Extent) -> None:
+        self._perform(self.budget.delete(extent))
+
+    def file_of(self, extent: Extent) -> str:
+        return f"{self._folder}/{extent.id}"
+
+    def in_arena(self, extent: Extent, offset: int, length: int) -> memoryview:
+        assert extent.offset is not None
+        return self._arena[extent.offset + offset : extent.offset + offset + length]
+
+    def read_into(self, extent: Extent, offset: int, target: memoryview) -> None:
+        """Copy from a pinned extent. May wait for the disk, so call it through `off_loop`."""
+        if extent.offset is not None:
+            target[:] = self.in_arena(extent, offset, len(target))
+            return
+        with open(self.file_of(extent), "rb") as file:
+            file.seek(offset)
+            if file.readinto(target) != len(target):
+                raise OSError(f"{file.name} is cut short")
+
+    def read(self, extent: Extent, offset: int, length: int) -> bytes:
+        self.read_into(extent, offset, memoryview(data := bytearray(length)))
+        return bytes(data)
+
+    def write(self, extent: Extent, offset: int, data: bytes) -> None:
+        if extent.offset is not None:
+            self.in_arena(extent, offset, len(data))[:] = data
+            return
+        with open(self.file_of(extent), "ab") as file:
+            file.write(data)
+
+    async def off_loop(self, extents: Iterable[Extent], work: Callable[[], T]) -> T:
+        """Run `work`, on a thread if it touches the disk: a slow disk must not delay heartbeats."""
+        if all(extent.offset is not None for extent in extents):
+            return work()
+        return await asyncio.get_running_loop().run_in_executor(self._disk, work)
+
+    def _map_new_file(self, extent: Extent) -> memoryview:
+        with open(self.file_of(extent), "w+b") as file:
+            # Writing through a mapping to a full disk would kill the process.
+            os.posix_fallocate(file.fileno(), 0, max(extent.size, 1))
+            return memoryview(mmap.mmap(file.fileno(), 0))[: extent.size]
+
+    def _perform(self, effects: list[Effect]) -> None:
+        for do, extent in effects:
+            match do:
+                case Do.GRANT | Do.REFUSE:
+                    self._requests.pop(extent).set_result(do is Do.GRANT)
+                case Do.SPILL:
+                    spawn(self._spill(extent))
+                case Do.FORGET:
+                    self._on_forget(extent)
+                case Do.UNLINK:
+                    self._disk.submit(self._unlink, extent)
+
+    async def _spill(self, extent: Extent) -> None:
+        written = await asyncio.get_running_loop().run_in_executor(self._disk, self._write_out, extent)
+        self._perform(self.budget.spill_ended(extent, written))
+
+    def _write_out(self, extent: Extent) -> bool:
+        try:
+            Path(self.file_of(extent)).write_bytes(self.in_arena(extent, 0, extent.size))
+        except OSError:
+            self._unlink(extent)
+            return False
+        return True
+
+    def _unlink(self, extent: Extent) -> None:
+        with contextlib.suppress(OSError):
+            os.unlink(self.file_of(extent))

@@ -1,0 +1,142 @@
+"""Real stores on real sockets, without the rest of a node."""
+
+import asyncio
+import gc
+import os
+import random
+import shutil
+import threading
+import time
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import uvloop
+
+import drumline as dl
+from drumline.core import store as client_module
+from drumline.core.store import Store
+from drumline.node.store.service import StoreService
+from drumline.wire.auth import Gate
+from drumline.wire.channel import Channel
+from drumline.wire.nouns import Caller, NodeInfo
+from drumline.wire.rpc import Routes, serve
+from drumline.wire.store_messages import Keep, Range, SumBuckets, UnreadableError
+
+KEY, CALLER, MB = b"key", Caller("j1", 0), 2**20
+
+
+@pytest.fixture
+def start_node(tmp_path):
+    loop = uvloop.new_event_loop()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+
+    async def start(name, capacity):
+        service = StoreService(tmp_path / name, capacity, KEY, "127.0.0.1", None, lambda caller: None)
+        service.add_routes(routes := Routes())
+        server = serve(Gate(KEY, "127.0.0.1"), routes)
+        return service, NodeInfo(name, 1, server.address, service.address, "host", 1, capacity)
+
+    def start_node(name, capacity=4 * MB):
+        service, info = asyncio.run_coroutine_threadsafe(start(name, capacity), loop).result()
+        return SimpleNamespace(
+            service=service, info=info, store=Store(info, KEY, CALLER), dir=tmp_path / name
+        )
+
+    yield start_node
+    loop.call_soon_threadsafe(loop.stop)
+
+
+def eventually(condition):
+    deadline = time.monotonic() + 20
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def test_objects_past_the_capacity_spill_and_read_back_from_any_node(start_node):
+    a, b, rng = start_node("a"), start_node("b"), random.Random(0)
+    objects = {f"j1/g/{i}": rng.randbytes(rng.choice([0, 1, 5000, MB, 5 * MB])) for i in range(30)}
+    for name, data in objects.items():
+        a.store.put(name, [data[:7], data[7:]], rng.choice([Keep.INTERMEDIATE, Keep.ROWS]))
+        assert a.service.stored_bytes <= 4 * MB
+    assert a.service.spilled_bytes > 0
+    for node in (a, b):
+        for name, data in objects.items():
+            assert node.store.get(name, [a.store.address]) == data
+        ranges = [Range(a.store.address, n, len(d) // 3, len(d) // 2) for n, d in objects.items()]
+        expected = b"".join(objects[r.name][r.offset : r.offset + r.length] for r in ranges)
+        assert node.store.gather(ranges).result() == expected
+    a.store.delete(list(objects))
+    eventually(lambda: a.service.stored_bytes == a.service.spilled_bytes == 0)
+    eventually(lambda: not os.listdir(a.dir / "spill"))
+
+
+def test_buckets_are_summed_and_read_by_range(start_node):
+    nodes, rng = [start_node("a", MB), start_node("b")], random.Random(1)
+    maps = {str(i): [rng.randbytes(rng.choice([0, 3, 50_000])) for _ in range(9)] for i in range(20)}
+    keys = {node.store.address: list(maps)[i::2] for i, node in enumerate(nodes)}
+    for node in nodes:
+        mine = keys[node.store.address]
+        for key in mine:
+            node.store.put_buckets(f"j1/s/{key}", [[b] if b else [] for b in maps[key]], Keep.INTERMEDIATE)
+        sums = Channel.open(node.info.address, KEY).call(SumBuckets("j1/s", mine))
+        assert sums == [sum(len(maps[key][bucket]) for key in mine) for bucket in range(9)]
+    for start, stop in [(0, 9), (3, 4), (8, 9), (2, 2)]:
+        read = nodes[0].store.read_buckets("j1/s", keys, start, stop)
+        assert read == {key: pieces[start:stop] for key, pieces in maps.items()}
+
+
+def test_a_view_outlives_deletion_and_its_closed_store(start_node):
+    node = start_node("a")
+    node.store.put("j1/g/kept", [np.arange(100_000)], Keep.VALUE)
+    array = np.frombuffer(node.store.get("j1/g/kept"), np.int64)[10:]
+    node.store.delete(["j1/g/kept"])
+    node.store.close()
+    other = Store(node.info, KEY, CALLER)
+    for i in range(10):
+        other.put(f"j1/g/{i}", [bytes(MB)], Keep.ROWS)
+    other.delete([f"j1/g/{i}" for i in range(10)])
+    assert not array.flags.writeable and np.array_equal(array, np.arange(10, 100_000))
+    del array
+    gc.collect()
+    eventually(lambda: node.service.stored_bytes == 0)
+
+
+def test_the_first_object_keeps_its_name(start_node):
+    store = start_node("a").store
+    store.put("j1/g/x", [b"first"], Keep.ROWS, b"1")
+    assert store.put("j1/g/x", [b"second"], Keep.ROWS, b"2").note == b"1"
+    assert store.get("j1/g/x") == b"first"
+
+
+def test_an_unreadable_source_is_named(start_node):
+    a, b = start_node("a"), start_node("b")
+    silent = Gate(KEY, "127.0.0.1")
+    for source in (b.store.address, silent.address):
+        with pytest.raises(UnreadableError) as caught:
+            a.store.gather([Range(source, "j1/g/missing", 0, 10)]).result()
+        assert caught.value.source == source
+    with pytest.raises(UnreadableError) as caught:
+        a.store.read_buckets("j1/g", {b.store.address: ["missing"]}, 0, 1)
+    assert caught.value.source == b.store.address
+    assert a.service.stored_bytes == 0
+
+
+def test_a_full_store_and_an_unwritable_disk_lose_nothing(start_node, monkeypatch):
+    monkeypatch.setattr(client_module, "FULL_DISK_PATIENCE_S", 0.3)
+    node = start_node("a")
+    shutil.rmtree(node.dir / "spill")
+    node.store.put("j1/g/0", [b"x" * 2 * MB], Keep.INTERMEDIATE)
+    with pytest.raises(dl.OutOfSpaceError, match="node a"):
+        node.store.put("j1/g/1", [bytes(2 * MB)], Keep.ROWS)
+    assert node.store.get("j1/g/0") == b"x" * 2 * MB
+
+
+def test_a_client_on_another_host_works_over_tcp(start_node):
+    node = start_node("a")
+    node.store._pins.arena_fd = None
+    for size in (0, MB, 9 * MB):
+        data = os.urandom(size)
+        node.store.put(f"j1/g/{size}", [data[:5], data[5:]], Keep.VALUE)
+        assert node.store.get(f"j1/g/{size}") == data
