@@ -1,5 +1,6 @@
 """A node: connects its store, workers, vault and drivers to the controller and to programs."""
 
+import asyncio
 import os
 import socket
 import time
@@ -28,8 +29,9 @@ from drumline.wire.node_messages import (
     NoteCommit,
     PruneBundles,
     ReadPart,
+    UnnotedCopies,
 )
-from drumline.wire.nouns import Caller, Lease, NodeInfo
+from drumline.wire.nouns import Bundle, Caller, Lease, NodeInfo
 from drumline.wire.pool import ConnectionPool
 from drumline.wire.rpc import Connection, Routes, serve, spawn
 from drumline.wire.sockets import split_address
@@ -37,6 +39,7 @@ from drumline.wire.versions import installed_versions
 
 # Beside a store this large, a warm parent's memory is of no account.
 STAY_WARM_STORE_BYTES = 128 * 10**6
+UNNOTED_COPY_S = 10.0
 
 
 def _advertised_host(config: NodeConfig) -> str:
@@ -75,7 +78,7 @@ class Node:
         membership.obey(
             CopyBundle, lambda order: self._vault.copy(order.bundle, order.revision, order.holders)
         )
-        membership.obey(PruneBundles, lambda order: self._vault.prune(order.owner, order.keep))
+        membership.obey(PruneBundles, lambda order: self._vault.prune(order.owner, order.keep, order.ended))
         self._routes = Routes()
         self._routes.add(HoldBundle, self._hold_bundle)
         self._routes.add(ReadPart, self._read_part)
@@ -100,6 +103,7 @@ class Node:
             self._vault.load()
             serve(self._gate, self._routes)
             spawn(self._vault.scrub_forever())
+            spawn(self._report_unnoted_copies())
             await self._membership.keep()
         finally:
             await self._processes.kill_all()
@@ -134,6 +138,15 @@ class Node:
     def on_heartbeat_answered(self) -> None:
         if self._attempts.forget_unannounced(time.monotonic()):
             self._drop_ended_jobs()
+
+    async def _report_unnoted_copies(self) -> None:
+        """A writer that died, or a rival holder that lost, leaves a copy that the controller never heard of."""
+        unnoted: set[Bundle] = set()
+        while True:
+            await asyncio.sleep(UNNOTED_COPY_S)
+            before, unnoted = unnoted, {copy.bundle for copy in self._vault.copies if copy.revision is None}
+            if lingering := before & unnoted:
+                self._membership.notify(UnnotedCopies(list(lingering)))
 
     def _assign(self, order: Assign) -> None:
         if (order.term, order.version) < self._last_assignment:

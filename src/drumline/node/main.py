@@ -26,11 +26,13 @@ async def _serve(config: NodeConfig, key: bytes) -> None:
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
     if (lifeline := config.lifeline_fd) is not None:
-        loop.add_reader(lifeline, lambda: (loop.remove_reader(lifeline), stop.set()))
+        loop.add_reader(lifeline, stop.set)
     node = Node(config, NodeFolder(Path(config.dir).resolve()), key)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop.set())
     await stop.wait()
+    if lifeline is not None:
+        loop.remove_reader(lifeline)
     if running.cancel():
         await asyncio.wait([running], timeout=SHUTDOWN_S)
     else:

@@ -134,9 +134,11 @@ class Vault:
             await self._verify(held)
             raise DataLostError(f"its copy cannot be read: {error}") from None
 
-    async def prune(self, owner: str, keep: Bundle | None) -> None:
+    async def prune(self, owner: str, keep: Bundle | None, ended: bool) -> None:
         def is_obsolete(bundle: Bundle) -> bool:
-            return bundle.owner == owner and (keep is None or bundle.order < keep.order)
+            return (
+                bundle.owner == owner and bundle != keep and (ended or not keep or bundle.order < keep.order)
+            )
 
         await self._drop([held for bundle, held in self._held.items() if is_obsolete(bundle)])
 

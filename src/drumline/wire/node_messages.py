@@ -52,6 +52,13 @@ class PruneBundles(Request[None]):
     term: int
     owner: str
     keep: Bundle | None
+    ended: bool = False  # The owner is over, so higher orders go too.
+
+
+class UnnotedCopies(Request[None]):
+    """To the controller: these have had no commit note for a while. It notes or prunes what it can."""
+
+    bundles: list[Bundle]
 
 
 # From programs.
