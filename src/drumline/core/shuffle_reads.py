@@ -3,7 +3,8 @@
 import contextlib
 import random
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import TypeVar
 
 import numpy as np
 
@@ -14,6 +15,8 @@ from drumline.wire.idle import IdleSockets
 from drumline.wire.sockets import receive_into
 from drumline.wire.store_messages import SILENT_SOURCE_S, ReadBuckets, UnreadableError
 
+T = TypeVar("T")
+Keys = Mapping[str, Sequence[str]]
 REQUESTS_AHEAD = 8
 
 
@@ -34,23 +37,38 @@ class BucketReader:
     def close(self) -> None:
         self._idle.close()
 
-    def read(
-        self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int
-    ) -> dict[str, list[memoryview]]:
+    def read(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, list[memoryview]]:
+        return self._ask_all(
+            keys_by_source, lambda keys: ReadBuckets(group, keys, start, stop), _receive_data
+        )
+
+    def measure(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, int]:
+        return self._ask_all(
+            keys_by_source,
+            lambda keys: ReadBuckets(group, keys, start, stop, index_only=True),
+            lambda _, indexes: [sum(buckets.bucket_sizes(entries)) for entries in indexes],
+        )
+
+    def _ask_all(
+        self,
+        keys_by_source: Keys,
+        request_for: Callable[[list[str]], ReadBuckets],
+        receive: Callable[[Channel, list[bytes]], list[T]],
+    ) -> dict[str, T]:
         # In one order, all reducers would ask the same node at the same time.
-        sources = self._random.sample(list(keys_by_source), len(keys_by_source))
+        sources = [source for source, keys in keys_by_source.items() if keys]
+        self._random.shuffle(sources)
         asked: deque[tuple[str, Channel, int]] = deque()
-        found: dict[str, list[memoryview]] = {}
+        found: dict[str, T] = {}
         try:
             while sources or asked:
                 while sources and len(asked) < REQUESTS_AHEAD:
                     source = sources.pop()
-                    asked.append(
-                        self._ask(source, ReadBuckets(group, list(keys_by_source[source]), start, stop))
-                    )
+                    asked.append(self._ask(source, request_for(list(keys_by_source[source]))))
                 source, channel, call_id = asked[0]
                 with _blaming(source):
-                    found.update(zip(keys_by_source[source], self._receive(channel, call_id), strict=True))
+                    values = receive(channel, channel.finish(ReadBuckets, call_id))
+                found.update(zip(keys_by_source[source], values, strict=True))
                 self._idle.give(source, asked.popleft()[1].sock)
         finally:
             for _, channel, _ in asked:
@@ -63,11 +81,17 @@ class BucketReader:
             channel.sock.settimeout(SILENT_SOURCE_S)
             return source, channel, channel.begin(request)
 
-    def _receive(self, channel: Channel, call_id: int) -> list[list[memoryview]]:
-        indexes = channel.finish(ReadBuckets, call_id)
-        lengths = [buckets.data_range(entries)[1] for entries in indexes]
-        receive_into(channel.sock, data := np.empty(sum(lengths), np.uint8).data)
-        pieces, at = [], 0
-        for entries, length in zip(indexes, lengths, strict=True):
-            pieces.append(buckets.split(entries, data[at : (at := at + length)]))
-        return pieces
+
+def _receive_data(channel: Channel, indexes: list[bytes]) -> list[list[memoryview]]:
+    lengths = [buckets.data_range(entries)[1] for entries in indexes]
+    receive_into(channel.sock, data := np.empty(sum(lengths), np.uint8).data)
+    pieces, at = [], 0
+    for entries, length in zip(indexes, lengths, strict=True):
+        pieces.append(buckets.split(entries, data[at : (at := at + length)]))
+    return pieces
+
+
+def buckets_in_place(whole: memoryview, start: int, stop: int) -> list[memoryview]:
+    offset, length = buckets.index_range(start, stop)
+    entries = bytes(whole[offset : offset + length])
+    return buckets.split(entries, whole[buckets.data_range(entries)[0] :])

@@ -12,7 +12,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from drumline.core.shuffle_reads import BucketReader
+from drumline.core.shuffle_reads import BucketReader, buckets_in_place
 from drumline.errors import OutOfSpaceError
 from drumline.wire import buckets as layout
 from drumline.wire import store_messages as m
@@ -29,6 +29,7 @@ FULL_DISK_PATIENCE_S = 20.0
 FULL_DISK_RETRY_S = 0.25
 REMOTE_CHUNK_BYTES = 4 * 2**20
 MAX_WRITE_BUFFERS = 1024
+MAX_READS_IN_PLACE = 4  # Each costs a call to the node, so many small pieces are cheaper as one copy.
 PADDING = bytes(8)
 
 
@@ -159,7 +160,17 @@ class Store:
         self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int
     ) -> dict[str, list[memoryview]]:
         """Read buckets `start` to `stop - 1` of each object, with one request to each source."""
-        return self._buckets.read(group, keys_by_source, start, stop)
+        remote = dict(keys_by_source)
+        few_here = len(remote.get(self.address, ())) <= MAX_READS_IN_PLACE and self._pins.arena_fd is not None
+        local = remote.pop(self.address, ()) if few_here else ()
+        found = {key: buckets_in_place(self.get(f"{group}/{key}"), start, stop) for key in local}
+        return found | self._buckets.read(group, remote, start, stop)
+
+    def measure_buckets(
+        self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int
+    ) -> dict[str, int]:
+        """The bytes that each object holds in those buckets."""
+        return self._buckets.measure(group, keys_by_source, start, stop)
 
     def gather(self, ranges: Sequence[Range]) -> Gathering:
         """Have the node read these ranges, back to back, into one temporary buffer."""

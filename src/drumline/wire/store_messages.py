@@ -157,3 +157,4 @@ class ReadBuckets(Request[list[bytes]]):
     keys: list[str]
     start: int
     stop: int
+    index_only: bool = False

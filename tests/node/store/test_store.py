@@ -85,6 +85,11 @@ def test_buckets_are_summed_and_read_by_range(start_node):
     for start, stop in [(0, 9), (3, 4), (8, 9), (2, 2)]:
         read = nodes[0].store.read_buckets("j1/s", keys, start, stop)
         assert read == {key: pieces[start:stop] for key, pieces in maps.items()}
+        sizes = nodes[0].store.measure_buckets("j1/s", keys, start, stop)
+        assert sizes == {key: sum(map(len, pieces)) for key, pieces in read.items()}
+        assert nodes[0].store.read_buckets("j1/s", {nodes[0].store.address: ["2"]}, start, stop) == {
+            "2": read["2"]
+        }
 
 
 def test_a_view_outlives_deletion_and_its_closed_store(start_node):

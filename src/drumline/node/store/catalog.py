@@ -43,10 +43,7 @@ class Catalog:
     def find(self, name: str) -> Extent | None:
         group, _, key = name.rpartition("/")
         stored = self._groups.get(group, {}).get(key)
-        return stored.extent if stored else None
-
-    def find_copy(self, name: str) -> Extent | None:
-        return self._copies.get(name)
+        return stored.extent if stored else self._copies.get(name)
 
     @contextlib.contextmanager
     def reading(self, names: Iterable[str]) -> Iterator[list[Extent]]:

@@ -106,7 +106,8 @@ async def _answer(catalog: Catalog, sock: socket.socket, header: frames.Header, 
             )
             entries = [bytes(joined[at : at + length]) for at in range(0, len(joined), length)]
             pieces = [Piece(e, *buckets.data_range(own)) for e, own in zip(extents, entries, strict=True)]
-            await _send(catalog, sock, frames.reply_frame(header.call_id, entries), _checked(catalog, pieces))
+            pieces = [] if request.index_only else _checked(catalog, pieces)
+            await _send(catalog, sock, frames.reply_frame(header.call_id, entries), pieces)
     else:
         raise frames.ConnectionLostError("the peer sent an unknown request")
 

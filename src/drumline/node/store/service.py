@@ -120,7 +120,7 @@ class StoreService:
 
     async def _pin(self, connection: Connection, request: m.Pin) -> m.Place:
         name = request.name
-        while not (extent := self._catalog.find(name) or self._catalog.find_copy(name)):
+        while not (extent := self._catalog.find(name)):
             if name not in self._arriving:
                 self._arriving[name] = asyncio.Event()
                 try:

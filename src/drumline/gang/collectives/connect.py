@@ -1,0 +1,85 @@
+"""Connects a member to its partners, afresh in each generation."""
+
+import select
+import socket
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from drumline.gang.collectives.link import AbortedError, Link, lost
+from drumline.wire.auth import Gate, introduce
+from drumline.wire.sockets import new_socket, receive_exactly, split_address
+
+CONNECT_TIMEOUT_S = 4.0
+HELLO = struct.Struct("<II")  # Generation and rank.
+
+
+class Peer(NamedTuple):
+    address: str
+    node: str
+    host: str
+
+
+class Listener:
+    """A member's port. Its key belongs to one generation, so no other can connect."""
+
+    def __init__(self, key: bytes, host: str, advertise: str | None) -> None:
+        self.key, self.gate = key, Gate(key, host, advertise=advertise)
+        self.address = self.gate.address
+
+
+def connect(
+    listener: Listener,
+    rank: int,
+    addresses: Sequence[str],
+    partners: Sequence[int],
+    generation: int,
+    watch: socket.socket | None,
+    spin_s: float,
+) -> dict[int, Link]:
+    """Dial the lower partners, then admit the higher ones, and close the listener."""
+    links: dict[int, Link] = {}
+    try:
+        for peer in sorted(peer for peer in partners if peer < rank):
+            links[peer] = link = Link(new_socket(), rank, peer, watch, spin_s)
+            _dial(link, addresses[peer], listener.key, generation)
+        poller = select.poll()
+        poller.register(listener.gate, select.POLLIN)
+        if watch:
+            poller.register(watch, select.POLLIN)
+        while len(links) < len(partners):
+            if any(fd != listener.gate.fileno() for fd, _ in poller.poll()):
+                raise AbortedError("the generation was aborted")
+            for sock in listener.gate.admit():
+                theirs, peer = _read_hello(sock)
+                if theirs == generation and peer in partners and peer not in links:
+                    links[peer] = Link(sock, rank, peer, watch, spin_s)
+                else:
+                    sock.close()
+    except BaseException:
+        for link in links.values():
+            link.sock.close()
+        raise
+    finally:
+        listener.gate.close()
+    return links
+
+
+def _dial(link: Link, address: str, key: bytes, generation: int) -> None:
+    try:
+        link.sock.settimeout(CONNECT_TIMEOUT_S)
+        link.sock.connect(split_address(address))
+        link.wait(select.POLLIN)  # The peer may still be importing the user's modules.
+        introduce(link.sock, address, key)
+        link.sock.sendall(HELLO.pack(generation, link.rank))
+        link.sock.setblocking(False)
+    except OSError as error:
+        raise lost(link.rank, link.peer, error) from None
+
+
+def _read_hello(sock: socket.socket) -> tuple[int, ...]:
+    try:
+        sock.settimeout(CONNECT_TIMEOUT_S)
+        return HELLO.unpack(receive_exactly(sock, HELLO.size))
+    except OSError:
+        return -1, -1  # The dialler notices too, and reports the pair.

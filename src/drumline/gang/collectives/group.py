@@ -1,0 +1,170 @@
+"""The collective operations of one generation, as one member sees them."""
+
+import os
+import pickle
+import socket
+from collections.abc import Sequence
+from functools import lru_cache
+from time import perf_counter
+from typing import Any, Literal, NamedTuple
+
+import cloudpickle
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from drumline.gang.collectives.connect import Listener, Peer, connect
+from drumline.gang.collectives.link import AbortedError, Link, PeerLostError
+from drumline.gang.collectives.schedule import partners, schedule
+from drumline.gang.collectives.stamp import DTYPES, POSITION, Call
+
+__all__ = ["AbortedError", "Group", "Listener", "Peer", "PeerLostError"]
+
+SPIN_S = 0.002
+# Below this, a further round costs more than the bytes that it saves.
+HALVE_ABOVE_BYTES = 64 * 2**10
+# A longer vector goes a segment at a time, which stays in the cache and bounds the scratch space.
+SEGMENT_BYTES = 2 * 2**20
+COMBINERS = {"sum": np.add, "mean": np.add, "min": np.minimum, "max": np.maximum}
+NOTHING = memoryview(b"")
+
+
+class _Step(NamedTuple):
+    link: Link
+    send: slice | None
+    receive: slice | None
+    scratch: NDArray[Any] | None  # Set if what arrives is to be combined.
+
+
+class Group:
+    """Blocking, and for one thread. Any wait raises `AbortedError` once `watch` is readable."""
+
+    def __init__(
+        self,
+        listener: Listener,
+        rank: int,
+        peers: Sequence[Peer],
+        generation: int,
+        watch: socket.socket | None = None,
+    ) -> None:
+        self.rank, self.size, self.generation = rank, len(peers), generation
+        self.epoch = self.batch = self.calls = 0
+        self.flags = self.agreed_flags = 0
+        self.waited_s = 0.0
+        # A member that polls on a crowded host keeps the one it waits for off the core.
+        crowded = sum(peer.host == peers[rank].host for peer in peers) > len(os.sched_getaffinity(0))
+        addresses, needed = [peer.address for peer in peers], partners(rank, self.size).all
+        self._links = connect(listener, rank, addresses, needed, generation, watch, 0 if crowded else SPIN_S)
+        self._scratch = np.empty(SEGMENT_BYTES, np.uint8)
+        self._meeting = schedule(rank, self.size, 0, 0)
+        self._describe = lru_cache(256)(self._describe_reduction)
+        self._steps = lru_cache(256)(self._plan_steps)
+
+    def close(self) -> None:
+        for link in self._links.values():
+            link.sock.close()
+
+    def all_reduce(self, array: ArrayLike, op: str = "sum", out: NDArray[Any] | None = None) -> NDArray[Any]:
+        started, given = perf_counter(), np.asarray(array, order="C")
+        call = self._describe(op, given.dtype, given.shape)
+        result = np.empty_like(given) if out is None else _usable_output(given, out)
+        stamp, source, target = self._begin(call), given.ravel(), result.ravel()
+        if self.size == 1:
+            target[:] = source
+        elif given.nbytes <= SEGMENT_BYTES:
+            self._reduce(stamp, COMBINERS[op], source, target)
+        else:
+            for at in range(0, given.size, length := SEGMENT_BYTES // given.itemsize):
+                self._reduce(stamp, COMBINERS[op], source[at : at + length], target[at : at + length])
+        if op == "mean":
+            target /= self.size
+        if out is not None and result is not out:
+            out[...] = result
+        self.waited_s += perf_counter() - started
+        return result if out is None else out
+
+    def broadcast(self, obj: Any, root: int = 0) -> Any:
+        if not 0 <= root < self.size:
+            raise ValueError(f"root must be a rank from 0 to {self.size - 1}, not {root}")
+        offered = {root: cloudpickle.dumps(obj)} if self.rank == root else {}
+        pickles = self._share(Call("broadcast", root=root), offered)
+        return obj if self.rank == root else pickle.loads(pickles[root])
+
+    def all_gather(self, obj: Any) -> list[Any]:
+        pickles = self._share(Call("all_gather"), {self.rank: cloudpickle.dumps(obj)})
+        return [pickle.loads(pickles[rank]) for rank in range(self.size)]
+
+    def barrier(self) -> None:
+        self._meet(Call("barrier"))
+
+    def mark(self, what: Literal["step", "epoch end", "return"]) -> None:
+        """A barrier with a name of its own, so that the error can say where each rank was."""
+        self._meet(Call(what))
+
+    def _begin(self, call: bytes) -> bytes:
+        self.calls += 1
+        self.agreed_flags = self.flags
+        return POSITION.pack(self.generation, self.epoch, self.batch, self.calls) + call
+
+    def _describe_reduction(self, op: str, dtype: np.dtype[Any], shape: tuple[int, ...]) -> bytes:
+        if op not in COMBINERS:
+            raise ValueError(f"op must be one of {', '.join(map(repr, COMBINERS))}, not {op!r}")
+        if dtype.name not in DTYPES or not dtype.isnative:
+            raise TypeError(f"all_reduce takes float32, float64 or int64, not {dtype}")
+        if op == "mean" and dtype.kind != "f":
+            raise TypeError(f"all_reduce(op='mean') needs floats, not {dtype}")
+        return Call(f"all_reduce(op={op!r})", dtype.name, shape).pack(int(np.prod(shape)))
+
+    def _plan_steps(self, dtype: np.dtype[Any], count: int) -> list[_Step]:
+        halvings = (max(count * dtype.itemsize - 1, 0) // HALVE_ABOVE_BYTES).bit_length()
+        scratch, steps = self._scratch.view(dtype), []
+        for peer, send, receive, combine in schedule(self.rank, self.size, count, halvings):
+            room = scratch[: receive.stop - receive.start] if receive and combine else None
+            steps.append(_Step(self._links[peer], send, receive, room))
+        return steps
+
+    def _reduce(self, stamp: bytes, combine: np.ufunc, source: NDArray[Any], target: NDArray[Any]) -> None:
+        flags = self.agreed_flags
+        for link, send, receive, theirs in self._steps(source.dtype, len(source)):
+            outgoing = source[send] if send else None
+            if theirs is None:
+                flags = link.exchange(stamp, flags, outgoing, target[receive] if receive else None)
+                continue
+            flags = link.exchange(stamp, flags, outgoing, theirs)
+            # The lower rank's value goes first on both sides, which settles NaN payloads and signed zeros.
+            if link.peer > self.rank:
+                combine(source[receive], theirs, target[receive])
+            else:
+                combine(theirs, source[receive], target[receive])
+            source = target
+        self.agreed_flags = flags
+
+    def _meet(self, call: Call) -> None:
+        started, stamp = perf_counter(), self._begin(call.pack())
+        for peer, send, receive, _ in self._meeting:
+            buffers = NOTHING if send else None, NOTHING if receive else None
+            self.agreed_flags = self._links[peer].exchange(stamp, self.agreed_flags, *buffers)
+        self.waited_s += perf_counter() - started
+
+    def _share(self, call: Call, known: dict[int, bytes]) -> dict[int, bytes]:
+        """Give every rank what any rank offers. Each exchange is a length, and then that many bytes."""
+        started, stamp = perf_counter(), self._begin(call.pack())
+        for peer, send, receive, _ in self._meeting:
+            link, outgoing = self._links[peer], pickle.dumps(known) if send else b""
+            lengths = np.array([[len(outgoing)], [0]], np.int64)
+            flags = link.exchange(
+                stamp, self.agreed_flags, lengths[0] if send else None, lengths[1] if receive else None
+            )
+            incoming = memoryview(bytearray(lengths[1, 0])) if receive else None
+            self.agreed_flags = link.exchange(stamp, flags, memoryview(outgoing) if send else None, incoming)
+            if incoming:
+                known |= pickle.loads(incoming)
+        self.waited_s += perf_counter() - started
+        return known
+
+
+def _usable_output(given: NDArray[Any], out: NDArray[Any]) -> NDArray[Any]:
+    if out.shape != given.shape or out.dtype != given.dtype or not out.flags.writeable:
+        raise ValueError(f"out must be a writable {given.dtype} array of shape {given.shape}")
+    if out.flags.c_contiguous and (out is given or not np.may_share_memory(out, given)):
+        return out
+    return np.empty_like(given)

@@ -1,0 +1,153 @@
+"""Groups of threads on real sockets."""
+
+import os
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import drumline as dl
+from drumline.gang.collectives import group as group_module
+from drumline.gang.collectives.group import AbortedError, Group, Listener, Peer, PeerLostError
+from drumline.wire.auth import WrongKeyError, dial
+from drumline.wire.frames import FencedError
+
+
+def run(size, fn, watch=None, nodes=None):
+    """Return each rank's value or error. A rank's links close when it ends."""
+    key = os.urandom(16)
+    listeners = [Listener(key, "127.0.0.1", None) for _ in range(size)]
+    peers = [
+        Peer(each.address, f"n{nodes[rank] if nodes else rank}", "host")
+        for rank, each in enumerate(listeners)
+    ]
+
+    def member(rank):
+        group = Group(listeners[rank], rank, peers, 3, watch)
+        try:
+            return fn(group)
+        except dl.Error as error:
+            return error
+        finally:
+            group.close()
+
+    with ThreadPoolExecutor(size) as pool:
+        return list(pool.map(member, range(size)))
+
+
+def vector(rank, count, dtype):
+    return (np.random.default_rng([rank, count]).normal(size=count) * 1000).astype(dtype)
+
+
+@pytest.mark.parametrize("size", [1, 2, 3, 4, 7, 11, 16])
+def test_all_reduce_gives_every_rank_the_same_right_bits(size):
+    cases = [
+        (0, "f4", "sum"),
+        (1, "i8", "max"),
+        (10_499, "f4", "mean"),
+        (70_001, "f8", "min"),
+        (700_001, "f4", "sum"),
+    ]
+
+    def member(group):
+        inputs = [vector(group.rank, count, dtype) for count, dtype, _ in cases]
+        results = [group.all_reduce(mine, op) for mine, (_, _, op) in zip(inputs, cases, strict=True)]
+        assert all(np.array_equal(mine, vector(group.rank, len(mine), mine.dtype)) for mine in inputs)
+        return results
+
+    for (count, dtype, op), *results in zip(cases, *run(size, member), strict=True):
+        expected = getattr(np, op)([vector(rank, count, dtype).astype("f8") for rank in range(size)], axis=0)
+        assert {(result.dtype, result.tobytes()) for result in results} == {
+            (np.dtype(dtype), results[0].tobytes())
+        }
+        np.testing.assert_allclose(results[0], expected, atol=0.01)
+
+
+@pytest.mark.parametrize("size", [6, 8])
+def test_bits_do_not_depend_on_the_schedule_or_the_placement(size, monkeypatch):
+    seen = set()
+    for threshold in (1, 10_000, 10**9):
+        monkeypatch.setattr(group_module, "HALVE_ABOVE_BYTES", threshold)
+        for per_node in (1, 2, 3, size):
+            nodes = [rank // per_node for rank in range(size)]
+            seen |= set(run(size, lambda g: g.all_reduce(vector(g.rank, 9_999, "f4")).tobytes(), nodes=nodes))
+    assert len(seen) == 1
+
+
+def test_out_may_be_the_input_or_a_strided_view():
+    def member(group):
+        mine, wide = np.full((3, 2), group.rank + 1.0), np.zeros((3, 4))
+        assert group.all_reduce(mine.T, out=wide[:, ::2].T).shape == (2, 3)
+        assert group.all_reduce(mine, out=mine) is mine
+        return mine.tolist(), wide[:, ::2].tolist(), float(group.all_reduce(2.0))
+
+    assert run(3, member) == [([[6, 6]] * 3, [[6, 6]] * 3, 6)] * 3
+
+
+@pytest.mark.parametrize("size", [1, 5, 8])
+def test_objects_and_flags_reach_every_rank(size):
+    def member(group):
+        shared = [group.broadcast(bytes([group.rank]) * 3_000_000, root)[-1] for root in range(size)]
+        group.flags = 1 << group.rank
+        group.barrier()
+        return shared, group.agreed_flags, group.all_gather({"rank": group.rank})
+
+    assert run(size, member) == [(list(range(size)), 2**size - 1, [{"rank": r} for r in range(size)])] * size
+
+
+@pytest.mark.parametrize("odd_rank", range(5))
+@pytest.mark.parametrize(
+    ("odd_call", "words"),
+    [
+        (lambda g: g.mark("return"), "returned"),
+        (lambda g: g.all_reduce(np.zeros((3, 2))), "shape (3, 2)"),
+        (lambda g: g.all_reduce(np.zeros(3_000_000)), "shape (3000000,)"),
+        (lambda g: g.all_reduce(np.zeros((2, 3), "f4")), "float32"),
+    ],
+)
+def test_an_unmatched_call_names_the_rank(odd_rank, odd_call, words):
+    outcomes = run(5, lambda g: odd_call(g) if g.rank == odd_rank else g.all_reduce(np.zeros((2, 3))))
+    assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
+    named = [str(outcome) for outcome in outcomes if isinstance(outcome, dl.GangFailedError)]
+    assert named and all(f"rank {odd_rank} " in text and words in text for text in named)
+
+
+def test_a_frame_or_a_connection_of_another_generation_is_refused():
+    def member(group):
+        group.generation -= group.rank
+        return group.all_reduce(np.ones(4))
+
+    outcomes = run(2, member)
+    assert any(isinstance(outcome, FencedError) for outcome in outcomes)
+    assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
+    listener = Listener(b"this generation", "127.0.0.1", None)
+    with ThreadPoolExecutor(1) as pool, pytest.raises(WrongKeyError):
+        zombie = pool.submit(dial, listener.address, b"the last one")
+        while not zombie.done():
+            assert not listener.gate.admit(0.01)
+        zombie.result()
+
+
+def test_a_wait_ends_on_an_abort_or_a_lost_peer():
+    watch, trigger = socket.socketpair()
+
+    def member(group):
+        if group.rank:
+            return group.barrier()
+        time.sleep(0.5)
+        trigger.send(b"!")
+        time.sleep(0.5)
+
+    assert isinstance(run(2, member, watch)[1], AbortedError)
+    error = run(2, lambda group: group.rank and group.barrier())[1]
+    assert isinstance(error, PeerLostError) and (error.peer, error.silent) == (0, False)
+
+
+def test_a_slow_peer_is_waited_for_even_with_full_socket_buffers():
+    def member(group):
+        time.sleep(4 * group.rank)
+        return len(group.broadcast(bytes(50_000_000)))
+
+    assert run(2, member) == [50_000_000] * 2
