@@ -133,8 +133,8 @@ class Store:
                 pins.release(place.handle)
             if time.monotonic() > deadline:
                 raise OutOfSpaceError(
-                    f"node {self._node.id} has no room for {size:,} bytes: its store is full, and its disk "
-                    f"has refused writes for {FULL_DISK_PATIENCE_S:.0f} s. Free some disk space, or add nodes."
+                    f"node {self._node.id} has no room for {size:,} bytes: its store is full, and its "
+                    f"disk has refused writes for {FULL_DISK_PATIENCE_S:.0f} s. Free some disk space, or add nodes."
                 )
             time.sleep(FULL_DISK_RETRY_S)
 

@@ -25,7 +25,7 @@ HALVE_ABOVE_BYTES = 64 * 2**10
 # A longer vector goes a segment at a time, which stays in the cache and bounds the scratch space.
 SEGMENT_BYTES = 2 * 2**20
 COMBINERS = {"sum": np.add, "mean": np.add, "min": np.minimum, "max": np.maximum}
-NOTHING = memoryview(b"")
+NOTHING = memoryview(bytearray())
 
 
 class _Step(NamedTuple):
@@ -132,9 +132,9 @@ class Group:
             flags = link.exchange(stamp, flags, outgoing, theirs)
             # The lower rank's value goes first on both sides, which settles NaN payloads and signed zeros.
             if link.peer > self.rank:
-                combine(source[receive], theirs, target[receive])
+                combine(source[receive], theirs, out=target[receive])
             else:
-                combine(theirs, source[receive], target[receive])
+                combine(theirs, source[receive], out=target[receive])
             source = target
         self.agreed_flags = flags
 
