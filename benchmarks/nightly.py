@@ -1,0 +1,129 @@
+"""Time the nightly job on a fresh local cluster, check its answer, and print one JSON line for each run.
+
+With a fault, a clean run goes first, and the faulty one must end with the same bits.
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+from harness import local_cluster, nightly_logs, print_figures, status
+
+JOB = Path(__file__).with_name("nightly_job.py")
+MARK = re.compile(r"mark (\d+) (\d+) ([\d.]+)")
+PAUSE_S = 10
+
+
+class Size(NamedTuple):
+    gb: float
+    nodes: int
+    slots: int
+    memory: str
+    workers: int
+
+
+SIZES = {
+    "small": Size(0.25, 4, 2, "512MB", 4),
+    "host": Size(8, 8, 4, "2GB", 16),
+    "tight": Size(8, 8, 4, "256MB", 16),
+    "rough": Size(8, 8, 4, "256MB", 20),
+}
+
+
+def strike(fault: str) -> float:
+    """Kill or pause a machine that holds trainers, and so feature rows too. Returns when that was."""
+    now = status()
+    members = next(gang for gang in now["gangs"] if gang["state"] == "running")["members"]
+    node = next(node for node in now["nodes"] if node["id"] == members[len(members) // 2]["node"])
+    os.killpg(node["pid"], signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+    struck = time.time()
+    if fault == "kill":
+        threading.Thread(target=shutil.rmtree, args=(node["dir"], True)).start()
+    else:
+        threading.Timer(PAUSE_S, os.killpg, (node["pid"], signal.SIGCONT)).start()
+    return struck
+
+
+def run_job(arguments: list[str], fault: str | None = None, at_step: int = 0) -> dict:
+    started, first_steps, struck = time.time(), {}, None
+    with subprocess.Popen([sys.executable, JOB, *arguments], stdout=subprocess.PIPE, text=True) as job:
+        for line in job.stdout:
+            if mark := MARK.search(line):
+                first_steps.setdefault(int(mark[1]), float(mark[3]))
+                if fault and struck is None and int(mark[2]) >= at_step:
+                    struck = strike(fault)
+            elif line.startswith("{"):
+                figures = json.loads(line)
+    if job.returncode:
+        sys.exit(f"the job exited with {job.returncode}")
+    del figures["started_at"]
+    figures = {"total_s": figures.pop("ended_at") - started} | figures
+    ready = figures.pop("rows_ready_at", None)
+    if first_steps:
+        figures["first_step_s"] = min(first_steps.values()) - started
+    if first_steps and ready:
+        figures["rows_to_first_step_s"] = min(first_steps.values()) - ready
+    if struck:
+        figures["recovery_gap_s"] = (
+            min((at for at in first_steps.values() if at > struck), default=0) - struck
+        )
+    return figures
+
+
+def stage_figures() -> dict:
+    stages = max(status()["jobs"], key=lambda job: int(job["id"][1:]))["stages"]
+    return {
+        "stages_s": sum(stage["seconds"] for stage in stages),
+        "input_bytes_read_again": sum(stage["redone_input_bytes"] for stage in stages),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size", choices=SIZES, default="small")
+    parser.add_argument("--fault", choices=["kill", "pause"], help="strikes one machine halfway through")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
+    parser.add_argument("--epochs", type=int, default=20, help="0 only preprocesses")
+    parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
+    for field, kind in Size.__annotations__.items():
+        parser.add_argument(f"--{field}", type=kind, help="instead of the size's")
+    args = parser.parse_args()
+    size = SIZES[args.size]._replace(**{f: getattr(args, f) for f in Size._fields if getattr(args, f)})
+    logs = nightly_logs(args.data, size.gb, args.seed)
+    arguments = [str(logs), f"--workers={size.workers}", f"--epochs={args.epochs}"]
+    arguments += ["--materialize"] * args.materialize
+
+    with local_cluster(size.nodes, size.slots, size.memory) as up_s:
+        # As for the peers, the cluster has run something before the clock starts.
+        run_job([str(nightly_logs(args.data, 0.25, args.seed)), "--epochs=0"])
+        clean = run_job(arguments)
+        print_figures({"size": args.size, "up_s": up_s} | clean | stage_figures())
+        if args.size == "rough":
+            with ThreadPoolExecutor(2) as pool:
+                started = time.time()
+                runs = list(pool.map(run_job, [arguments] * 2, ["pause", None], [clean["steps"] // 2] * 2))
+            both_s = time.time() - started
+            print_figures({"both_s": both_s, "over_clean": both_s / (2 * clean["total_s"])})
+        elif args.fault:
+            runs = [run_job(arguments, args.fault, clean["steps"] // 2)]
+            over_clean = runs[0]["total_s"] / clean["total_s"]
+            print_figures({"fault": args.fault, "over_clean": over_clean} | runs[0] | stage_figures())
+        else:
+            runs = []
+    if any(run["weights"] != clean["weights"] for run in runs):
+        sys.exit("a run with a fault did not end with the clean run's bits")
+
+
+if __name__ == "__main__":
+    main()

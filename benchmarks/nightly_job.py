@@ -1,0 +1,143 @@
+"""The nightly program with an audit in its loop, for any running cluster. `nightly.py` starts it.
+
+It prints `mark GENERATION STEP TIME` as it trains, and then one JSON line. It exits with an error unless
+the run meets every condition: each epoch's rows equal the reference's, the loss is low, and ranks agree.
+"""
+
+import argparse
+import hashlib
+import json
+import sys
+import time
+from functools import partial
+from pathlib import Path
+
+STARTED = time.time()
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "examples" / "nightly"))
+
+import numpy as np
+from model import Model
+from nightly import feature_rows
+
+import drumline as dl
+
+MARK_EVERY = 32
+STALL_S = 0.0005  # Gathering a batch takes far less, so a longer call was waiting.
+MIXER, SHIFT = np.uint64(0x9E3779B97F4A7C15), np.uint64(29)
+
+
+class Audit:
+    """Sums of all that one rank was given. They are tracked, so a restart rolls them back with the model."""
+
+    def __init__(self, batch_size: int) -> None:
+        self.epochs = []
+        self.now = {"rows": 0, "y_sum": 0.0, "loss": 0.0, "steps": 0}
+        self.mixed_ids, self.x_sums = np.zeros(batch_size, np.uint64), np.zeros(16)
+        self._ones = np.ones(batch_size, np.float32)
+
+    def add(self, batch: dict, loss: float) -> None:
+        now, rows = self.now, len(batch["y"])
+        mixed = batch["row_id"].view(np.uint64) * MIXER
+        self.mixed_ids[:rows] += mixed ^ (mixed >> SHIFT)
+        self.x_sums += self._ones[:rows].dot(batch["x"])
+        now["y_sum"] += float(self._ones[:rows].dot(batch["y"]))
+        now["rows"] += rows
+        now["loss"] += loss
+        now["steps"] += 1
+
+    def end_epoch(self) -> None:
+        self.epochs.append(self.now | {"fingerprint": int(self.mixed_ids.sum()), "x_sum": self.x_sums.sum()})
+        self.now.update(dict.fromkeys(self.now, 0))
+        self.mixed_ids[:] = self.x_sums[:] = 0
+
+
+def fit(gang: dl.Gang, epochs: int, batch_size: int) -> dict:
+    model, audit, clock = Model(), Audit(batch_size), time.perf_counter
+    gang.track(weights=model.weights, velocity=model.velocity)
+    gang.track(epochs=audit.epochs, now=audit.now, mixed_ids=audit.mixed_ids, x_sums=audit.x_sums)
+    times, first_epoch_steps = [], 0
+    for epoch in gang.epochs(epochs):
+        for batch in epoch.batches(batch_size):
+            given = clock()
+            sums = model.backward(batch["x"], batch["y"])
+            computed = clock()
+            sums = gang.all_reduce(sums)
+            reduced = clock()
+            gang.report(loss=(loss := model.update(sums)))
+            audit.add(batch, loss)
+            if gang.rank == 0 and len(times) % (4 * MARK_EVERY) == 0:
+                print("mark", gang.generation, gang.step, time.time(), flush=True)
+            times += given, computed, reduced, clock()
+        audit.end_epoch()
+        first_epoch_steps = first_epoch_steps or len(times) // 4
+    weights = hashlib.sha256(model.weights.tobytes()).hexdigest()[:16]
+    return {"weights": weights, "epochs": audit.epochs, "times": step_figures(times, first_epoch_steps)}
+
+
+def step_figures(times: list[float], first_epoch_steps: int) -> dict:
+    """Figures of the last generation. The shares leave out its first epoch, if it has a second."""
+    if len(times) < 12:
+        return {}
+    given, computed, reduced, ended = np.reshape(times, (-1, 4)).T
+    steps, inputs = np.diff(ended), given[1:] - ended[:-1]
+    later = slice(first_epoch_steps - 1 if first_epoch_steps < len(given) else 0, None)
+    return {
+        "median_step_ms": np.median(steps) * 1e3,
+        "p99_step_ms": np.percentile(steps, 99) * 1e3,
+        "mean_step_ms": steps.mean() * 1e3,
+        "worst_step_ms": steps.max() * 1e3,
+        "input_share": inputs[later].sum() / steps[later].sum(),
+        "waiting_share": inputs[later][inputs[later] > STALL_S].sum() / steps[later].sum(),
+        "all_reduce_share": (reduced - computed)[1:][later].sum() / steps[later].sum(),
+    }
+
+
+def problems(ranks: list[dict], expected: dict, epochs: int, loss: float) -> list[str]:
+    found = [] if loss < 0.08 else [f"the loss is {loss}"]
+    if len({rank["weights"] for rank in ranks}) > 1:
+        found.append("the ranks hold different weights")
+    for index in range(epochs):
+        totals = {key: sum(rank["epochs"][index][key] for rank in ranks) for key in expected}
+        totals["fingerprint"] %= 2**64
+        for key, right in expected.items():
+            if abs(totals[key] - right) > (1e-6 * abs(right) if key.endswith("_sum") else 0):
+                found.append(f"epoch {index} has {key} {totals[key]}, not {right}")
+    return found
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "data", help="a folder from generate.py, with reference.py's answer in reference.json"
+    )
+    parser.add_argument("--workers", type=int, default=16)
+    parser.add_argument("--epochs", type=int, default=20, help="0 only preprocesses")
+    parser.add_argument("--batch", type=int, default=512)
+    parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
+    args = parser.parse_args()
+    expected, figures, found = json.loads(Path(args.data, "reference.json").read_text()), {}, []
+
+    dl.connect()
+    connected = time.time()
+    rows = feature_rows(args.data)
+    if args.materialize or not args.epochs:
+        rows = rows.materialize()
+        figures |= {"rows_ready_at": time.time(), "prep_s": time.time() - connected}
+    if args.epochs:
+        result = dl.train(partial(fit, epochs=args.epochs, batch_size=args.batch), rows, workers=args.workers)
+    figures |= {"started_at": STARTED, "ended_at": time.time()}
+    if args.epochs:
+        ranks, last = result.values, result.values[0]["epochs"][-1]
+        figures |= {key: np.mean([rank["times"][key] for rank in ranks]) for key in ranks[0]["times"]}
+        figures |= {"steps": result.steps, "generations": result.generations, "weights": ranks[0]["weights"]}
+        figures["loss"] = last["loss"] / last["steps"]
+        found = problems(ranks, expected, args.epochs, figures["loss"])
+    elif (count := rows.count()) != expected["rows"]:
+        found = [f"{count} rows, not {expected['rows']}"]
+    print(json.dumps(figures), flush=True)
+    if found:
+        sys.exit("The run does not count: " + "; ".join(found))
+
+
+if __name__ == "__main__":
+    main()
