@@ -1,0 +1,143 @@
+"""Training: `train`, its `Result`, and `load_checkpoint`."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import timedelta
+from typing import Any, Generic, TypeVar
+
+from drumline.core.serialization import dumps
+from drumline.core.session import current_session
+from drumline.data.dataset import Dataset
+from drumline.data.plan import Plan
+from drumline.errors import ResumeError
+from drumline.gang.checkpoints.format import Manifest
+from drumline.gang.checkpoints.packing import unpack
+from drumline.gang.checkpoints.reader import OpenCheckpoint, read_patiently
+from drumline.gang.handle import Epoch, Gang, whole_number
+from drumline.gang.run import Coordinator, Ending, Order
+from drumline.wire.control_messages import FindCheckpoint, Saved
+
+__all__ = ["Checkpoint", "Epoch", "Gang", "Result", "load_checkpoint", "train"]
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Result(Generic[T]):
+    """Each rank's return value, the steps taken (before a resume too), and the generations (1 if clean)."""
+
+    values: list[T]
+    steps: int
+    generations: int
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    """Rank 0's tracked state by name, with a `state_dict` for each object that had one."""
+
+    step: int
+    state: dict[str, Any]
+
+
+def train(
+    fn: Callable[[Gang], T],
+    data: Dataset | None = None,
+    *,
+    workers: int,
+    name: str | None = None,
+    seed: int = 0,
+    shuffle: bool = True,
+    validation: Dataset | None = None,
+    slots_per_worker: int = 1,
+    checkpoint_every: int | timedelta | None = None,
+    max_restarts: int = 10,
+    queue_timeout: float | timedelta | None = None,
+    resume: bool = False,
+) -> Result[T]:
+    """Run `fn(gang)` on all `workers` members at once, and wait until its end is saved.
+
+    When any member is lost, all start `fn` again from the newest saved checkpoint, at most `max_restarts`
+    times in a row without a new one. `checkpoint_every` is a number of steps or a time; by default it is
+    half a second, stretched to keep its cost under 1%. `resume=True` continues the newest run of `name`.
+
+    Raises `TaskError` if `fn` raises; `GangRefusedError` if the gang can never fit, or has not got its
+    slots within `queue_timeout` seconds; `GangFailedError` if the restarts are used up or the members'
+    collective calls do not match; and `ResumeError` if the run to resume is missing, running or different.
+    """
+    if not callable(fn):
+        raise TypeError(
+            f"the first argument of train must be a function of the gang, not a {type(fn).__name__}"
+        )
+    if name is not None and not (isinstance(name, str) and name):
+        raise TypeError(f"name must be a string that is not empty, not {name!r}")
+    if resume and name is None:
+        raise ResumeError("resume=True needs the name of the run to continue")
+    steps, seconds = _checkpoint_interval(checkpoint_every)
+    order = Order(
+        function=dumps(fn, "the training function"),
+        plans=_plans(data=data, validation=validation),
+        workers=whole_number(workers, "workers", 1),
+        slots_per_worker=whole_number(slots_per_worker, "slots_per_worker", 1),
+        name=name,
+        seed=whole_number(seed, "seed", 0),
+        shuffle=bool(shuffle),
+        checkpoint_steps=steps,
+        checkpoint_s=seconds,
+        max_restarts=whole_number(max_restarts, "max_restarts", 0),
+        queue_timeout_s=None if queue_timeout is None else _seconds(queue_timeout, "queue_timeout"),
+        resume=bool(resume),
+    )
+    session = current_session()
+
+    async def coordinate() -> Ending:
+        return await Coordinator(session, order).run()
+
+    ending = session.run(coordinate())
+    values = [unpack(value, ending.pieces) for value in ending.values]
+    return Result(values, ending.bundle.step, ending.bundle.generation + 1)
+
+
+def load_checkpoint(name: str) -> Checkpoint:
+    """Return the newest saved checkpoint of a name, or of a run's id.
+
+    Raises `ResumeError` if there is none, and `DataLostError` if no copy of it can be reached.
+    """
+    session = current_session()
+
+    async def find() -> Saved:
+        if saved := await session.leader.call(FindCheckpoint(name)):
+            return saved
+        raise ResumeError(f"there is no saved checkpoint named {name!r}")
+
+    async def read(checkpoint: OpenCheckpoint) -> tuple[Manifest, dict[str, bytes]]:
+        tracked = checkpoint.manifest.ranks[0].tracked.values()
+        return checkpoint.manifest, await checkpoint.read(d for packed in tracked for d in packed.digests())
+
+    manifest, pieces = session.run(read_patiently(session, find, read))
+    state = {key: unpack(packed, pieces) for key, packed in manifest.ranks[0].tracked.items()}
+    return Checkpoint(manifest.position.step, state)
+
+
+def _plans(**datasets: Dataset | None) -> dict[str, Plan]:
+    for what, dataset in datasets.items():
+        if not isinstance(dataset, Dataset | None):
+            raise TypeError(
+                f"{what} must be a Drumline dataset, not a {type(dataset).__name__}: "
+                "see dl.read_csv, dl.read_parquet and dl.from_polars"
+            )
+    return {what: dataset.plan for what, dataset in datasets.items() if dataset is not None}
+
+
+def _checkpoint_interval(every: int | timedelta | None) -> tuple[int | None, float | None]:
+    if every is None:
+        return None, None
+    if isinstance(every, timedelta):
+        return None, _seconds(every, "checkpoint_every")
+    return whole_number(every, "checkpoint_every, unless it is a timedelta,", 1), None
+
+
+def _seconds(duration: float | timedelta, what: str) -> float:
+    seconds = duration.total_seconds() if isinstance(duration, timedelta) else float(duration)
+    if not seconds >= 0:
+        raise ValueError(f"{what} must not be negative, but is {duration!r}")
+    return seconds

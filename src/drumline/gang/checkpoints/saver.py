@@ -1,0 +1,155 @@
+"""The driver's side: having two nodes hold each snapshot, and the controller commit it."""
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from typing import Protocol
+
+from drumline.core.session import Session
+from drumline.errors import Error, OutOfSpaceError
+from drumline.gang.checkpoints.collector import Collector, Pace, Snapshot
+from drumline.gang.failures import GenerationLostError
+from drumline.gang.messages import SnapshotTaken
+from drumline.node.bundle_client import store_bundle
+from drumline.wire.control_messages import Commit
+from drumline.wire.frames import FencedError
+from drumline.wire.nouns import Bundle, NodeInfo
+from drumline.wire.rpc import spawn
+from drumline.wire.store_messages import DeleteObjects
+
+COMMIT_STALL_S = 1.0
+FINAL_PATIENCE_S = 30.0
+RETRY_INTERVAL_S = 0.25
+DELETE_TIMEOUT_S = 5.0
+
+
+class Owner(Protocol):
+    """The run, which outlives each generation's saver."""
+
+    pace: Pace
+
+    def records(self) -> Mapping[str, Sequence[bytes]]: ...
+    def on_saved(self, bundle: Bundle) -> None: ...
+    def warn_once(self, topic: str, text: str) -> None: ...
+
+
+class Saver:
+    """Saves one generation's snapshots, one at a time. A newer snapshot replaces one that is waiting."""
+
+    def __init__(self, session: Session, owner: Owner, member_nodes: list[NodeInfo], group: str) -> None:
+        self.has_final = False
+        self._session, self._owner, self._member_nodes, self._group = session, owner, member_nodes, group
+        self._collector = Collector(len(member_nodes))
+        self._waiting: asyncio.Queue[Snapshot] = asyncio.Queue()
+        self._question: tuple[int, asyncio.Future[float]] | None = None
+        self._stalled = False
+        self._holders: list[str] = []
+
+    def add(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
+        """Returns the answer for the member. Raises `GangFailedError` if the ranks disagree."""
+        if snapshot := self._collector.add(taken):
+            if not self._waiting.empty():
+                self._delete(self._waiting.get_nowait())
+            self._waiting.put_nowait(snapshot)
+            self.has_final = snapshot.final
+        if taken.sender.rank or taken.state.value or self._stalled:
+            return self._owner.pace.interval_s
+        self._question = taken.serial, asyncio.get_running_loop().create_future()
+        return self._question[1]
+
+    async def run(self) -> Bundle:
+        """Return the final bundle once it is saved. Raises `GenerationLostError` if a commit is refused."""
+        try:
+            while True:
+                snapshot, began = await self._waiting.get(), time.monotonic()
+                self._warn_if_unchanged(snapshot)
+                if snapshot.final:
+                    return await self._save_final(snapshot)
+                if snapshot.changed:
+                    await self._try_to_save(snapshot)
+                self._owner.pace.on_saved(snapshot, time.monotonic() - began)
+                self._answer(snapshot.serial)
+                self._delete(snapshot)
+        except FencedError as error:
+            raise GenerationLostError(str(error)) from None
+
+    def close(self) -> None:
+        self._answer()
+        for node in set(self._member_nodes):
+            spawn(self._ask_to_delete(node, DeleteObjects(self._session.caller, groups=[self._group])))
+
+    async def _try_to_save(self, snapshot: Snapshot) -> None:
+        try:
+            await self._save(snapshot)
+        except FencedError:
+            raise
+        except Error as error:
+            # A node that has just died is the usual cause, and then the restart is the news.
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            self._owner.warn_once(
+                "unsaved", f"could not save step {snapshot.position.step}, but goes on: {error}"
+            )
+
+    async def _save_final(self, snapshot: Snapshot) -> Bundle:
+        deadline = time.monotonic() + FINAL_PATIENCE_S
+        while True:
+            try:
+                return await self._save(snapshot)
+            except FencedError:
+                raise
+            except Error as error:
+                if any(self._session.nodes.get(node.id) != node for node in self._member_nodes):
+                    raise GenerationLostError(f"a node died before the end was saved: {error}") from None
+                if time.monotonic() < deadline:
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+                elif isinstance(error, OutOfSpaceError):
+                    raise
+                else:
+                    raise GenerationLostError(f"the final checkpoint could not be saved: {error}") from None
+
+    async def _save(self, snapshot: Snapshot) -> Bundle:
+        session = self._session
+        bundle, parts = snapshot.to_bundle(self._owner.records())
+        nodes = list(session.nodes.values())
+        self._holders = await store_bundle(session.pool, nodes, session.caller, bundle, parts, self._holders)
+        timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)
+        try:
+            await session.leader.call(Commit(session.caller, bundle, self._holders))
+        finally:
+            timer.cancel()
+            self._stalled = False
+        self._owner.on_saved(bundle)
+        return bundle
+
+    def _stall(self) -> None:
+        """Training must go on while no controller leads, so stop holding rank 0 back."""
+        self._stalled = True
+        self._answer()
+
+    def _answer(self, serial: int | None = None) -> None:
+        if self._question and (serial is None or serial >= self._question[0]):
+            self._question[1].set_result(self._owner.pace.interval_s)
+            self._question = None
+
+    def _warn_if_unchanged(self, snapshot: Snapshot) -> None:
+        if not snapshot.changed and snapshot.tracked_names and snapshot.position.step:
+            self._owner.warn_once(
+                "unchanged",
+                f"has nothing tracked that changed by step {snapshot.position.step} "
+                f"({', '.join(snapshot.tracked_names)}), so a restart would begin at step 0. "
+                "Update tracked state in place: `w -= g` changes it, but `w = w - g` rebinds the name",
+            )
+
+    def _delete(self, snapshot: Snapshot) -> None:
+        names: dict[NodeInfo, set[str]] = defaultdict(set)
+        for node, rank in zip(self._member_nodes, snapshot.ranks, strict=True):
+            names[node].update(name for part in rank.parts for _, name in part.objects)
+        for node in filter(names.get, names):
+            spawn(self._ask_to_delete(node, DeleteObjects(self._session.caller, list(names[node]))))
+
+    async def _ask_to_delete(self, node: NodeInfo, request: DeleteObjects) -> None:
+        # What a silent node keeps goes with the job.
+        with contextlib.suppress(Error, TimeoutError):
+            await asyncio.wait_for(self._session.pool.call(node.address, request), DELETE_TIMEOUT_S)

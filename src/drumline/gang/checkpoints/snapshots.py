@@ -1,0 +1,94 @@
+"""The member's side: when to ask for a snapshot, and copying one into the node's store."""
+
+import math
+import select
+import time
+
+from drumline.core.store import Store
+from drumline.errors import Error
+from drumline.gang.checkpoints.format import MAX_INLINE_BYTES, Position
+from drumline.gang.driver_link import DriverLink
+from drumline.gang.messages import Launch, SnapshotTaken
+from drumline.gang.tracking import NO_VALUE, Tracker
+from drumline.wire.node_messages import Part
+from drumline.wire.store_messages import Keep
+
+POLL_INTERVAL_S = 0.02
+
+
+class Snapshots:
+    def __init__(self, launch: Launch, link: DriverLink, store: Store, tracker: Tracker) -> None:
+        self._link, self._store, self._tracker = link, store, tracker
+        self._group = launch.snapshot_group
+        self._paces = launch.sender.rank == 0
+        self._serial = 0
+        self._unanswered: int | None = None
+        self._taken_at, self._interval_s = time.monotonic(), launch.recipe.first_checkpoint_s
+        self.every_steps = launch.recipe.checkpoint_steps
+        self.ask_at = math.inf  # Until then there is no need to call `is_due`.
+        self._schedule()
+
+    def is_due(self) -> bool:
+        """Never blocks. Once it says yes, it need not be asked again until the snapshot is taken."""
+        now = time.monotonic()
+        if self._unanswered is not None:
+            poller = select.poll()
+            poller.register(self._link.channel, select.POLLIN)
+            if not poller.poll(0):
+                self.ask_at = now + POLL_INTERVAL_S
+                return False
+            self._await_answer()
+        if now < self.ask_at:
+            return False
+        self.ask_at = math.inf
+        return True
+
+    def take(self, position: Position) -> None:
+        self._await_answer()
+        snapshot = self._copy(position, NO_VALUE)
+        try:
+            if self._paces:
+                self._unanswered = self._link.channel.begin(snapshot)
+            else:
+                self._link.channel.notify(snapshot)
+        except Error as error:
+            self._link.halt_for(error)
+        self._taken_at = time.monotonic()
+        self._schedule()
+
+    def take_final(self, position: Position, value: object) -> SnapshotTaken:
+        return self._copy(position, value)
+
+    def _schedule(self) -> None:
+        if self._paces and not self.every_steps:
+            # The answer may shorten the interval, so look for it early.
+            self.ask_at = self._taken_at + (self._interval_s if self._unanswered is None else POLL_INTERVAL_S)
+
+    def _await_answer(self) -> None:
+        if self._unanswered is not None:
+            try:
+                self._interval_s = self._link.channel.finish(SnapshotTaken, self._unanswered)
+            except Error as error:
+                self._link.halt_for(error)
+            self._unanswered = None
+            self._schedule()
+
+    def _copy(self, position: Position, value: object) -> SnapshotTaken:
+        began = time.monotonic()
+        self._serial += 1
+        state, pieces = self._tracker.capture(value)
+        parts = [self._place(digest, piece) for digest, piece in pieces.items()]
+        cost_s = time.monotonic() - began
+        return SnapshotTaken(
+            self._link.sender, self._serial, position, state, parts, self._tracker.changed, cost_s
+        )
+
+    def _place(self, digest: str, piece: memoryview) -> Part:
+        if len(piece) <= MAX_INLINE_BYTES:
+            return Part(digest, len(piece), inline=bytes(piece))
+        name = f"{self._group}/{self._serial}-{digest}"
+        try:
+            self._store.put(name, [piece], Keep.VALUE)
+        except Error as error:
+            self._link.halt_for(error)
+        return Part(digest, len(piece), objects=[(self._store.address, name)])

@@ -1,0 +1,49 @@
+"""How a generation ends badly, and whether the gang starts again. No I/O."""
+
+from dataclasses import dataclass, field
+
+from drumline import errors
+from drumline.errors import Error, GangFailedError
+
+
+def describe_error(error: Error) -> str:
+    """Text that keeps the error's public class, for a message or a run's record."""
+    public = next(each for each in type(error).__mro__ if each.__name__ in errors.__all__)
+    return f"{public.__name__}: {error}"
+
+
+def rebuild_error(description: str) -> Error:
+    name, _, message = description.partition(": ")
+    return getattr(errors, name)(message) if name in errors.__all__ else GangFailedError(description)
+
+
+@dataclass
+class GenerationLostError(Exception):
+    """A machine, process or link failed. The next generation may do better."""
+
+    reason: str
+    silent_pair: tuple[str, str] | None = None  # Two nodes that could not talk.
+    checkpoint_unreadable: bool = False
+
+
+@dataclass
+class Restarts:
+    """Allows `limit` restarts in a row without a new saved checkpoint."""
+
+    limit: int
+    in_a_row: int = 0
+    avoid_pairs: list[tuple[str, str]] = field(default_factory=list)
+
+    def on_saved(self) -> None:
+        self.in_a_row = 0
+
+    def on_lost(self, loss: GenerationLostError) -> None:
+        """Raises `GangFailedError` if there is to be no restart."""
+        if self.in_a_row >= self.limit:
+            raise GangFailedError(
+                f"the gang used up its restarts (max_restarts={self.limit}, in a row without a new "
+                f"checkpoint). The last time, {loss.reason}"
+            ) from None
+        self.in_a_row += 1
+        if loss.silent_pair and loss.silent_pair not in self.avoid_pairs:
+            self.avoid_pairs.append(loss.silent_pair)

@@ -1,0 +1,134 @@
+"""Putting saved values back into live objects, so that the user's other names for them stay good.
+
+An object inside a tracked dict or list is overwritten in place only if the run that was saved had kept
+that same object there. If it had put another in its place (`state["best"] = w.copy()`), the saved one
+takes the place instead: overwriting could damage whatever the first one is still used for.
+"""
+
+import random
+import sys
+from collections import deque
+from collections.abc import Hashable, Mapping
+from typing import Any
+
+import numpy as np
+
+Anchors = dict[Hashable, tuple[object, "Anchors"]]  # By key: the object that was there, and its own.
+Kept = dict[Hashable, "Kept"]  # The keys that still hold their anchor.
+
+_SCALARS = frozenset({bool, bytes, float, int, str, type(None), np.float32, np.float64, np.int64})
+
+
+def has_state_dict(obj: object) -> bool:
+    return hasattr(obj, "state_dict") and hasattr(obj, "load_state_dict") and not isinstance(obj, type)
+
+
+def is_restorable(obj: object) -> bool:
+    return _is_leaf(obj) or isinstance(obj, dict | list)
+
+
+def find_anchors(obj: object, _parents: frozenset[int] = frozenset()) -> Anchors:
+    children = _children(obj)
+    if id(obj) in _parents or _SCALARS.issuperset(map(type, children.values())):
+        return {}
+    parents = _parents | {id(obj)}
+    return {
+        key: (child, find_anchors(child, parents))
+        for key, child in children.items()
+        if is_restorable(child) or _children(child)
+    }
+
+
+def find_kept(obj: object, anchors: Anchors) -> Kept:
+    children = _children(obj) if anchors else {}
+    return {key: find_kept(was, below) for key, (was, below) in anchors.items() if children.get(key) is was}
+
+
+def misfit(target: Any, saved: Any) -> str | None:
+    """Say why `saved` cannot be put into `target`, if it cannot."""
+    if _is_array(target) and _is_array(saved):
+        if (target.shape, target.dtype) != (saved.shape, saved.dtype):
+            return (
+                f"it is {target.dtype}{list(target.shape)}, and was saved as {saved.dtype}{list(saved.shape)}"
+            )
+    elif type(target).__name__ != type(saved).__name__:
+        return f"it is a {type(target).__name__}, and was saved as a {type(saved).__name__}"
+    return None
+
+
+def overwrite(target: Any, saved: Any, kept: Kept) -> None:
+    if has_state_dict(target):
+        target.load_state_dict(saved.state_dict())
+    elif isinstance(target, np.ndarray):
+        if target.flags.writeable:
+            target[...] = saved
+    elif _is_torch(target, "Tensor"):
+        target.detach().copy_(saved.detach())
+    elif isinstance(target, np.random.Generator):
+        target.bit_generator.state = saved.bit_generator.state
+    elif isinstance(target, np.random.RandomState) or _is_torch(target, "Generator"):
+        target.set_state(saved.get_state())
+    elif isinstance(target, random.Random):
+        target.setstate(saved.getstate())
+    elif isinstance(target, set):
+        target.clear()
+        target.update(saved)
+    else:
+        _overwrite_container(target, saved, kept)
+
+
+def _overwrite_container(target: Any, saved: Any, kept: Kept) -> None:
+    live, contents = _children(target), dict(_children(saved))
+    for key, below in kept.items():
+        if key in live and key in contents and not misfit(live[key], contents[key]):
+            overwrite(live[key], contents[key], below)
+            contents[key] = live[key]
+    if isinstance(target, list | deque):
+        target.clear()
+        target.extend(contents.values())
+    elif not isinstance(target, tuple):
+        mapping = target if isinstance(target, dict) else vars(target)
+        mapping.clear()
+        for key, child in contents.items():
+            mapping[key] = child
+
+
+def _children(obj: object) -> Mapping[Any, Any]:
+    if type(obj) in _SCALARS or _is_leaf(obj):
+        return {}
+    if isinstance(obj, dict):
+        return obj
+    if isinstance(obj, list | tuple | deque):
+        return dict(enumerate(obj))
+    return vars(obj) if _is_plain_instance(obj) else {}
+
+
+def _is_plain_instance(obj: object) -> bool:
+    """Say whether the object's pickle is just its attributes."""
+    hooks = ("__reduce__", "__reduce_ex__", "__getstate__")
+    plain = all(getattr(type(obj), hook) is getattr(object, hook) for hook in hooks)
+    return (
+        plain
+        and hasattr(obj, "__dict__")
+        and type(obj).__module__ != "builtins"
+        and not isinstance(obj, type)
+    )
+
+
+def _is_leaf(obj: object) -> bool:
+    generator = isinstance(obj, np.random.Generator | np.random.RandomState | random.Random)
+    return (
+        generator
+        or _is_torch(obj, "Generator")
+        or _is_array(obj)
+        or isinstance(obj, set)
+        or has_state_dict(obj)
+    )
+
+
+def _is_array(obj: object) -> bool:
+    return isinstance(obj, np.ndarray) or _is_torch(obj, "Tensor")
+
+
+def _is_torch(obj: object, kind: str) -> bool:
+    return "torch" in sys.modules and isinstance(obj, getattr(sys.modules["torch"], kind))

@@ -1,0 +1,91 @@
+"""A run's datasets, for training and for validation, as one."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
+
+from drumline.core.session import Session
+from drumline.data.plan import Plan
+from drumline.errors import Error
+from drumline.gang.checkpoints.format import Position
+from drumline.gang.rows.messages import RowTicket
+from drumline.gang.rows.service import RowService
+from drumline.wire.rpc import spawn
+
+
+class Inputs:
+    """`failed` gets the first error of either pipeline as its result."""
+
+    def __init__(
+        self, session: Session, name: str, plans: Mapping[str, Plan], workers: int, seed: int, shuffle: bool
+    ) -> None:
+        self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
+        self._name, self._plans, self._shuffle = name, plans, shuffle
+        self._open_service = partial(RowService, session, workers=workers, seed=seed)
+        self._services: dict[str, RowService] = {}
+        self._starved: set[str] = set()
+        self._lend: Callable[[bool], None] | None = None
+
+    @property
+    def fingerprint(self) -> str:
+        """Of the training rows alone: other validation rows change no step."""
+        return self._services["data"].fingerprint if "data" in self._services else "none"
+
+    @property
+    def tickets(self) -> dict[str, RowTicket]:
+        return {dataset: service.ticket for dataset, service in self._services.items()}
+
+    def open(self, records: Mapping[str, bytes]) -> None:
+        """Pin the inputs, or take the pins from a checkpoint's records. No rows are made yet."""
+        for dataset, plan in self._plans.items():
+            service = self._services[dataset] = self._open_service(
+                plan,
+                name=f"{self._name}-{dataset}",
+                shuffle=self._shuffle and dataset == "data",
+                saved=records.get(dataset),
+            )
+            service.on_starved = partial(self._on_starved, dataset)
+            service.failed.add_done_callback(self._on_failed)
+
+    def records(self) -> dict[str, list[bytes]]:
+        return {dataset: service.record() for dataset, service in self._services.items()}
+
+    async def near(self, position: Position) -> None:
+        if service := self._services.get("data"):
+            await service.near(position.epoch, position.batch or 0, position.batch_size)
+
+    def rewind(self, position: Position) -> None:
+        """For a restart, which does not wait: lost rows are remade while the members start."""
+
+        async def quietly() -> None:
+            with contextlib.suppress(Error):  # It comes through `failed` too.
+                await self.near(position)
+
+        spawn(quietly())
+
+    @contextlib.contextmanager
+    def lending(self, lend: Callable[[bool], None]) -> Iterator[None]:
+        """Call back whenever the ranks begin or cease to wait for rows that are not made yet."""
+        self._lend = lend
+        if self._starved:
+            lend(True)
+        try:
+            yield
+        finally:
+            self._lend = None
+
+    async def close(self) -> None:
+        while self._services:
+            _, service = self._services.popitem()
+            service.failed.remove_done_callback(self._on_failed)
+            await service.close()
+
+    def _on_starved(self, dataset: str, starved: bool) -> None:
+        (self._starved.add if starved else self._starved.discard)(dataset)
+        if self._lend:
+            self._lend(bool(self._starved))
+
+    def _on_failed(self, failed: asyncio.Future[BaseException]) -> None:
+        if not self.failed.done() and not failed.cancelled():
+            self.failed.set_result(failed.result())

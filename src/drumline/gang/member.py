@@ -1,0 +1,58 @@
+"""The actor that runs the training function for one rank of one generation."""
+
+from drumline.core.context import current_worker
+from drumline.core.failures import task_error
+from drumline.core.serialization import loads
+from drumline.errors import DataLostError, Error
+from drumline.gang.checkpoints.snapshots import Snapshots
+from drumline.gang.collectives.group import Group, Listener
+from drumline.gang.driver_link import DriverLink
+from drumline.gang.generators import seed_generators
+from drumline.gang.handle import Gang
+from drumline.gang.messages import CheckpointUnreadable, Launch
+from drumline.gang.tracking import Tracker
+from drumline.node.bundle_client import read_part_blocking
+
+
+class Member:
+    def __init__(self, generation_key: bytes) -> None:
+        self._worker = current_worker()
+        self._listener = Listener(generation_key, self._worker.host, self._worker.advertise)
+
+    def address(self) -> str:
+        return self._listener.address
+
+    def run(self, launch: Launch) -> None:
+        """Never returns: the member tells the driver how it ended, and waits to be stopped."""
+        rank = launch.sender.rank
+        link = DriverLink(launch.driver, self._worker.key, launch.sender)
+        try:
+            group = Group(self._listener, rank, launch.peers, launch.sender.generation)
+            tracker = self._load_state(launch, link)
+            snapshots = Snapshots(launch, link, self._worker.store, tracker)
+            gang = Gang(launch, link, group, tracker, snapshots)
+        except Error as error:
+            link.halt_for(error)
+        try:
+            function = loads(launch.recipe.function)
+            seed_generators(launch.recipe.seed, rank)
+            value = function(gang)
+            final = snapshots.take_final(gang._finish(), value)
+        except BaseException as error:
+            link.halt_for(task_error(error, f"rank {rank} at step {gang.step}"))
+        link.halt(final)
+
+    def _load_state(self, launch: Launch, link: DriverLink) -> Tracker:
+        if not (resumption := launch.resumption):
+            return Tracker()
+        holders, pieces = resumption.saved.holders, dict(resumption.inline)
+        first = launch.sender.rank % len(holders)  # Spreads the reads over the holders.
+        holders = holders[first:] + holders[:first]
+        try:
+            for digest in set(resumption.state.digests()) - pieces.keys():
+                pieces[digest] = read_part_blocking(
+                    self._worker.key, holders, resumption.saved.bundle, digest
+                )
+        except DataLostError as error:
+            link.halt(CheckpointUnreadable(launch.sender, str(error)))
+        return Tracker(resumption.state, pieces)

@@ -1,0 +1,95 @@
+"""What passes between the driver and the members of one generation."""
+
+from msgspec import Struct
+
+from drumline.gang.checkpoints.format import Position, RankState
+from drumline.gang.collectives.group import Peer
+from drumline.gang.rows.messages import RowTicket
+from drumline.wire.control_messages import Saved
+from drumline.wire.frames import Request
+from drumline.wire.node_messages import Part
+
+
+class Recipe(Struct, frozen=True):
+    """What every member of every generation is told."""
+
+    function: bytes
+    seed: int
+    checkpoint_steps: int | None  # None if checkpoints go by the clock.
+    first_checkpoint_s: float
+    tickets: dict[str, RowTicket]  # By dataset: "data" and "validation", where they were given.
+
+
+class Sender(Struct, frozen=True):
+    run: str
+    generation: int
+    rank: int
+
+
+class Resumption(Struct, frozen=True):
+    """One rank's share of the checkpoint that its generation starts from."""
+
+    saved: Saved
+    position: Position
+    state: RankState
+    inline: dict[str, bytes]
+
+
+class Launch(Struct, frozen=True):
+    sender: Sender
+    recipe: Recipe
+    driver: str
+    peers: list[Peer]
+    snapshot_group: str  # Where in its node's store the member puts its snapshots.
+    resumption: Resumption | None
+
+
+# From members to the driver.
+
+
+class MemberProgress(Request[None]):
+    sender: Sender
+    epoch: int
+    epochs: int
+    step: int
+    rows: int  # This and the times are since the member's last report.
+    data_s: float
+    compute_s: float
+    all_reduce_s: float
+    metrics: dict[str, float]
+
+
+class SnapshotTaken(Request[float]):
+    """Only rank 0 asks for the answer: the seconds to leave between this snapshot and the next.
+
+    It comes once this one has been dealt with, so snapshots never pile up.
+    """
+
+    sender: Sender
+    serial: int
+    position: Position
+    state: RankState
+    parts: list[Part]
+    changed: bool  # Whether anything tracked has ever changed.
+    cost_s: float
+
+
+class MemberFailed(Request[None]):
+    """Something that a restart would not cure."""
+
+    sender: Sender
+    error: str  # From `describe_error`.
+
+
+class MemberCutOff(Request[None]):
+    """The member cannot go on, through no fault of the user's code."""
+
+    sender: Sender
+    detail: str
+    peer: int | None = None
+    silent: bool = False
+
+
+class CheckpointUnreadable(Request[None]):
+    sender: Sender
+    detail: str

@@ -1,0 +1,225 @@
+"""One `train` call, from the driver: open the run, and start generations until one saves the end."""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Awaitable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from drumline.core.context import in_worker
+from drumline.core.session import Session
+from drumline.data.plan import Plan
+from drumline.errors import DataLostError, Error, GangFailedError, ResumeError
+from drumline.gang.checkpoints.collector import Pace
+from drumline.gang.checkpoints.format import Packed, Position
+from drumline.gang.checkpoints.reader import OpenCheckpoint, open_checkpoint, read_patiently
+from drumline.gang.failures import GenerationLostError, Restarts, describe_error, rebuild_error
+from drumline.gang.generation import Generation
+from drumline.gang.inputs import Inputs
+from drumline.gang.messages import Recipe
+from drumline.gang.switchboard import switchboard_of
+from drumline.wire.control_messages import AbortGeneration, AdmitGang, FailRun, GetRun, OpenRun, Run, Saved
+from drumline.wire.nouns import Bundle
+from drumline.wire.status_messages import GangProgress, ReportProgress
+
+T = TypeVar("T")
+
+FAIL_RUN_TIMEOUT_S = 3.0
+
+
+@dataclass(frozen=True)
+class Order:
+    """The checked arguments of `train`."""
+
+    function: bytes
+    plans: dict[str, Plan]
+    workers: int
+    slots_per_worker: int
+    name: str | None
+    seed: int
+    shuffle: bool
+    checkpoint_steps: int | None
+    checkpoint_s: float | None
+    max_restarts: int
+    queue_timeout_s: float | None
+    resume: bool
+
+
+@dataclass(frozen=True)
+class Ending:
+    """A finished run, with its return values still packed."""
+
+    bundle: Bundle
+    values: list[Packed]
+    pieces: dict[str, bytes]
+
+
+class Coordinator:
+    def __init__(self, session: Session, order: Order) -> None:
+        self.pace = Pace(order.checkpoint_s)
+        self._session, self._order = session, order
+        self._restarts = Restarts(order.max_restarts)
+        self._progress = GangProgress("", order.name)
+        self._warned: set[str] = set()
+        board = switchboard_of(session)
+        # A worker cannot count the job's calls, so its runs are never taken for another's.
+        self._index = secrets.randbits(60) + 2**32 if in_worker() else board.runs_begun
+        board.runs_begun += 1
+        self._inputs = Inputs(
+            session, f"train{self._index}", order.plans, order.workers, order.seed, order.shuffle
+        )
+
+    async def run(self) -> Ending:
+        try:
+            self._inputs.open({})
+            run = await self._open_run()
+            if run.state == "failed":
+                raise rebuild_error(run.error or "the run has failed")
+            if run.state == "open":
+                await self._train_or_fail(run)
+            return await read_patiently(self._session, self._newest_saved, _read_ending)
+        finally:
+            await self._inputs.close()
+
+    def records(self) -> Mapping[str, Sequence[bytes]]:
+        return self._inputs.records()
+
+    def on_saved(self, bundle: Bundle) -> None:
+        self._restarts.on_saved()
+        self._progress.saved_step = bundle.step
+
+    def warn_once(self, topic: str, text: str) -> None:
+        if topic not in self._warned:
+            self._warned.add(topic)
+            self._tell(text)
+
+    async def _open_run(self) -> Run:
+        order, session = self._order, self._session
+        terms = {
+            "data": self._inputs.fingerprint,
+            "workers": str(order.workers),
+            "seed": str(order.seed),
+            "shuffle": str(order.shuffle),
+        }
+        size = order.workers, order.slots_per_worker
+        run = await session.leader.call(
+            OpenRun(session.caller, self._index, order.name, *size, terms, order.resume)
+        )
+        if run.name != order.name:
+            raise ResumeError(
+                f"train call {self._index + 1} of this job was named {run.name!r} before the program was "
+                f"restarted, and is named {order.name!r} now. It must make the same calls in the same order"
+            )
+        self._progress.run = run.id
+        return run
+
+    async def _train_or_fail(self, run: Run) -> None:
+        session = self._session
+        session.progress.gangs.append(self._progress)
+        try:
+            await self._train(run)
+        except BaseException as error:
+            cause = error if isinstance(error, Error) else GangFailedError(f"train was ended by {error!r}")
+            with contextlib.suppress(Error, TimeoutError):
+                failing = session.leader.call(FailRun(session.caller, run.id, describe_error(cause)))
+                await asyncio.wait_for(failing, FAIL_RUN_TIMEOUT_S)
+            raise
+        finally:
+            session.leader.notify(ReportProgress(session.caller, session.progress))
+            session.progress.gangs.remove(self._progress)
+
+    async def _train(self, run: Run) -> None:
+        await self._unless_input_fails(self._prepare(run))
+        number, loss = run.generations - 1, None
+        while True:
+            number, saved, generation = await self._unless_input_fails(self._admit(number))
+            try:
+                start = await self._open_start(number, saved)
+                self._begin_at(start, loss)
+                return await self._unless_input_fails(self._run_generation(generation, start))
+            except GenerationLostError as error:
+                loss = error
+            if loss.checkpoint_unreadable:
+                await read_patiently(self._session, self._newest_saved, OpenCheckpoint.verify)
+            self._restarts.on_lost(loss)
+
+    async def _prepare(self, run: Run) -> None:
+        """Leave the gang's slots to batch work until its first rows are near."""
+        position = Position()
+        if run.saved:
+            position, records = await read_patiently(self._session, self._newest_saved, self._read_beginning)
+            await self._inputs.close()
+            self._inputs.open(records)
+            self._progress.saved_step = position.step
+            self._tell(f"resumes from step {position.step}")
+        await self._inputs.near(position)
+
+    async def _read_beginning(self, checkpoint: OpenCheckpoint) -> tuple[Position, dict[str, bytes]]:
+        if not checkpoint.manifest.resumable:
+            raise ResumeError(
+                f"run {self._order.name!r} cannot be continued: it tracked nothing that ever changed, "
+                "so its checkpoint does not hold its model"
+            )
+        return checkpoint.manifest.position, await checkpoint.records()
+
+    async def _admit(self, after: int) -> tuple[int, Saved | None, Generation]:
+        session, timeout_s = self._session, self._order.queue_timeout_s
+        request = AdmitGang(session.caller, self._progress.run, after, timeout_s, self._restarts.avoid_pairs)
+        slots = self._order.workers * self._order.slots_per_worker
+        session.progress.waiting_for = f"{slots} slots for the gang"
+        try:
+            placement = await session.leader.call(request)
+        finally:
+            session.progress.waiting_for = None
+        return placement.generation, placement.saved, Generation(session, self, placement, self._progress)
+
+    async def _open_start(self, number: int, saved: Saved | None) -> OpenCheckpoint | None:
+        try:
+            return await open_checkpoint(self._session, saved) if saved else None
+        except DataLostError as error:
+            abort = AbortGeneration(self._session.caller, self._progress.run, number, str(error))
+            await self._session.leader.call(abort)
+            raise GenerationLostError(str(error), checkpoint_unreadable=True) from None
+
+    def _begin_at(self, start: OpenCheckpoint | None, loss: GenerationLostError | None) -> None:
+        position = start.manifest.position if start else Position()
+        self._progress.epoch, self._progress.step = position.epoch, position.step
+        self._progress.saved_step = position.step if start else None
+        if loss:
+            self._inputs.rewind(position)
+            self._tell(f"restarts from step {position.step}: {loss.reason}")
+
+    async def _run_generation(self, generation: Generation, start: OpenCheckpoint | None) -> None:
+        order = self._order
+        recipe = Recipe(
+            order.function, order.seed, order.checkpoint_steps, self.pace.interval_s, self._inputs.tickets
+        )
+        with self._inputs.lending(generation.lend):
+            await generation.run(recipe, start)
+
+    async def _unless_input_fails(self, work: Awaitable[T]) -> T:
+        task = asyncio.ensure_future(work)
+        try:
+            await asyncio.wait([task, self._inputs.failed], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+        if self._inputs.failed.done() and (task.cancelled() or task.exception()):
+            raise self._inputs.failed.result()
+        return task.result()
+
+    async def _newest_saved(self) -> Saved:
+        run = await self._session.leader.call(GetRun(self._progress.run))
+        if run.saved is None:
+            raise DataLostError(f"the checkpoint of run {run.name or run.id} has been deleted")
+        return run.saved
+
+    def _tell(self, text: str) -> None:
+        self._session.print("stderr", f"drumline: run {self._order.name or self._progress.run} {text}")
+
+
+async def _read_ending(checkpoint: OpenCheckpoint) -> Ending:
+    values = [rank.value for rank in checkpoint.manifest.ranks if rank.value]
+    pieces = await checkpoint.read(digest for value in values for digest in value.digests())
+    return Ending(checkpoint.saved.bundle, values, pieces)
