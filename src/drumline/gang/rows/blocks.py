@@ -1,0 +1,180 @@
+"""The stored form of a block of rows, and the way back to arrays.
+
+A block is one fixed-width record for each row, then a heap. Columns that NumPy holds as plain numbers
+are fields of the record. The values of the others lie in the heap, row after row, and the record has
+their place and lengths. So any run of rows is one byte range of records, and at most one of the heap.
+"""
+
+import math
+import pickle
+from collections.abc import Iterator, Sequence
+from functools import lru_cache
+from itertools import chain
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from drumline.errors import PlanError
+
+Arrays = dict[str, NDArray[Any]]
+
+_NULL_LENGTH = -1
+_ALIGNMENT = 64
+
+
+class Column(msgspec.Struct, array_like=True, frozen=True):
+    name: str
+    dtype: str  # NumPy's.
+    shape: tuple[int, ...]  # Of one row's value.
+    stored: Literal["record", "text", "pickle"]
+
+
+Columns = tuple[Column, ...]
+
+
+class Layout:
+    """The columns of a block, and where each lies in a record."""
+
+    def __init__(self, columns: Columns) -> None:
+        self.columns = columns
+        self.heap_columns = [column for column in columns if column.stored != "record"]
+        # Fields go by position, since NumPy treats some names specially.
+        fields = [(f"f{at}", c.dtype, c.shape) for at, c in enumerate(columns) if c.stored == "record"]
+        if self.heap_columns:
+            fields += [("heap_start", "<i8", ()), ("lengths", "<i4", (len(self.heap_columns),))]
+        self.record = np.dtype(fields)
+        if not self.record.itemsize:
+            self.record = np.dtype([*fields, ("padding", "u1", ())])
+
+    def heap_range(self, records: NDArray[np.void]) -> tuple[int, int]:
+        """The offset in its block, and the length, of the heap of some consecutive records."""
+        start, last = int(records[0]["heap_start"]), records[-1]
+        return start, int(last["heap_start"] + last["lengths"].clip(0).sum()) - start
+
+    def decode(self, records: NDArray[np.void], heap: memoryview) -> tuple[Arrays, memoryview]:
+        """Return the columns, which may be views of the records, and the rest of the heap."""
+        arrays = {c.name: records[f"f{at}"] for at, c in enumerate(self.columns) if c.stored == "record"}
+        if not self.heap_columns:
+            return arrays, heap
+        lengths = records["lengths"]
+        ends = lengths.clip(0).cumsum().reshape(lengths.shape)
+        used = int(ends[-1, -1])
+        data = bytes(heap[:used])
+        for at, column in enumerate(self.heap_columns):
+            places = zip(ends[:, at].tolist(), lengths[:, at].tolist(), strict=True)
+            load = bytes.decode if column.stored == "text" else pickle.loads
+            values = [None if n == _NULL_LENGTH else load(data[end - n : end]) for end, n in places]
+            flat = chain.from_iterable(values) if column.shape else values  # type: ignore[arg-type]
+            arrays[column.name] = np.fromiter(flat, object).reshape(len(records), *column.shape)
+        return arrays, heap[used:]
+
+
+@lru_cache(maxsize=256)
+def layout_of(note: bytes) -> Layout:
+    return Layout(msgspec.msgpack.decode(note, type=Columns))
+
+
+def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
+    """Return a block's buffers, and the note that `layout_of` reads."""
+    columns, fields, heaps = [], {}, []
+    for at, series in enumerate(frame):
+        if isinstance(series.dtype, pl.String | pl.Categorical | pl.Enum):
+            columns.append(Column(series.name, "O", (), "text"))
+            heaps.append(series.cast(pl.String).cast(pl.Binary).to_list())
+        elif (values := _to_numpy(series)).dtype == object:
+            columns.append(Column(series.name, "O", values.shape[1:], "pickle"))
+            heaps.append(list(_pickled(values)))
+        else:
+            columns.append(Column(series.name, values.dtype.str, values.shape[1:], "record"))
+            fields[f"f{at}"] = values
+    note = msgspec.msgpack.encode(columns)
+    records = np.zeros(frame.height, layout_of(note).record)
+    for name, values in fields.items():
+        _whole_rows(records[name])[:] = _whole_rows(values)
+    if not heaps:
+        return [records.view(np.uint8).data], note
+    for at, heap in enumerate(heaps):
+        records["lengths"][:, at] = [_NULL_LENGTH if value is None else len(value) for value in heap]
+    row_lengths = records["lengths"].clip(0).sum(axis=1)
+    records["heap_start"] = records.nbytes + row_lengths.cumsum() - row_lengths
+    by_row = chain.from_iterable(zip(*heaps, strict=True))
+    return [records.view(np.uint8).data, b"".join(filter(None, by_row))], note
+
+
+def _to_numpy(series: pl.Series) -> NDArray[Any]:
+    try:
+        values = series.to_numpy()
+    except pl.exceptions.InvalidOperationError:  # NumPy has no 128-bit integers.
+        return np.fromiter(series.to_list(), object)
+    return np.ascontiguousarray(values)
+
+
+def _pickled(values: NDArray[np.object_]) -> Iterator[bytes]:
+    rows = values if values.ndim == 1 else values.reshape(len(values), math.prod(values.shape[1:])).tolist()
+    # Protocol 5 would bring Polars' read-only arrays back read-only.
+    return (pickle.dumps(row, protocol=4) for row in rows)
+
+
+def _whole_rows(array: NDArray[Any]) -> NDArray[Any]:
+    """View each row's value as one item, which NumPy copies several times faster than its parts."""
+    if array.ndim == 1 or array.dtype == object or not array.size:
+        return array
+    flat = array.reshape(len(array), -1)
+    return flat.view(f"V{flat[0].nbytes}")[:, 0]
+
+
+def widen(known: Columns | None, more: Columns) -> Columns:
+    """The columns that hold the values of both. As in Polars, integers with nulls become floats."""
+    if known is None:
+        return more
+    others = {column.name: column for column in more}
+    if {c.name: c.shape for c in known} != {c.name: c.shape for c in more}:
+        raise PlanError(f"the rows' columns differ from block to block: {_names(known)}, then {_names(more)}")
+    widened = []
+    for column in known:
+        ours, theirs = np.dtype(column.dtype), np.dtype(others[column.name].dtype)
+        if (ours.kind in "mM" or theirs.kind in "mM") and ours.kind != theirs.kind:
+            raise PlanError(f"column {column.name!r} is {ours} in one block of rows and {theirs} in another")
+        widened.append(msgspec.structs.replace(column, dtype=np.result_type(ours, theirs).str))
+    return tuple(widened)
+
+
+def _names(columns: Columns) -> str:
+    return ", ".join(f"{column.name}{list(column.shape) or ''}" for column in columns)
+
+
+def allocate(rows: int, dtype: np.dtype[Any], shape: tuple[int, ...]) -> NDArray[Any]:
+    """Make an array at a fixed alignment: some BLAS libraries round differently at different ones."""
+    if dtype.hasobject:
+        return np.empty((rows, *shape), dtype)
+    memory = np.empty(rows * math.prod(shape) * dtype.itemsize + _ALIGNMENT, np.uint8)
+    return np.ndarray((rows, *shape), dtype, memory.data, -memory.ctypes.data % _ALIGNMENT)
+
+
+def no_rows(columns: Columns) -> Arrays:
+    return {column.name: np.empty((0, *column.shape), column.dtype) for column in columns}
+
+
+def join(parts: Sequence[Arrays]) -> Arrays:
+    """Concatenate rows. The last part has the widest types."""
+    joined = {}
+    for name, last in parts[-1].items():
+        arrays = [part[name] for part in parts]
+        joined[name] = np.concatenate(arrays, out=allocate(sum(map(len, arrays)), last.dtype, last.shape[1:]))
+    return joined
+
+
+def arrange(parts: Sequence[Arrays], columns: Columns, order: NDArray[np.intp]) -> Arrays:
+    """Copy decoded rows into new arrays of the given types, in the given order."""
+    arranged = {}
+    for column in columns:
+        dtype = np.dtype(column.dtype)
+        values = parts[0][column.name]
+        if len(parts) > 1 or values.dtype != dtype:
+            values = np.concatenate([part[column.name] for part in parts], dtype=dtype)
+        arranged[column.name] = out = allocate(len(order), dtype, column.shape)
+        _whole_rows(values).take(order, axis=0, out=_whole_rows(out), mode="clip")
+    return arranged

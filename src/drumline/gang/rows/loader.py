@@ -1,0 +1,90 @@
+"""A member's batches. It blocks, and keeps no thread: the member's node does the reading ahead."""
+
+import socket
+from collections.abc import Iterator
+
+from drumline.core.context import current_worker
+from drumline.gang.rows.blocks import Arrays, join, no_rows
+from drumline.gang.rows.messages import RowTicket
+from drumline.gang.rows.plan import Rules
+from drumline.gang.rows.stream import EpochEnd, Member, Stream
+
+HANDS_AHEAD = 4
+BATCHES_AHEAD = 2
+READ_AHEAD_SHARE = 1 / 4  # The most of a store that its members' reading ahead may fill.
+
+
+class Batches:
+    """One pass over the rest of an epoch. `rows` is the length of the batch that it yielded last."""
+
+    def __init__(
+        self, stream: Stream, rules: Rules, size: int, start_step: int, most_ahead_bytes: int
+    ) -> None:
+        self.rows = 0
+        self._stream = stream
+        self._rules = rules
+        self._size = size
+        self._start_step = start_step
+        self._most_ahead_bytes = most_ahead_bytes
+        stream.waited_s = 0.0
+        self._read_ahead_of(0)
+
+    @property
+    def waited_s(self) -> float:
+        return self._stream.waited_s
+
+    def __iter__(self) -> Iterator[Arrays]:
+        size, step = self._size, self._start_step
+        begun: list[Arrays] = []  # The parts of a batch that spans hands.
+        begun_rows = 0
+        while not isinstance(taken := self._stream.take(), EpochEnd):
+            length, arrays = taken
+            columns, at = list(arrays.items()), 0
+            self._read_ahead_of(sum(values.nbytes for values in arrays.values()) * size // length)
+            self.rows = size
+            if begun:
+                at = min(length, size - begun_rows)
+                begun.append({name: values[:at] for name, values in columns})
+                begun_rows += at
+                if begun_rows < size:
+                    continue
+                batch, begun, begun_rows = join(begun), [], 0
+                step += 1
+                yield batch
+            while (end := at + size) <= length:
+                yield {name: values[at:end] for name, values in columns}
+                at, step = end, step + 1
+            if at < length:
+                begun, begun_rows = [{name: values[at:] for name, values in columns}], length - at
+        # The last batch is short. It is empty if another rank has one row more, and that row begins a batch.
+        if step < self._rules.steps(taken.rows, size):
+            self.rows = begun_rows
+            yield join([*begun, no_rows(taken.columns)])
+
+    def _read_ahead_of(self, batch_bytes: int) -> None:
+        wanted = max(HANDS_AHEAD * self._rules.hand_bytes, BATCHES_AHEAD * batch_bytes)
+        self._stream.ahead_bytes = min(wanted, self._most_ahead_bytes)
+
+
+class Loader:
+    """If `watch` becomes readable during a wait for rows, the wait raises `AbortedError`."""
+
+    def __init__(self, ticket: RowTicket, rank: int, watch: socket.socket | None = None) -> None:
+        worker = current_worker()
+        self._member = Member(ticket, rank, worker.key, worker.store, watch)
+        share_of_node = max(1, worker.lease.slots) / max(1, worker.node.slots)
+        self._most_ahead_bytes = int(worker.node.store_capacity * share_of_node * READ_AHEAD_SHARE)
+        self._stream: Stream | None = None
+
+    def batches(self, epoch: int, epochs: int | None, size: int, start_step: int) -> Batches:
+        """Every rank gets the same number of batches. With `epochs=None`, rows are kept for another pass."""
+        stream, position = self._stream, (epoch, start_step * size, epochs)
+        if stream is None or (stream.epoch, stream.row, stream.epochs) != position or epochs is None:
+            self.close()
+            self._stream = stream = Stream(self._member, *position)
+        return Batches(stream, self._member.ticket.rules, size, start_step, self._most_ahead_bytes)
+
+    def close(self) -> None:
+        if self._stream is not None:
+            self._stream.close()
+            self._stream = None

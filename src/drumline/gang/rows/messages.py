@@ -1,0 +1,67 @@
+"""What a member's loader and the driver's row service say to each other."""
+
+from msgspec import Struct
+
+from drumline.gang.rows.blocks import Columns
+from drumline.gang.rows.plan import Rules
+from drumline.wire.frames import Request
+from drumline.wire.store_messages import Range
+
+
+class RowTicket(Struct, frozen=True):
+    address: str
+    service: str
+    rules: Rules
+
+
+class Segment(Struct, array_like=True):
+    """Runs of records that have one layout."""
+
+    layout: bytes
+    ranges: list[Range]
+
+
+class LocatedHand(Struct, array_like=True):
+    first_row: int
+    rows: int
+    size: int
+    segments: list[Segment]
+
+
+class Share(Struct):
+    """A rank's next hands, all from one window."""
+
+    hands: list[LocatedHand]
+    columns: Columns  # The types to deliver them in.
+    epoch_rows: int | None  # Over all ranks. Given only if this rank has no more hands in the epoch.
+
+
+class AskForRows(Request[Share]):
+    """Answered, from the hand that holds this row of the rank's stream, once those rows are made."""
+
+    service: str
+    rank: int
+    epoch: int
+    row: int
+
+
+class RowsReached(Request[None]):
+    """The rank has copied, or skipped, all of its stream before this row."""
+
+    service: str
+    rank: int
+    epoch: int
+    row: int
+    epochs: int | None  # None if this pass will be repeated.
+
+
+class RowsAwaited(Request[None]):
+    """The rank has nothing left to train on until its last question is answered."""
+
+    service: str
+    rank: int
+
+
+class RowsUnreadable(Request[None]):
+    service: str
+    source: str

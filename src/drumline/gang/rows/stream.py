@@ -1,0 +1,230 @@
+"""One rank's rows from a position onward, hand by hand, with the node reading ahead."""
+
+import select
+import socket
+import time
+from collections import deque
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from drumline.core.store import Gathering, Store
+from drumline.gang.collectives.link import AbortedError
+from drumline.gang.rows.blocks import Arrays, Columns, arrange, layout_of
+from drumline.gang.rows.messages import (
+    AskForRows,
+    LocatedHand,
+    RowsAwaited,
+    RowsReached,
+    RowsUnreadable,
+    RowTicket,
+)
+from drumline.wire.channel import Channel
+from drumline.wire.frames import ConnectionLostError
+from drumline.wire.idle import is_readable
+from drumline.wire.store_messages import Range, UnreadableError
+
+HANDS_KNOWN_AHEAD = 8
+MOST_GATHERS = 16  # Each has a connection to the node.
+FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
+
+
+class Member(NamedTuple):
+    ticket: RowTicket
+    rank: int
+    key: bytes
+    store: Store
+    watch: socket.socket | None
+
+
+class Rows(NamedTuple):
+    length: int
+    arrays: Arrays
+
+
+class EpochEnd(NamedTuple):
+    rows: int  # Over all ranks.
+    columns: Columns
+
+
+class _Read:
+    """One hand on its way here: first its records, then the heap ranges that they name."""
+
+    def __init__(self, hand: LocatedHand, columns: Columns, ends_share: bool) -> None:
+        self.hand = hand
+        self.columns = columns
+        self.ends_share = ends_share
+        self.gathering: Gathering | None = None
+        self._layouts = [layout_of(segment.layout) for segment in hand.segments]
+        self._needs_heap = any(layout.heap_columns for layout in self._layouts)
+        self._records: list[NDArray[np.void]] = []
+
+    def advance(self, store: Store) -> None:
+        """Start the next gather, if that takes no waiting."""
+        if self.gathering is None:
+            self.gathering = store.gather([run for segment in self.hand.segments for run in segment.ranges])
+        elif self._needs_heap and self.gathering.done():
+            # Copied, since a store may not have room for the heap while the records are pinned.
+            self._records = self._split(memoryview(bytes(self.gathering.result())))
+            self._needs_heap = False
+            self.gathering = store.gather(self._heap_ranges())
+
+    @property
+    def done(self) -> bool:
+        return not self._needs_heap and self.gathering is not None and self.gathering.done()
+
+    def decode(self) -> list[Arrays]:
+        assert self.gathering is not None
+        data = self.gathering.result()
+        parts = []
+        for layout, records in zip(self._layouts, self._records or self._split(data), strict=True):
+            arrays, data = layout.decode(records, data)
+            parts.append(arrays)
+        return parts
+
+    def _split(self, data: memoryview) -> list[NDArray[np.void]]:
+        records, at = [], 0
+        for layout, segment in zip(self._layouts, self.hand.segments, strict=True):
+            size = sum(run.length for run in segment.ranges)
+            records.append(np.frombuffer(data[at : at + size], layout.record))
+            at += size
+        return records
+
+    def _heap_ranges(self) -> list[Range]:
+        ranges = []
+        for layout, segment, records in zip(self._layouts, self.hand.segments, self._records, strict=True):
+            at = 0
+            for run in segment.ranges if layout.heap_columns else ():
+                rows = run.length // layout.record.itemsize
+                offset, length = layout.heap_range(records[at : at + rows])
+                if length:
+                    ranges.append(Range(run.source, run.name, offset, length))
+                at += rows
+        return ranges
+
+
+class Stream:
+    """`epoch` and `row` say what `take` returns next. After any failure, it reads again from there."""
+
+    def __init__(self, member: Member, epoch: int, row: int, epochs: int | None) -> None:
+        self.epoch, self.row, self.epochs = epoch, row, epochs
+        self.ahead_bytes = 0
+        self.waited_s = 0.0
+        self._member = member
+        self._channel: Channel | None = None
+        self._unreadable: str | None = None
+        self._coming: deque[_Read | EpochEnd] = deque()
+        self._to_ask: tuple[int, int] | None = None  # An epoch and a row, or None after the last epoch.
+        self._asked: int | None = None  # The id of the call for `_to_ask`.
+        # An epoch's hands have few lengths, and drawing an order costs more than applying it.
+        self._hand_order = lru_cache(maxsize=4)(member.ticket.rules.hand_order)
+
+    def take(self) -> Rows | EpochEnd:
+        """Waits for as long as it takes: the driver ends the gang if rows cannot be had."""
+        pause_s = FIRST_RETRY_S
+        while True:
+            try:
+                return self._take(self._channel or self._connect())
+            except UnreadableError as error:
+                self._unreadable = error.source
+            except ConnectionLostError:
+                pass
+            self.close()
+            self._wait(None, pause_s)
+            pause_s = min(2 * pause_s, LONGEST_RETRY_S)
+
+    def close(self) -> None:
+        while self._coming:
+            read = self._coming.pop()
+            if isinstance(read, _Read) and read.gathering is not None:
+                read.gathering.cancel()
+        if self._channel is not None:
+            self._channel.close()
+            self._channel = None
+
+    def _connect(self) -> Channel:
+        ticket = self._member.ticket
+        self._channel = channel = Channel.open(ticket.address, self._member.key)
+        self._to_ask, self._asked = (self.epoch, self.row), None
+        if self._unreadable is not None:
+            channel.notify(RowsUnreadable(ticket.service, self._unreadable))
+            self._unreadable = None
+        self._report(channel, self.epoch, self.row)
+        return channel
+
+    def _take(self, channel: Channel) -> Rows | EpochEnd:
+        while True:
+            if not self._coming:
+                self._read_ahead(channel)
+            if not self._coming:
+                channel.notify(RowsAwaited(self._member.ticket.service, self._member.rank))
+                self._wait(channel)
+            elif isinstance(first := self._coming[0], EpochEnd):
+                if self._reads_next(self.epoch):
+                    self._report(channel, self.epoch + 1, 0)
+                self.epoch, self.row = self.epoch + 1, 0
+                self._coming.popleft()
+                return first
+            elif first.done:
+                return self._finish(channel, first)
+            else:
+                self._read_ahead(channel)
+                self._wait(first.gathering)
+
+    def _finish(self, channel: Channel, read: _Read) -> Rows:
+        hand, skipped = read.hand, self.row - read.hand.first_row
+        arrays = arrange(
+            read.decode(), read.columns, self._hand_order(self.epoch, self._member.rank, hand.rows)
+        )
+        if skipped:  # Sliced afterwards, so that a resumed run's batches are aligned like a clean one's.
+            arrays = {name: values[skipped:] for name, values in arrays.items()}
+        read.gathering = None  # Unpins it.
+        if read.ends_share:
+            self._report(channel, self.epoch, hand.first_row + hand.rows)
+        self._coming.popleft()
+        self._read_ahead(channel)
+        self.row = hand.first_row + hand.rows
+        return Rows(hand.rows - skipped, arrays)
+
+    def _read_ahead(self, channel: Channel) -> None:
+        if self._asked is not None and is_readable(channel.sock):
+            self._receive(channel, self._asked)
+        if self._asked is None and self._to_ask is not None and len(self._coming) <= HANDS_KNOWN_AHEAD:
+            ticket = self._member.ticket
+            self._asked = channel.begin(AskForRows(ticket.service, self._member.rank, *self._to_ask))
+        reads = [read for read in self._coming if isinstance(read, _Read)]
+        room = self.ahead_bytes
+        for read in reads[:MOST_GATHERS]:
+            room -= read.hand.size
+            if room < 0 and read is not reads[0]:
+                break
+            read.advance(self._member.store)
+
+    def _receive(self, channel: Channel, call_id: int) -> None:
+        assert self._to_ask is not None
+        share, epoch = channel.finish(AskForRows, call_id), self._to_ask[0]
+        self._asked = None
+        self._coming += [_Read(hand, share.columns, hand is share.hands[-1]) for hand in share.hands]
+        if share.epoch_rows is None:
+            self._to_ask = epoch, share.hands[-1].first_row + share.hands[-1].rows
+        else:
+            self._coming.append(EpochEnd(share.epoch_rows, share.columns))
+            self._to_ask = (epoch + 1, 0) if self._reads_next(epoch) else None
+
+    def _reads_next(self, epoch: int) -> bool:
+        return self.epochs is not None and epoch + 1 < self.epochs
+
+    def _report(self, channel: Channel, epoch: int, row: int) -> None:
+        channel.notify(RowsReached(self._member.ticket.service, self._member.rank, epoch, row, self.epochs))
+
+    def _wait(self, source: Channel | Gathering | None, timeout_s: float | None = None) -> None:
+        poll, watch, began = select.poll(), self._member.watch, time.perf_counter()
+        for waited in (source, watch):
+            if waited is not None:
+                poll.register(waited, select.POLLIN)
+        events = poll.poll(None if timeout_s is None else timeout_s * 1000)
+        self.waited_s += time.perf_counter() - began
+        if watch is not None and any(fd == watch.fileno() for fd, _ in events):
+            raise AbortedError("the generation was aborted while this member waited for rows")

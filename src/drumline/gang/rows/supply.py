@@ -1,0 +1,126 @@
+"""Which partitions to have ready and which to let go, given where the readers are. It does no I/O."""
+
+from collections.abc import Callable, Iterable, Sequence
+from typing import Generic, NamedTuple
+
+from drumline.gang.rows.plan import MB, B, EpochPlan, Rules
+
+MOST_DEMANDED = 8192
+GUESSED_PARTITION_BYTES = 16 * MB  # Until one has been seen.
+
+
+class Position(NamedTuple):
+    epoch: int
+    seat: int
+
+
+class Orders(NamedTuple):
+    demand: list[int] | None  # Most urgent first. None if the last demand still stands.
+    release: list[int]
+
+
+class Supply(Generic[B]):
+    """Rows that another pass will read are made as fast as possible, and spill if they must. Rows that
+    are read once are made only a budget of bytes ahead of the slowest rank, and released behind it."""
+
+    def __init__(self, rules: Rules, blocks_of: Callable[[int], Sequence[B] | None]) -> None:
+        self._rules = rules
+        self.partitions: int | None = None  # Must be set before asking for a plan or for orders.
+        self._blocks_of = blocks_of
+        self._plans: dict[int, EpochPlan[B]] = {}
+        self._positions = [Position(0, 0)] * rules.workers
+        self._slowest: Position | None = None  # A cache of the least position.
+        self._told_epochs = False
+        self._epochs: int | None = None
+        self._demanded = (-1, 0, 0)  # An epoch, and a stretch of its order that may run into the next one's.
+        self._released = 0  # A prefix of the last epoch's order.
+
+    def plan(self, epoch: int) -> EpochPlan[B]:
+        if epoch not in self._plans:
+            assert self.partitions is not None
+            self._plans[epoch] = EpochPlan(self._rules, epoch, self.partitions, self._blocks_of)
+        self._plans[epoch].extend()
+        return self._plans[epoch]
+
+    def keeps(self, epoch: int) -> bool:
+        return epoch in self._plans
+
+    def restart(self, position: Position) -> None:
+        self._positions = [position] * self._rules.workers
+        self._slowest = None
+
+    def reached(self, rank: int, position: Position, epochs: int | None) -> None:
+        self._positions[rank] = position
+        self._slowest = None
+        self._told_epochs, self._epochs = True, epochs
+
+    def orders(self, budget_bytes: int, awaited: Iterable[Position]) -> Orders:
+        """Whatever the budget, the demand covers the slowest rank's window and each awaited position's."""
+        self._slowest = self._slowest or min(self._positions)
+        # A member of an old generation may have reported for a rank that is really further back.
+        urgent = [self._slowest, *awaited]
+        slowest = min(urgent)
+        self._plans = {epoch: plan for epoch, plan in self._plans.items() if epoch >= slowest.epoch}
+        plan = self.plan(slowest.epoch)
+        window = plan.window_at(slowest.seat)
+        start = plan.windows[window].start if window < len(plan.windows) else plan.forming.start
+
+        read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
+        stop = 2 * len(plan.order) if read_again else self._within(budget_bytes, plan, window)
+        stop = min(stop, start + MOST_DEMANDED)
+        needed = max(self._needed(position, plan.epoch) for position in urgent)
+        return Orders(
+            self._demand(plan, start, max(stop, needed), needed),
+            self._release(plan, start, budget_bytes) if self._told_epochs and not read_again else [],
+        )
+
+    def _needed(self, position: Position, base_epoch: int) -> int:
+        """Where the partitions that a position needs end, counting on from the base epoch's order."""
+        plan = self.plan(position.epoch)
+        window = plan.window_at(position.seat)
+        if window < len(plan.windows):
+            stop = plan.windows[window].stop
+        else:
+            stop = len(plan.order) if plan.complete else plan.group_end(plan.forming.stop)
+        return stop if position.epoch == base_epoch else len(plan.order) + stop
+
+    def _within(self, budget_bytes: int, plan: EpochPlan[B], first_window: int) -> int:
+        """Where the partitions that fit in the budget end."""
+        for index in range(first_window, len(plan.windows)):
+            window = plan.windows[index]
+            if window.size > budget_bytes:
+                return window.start + (window.stop - window.start) * budget_bytes // window.size
+            budget_bytes -= window.size
+        unmade = max(0, budget_bytes - plan.forming.size) // _partition_bytes(plan)
+        return min(len(plan.order), plan.forming.stop + unmade)
+
+    def _demand(self, plan: EpochPlan[B], start: int, stop: int, needed: int) -> list[int] | None:
+        epoch, last_start, last_stop = self._demanded
+        # A demand costs its length, so a long one is not repeated for each partition that is made.
+        slack = max(0, last_stop - plan.forming.stop) // 4
+        if (
+            (epoch, last_start) == (plan.epoch, start)
+            and needed <= last_stop
+            and abs(stop - last_stop) <= slack
+        ):
+            return None
+        self._demanded = plan.epoch, start, stop
+        demand = plan.order[start:stop]
+        if stop > len(plan.order):
+            demand += self.plan(plan.epoch + 1).order[: stop - len(plan.order)]
+        return list(dict.fromkeys(demand))
+
+    def _release(self, plan: EpochPlan[B], start: int, budget_bytes: int) -> list[int]:
+        # A restart goes back a little, and would have to remake them, so rows that all fit stay.
+        if _partition_bytes(plan) * len(plan.order) <= budget_bytes:
+            return []
+        released, self._released = self._released, start
+        return plan.order[released:start]
+
+
+def _partition_bytes(plan: EpochPlan[B]) -> int:
+    """A guess at a partition's size, from the latest that have rows."""
+    for window in (*plan.windows[-1:], plan.forming):
+        if window.size:
+            return -(-window.size // (window.stop - window.start))
+    return GUESSED_PARTITION_BYTES
