@@ -140,7 +140,7 @@ class Node:
             self._drop_ended_jobs()
 
     async def _report_unnoted_copies(self) -> None:
-        """A writer that died, or a rival holder that lost, leaves a copy that the controller never heard of."""
+        """A writer that died, or a holder that lost a race, leaves a copy unknown to the controller."""
         unnoted: set[Bundle] = set()
         while True:
             await asyncio.sleep(UNNOTED_COPY_S)

@@ -7,7 +7,6 @@ import sys
 
 import msgspec
 
-from drumline.errors import WorkerCrashedError
 from drumline.node.environment import worker_environment
 from drumline.node.processes import Process, Processes
 from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork, Reap
@@ -28,12 +27,14 @@ class _Parent:
         with contextlib.suppress(OSError):  # If it has ended, its workers have passed to the node.
             self.sock.send(msgspec.msgpack.encode(Reap(pid)))
 
-    async def fork(self, order: Fork, outputs: list[int]) -> WorkerInfo | str:
+    async def fork(self, order: Fork, outputs: list[int]) -> WorkerInfo:
         socket.send_fds(self.sock, [msgspec.msgpack.encode(order)], outputs)
         answer = await asyncio.get_running_loop().sock_recv(self.sock, MAX_MESSAGE_BYTES)
         if not answer:
             raise ConnectionError
         forked: WorkerInfo | str = msgspec.msgpack.decode(answer, type=WorkerInfo | str)
+        if isinstance(forked, str):
+            raise OSError(forked)
         return forked
 
 
@@ -58,20 +59,20 @@ class Forker:
             self._idle_timer = asyncio.get_running_loop().call_later(IDLE_PARENT_S, self._retire_parent)
 
     async def fork(self, order: Fork, outputs: list[int]) -> tuple[WorkerInfo, Process]:
+        """Raises `OSError` if no worker can be started."""
         async with self._turn:
-            try:
+            for _ in range(2):  # The parent may have been killed just now.
                 parent = self._running_parent()
-                forked = await parent.fork(order, outputs)
-                if isinstance(forked, WorkerInfo):
-                    process = self._processes.watch(forked.pid)
-                    process.ended.add_done_callback(lambda _: parent.reap(process.pid))
-                    return forked, process
-            except ConnectionError:
-                self._retire_parent()
-                forked = "the process that forks them ended; see the node's log"
-            except OSError as error:
-                forked = str(error)
-        raise WorkerCrashedError(f"node {order.node.id} could not start a worker: {forked}")
+                try:
+                    info = await parent.fork(order, outputs)
+                    break
+                except ConnectionError:
+                    self._retire_parent()
+            else:
+                raise OSError("the process that forks them keeps ending; see the node's log")
+            process = self._processes.watch(info.pid)
+            process.ended.add_done_callback(lambda _: parent.reap(info.pid))
+            return info, process
 
     def _running_parent(self) -> _Parent:
         if self._parent is None or self._parent.process.ended.done():

@@ -145,8 +145,6 @@ class Workers:
         try:
             outcome = await self._run_process(worker)
             worker.listener.notify(WorkerEnded(worker.lease.id, outcome.cause, outcome.describe()))
-        except WorkerCrashedError as error:
-            worker.started.set_exception(error)
         except OSError as error:
             message = f"node {worker.lease.node} could not start a worker: {error}"
             worker.started.set_exception(WorkerCrashedError(message))

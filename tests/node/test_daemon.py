@@ -1,0 +1,119 @@
+import subprocess
+import sys
+
+import pytest
+
+from drumline.wire.control_messages import Heartbeat
+from drumline.wire.frames import ConnectionLostError, FencedError, RemoteError
+from drumline.wire.node_messages import Assign, HoldBundle, PruneBundles, StartWorker
+from drumline.wire.nouns import Caller
+from tests.node.harness import CALLER, bundle_of, until, with_rig
+
+
+def test_a_node_loads_no_heavy_library():
+    source = "import sys, drumline.node.main; print(*{'numpy', 'polars', 'pyarrow'} & set(sys.modules))"
+    assert subprocess.check_output([sys.executable, "-c", source]).strip() == b""
+
+
+@with_rig
+async def test_workers_carry_on_under_a_new_leader(rig):
+    node = await rig.start()
+    await node.hears(Heartbeat(0, 0))
+    worker = await node.new_worker()
+    registration = await rig.change_leader(node, 2)
+    assert (registration.node.incarnation, registration.leases) == (1, [worker.lease])
+    assert await worker.run("result = 1") == 1
+
+
+@with_rig
+async def test_a_node_declared_dead_ends_its_workers_and_keeps_its_copies(rig):
+    node = await rig.start()
+    worker = await node.new_worker()
+    bundle, parts = bundle_of(b"root")
+    await node.call(HoldBundle(CALLER, bundle, parts))
+    node.declared_dead = True
+    assert (await worker.ended).cause == "lease ended"
+    registration = await rig.change_leader(node, 1)
+    assert (registration.node.incarnation, registration.leases) == (2, [])
+    assert [copy.bundle for copy in registration.copies] == [bundle]
+
+
+@with_rig
+async def test_old_terms_late_versions_and_programs_give_no_orders(rig):
+    rig.term = 5
+    node = await rig.start()
+    await node.assign([lease := node.lease("l1")], version=10)
+    await node.assign([], version=9)
+    with pytest.raises(FencedError):
+        await node.assign([], term=4, version=11)
+    with pytest.raises(RemoteError):
+        await node.call(Assign(6, 1, [], [], {}))
+    assert (await rig.change_leader(node, 5)).leases == [lease]
+
+
+@pytest.mark.parametrize(
+    ("cluster", "term", "complaint"), [("other", 9, "belongs to"), ("cluster-a", 4, "term 5")]
+)
+@with_rig
+async def test_a_controller_with_an_empty_or_old_disk_is_told_and_not_obeyed(rig, cluster, term, complaint):
+    rig.term = 5
+    node = await rig.start()
+    bundle, parts = bundle_of(b"root")
+    await node.call(HoldBundle(None, bundle, parts))
+    orders, register = [], node.register
+
+    def register_and_prune(link, request):
+        orders.append(link.call(PruneBundles(rig.term, bundle.owner, None)))
+        return register(link, request)
+
+    rig.cluster, rig.term, node.register = cluster, term, register_and_prune
+    await node.restart()
+    assert (node.registrations[-1].cluster, node.registrations[-1].highest_term) == ("cluster-a", 5)
+    with pytest.raises((FencedError, ConnectionLostError)):
+        await orders[0]
+    await until(lambda: complaint in node.log.read_text())
+    rig.cluster, rig.term, node.register = "cluster-a", 6, register
+    await until(lambda: node.registrations[-1].highest_term == 6)
+    assert [copy.bundle for copy in node.registrations[-1].copies] == [bundle]
+
+
+@with_rig
+async def test_superseded_attempts_and_ended_jobs_are_fenced_and_scratch_goes_with_the_job(rig):
+    node = await rig.start()
+    await node.new_worker()
+    scratch = node.dir / "scratch" / CALLER.job
+    assert scratch.is_dir()
+    await node.assign([node.lease("l2")], attempts={CALLER.job: 2})
+    with pytest.raises(FencedError, match="superseded"):
+        await node.call(StartWorker(CALLER, "l2"))
+    with pytest.raises(FencedError, match="superseded"):
+        await node.call(HoldBundle(CALLER, *bundle_of(b"root")))
+    await node.assign(attempts={})
+    with pytest.raises(FencedError, match="ended"):
+        await node.call(HoldBundle(Caller(CALLER.job, 2), *bundle_of(b"root")))
+    await until(lambda: not scratch.exists())
+
+
+@with_rig
+async def test_a_node_that_cannot_run_says_why(rig):
+    async def refusal(node, **options):
+        process = node.launch(**options)
+        assert await until(process.poll) == 1
+        return node.log.read_text().splitlines()[-1]
+
+    assert "refused the token" in await refusal(rig.node("n1"), token="another")
+    node = await rig.start()
+    running = node.process
+    assert "another node is running" in await refusal(node)
+    node.process = running
+    node.kill()
+    (node.dir / "node.json").write_text('{"format": 2, "cluster": []}')
+    assert "has format 2" in await refusal(node)
+
+
+@with_rig
+async def test_a_damaged_record_does_not_keep_a_node_out(rig):
+    node = await rig.start()
+    (node.dir / "node.json").write_bytes(b"\xff\x00{")
+    await node.restart()
+    assert node.registrations[-1].cluster == rig.cluster

@@ -1,0 +1,91 @@
+import io
+import os
+import signal
+import zipfile
+
+import psutil
+import pytest
+
+from drumline.wire.control_messages import DriverEnded
+from drumline.wire.node_messages import DriverOrder, HoldBundle, ReadLog
+from drumline.wire.nouns import Caller, Program
+from tests.node.harness import CALLER, bundle_of, is_gone, until, with_rig
+
+WAITING = "import subprocess; subprocess.run(['sleep', '600'])"
+
+
+async def order_for(node, source, *arguments):
+    with zipfile.ZipFile(archive := io.BytesIO(), "w") as files:
+        files.writestr("main.py", source)
+        files.writestr("helper.py", "WORD = 'hello'")
+    bundle, parts = bundle_of(archive.getvalue(), owner="program")
+    await node.call(HoldBundle(None, bundle, parts))
+    return DriverOrder(CALLER, Program(bundle, "main.py", list(arguments), str(node.rig.folder)), [node.info])
+
+
+async def driver_and_child(node):
+    descendants = psutil.Process(node.process.pid).children
+    await until(lambda: len(descendants(recursive=True)) == 2)
+    return [process.pid for process in descendants(recursive=True)]
+
+
+@with_rig
+async def test_a_program_runs_once_with_its_modules_arguments_and_log(rig):
+    node = await rig.start()
+    source = """import helper, os, sys
+place = [os.environ["DRUMLINE_" + name] for name in ("JOB", "ATTEMPT", "NODE")]
+print(helper.WORD, sys.argv[1:], os.getcwd(), *place)
+open("runs", "a").write("x"); sys.exit("failed")"""
+    order = await order_for(node, source, "a b", "$HOME")
+    await node.assign(drivers=[order])
+    await node.hears(DriverEnded(CALLER, 1))
+    await node.assign(drivers=[order])
+    assert (await rig.change_leader(node, 2)).drivers == []
+    await node.assign(attempts={})
+    log = await node.call(ReadLog(CALLER, 0))
+    assert log.decode() == f"hello ['a b', '$HOME'] {rig.folder} j1 1 n0\nfailed\n"
+    assert await node.call(ReadLog(CALLER, len(log))) == await node.call(ReadLog(Caller("j9", 0), 0)) == b""
+    assert (rig.folder / "runs").read_text() == "x"
+
+
+@with_rig
+async def test_an_end_that_one_leader_missed_reaches_the_next(rig):
+    node = await rig.start()
+    node.deaf = True
+    await node.assign(drivers=[await order_for(node, "pass")])
+    await node.hears(DriverEnded(CALLER, 0))
+    node.heard.clear()
+    node.deaf = False
+    assert (await rig.change_leader(node, 2)).drivers == [CALLER]
+    await node.hears(DriverEnded(CALLER, 0))
+
+
+@pytest.mark.parametrize(
+    ("number", "code"), [(signal.SIGKILL, None), (signal.SIGSTOP, None), (signal.SIGSEGV, 139)]
+)
+@with_rig
+async def test_a_program_is_restarted_unless_it_crashed_by_itself(rig, number, code):
+    node = await rig.start()
+    await node.assign(drivers=[await order_for(node, WAITING)])
+    driver, child = await driver_and_child(node)
+    os.kill(driver, number)
+    await node.hears(DriverEnded(CALLER, code))
+    await until(lambda: is_gone(driver) and is_gone(child))
+
+
+@with_rig
+async def test_a_withdrawn_program_is_killed(rig):
+    node = await rig.start()
+    await node.assign(drivers=[await order_for(node, WAITING)])
+    pids = await driver_and_child(node)
+    await node.assign()
+    await until(lambda: all(map(is_gone, pids)))
+
+
+@with_rig
+async def test_a_program_that_cannot_be_fetched_says_so_in_its_log(rig):
+    node = await rig.start()
+    order = await order_for(node, "pass")
+    await node.assign(drivers=[DriverOrder(CALLER, order.program, [])])
+    await node.hears(DriverEnded(CALLER, None))
+    assert b"no holder is alive" in await node.call(ReadLog(CALLER, 0))
