@@ -20,7 +20,7 @@ def up(
     nodes: Annotated[int | None, Option(help="How many logical nodes.")] = None,
     slots: Slots = None,
     memory: Memory = None,
-    controllers: Annotated[int | None, Option(help="1, or 3 or 5 with their records in etcd.")] = None,
+    controllers: Annotated[int | None, Option(help="1, or 3 with their records in etcd.")] = None,
     dir: Dir = None,
 ) -> None:
     """Start a cluster on this host, or restart whichever of its processes are down.

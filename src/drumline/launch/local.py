@@ -11,6 +11,7 @@ import msgspec
 
 from drumline.control.config import ControllerConfig
 from drumline.control.records import Peer
+from drumline.control.records.interface import find_etcd
 from drumline.launch import ports, processes, sizes
 from drumline.launch.discovery import Endpoint
 from drumline.launch.folder import ClusterFolder, Shape
@@ -19,7 +20,7 @@ from drumline.launch.readiness import wait_until_ready
 from drumline.launch.sizes import LaunchError
 from drumline.node.config import NodeConfig
 
-CONTROLLER_COUNTS = (1, 3, 5)
+CONTROLLER_COUNTS = (1, 3)
 MAX_NODES = 2000
 # What names the launching program's own cluster and job would mislead the daemons' children.
 PROGRAM_VARIABLES = ("DIR", "ADDRESS", "JOB", "ATTEMPT", "NODE")
@@ -42,7 +43,7 @@ class Wishes:
         if self.memory is not None:
             sizes.parse_memory(self.memory)
         if self.controllers not in (None, *CONTROLLER_COUNTS):
-            raise LaunchError(f"a cluster has 1, 3 or 5 controllers, not {self.controllers}")
+            raise LaunchError(f"a cluster has 1 or 3 controllers, not {self.controllers}")
 
 
 @dataclass
@@ -61,6 +62,8 @@ class LocalCluster:
         with self.folder.locked():
             running, before = self.running(), self.folder.read_shape()
             shape = self._reshape(before, wishes, running) if before else _new_shape(wishes)
+            if len(shape.controllers) > 1:
+                find_etcd()
             token = self.folder.read_token() if before else self.folder.ensure_token()
             if shape != before:
                 self.folder.write_shape(shape)

@@ -6,11 +6,11 @@ import socket
 from collections.abc import Sequence
 from pathlib import Path
 
+from drumline.control.records.interface import PORTS_PER_CONTROLLER
 from drumline.launch.sizes import LaunchError
 from drumline.wire.sockets import LOOPBACK, split_address
 
-PORTS_PER_CONTROLLER = 3  # Its own, and two for its etcd member.
-LOWEST_PORT = 10_002
+LOWEST_PORT = 10_000
 CLAIM = "drumline-ports"
 
 

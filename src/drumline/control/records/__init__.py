@@ -27,6 +27,12 @@ __all__ = [
 
 async def open_records(id: str, dir: Path | str, peers: Sequence[Peer], host: str, token: str) -> Records:
     """Open this controller's records. `peers` lists all controllers, this one too, or none if it is alone."""
+    # Each is imported only when used: the launcher imports this package for `Peer` alone.
+    if peers:
+        from drumline.control.records.etcd.records import EtcdRecords
+
+        return EtcdRecords(id, Path(dir), peers, host, token)
+
     from drumline.control.records.sqlite import SqliteRecords
 
     return await SqliteRecords.open(Path(dir))

@@ -1,22 +1,41 @@
 """What a controller needs of its durable records, whichever store holds them."""
 
 import asyncio
+import shutil
 from collections.abc import Mapping
 from typing import Protocol
 
 from msgspec import Struct
 
 from drumline.errors import Error
+from drumline.wire.sockets import split_address
 
+PORTS_PER_CONTROLLER = 4
 MAX_KEYS_PER_WRITE = 100
 MAX_BYTES_PER_WRITE = 2**20
 
 
 class Peer(Struct, frozen=True):
-    """One of a cluster's controllers. Its etcd member takes the two ports after the one in `address`."""
+    """One of a cluster's controllers. Its records take the three ports after the one in `address`."""
 
     id: str
     address: str
+
+    @property
+    def etcd_client_address(self) -> str:
+        return self._address_after(1)
+
+    @property
+    def etcd_peer_address(self) -> str:
+        return self._address_after(2)
+
+    @property
+    def survey_address(self) -> str:
+        return self._address_after(3)
+
+    def _address_after(self, ports: int) -> str:
+        host, port = split_address(self.address)
+        return f"{host}:{port + ports}"
 
 
 class TermLostError(Error):
@@ -65,3 +84,12 @@ def check_size(changes: Mapping[str, bytes | None]) -> None:
             f"a write of {len(changes)} keys and {size:,} bytes is over the limit of "
             f"{MAX_KEYS_PER_WRITE} keys and {MAX_BYTES_PER_WRITE:,} bytes"
         )
+
+
+def find_etcd() -> str:
+    if (path := shutil.which("etcd")) is None:
+        raise RecordsError(
+            "three controllers need etcd 3.4 or later on the PATH: "
+            "`sudo apt-get install etcd-server`, or `conda install -c conda-forge etcd`"
+        )
+    return path

@@ -1,0 +1,1 @@
+"""Records on three etcd members, each a child of its controller."""

@@ -1,0 +1,126 @@
+"""The few etcd calls that the records need, through its JSON gateway and off the event loop."""
+
+import asyncio
+from base64 import b64decode, b64encode
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple
+
+import requests
+from etcd3gw.client import Etcd3Client
+from etcd3gw.exceptions import Etcd3Exception
+from msgspec import Struct
+
+from drumline.control.records.etcd.tls import Credentials
+from drumline.control.records.interface import Peer
+from drumline.wire.sockets import split_address
+
+CALL_TIMEOUT_S = 1.5
+SCAN_TIMEOUT_S = 30.0
+
+
+class EtcdError(Exception):
+    """A call failed or timed out. A change may have been made all the same, or may yet be."""
+
+
+class Entry(NamedTuple):
+    value: bytes
+    revision: int  # Of its last change. 0 if the key does not exist.
+
+
+class Seat(Struct, frozen=True):
+    """A line of a member list."""
+
+    member_id: int
+    votes: bool
+
+
+class MemberState(NamedTuple):
+    member_id: int
+    raft_leader_id: int
+    is_learner: bool
+
+
+def peer_url(peer: Peer) -> str:
+    return f"https://{peer.etcd_peer_address}"
+
+
+def _text(data: bytes | str) -> str:
+    return b64encode(data.encode() if isinstance(data, str) else data).decode()
+
+
+def _entry(reply: dict[str, Any]) -> Entry:
+    # The gateway leaves out every field that is empty, zero or false.
+    (found,) = reply.get("kvs", [{}])
+    return Entry(b64decode(found.get("value", "")), int(found.get("mod_revision", 0)))
+
+
+class EtcdClient:
+    """Talks to one member. Reads are linearizable: they succeed only while a majority follows one leader."""
+
+    def __init__(self, peer: Peer, credentials: Credentials) -> None:
+        self._peer = peer
+        self._session = requests.Session()
+        self._session.trust_env = False  # A proxy or CA bundle meant for the web must not apply.
+        self._session.verify = credentials.authority
+        self._session.cert = credentials.certificate, credentials.key
+
+    def close(self) -> None:
+        self._session.close()
+
+    async def get(self, key: str) -> Entry:
+        return _entry(await self._post("kv/range", {"key": _text(key)}))
+
+    async def scan(self, prefix: str) -> dict[str, bytes]:
+        end = prefix[:-1] + chr(ord(prefix[-1]) + 1)
+        query = {"key": _text(prefix), "range_end": _text(end)}
+        found = (await self._post("kv/range", query, SCAN_TIMEOUT_S)).get("kvs", [])
+        return {b64decode(kv["key"]).decode()[len(prefix) :]: b64decode(kv.get("value", "")) for kv in found}
+
+    async def change_if(self, guard: str, revision: int, changes: Mapping[str, bytes | None]) -> Entry:
+        """Apply the changes only if `guard` last changed at `revision`. Returns what `guard` then holds."""
+        read = {"request_range": {"key": _text(guard)}}
+        writes = [
+            {"request_delete_range": {"key": _text(key)}}
+            if value is None
+            else {"request_put": {"key": _text(key), "value": _text(value)}}
+            for key, value in changes.items()
+        ]
+        compare = {"key": _text(guard), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+        reply = await self._post(
+            "kv/txn", {"compare": [compare], "success": [*writes, read], "failure": [read]}
+        )
+        return _entry(reply["responses"][-1]["response_range"])
+
+    async def state(self) -> MemberState:
+        reply = await self._post("maintenance/status", {})
+        return MemberState(
+            int(reply["header"]["member_id"]), int(reply.get("leader", 0)), reply.get("isLearner", False)
+        )
+
+    async def seats(self) -> dict[str, Seat]:
+        """This member's own view, by peer URL. From its peer port: the other stays shut without a quorum."""
+        url = f"{peer_url(self._peer)}/members"
+        members = await self._call(lambda: self._session.get(url, timeout=CALL_TIMEOUT_S).json())
+        return {m["peerURLs"][0]: Seat(m["id"], not m.get("isLearner", False)) for m in members}
+
+    async def remove_member(self, member_id: int) -> None:
+        await self._post("cluster/member/remove", {"ID": str(member_id)})
+
+    async def add_learner(self, peer: Peer) -> None:
+        await self._post("cluster/member/add", {"peerURLs": [peer_url(peer)], "isLearner": True})
+
+    async def promote(self, member_id: int) -> None:
+        await self._post("cluster/member/promote", {"ID": str(member_id)})
+
+    async def _post(self, path: str, body: object, timeout_s: float = CALL_TIMEOUT_S) -> Any:
+        host, port = split_address(self._peer.etcd_client_address)
+        client = Etcd3Client(host, port, "https", timeout=timeout_s, api_path="/v3/", session=self._session)
+        return await self._call(lambda: client.post(client.get_url(path), json=body))
+
+    async def _call(self, work: Callable[[], Any]) -> Any:
+        try:
+            return await asyncio.to_thread(work)
+        except Etcd3Exception as error:
+            raise EtcdError(f"etcd on {self._peer.id}: {error.detail_text}") from None
+        except OSError as error:  # Which all of requests' errors are.
+            raise EtcdError(f"etcd on {self._peer.id}: {error}") from None

@@ -1,0 +1,158 @@
+"""Keeps this controller's etcd member running, by the moves that `rejoin` allows."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from drumline.control.records.etcd.client import Entry, EtcdClient, EtcdError, Seat, peer_url
+from drumline.control.records.etcd.process import EtcdProcess
+from drumline.control.records.etcd.rejoin import (
+    Found,
+    Move,
+    Replace,
+    Resume,
+    Second,
+    Standing,
+    Wait,
+    choose_move,
+)
+from drumline.control.records.etcd.survey import ANSWER_TIMEOUT_S, INTERVAL_S, Contact
+from drumline.control.records.etcd.term import HEAD_KEY
+from drumline.control.records.etcd.tls import Credentials
+from drumline.control.records.etcd.wal import read_log_end
+from drumline.control.records.interface import Peer
+
+log = logging.getLogger(__name__)
+
+# Reports lag, and a member that has just started shows old member lists as it replays its log.
+STEADY_ROUNDS = 5
+FAILED_STARTS_FOR_DAMAGE = 3
+
+
+class Member:
+    def __init__(
+        self, me: Peer, peers: Sequence[Peer], dir: Path, host: str, credentials: Credentials
+    ) -> None:
+        self.standing: Standing | None = None
+        self.head: Entry | None = None  # As read in the last round, if a quorum answered.
+        self.leads_raft = False
+        self.has_served = False
+        self._me, self._peers = me, {peer.id: peer for peer in peers}
+        self._clients = {peer.id: EtcdClient(peer, credentials) for peer in peers}
+        self.client = self._clients[me.id]
+        self._process = EtcdProcess(me, dir, host, credentials)
+        self._failed_starts = 0
+
+    async def keep_running(self, contacts: Mapping[str, Contact]) -> None:
+        try:
+            while True:
+                move = await self._await_move(contacts)
+                try:
+                    await self._make(move)
+                except EtcdError as error:
+                    log.warning("could not rejoin yet: %s", error)
+                    continue
+                served = await self._watch(contacts)
+                self._failed_starts = self._failed_starts + 1 if move == Resume() and not served else 0
+                log.warning("etcd has ended")
+        finally:
+            self._process.stop()
+            for client in self._clients.values():
+                client.close()
+
+    async def _await_move(self, contacts: Mapping[str, Contact]) -> Move:
+        self.head, self.leads_raft = None, False
+        self.standing = mine = await self._inspect()
+        last: Move | None = None
+        rounds = 0
+        while True:
+            await asyncio.sleep(INTERVAL_S)
+            heard = {self._me.id: mine} | _current_standings(contacts)
+            absent_s = min((c.silent_s for id, c in contacts.items() if id not in heard), default=0)
+            move = choose_move(self._me.id, list(self._peers), heard, absent_s)
+            rounds, last = rounds + 1 if move == last else 1, move
+            if not isinstance(move, Wait):
+                if rounds >= STEADY_ROUNDS or isinstance(move, Found | Replace):
+                    return move
+            elif rounds == 2 * STEADY_ROUNDS:
+                problems = "".join(f"; {contact.problem}" for contact in contacts.values() if contact.problem)
+                log.warning("%s%s", move.reason, problems)
+
+    async def _make(self, move: Move) -> None:
+        members = list(self._peers.values())
+        match move:
+            case Replace(sponsor):
+                log.info("rejoining as a learner, through %s", sponsor)
+                members = await self._replace_seat(self._clients[sponsor])
+            case Second(view_of):
+                log.warning("this disk has no usable records, so taking those of %s", view_of)
+                members = [self._peers[id] for id in await self._seats(self._clients[view_of])]
+                self._process.drop_files()
+            case Resume():
+                log.info("no quorum is running, so starting from this disk")
+        self._process.start(members, founding=move == Found())
+
+    async def _replace_seat(self, sponsor: EtcdClient) -> list[Peer]:
+        await sponsor.get(HEAD_KEY)  # Brings the sponsor's member list up to date.
+        seats = await self._seats(sponsor)
+        if seat := seats.pop(self._me.id, None):
+            await sponsor.remove_member(seat.member_id)
+        # Only now is it certain that no quorum will need these files.
+        self._process.drop_files()
+        await sponsor.add_learner(self._me)
+        return [self._me, *(self._peers[id] for id in seats)]
+
+    async def _watch(self, contacts: Mapping[str, Contact]) -> bool:
+        """Follow the member until it ends, and say whether it ever served."""
+        served = False
+        while self._process.running:
+            began = time.monotonic()
+            try:
+                state = await self.client.state()
+                self.leads_raft = state.raft_leader_id == state.member_id
+                if (
+                    state.is_learner
+                ):  # Its port opens once it has applied its own arrival, so it has caught up.
+                    await self._seek_promotion(state.member_id, contacts)
+                self.head = await self.client.get(HEAD_KEY)
+            except EtcdError:
+                self.head, self.leads_raft = None, False
+                self.standing = await self._inspect()
+            else:
+                self.standing = Standing(running=True, serving=True)
+                if not served:
+                    await asyncio.to_thread(self._process.seal)
+                    log.info("etcd has caught up, and votes")
+                served = self.has_served = True
+            await asyncio.sleep(max(0, began + INTERVAL_S - time.monotonic()))
+        return served
+
+    async def _seek_promotion(self, member_id: int, contacts: Mapping[str, Contact]) -> None:
+        if sponsors := [id for id, standing in _current_standings(contacts).items() if standing.serving]:
+            await self._clients[sponsors[0]].promote(member_id)
+
+    async def _inspect(self) -> Standing:
+        running, seats = self._process.running, {}
+        if running:
+            try:
+                seats = await self._seats(self.client)
+            except EtcdError as error:
+                log.debug("no member list yet: %s", error)
+        end = await asyncio.to_thread(read_log_end, self._process.data_dir)
+        unreadable = end is None and self._process.has_log and not running
+        damaged = unreadable or self._failed_starts >= FAILED_STARTS_FOR_DAMAGE
+        return Standing(running, False, end, damaged, self._process.sealed, seats)
+
+    async def _seats(self, client: EtcdClient) -> dict[str, Seat]:
+        seats = await client.seats()
+        return {id: seats[peer_url(peer)] for id, peer in self._peers.items() if peer_url(peer) in seats}
+
+
+def _current_standings(contacts: Mapping[str, Contact]) -> dict[str, Standing]:
+    return {
+        id: contact.report.standing
+        for id, contact in contacts.items()
+        if contact.report and contact.report.standing and contact.silent_s < ANSWER_TIMEOUT_S
+    }

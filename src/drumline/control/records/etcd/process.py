@@ -1,0 +1,118 @@
+"""One member's etcd process and its files."""
+
+import ctypes
+import os
+import platform
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+
+from drumline.control.records.etcd.client import peer_url
+from drumline.control.records.etcd.tls import Credentials
+from drumline.control.records.interface import Peer, RecordsError, find_etcd
+from drumline.wire.sockets import split_address
+
+PR_SET_PDEATHSIG = 1
+SETTINGS = {
+    "logger": "zap",
+    "log-level": "error",
+    "pre-vote": "true",  # A member that returns does not unseat a working leader.
+    # It would refuse a learner for 5 s after any reconnection. Members change one at a time here anyway.
+    "strict-reconfig-check": "false",
+    # History goes after 30 s and its pages are reused, so the file stays at its peak without defragmenting.
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "30s",
+    "snapshot-count": "10000",
+    "max-snapshots": "2",
+    "max-wals": "2",
+    "client-cert-auth": "true",
+    "peer-client-cert-auth": "true",
+    # The certificate proves the token. A host with several interfaces may call from any of them.
+    "experimental-peer-skip-client-san-verification": "true",
+}
+
+
+class EtcdProcess:
+    def __init__(self, me: Peer, dir: Path, host: str, credentials: Credentials) -> None:
+        self.data_dir = dir / "etcd"
+        self._replaced_dir = dir / "etcd-replaced"
+        self._me, self._credentials = me, credentials
+        self._host = socket.gethostbyname(host)  # etcd binds to no name.
+        self._binary = find_etcd()
+        self._child: subprocess.Popen[bytes] | None = None
+
+    @property
+    def running(self) -> bool:
+        return self._child is not None and self._child.poll() is None
+
+    @property
+    def has_log(self) -> bool:
+        return (self.data_dir / "member" / "wal").exists()
+
+    def start(self, members: Sequence[Peer], founding: bool = False) -> None:
+        """The arguments count only if there is no log yet."""
+        self.data_dir.mkdir(mode=0o700, exist_ok=True)
+        settings = SETTINGS | {
+            "name": self._me.id,
+            "data-dir": str(self.data_dir),
+            "listen-peer-urls": self._listen_url(self._me.etcd_peer_address),
+            "listen-client-urls": self._listen_url(self._me.etcd_client_address),
+            "initial-advertise-peer-urls": peer_url(self._me),
+            "advertise-client-urls": f"https://{self._me.etcd_client_address}",
+            "initial-cluster": ",".join(f"{peer.id}={peer_url(peer)}" for peer in members),
+            "initial-cluster-state": "new" if founding else "existing",
+        }
+        for side in ("", "peer-"):
+            settings[f"{side}trusted-ca-file"] = self._credentials.authority
+            settings[f"{side}cert-file"] = self._credentials.certificate
+            settings[f"{side}key-file"] = self._credentials.key
+        prctl = ctypes.CDLL(None).prctl
+        self._child = subprocess.Popen(
+            [self._binary, *(f"--{name}={value}" for name, value in settings.items())],
+            stdin=subprocess.DEVNULL,
+            # Nothing inherited: etcd reads settings and proxies from its environment.
+            env={"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {},
+            preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, int(signal.SIGKILL)),
+        )
+
+    def stop(self) -> None:
+        if self._child:
+            self._child.kill()
+            self._child.wait()
+
+    def drop_files(self) -> None:
+        """The last log that is dropped stays beside the new one, for an operator to inspect."""
+        if self.has_log:
+            shutil.rmtree(self._replaced_dir, ignore_errors=True)
+            self.data_dir.rename(self._replaced_dir)
+        shutil.rmtree(self.data_dir, ignore_errors=True)
+
+    def seal(self) -> None:
+        """Note that these very files have caught up. No copy can have the marker's inode and change time."""
+        (self.data_dir / "marker").touch()
+        with open(self.data_dir / "seal", "wb") as seal:
+            seal.write(self._marker_identity())
+            seal.flush()
+            os.fsync(seal.fileno())
+
+    @property
+    def sealed(self) -> bool:
+        try:
+            return (self.data_dir / "seal").read_bytes() == self._marker_identity()
+        except OSError:
+            return False
+
+    def _marker_identity(self) -> bytes:
+        marker = (self.data_dir / "marker").stat()
+        return f"{marker.st_ino} {marker.st_ctime_ns}".encode()
+
+    def _listen_url(self, address: str) -> str:
+        port = split_address(address)[1]
+        try:  # Or etcd's failure to start would be taken for damage to its files.
+            socket.create_server((self._host, port)).close()
+        except OSError as error:
+            raise RecordsError(f"etcd cannot listen on {self._host}:{port}: {error}") from None
+        return f"https://{self._host}:{port}"

@@ -1,0 +1,88 @@
+"""Which of the controllers leads. Safety rests on the head alone; what is decided here is only timing."""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+
+from drumline.control.records.etcd.member import Member
+from drumline.control.records.etcd.survey import INTERVAL_S, Report, Survey
+from drumline.control.records.etcd.term import PATIENCE_S, EtcdTerm, Head, begin_term
+from drumline.control.records.etcd.tls import write_credentials
+from drumline.control.records.interface import Peer
+from drumline.wire.rpc import spawn
+from drumline.wire.sockets import LOOPBACK, split_address
+
+VACANT_ROUNDS = 3  # Gives a new leader's report the time to arrive.
+
+
+class EtcdRecords:
+    def __init__(self, id: str, dir: Path, peers: Sequence[Peer], host: str, token: str) -> None:
+        (self._me,) = (peer for peer in peers if peer.id == id)
+        credentials = write_credentials(dir / "tls", token, [split_address(self._me.address)[0], LOOPBACK])
+        self._member = Member(self._me, peers, dir, host, credentials)
+        self._term: EtcdTerm | None = None
+        self._announcements: dict[str, bytes] = {}
+        self._survey = Survey(self._me, peers, host, token.encode(), self._report)
+        self._keeper = spawn(self._member.keep_running(self._survey.contacts))
+
+    async def campaign(self) -> EtcdTerm:
+        self._end_term()
+        vacant_rounds, last = 0, None
+        while True:
+            await asyncio.sleep(INTERVAL_S)
+            if self._keeper.done():
+                self._keeper.result()
+            seen = self._member.head
+            vacant = seen is not None and self._should_take_over(Head.of(seen))
+            vacant_rounds, last = vacant_rounds + 1 if vacant and seen == last else 0, seen
+            if seen and vacant_rounds >= VACANT_ROUNDS:
+                if term := await begin_term(self._member.client, self._me.id, seen):
+                    self._term = term
+                    spawn(self._guard(term))
+                    return term
+                vacant_rounds = 0
+
+    async def announce(self, key: str, value: bytes) -> None:
+        self._announcements[key] = value
+
+    async def announcements(self) -> dict[str, bytes]:
+        heard = {
+            key: value for report in self._reports().values() for key, value in report.announcements.items()
+        }
+        return heard | self._announcements
+
+    async def close(self) -> None:
+        self._end_term()
+        self._survey.close()
+        self._keeper.cancel()
+        await asyncio.wait([self._keeper])
+
+    def _should_take_over(self, head: Head) -> bool:
+        reports = self._reports()
+        if head.leader in reports and reports[head.leader].term == head.term:
+            return False
+        # Raft's leader goes first. Two that cannot hear each other would otherwise take turns for ever.
+        return not any(report.leads_raft for report in reports.values())
+
+    async def _guard(self, term: EtcdTerm) -> None:
+        """End the term when it is superseded or has no quorum, even if nothing is being written."""
+        unconfirmed_s = 0.0
+        while not term.lost.is_set():
+            await asyncio.sleep(INTERVAL_S)
+            seen = self._member.head
+            unconfirmed_s = 0 if seen else unconfirmed_s + INTERVAL_S
+            if unconfirmed_s > PATIENCE_S or (seen and term.is_superseded_by(seen)):
+                term.lost.set()
+
+    def _reports(self) -> dict[str, Report]:
+        return {id: contact.report for id, contact in self._survey.contacts.items() if contact.report}
+
+    def _report(self) -> Report:
+        term = self._term.number if self._term and not self._term.lost.is_set() else None
+        # Until its member votes, a controller adds nothing to the cluster's safety, and is not listed.
+        announcements = self._announcements if self._member.has_served else {}
+        return Report(self._member.standing, term, self._member.leads_raft, announcements)
+
+    def _end_term(self) -> None:
+        if self._term:
+            self._term.lost.set()

@@ -1,0 +1,99 @@
+"""How a stopped member may come back. No I/O.
+
+A disk cannot prove that it is current, so no member simply restarts. While the others have a quorum it
+is replaced. When they have none, the members compare logs and only a bare majority starts, the longest
+log first, so that Raft has no choice but to elect a member with every acknowledged write.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from drumline.control.records.etcd.client import Seat
+from drumline.control.records.etcd.wal import LogEnd
+
+ABSENCE_PATIENCE_S = 10.0
+FOUNDING_TERM = 1  # The first leader's is higher.
+
+
+class Standing(Struct, frozen=True):
+    """What a controller says of its member."""
+
+    running: bool = False
+    serving: bool = False  # It has just made a read that took a quorum. The fields below are then left out.
+    log: LogEnd | None = None
+    damaged: bool = False  # It has files, and etcd cannot start from them.
+    sealed: bool = False  # It has once caught up, and its files have not been replaced since.
+    seats: dict[str, Seat] = {}  # The member list as it sees it while it runs, by controller.
+
+    @property
+    def rank(self) -> tuple[bool, int, int]:
+        term, index = (self.log.term, self.log.index) if self.log else (0, 0)
+        return self.log is not None and not self.damaged, term, index
+
+
+@dataclass(frozen=True)
+class Wait:
+    reason: str
+
+
+@dataclass(frozen=True)
+class Found:
+    """Start as one of a new cluster."""
+
+
+@dataclass(frozen=True)
+class Replace:
+    """Be removed, drop the disk, and join as a learner."""
+
+    sponsor: str
+
+
+@dataclass(frozen=True)
+class Resume:
+    """Start from the disk."""
+
+
+@dataclass(frozen=True)
+class Second:
+    """Take the old seat with no log, because a quorum needs it and only the longest log can then win."""
+
+    view_of: str
+
+
+Move = Wait | Found | Replace | Resume | Second
+
+
+def choose_move(me: str, everyone: Sequence[str], heard: Mapping[str, Standing], absent_s: float) -> Move:
+    """`heard` has those that answer, `me` included. `absent_s` is how long any of the others has not."""
+    if sponsors := [id for id in everyone if id != me and id in heard and heard[id].serving]:
+        return Replace(sponsors[0])
+
+    if absent := [id for id in everyone if id not in heard]:
+        # The absent one may hold the only copy of a write that a present one has forgotten.
+        trusted = sum(standing.sealed and not standing.damaged for standing in heard.values())
+        if trusted <= len(everyone) // 2 or absent_s < ABSENCE_PATIENCE_S:
+            return Wait(f"waiting for {' and '.join(absent)}, which may hold newer records")
+    elif all(standing.rank[1] <= FOUNDING_TERM and not standing.damaged for standing in heard.values()):
+        return Found()
+
+    ranked = sorted((id for id in everyone if id in heard), key=lambda id: heard[id].rank, reverse=True)
+    best = heard[ranked[0]]
+    if me == ranked[0]:
+        return Resume()
+    voters = {id: seat.member_id for id, seat in best.seats.items() if seat.votes}
+    if not best.running or not voters:
+        return Wait(f"waiting for {ranked[0]}, which has the newest records, to start")
+
+    def holds_seat(id: str) -> bool:
+        log = heard[id].log
+        return log is not None and log.member_id == voters[id]
+
+    present = [id for id in ranked if id in voters]
+    stopped = [id for id in present if not heard[id].running]
+    if len(present) - len(stopped) > len(voters) // 2 or stopped[:1] != [me]:
+        return Wait("waiting for the others to elect a leader")
+    if holds_seat(me):
+        return Resume()
+    return Wait(f"waiting for {' and '.join(absent)}") if absent else Second(ranked[0])

@@ -1,0 +1,98 @@
+"""A term in etcd. One key, the head, names the leader, and every write replaces it if it is unchanged."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from drumline.control.records.etcd.client import Entry, EtcdClient, EtcdError
+from drumline.control.records.interface import RecordsError, TermLostError, check_size
+from drumline.wire.rpc import spawn
+
+T = TypeVar("T")
+
+FORMAT_VERSION = 1
+HEAD_KEY, RECORD_PREFIX = "drumline/head", "drumline/records/"
+PATIENCE_S = 5.0  # Without a quorum, before a leader steps down. Outlasts an election in etcd.
+RETRY_INTERVAL_S = 0.1
+
+
+class Head(Struct, frozen=True):
+    version: int = FORMAT_VERSION
+    leader: str | None = None
+    term: int = 0
+    writes: int = 0  # In this term, so that a write can be recognised after its answer was lost.
+
+    @staticmethod
+    def of(entry: Entry) -> "Head":
+        if not entry.revision:
+            return Head()
+        if (version := msgspec.json.decode(entry.value)["version"]) != FORMAT_VERSION:
+            raise RecordsError(f"the records have format {version}, and this Drumline reads {FORMAT_VERSION}")
+        return msgspec.json.decode(entry.value, type=Head)
+
+
+async def begin_term(client: EtcdClient, leader: str, seen: Entry) -> "EtcdTerm | None":
+    """Take over, unless the records have changed since `seen`."""
+    head = Head(leader=leader, term=Head.of(seen).term + 1)
+    try:
+        now = await client.change_if(HEAD_KEY, seen.revision, {HEAD_KEY: msgspec.json.encode(head)})
+    except EtcdError:
+        return None
+    return EtcdTerm(client, head, now.revision) if Head.of(now) == head else None
+
+
+class EtcdTerm:
+    def __init__(self, client: EtcdClient, head: Head, revision: int) -> None:
+        self.number, self.revision = head.term, revision
+        self.lost = asyncio.Event()
+        self._client, self._head = client, head
+        self._turn = asyncio.Lock()
+
+    def is_superseded_by(self, seen: Entry) -> bool:
+        return seen.revision > self.revision and msgspec.json.decode(seen.value).get("term") != self.number
+
+    async def load(self) -> dict[str, bytes]:
+        async def read() -> dict[str, bytes] | None:
+            records = await self._client.scan(RECORD_PREFIX)
+            # Every write moves the head, so if it has not moved these are this term's records.
+            return records if (await self._client.get(HEAD_KEY)).revision == self.revision else None
+
+        async with self._turn:
+            return await self._insist(read)
+
+    async def write(self, changes: Mapping[str, bytes | None]) -> int:
+        check_size(changes)
+        writing = spawn(self._write({RECORD_PREFIX + key: value for key, value in changes.items()}))
+        return await asyncio.shield(writing)
+
+    async def _write(self, changes: dict[str, bytes | None]) -> int:
+        async with self._turn:
+            head = msgspec.structs.replace(self._head, writes=self._head.writes + 1)
+            changes[HEAD_KEY] = msgspec.json.encode(head)
+
+            # Safe to repeat: only one attempt can find the old head, and the others find its result.
+            async def attempt() -> int | None:
+                now = await self._client.change_if(HEAD_KEY, self.revision, changes)
+                return now.revision if now.value == changes[HEAD_KEY] else None
+
+            self.revision, self._head = await self._insist(attempt), head
+            return self.revision
+
+    async def _insist(self, attempt: Callable[[], Awaitable[T | None]]) -> T:
+        """Repeat an attempt until etcd answers. It returns None if the term has been superseded."""
+        deadline, reason = time.monotonic() + PATIENCE_S, "it was superseded"
+        while not self.lost.is_set():
+            try:
+                if (result := await attempt()) is not None:
+                    return result
+                self.lost.set()
+            except EtcdError as error:
+                if time.monotonic() > deadline:
+                    reason = str(error)
+                    self.lost.set()
+                await asyncio.sleep(RETRY_INTERVAL_S)
+        raise TermLostError(f"term {self.number} is over: {reason}")

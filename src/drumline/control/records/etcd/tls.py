@@ -1,0 +1,76 @@
+"""Certificates for etcd's ports. Whoever has the token can make them, and nobody else."""
+
+import hmac
+import ipaddress
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+# Valid on any date, so that no clock, however wrong, can cut a member off.
+VALID_FROM, VALID_UNTIL = datetime(1960, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, tzinfo=UTC)
+AUTHORITY = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "drumline authority")])
+MEMBER = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "drumline member")])
+SIGNS_CERTIFICATES = x509.KeyUsage(False, False, False, False, False, True, False, False, False)
+
+
+class Credentials(NamedTuple):
+    authority: str
+    certificate: str
+    key: str
+
+
+def write_credentials(dir: Path, token: str, hosts: Iterable[str]) -> Credentials:
+    # 248 bits, which is always below the curve's order.
+    secret = hmac.digest(token.encode(), b"etcd certificate authority", "sha256")[:31]
+    signer = ec.derive_private_key(int.from_bytes(secret) + 1, ec.SECP256R1())
+    key = ec.generate_private_key(ec.SECP256R1())
+    authority = (
+        _draft(AUTHORITY, signer, signer)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(SIGNS_CERTIFICATES, critical=True)
+    )
+    uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    member = (
+        _draft(MEMBER, key, signer)
+        .add_extension(x509.SubjectAlternativeName(map(_general_name, set(hosts))), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+    )
+    pem = serialization.Encoding.PEM
+    files = {
+        "authority.pem": authority.sign(signer, hashes.SHA256()).public_bytes(pem),
+        "certificate.pem": member.sign(signer, hashes.SHA256()).public_bytes(pem),
+        "key.pem": key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()),
+    }
+    dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for name, data in files.items():
+        (dir / name).unlink(missing_ok=True)
+        (dir / name).touch(mode=0o600)
+        (dir / name).write_bytes(data)
+    return Credentials(*(str(dir / name) for name in files))
+
+
+def _draft(
+    subject: x509.Name, key: ec.EllipticCurvePrivateKey, signer: ec.EllipticCurvePrivateKey
+) -> x509.CertificateBuilder:
+    return (
+        x509.CertificateBuilder(
+            AUTHORITY, subject, key.public_key(), x509.random_serial_number(), VALID_FROM, VALID_UNTIL
+        )
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .add_extension(
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), critical=False
+        )
+    )
+
+
+def _general_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
