@@ -1,0 +1,31 @@
+# Sourced by the other scripts: enters the checkout and its virtual environment, making it if needed.
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+[ -x .venv/bin/pip ] || "${PYTHON:-python3}" -m venv .venv
+export PATH="$PWD/.venv/bin:$PATH:$PWD/.tools/bin"
+
+# Runs pip only if the request, or what the package is made of, has changed since it last did.
+install_python() {
+    local stamp
+    stamp=".venv/installed-$({ echo "$@"; cat pyproject.toml examples/nightly/*.py; } | cksum | tr ' ' -)"
+    [ -e "$stamp" ] && return
+    echo "Installing into .venv: $*" >&2
+    pip install --quiet --disable-pip-version-check "$@"
+    touch "$stamp"
+}
+
+# install_program COMMAND DEBIAN_PACKAGE CONDA_FORGE_PACKAGE, with "" where there is no such package.
+install_program() {
+    command -v "$1" >/dev/null && return
+    echo "Installing $1" >&2
+    if [ -n "$3" ] && command -v micromamba >/dev/null; then
+        micromamba "$([ -d .tools/conda-meta ] && echo install || echo create)" \
+            --yes --quiet --prefix "$PWD/.tools" --override-channels --channel conda-forge "$3"
+    elif [ -n "$2" ] && command -v apt-get >/dev/null; then
+        local as_root=(env DEBIAN_FRONTEND=noninteractive)
+        [ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
+        "${as_root[@]}" apt-get update -qq
+        "${as_root[@]}" apt-get install -qq --yes --no-install-recommends "$2" >/dev/null
+    else
+        echo "Cannot install $1 here, so the tests that need it will be skipped." >&2
+    fi
+}

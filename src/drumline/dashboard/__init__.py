@@ -1,0 +1,1 @@
+"""A read-only web page and Prometheus metrics for a cluster."""

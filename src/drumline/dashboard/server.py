@@ -1,0 +1,79 @@
+"""Serves the page, its data and the metrics to callers who have the token."""
+
+import hmac
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from drumline.dashboard import metrics
+from drumline.errors import Error
+from drumline.wire.frames import Request
+from drumline.wire.status_messages import GetEvents, GetMetrics, GetStatus
+
+STATIC = Path(__file__).with_name("static")
+SAFETY_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-store",
+}
+
+
+def viewing_token(token: str) -> str:
+    """Opens the dashboard and nothing else. Links and cookies leak, and the cluster's token runs code."""
+    return hmac.digest(token.encode(), b"dashboard", "sha256").hex()
+
+
+def make_app(token: str, ask: Callable[[Request[Any]], Awaitable[Any]]) -> web.Application:
+    viewing = viewing_token(token)
+    # Cookies are shared between a host's ports, so each cluster needs a name of its own.
+    cookie = f"drumline-{viewing_token(viewing)[:8]}"
+
+    @web.middleware
+    async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+        bearer = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        offered = (request.query.get("token") or bearer or request.cookies.get(cookie, "")).encode(
+            errors="replace"
+        )
+        if not any(hmac.compare_digest(offered, known.encode()) for known in (viewing, token)):
+            return web.Response(status=401, text="Open the link that `drumline dashboard` printed.\n")
+        try:
+            return await handler(request)
+        except Error as error:
+            return web.Response(status=503, text=f"{error}\n")
+
+    async def page(_: web.Request) -> web.StreamResponse:
+        response = web.FileResponse(STATIC / "index.html")
+        response.set_cookie(cookie, viewing, httponly=True, samesite="Strict")
+        return response
+
+    def as_json(question: Callable[[web.Request], Request[Any]]) -> Handler:
+        async def answer(request: web.Request) -> web.Response:
+            body = msgspec.json.encode(await ask(question(request)))
+            return web.Response(body=body, content_type="application/json")
+
+        return answer
+
+    async def prometheus(_: web.Request) -> web.Response:
+        body = metrics.render(await ask(GetStatus()))
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def add_headers(_: web.Request, response: web.StreamResponse) -> None:
+        response.headers.update(SAFETY_HEADERS)
+
+    app = web.Application(middlewares=[guard])
+    app.on_response_prepare.append(add_headers)
+    app.router.add_get("/", page)
+    app.router.add_get("/api/status", as_json(lambda _: GetStatus()))
+    app.router.add_get("/api/events", as_json(lambda _: GetEvents()))
+    app.router.add_get(
+        "/api/runs/{run}/metrics", as_json(lambda request: GetMetrics(request.match_info["run"]))
+    )
+    app.router.add_get("/metrics", prometheus)
+    app.router.add_static("/static", STATIC)
+    return app
