@@ -83,6 +83,7 @@ class JobStatus(Struct):
     exit_code: int | None
     waiting_for: str | None
     stages: list[StageProgress]
+    error: str | None = None  # Why it failed or was cancelled, as the controller saw it.
 
 
 class GangStatus(Struct):

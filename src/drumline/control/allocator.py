@@ -1,0 +1,49 @@
+"""One front for the slot ledger, the lease pools and the gang queue."""
+
+from drumline.control.gang_queue import GANG_GRACE_S, GangQueue
+from drumline.control.membership import Membership
+from drumline.control.outbox import Outbox
+from drumline.control.pools import Pools
+from drumline.control.slots import Held, Machine, SlotTable
+
+UNCLAIMED_S = 10.0
+
+
+class Allocator:
+    """Nothing here is durable: a new leader learns it again from nodes and programs."""
+
+    def __init__(self, outbox: Outbox, membership: Membership, lease_prefix: str) -> None:
+        self.table = SlotTable(lease_prefix)
+        self.pools = Pools(outbox, self.table)
+        self.queue = GangQueue(outbox, membership, self.table, self.pools)
+        self.table.on_room = self.pools.note_room
+        self._has_unclaimed = True
+
+    def lend(self, held: Held, lent: bool) -> None:
+        if held.lease.kind == "gang":
+            self.table.lend(held, lent)
+        else:
+            self.pools.lend(held, lent)
+        self.fit(held.machine)
+
+    def fit(self, machine: Machine) -> None:
+        """Revoke what an overdrawn machine cannot hold: quickly if a gang is there, or is waiting for it."""
+        if not self.pools.is_clear(machine):
+            for_gang = self.queue.is_reserving(machine) or any(
+                held.lease.kind == "gang" and not held.lent for held in machine.leases.values()
+            )
+            self.pools.make_room(machine, GANG_GRACE_S if for_gang else None)
+
+    def drop_unclaimed(self, waited_s: float) -> None:
+        """Programs have had time to tell a new leader what they still hold and lend. The rest is over."""
+        if self._has_unclaimed and waited_s > UNCLAIMED_S:
+            self._has_unclaimed = False
+            self.pools.close_peer(None)
+            for machine in self.table.machines.values():
+                self.fit(machine)
+
+    def remove_machine(self, machine: Machine) -> None:
+        """Its leases must have ended."""
+        self.queue.note_nodes_changed(dying=machine)
+        self.pools.drop_claims(machine)
+        self.table.remove_machine(machine)

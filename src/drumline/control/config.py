@@ -1,0 +1,14 @@
+"""How one controller process is set up."""
+
+from msgspec import Struct
+
+from drumline.control.records import Peer
+
+
+class ControllerConfig(Struct):
+    id: str
+    dir: str
+    address: str  # Advertised, and fixed across restarts.
+    host: str = "127.0.0.1"  # To listen on.
+    peers: list[Peer] = []  # Empty for a lone controller on SQLite.
+    lifeline_fd: int | None = None

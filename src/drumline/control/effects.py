@@ -1,0 +1,82 @@
+"""What goes into the controller's state machine, and what comes out."""
+
+from typing import Any
+
+from msgspec import Struct
+
+from drumline.errors import Error
+from drumline.wire.frames import Request
+
+
+class Call(Struct, frozen=True):
+    peer: int  # One connection. Its number is never reused.
+    id: int  # 0 for a notice, which gets no answer.
+
+
+class Received(Struct):
+    call: Call
+    request: Request[Any]
+
+
+class Answered(Struct):
+    """A node has carried out an order, or failed to."""
+
+    peer: int
+    order: Request[Any]
+    succeeded: bool
+
+
+class Disconnected(Struct):
+    peer: int
+
+
+class Written(Struct):
+    """The last `Write` is durable."""
+
+    revision: int
+
+
+class Ticked(Struct):
+    elapsed_s: float
+
+
+Input = Received | Answered | Disconnected | Written | Ticked
+
+
+class Reply(Struct):
+    call: Call
+    value: object
+
+
+class Refuse(Struct):
+    call: Call
+    error: Error
+
+
+class Notify(Struct):
+    peer: int
+    request: Request[Any]
+
+
+class Order(Struct):
+    """Call a node, and report the outcome as `Answered`."""
+
+    peer: int
+    request: Request[Any]
+
+
+class HangUp(Struct):
+    peer: int
+
+
+class Write(Struct):
+    """Store these records atomically, and report `Written`. What depends on them is held back until then."""
+
+    changes: dict[str, bytes | None]
+
+
+Effect = Reply | Refuse | Notify | Order | HangUp | Write
+
+
+class NotYet(Exception):
+    """The request cannot be decided until more is known. It is tried again, having changed nothing."""

@@ -1,0 +1,210 @@
+"""Gives gangs all of their slots or none. One gang reserves at a time, and a queued one holds nothing."""
+
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from drumline.control.effects import Call
+from drumline.control.membership import Membership
+from drumline.control.outbox import Outbox
+from drumline.control.pools import TURN_S, Pools
+from drumline.control.slots import Machine, SlotTable
+from drumline.wire.nouns import NodeInfo
+
+GANG_GRACE_S = 1.0  # For batch work in a gang's way. It bounds how long a reservation lasts.
+OVERTAKING_S = 15.0  # Smaller gangs may pass one that does not fit, until it has waited this long.
+PLACE_KEPT_S = 5.0
+NODE_RETURN_S = 300.0
+MAX_BATCH_TURN_S = 60.0
+
+
+@dataclass(eq=False, slots=True)
+class Ticket:
+    run: str
+    workers: int
+    slots_per_worker: int
+    restarting: bool
+    since: float
+    timeout_s: float | None
+    avoid_pairs: list[tuple[str, str]]
+    calls: list[Call] = field(default_factory=list)
+    machines: list[Machine] = field(default_factory=list)  # By rank, while it is reserving.
+    lacking: str | None = None  # What dead nodes keep from it.
+    lacking_since: float = 0
+
+    @property
+    def slots(self) -> int:
+        return self.workers * self.slots_per_worker
+
+    def fits(self, nodes: Iterable[NodeInfo]) -> bool:
+        return sum(node.slots // self.slots_per_worker for node in nodes) >= self.workers
+
+
+class GangQueue:
+    def __init__(self, outbox: Outbox, membership: Membership, table: SlotTable, pools: Pools) -> None:
+        self._outbox, self._membership, self._table, self._pools = outbox, membership, table, pools
+        self.tickets: dict[str, Ticket] = {}
+        self._reserving: Ticket | None = None
+        self._uncleared: list[Machine] = []
+        self._places_kept: dict[str, float] = {}
+        self._batch_turn_ends = 0.0
+        self._nodes_changed = False
+        self._examined_firm: int | None = None  # The queue is examined again only when this has changed.
+
+    def add(self, ticket: Ticket) -> None:
+        self.tickets[ticket.run] = ticket
+        self._places_kept.pop(ticket.run, None)
+        self._assess(ticket)
+        self._examined_firm = None
+
+    def remove(self, run: str) -> Ticket | None:
+        self._places_kept.pop(run, None)
+        ticket = self.tickets.pop(run, None)
+        if ticket is self._reserving:
+            self._release()
+        self._examined_firm = None
+        return ticket
+
+    def keep_place(self, run: str) -> None:
+        """Hold other gangs back briefly, since an aborted one is about to ask for its slots again."""
+        self._places_kept[run] = self._outbox.now + PLACE_KEPT_S
+
+    def note_nodes_changed(self, dying: Machine | None = None) -> None:
+        self._nodes_changed = True
+        if dying and self.is_reserving(dying):
+            self._release()
+
+    def is_reserving(self, machine: Machine) -> bool:
+        return self._reserving is not None and machine in self._reserving.machines
+
+    def waiting_for(self, ticket: Ticket) -> str:
+        if ticket.machines:
+            return f"batch work to make room for a gang of {ticket.slots} slots"
+        return ticket.lacking or f"{ticket.slots} slots for a gang; {self._table.firm} are available"
+
+    def overdue(self) -> list[tuple[Ticket, str]]:
+        """The tickets to refuse, and why. Call it as time passes."""
+        now, refusals = self._outbox.now, []
+        self._places_kept = {run: until for run, until in self._places_kept.items() if until > now}
+        self._examined_firm = None
+        for ticket in self.tickets.values():
+            if self._nodes_changed:
+                self._assess(ticket)
+                if ticket.lacking and not ticket.fits(nodes := self._membership.could_return()):
+                    refusals.append((ticket, never_fits(ticket, nodes)))
+                    continue
+            if ticket.lacking and now - ticket.lacking_since > NODE_RETURN_S:
+                refusals.append(
+                    (ticket, f"gave up after {NODE_RETURN_S:g} s of waiting for {ticket.lacking}")
+                )
+            elif (
+                ticket.timeout_s is not None and not ticket.machines and now - ticket.since > ticket.timeout_s
+            ):
+                waited = f"queue_timeout passed after {ticket.timeout_s:g} s"
+                refusals.append((ticket, f"{waited} of waiting for {self.waiting_for(ticket)}"))
+        self._nodes_changed = False
+        return refusals
+
+    def next_ready(self) -> tuple[Ticket, list[Machine]] | None:
+        """A gang whose slots are all free now, and its machines by rank. It must take them at once."""
+        if not self._reserving and self.tickets and self._examined_firm != self._table.firm:
+            self._examined_firm = self._table.firm
+            self._choose()
+        if not (ticket := self._reserving):
+            return None
+        while self._uncleared and self._pools.is_clear(self._uncleared[-1]):
+            self._uncleared.pop()
+        if self._uncleared:
+            return None
+        machines = ticket.machines
+        self.remove(ticket.run)
+        return ticket, machines
+
+    def reserved_slots(self, ticket: Ticket) -> int:
+        """How much of its reservation a gang is keeping idle."""
+        counts = Counter(ticket.machines).items()
+        return sum(max(0, count * ticket.slots_per_worker + min(0, m.free)) for m, count in counts)
+
+    def _assess(self, ticket: Ticket) -> None:
+        live, lacking = self._membership.infos(), None
+        if not ticket.fits(live):
+            alive = sum(node.slots for node in live)
+            lacking = f"dead nodes to return: the gang needs {ticket.slots} slots, and {alive} are alive"
+        elif len(live) < self._membership.copies_required:
+            lacking = "a dead node to return or be removed: a checkpoint needs two machines, and one is alive"
+        if not ticket.lacking:
+            ticket.lacking_since = self._outbox.now
+        ticket.lacking = lacking
+
+    def _choose(self) -> None:
+        table = self._table
+        for ticket in sorted(self.tickets.values(), key=lambda ticket: not ticket.restarting):
+            if ticket.lacking:
+                continue
+            if self._places_kept and not ticket.restarting:
+                return
+            if ticket.slots <= table.firm and (machines := _spread(ticket, table.machines.values())):
+                if ticket.restarting or not self._is_batch_turn():
+                    self._reserve(ticket, machines)
+                return
+            # Holding others back helps only if the end of the running gangs would make enough room.
+            has_waited = ticket.restarting or self._outbox.now - ticket.since > OVERTAKING_S
+            if has_waited and table.gang_slots and ticket.slots <= table.firm + table.gang_slots:
+                return
+
+    def _is_batch_turn(self) -> bool:
+        """Batch work that gangs have shut out gets the slots for half as long as it waited."""
+        now = self._outbox.now
+        if now < self._batch_turn_ends:
+            return self._pools.is_busy()
+        starved_s = min(self._pools.starved_s(), now - self._batch_turn_ends)
+        if starved_s > TURN_S:
+            self._batch_turn_ends = now + min(starved_s / 2, MAX_BATCH_TURN_S)
+            return True
+        return False
+
+    def _reserve(self, ticket: Ticket, machines: list[Machine]) -> None:
+        self._reserving, ticket.machines = ticket, machines
+        for machine, count in Counter(machines).items():
+            self._pools.drop_claims(machine)
+            self._table.take(machine, count * ticket.slots_per_worker, firm=True)
+            self._pools.make_room(machine, GANG_GRACE_S)
+            self._uncleared.append(machine)
+
+    def _release(self) -> None:
+        if ticket := self._reserving:
+            for machine in ticket.machines:
+                self._table.take(machine, -ticket.slots_per_worker, firm=True)
+            self._reserving, self._uncleared, ticket.machines = None, [], []
+            self._examined_firm = None
+
+
+def never_fits(ticket: Ticket, nodes: list[NodeInfo]) -> str:
+    each = f" of {ticket.slots_per_worker} slots each" if ticket.slots_per_worker > 1 else ""
+    return (
+        f"a gang of {ticket.workers} workers{each} can never fit: it needs {ticket.slots} slots, "
+        f"and the cluster has {sum(node.slots for node in nodes)} on {len(nodes)} nodes"
+    )
+
+
+def _spread(ticket: Ticket, machines: Iterable[Machine]) -> list[Machine]:
+    """A machine for each rank, dealt evenly, or none at all. Pairs to avoid are a last resort."""
+    roomy = sorted(
+        (m for m in machines if m.firm >= ticket.slots_per_worker), key=lambda m: (-m.firm, -m.free)
+    )
+    # A node with a broken link tends to appear in many pairs, so it is the one to leave out.
+    blame = Counter(node for pair in ticket.avoid_pairs for node in pair)
+    shunned: set[str] = set()
+    for pair in ticket.avoid_pairs:
+        if pair[0] != pair[1] and shunned.isdisjoint(pair):
+            shunned.add(max(pair, key=lambda node: blame[node]))
+    for candidates in [machine for machine in roomy if machine.info.id not in shunned], roomy:
+        chosen: list[Machine] = []
+        rounds = 0
+        while candidates and len(chosen) < ticket.workers:
+            rounds += 1
+            chosen += candidates[: ticket.workers - len(chosen)]
+            candidates = [m for m in candidates if m.firm // ticket.slots_per_worker > rounds]
+        if len(chosen) == ticket.workers:
+            return sorted(chosen, key=lambda machine: (machine.info.host, machine.info.id))
+    return []

@@ -1,0 +1,297 @@
+"""Jobs, the attempts of submitted drivers, and the programs that are attached to them."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+from drumline.control import schema
+from drumline.control.copies import Copies
+from drumline.control.effects import Call
+from drumline.control.gang_queue import NODE_RETURN_S
+from drumline.control.history import EventLog
+from drumline.control.membership import Membership
+from drumline.control.outbox import Outbox
+from drumline.control.schema import ClusterRecord, JobRecord, ValueRecord
+from drumline.errors import ClusterUnavailableError, Error
+from drumline.wire.control_messages import Attach, DriverEnded, JobEnded, OpenJob, SetValue, Submit
+from drumline.wire.frames import FencedError, Request
+from drumline.wire.node_messages import DriverOrder
+from drumline.wire.nouns import Caller, Program
+from drumline.wire.status_messages import Progress
+
+ENDED_JOBS_KEPT = 200
+MAX_FRUITLESS_ATTEMPTS = 10
+ATTACH_WAIT_S = 10.0
+SUBMIT_WAIT_S = 300.0
+MAX_UNSUBMITTED = 1000
+MAX_VALUE_BYTES = 64 * 1024
+MAX_VALUES = 10_000
+
+EndState = Literal["finished", "failed", "cancelled"]
+
+
+@dataclass(eq=False, slots=True)
+class Job:
+    record: JobRecord
+    waiting_since: float  # For its driver to attach, or for a machine to run it on.
+    driver: int | None = None
+    peers: dict[int, None] = field(default_factory=dict)
+    values: dict[str, ValueRecord] = field(default_factory=dict)
+    progress: Progress = field(default_factory=Progress)
+
+
+class Jobs:
+    def __init__(
+        self,
+        outbox: Outbox,
+        events: EventLog,
+        cluster: ClusterRecord,
+        membership: Membership,
+        copies: Copies,
+        records: list[JobRecord],
+        values: list[ValueRecord],
+    ) -> None:
+        self._outbox, self._events, self._cluster = outbox, events, cluster
+        self._membership, self._copies = membership, copies
+        self.on_attempt_over: Callable[[JobRecord, str], None] = lambda record, reason: None
+        self.on_forgotten: Callable[[str], None] = lambda job: None
+        self.all = {record.id: Job(record, outbox.now) for record in records}
+        self.running = {id: job for id, job in self.all.items() if job.record.state == "running"}
+        self._ended = [id for id in self.all if id not in self.running]
+        self._by_key = {job.record.key: job for job in self.all.values()}
+        self._by_peer: dict[int, Job] = {}
+        self._unsubmitted: dict[str, float] = {}  # When each such program was first reported.
+        # What nodes may be told, which follows the records as they become durable.
+        self.attempts = {id: job.record.attempt for id, job in self.running.items()}
+        self._drivers: dict[str, tuple[str, Caller, Program]] = {}
+        self.attempts_changed = False
+        self.outdated: dict[str, None] = {}
+        for id, job in self.running.items():
+            if program := job.record.program:
+                copies.keep(program.bundle)
+                if job.record.node:
+                    self._drivers[id] = job.record.node, job.record.caller, program
+        for value in values:
+            self.all[value.job].values[value.id] = value
+
+    def current(self, caller: Caller) -> Job:
+        """The one place where a request's attempt is checked."""
+        if not (job := self.all.get(caller.job)):
+            raise FencedError(f"this cluster has no job {caller.job}")
+        if job.record.state != "running":
+            raise FencedError(_describe_end(job.record))
+        if job.record.attempt != caller.attempt:
+            raise FencedError(f"job {caller.job} has been started again, as attempt {job.record.attempt}")
+        return job
+
+    def is_current(self, caller: Caller) -> bool:
+        return caller.job in self.running and self.running[caller.job].record.attempt == caller.attempt
+
+    def is_abandoned(self, program_key: str, noted: bool) -> bool:
+        """Whether a stored program is of no use. One that is not noted may be about to be submitted."""
+        if job := self._by_key.get(program_key):
+            return job.record.state != "running"
+        if len(self._unsubmitted) > MAX_UNSUBMITTED:
+            self._unsubmitted.clear()
+        since = self._unsubmitted.setdefault(program_key, self._outbox.now)
+        return noted or self._outbox.now - since > SUBMIT_WAIT_S
+
+    def open(self, call: Call, request: OpenJob) -> None:
+        if request.key not in self._by_key:
+            self._check_versions(request.versions)
+            self._create(request.key, request.name, None)
+        self._outbox.reply(call, self._by_key[request.key].record.caller)
+
+    def submit(self, call: Call, request: Submit) -> None:
+        bundle = request.program.bundle
+        if bundle.owner not in self._by_key:
+            if not self._copies.are_enough(request.holders):
+                raise ClusterUnavailableError("the program could not be stored on two live machines")
+            self._create(bundle.owner, request.program.script, request.program)
+            self._outbox.when_durable(lambda: self._copies.keep(bundle, request.holders))
+        id = self._by_key[bundle.owner].record.id
+        self._outbox.when_durable(lambda: self._copies.reply_when_saved(bundle.owner, call, id))
+        self._outbox.when_durable(self.place_drivers)
+
+    def attach(self, call: Call, request: Attach) -> None:
+        job = self.current(request.caller)
+        job.peers[call.peer] = None
+        self._by_peer[call.peer] = job
+        if request.is_driver:
+            job.driver = call.peer
+        self._outbox.reply(call, self._membership.infos())
+
+    def detach(self, peer: int) -> None:
+        if not (job := self._by_peer.pop(peer, None)):
+            return
+        job.peers.pop(peer, None)
+        if job.driver == peer:
+            job.driver = None
+            if not job.record.program:
+                self.end(job, "failed", "its program ended or lost its connection")
+
+    def detach_driver(self, job: Job) -> None:
+        """A program that ends its own job needs no notice of that."""
+        if job.driver is not None:
+            del job.peers[job.driver], self._by_peer[job.driver]
+            job.driver = None
+
+    def tell_all(self, notice: Request[Any]) -> None:
+        for peer in self._by_peer:
+            self._outbox.notify(peer, notice)
+
+    def set_value(self, call: Call, request: SetValue) -> None:
+        job, id = self.current(request.caller), _value_id(request.caller, request.key)
+        old = job.values.get(id)
+        if request.value is None:
+            if old:
+                schema.delete(self._outbox, job.values.pop(id))
+        elif not old:
+            if len(id) + len(request.value) > MAX_VALUE_BYTES or len(job.values) >= MAX_VALUES:
+                raise Error(f"a job may keep {MAX_VALUES:,} named values of {MAX_VALUE_BYTES:,} bytes each")
+            job.values[id] = ValueRecord(id, job.record.id, request.value)
+            schema.save(self._outbox, job.values[id])
+        self._outbox.reply(call, old and old.value)
+
+    def get_value(self, caller: Caller, key: str) -> bytes | None:
+        record = self.current(caller).values.get(_value_id(caller, key))
+        return record.value if record else None
+
+    def note_checkpoint(self, job: Job) -> None:
+        if job.record.fruitless_attempts:
+            job.record.fruitless_attempts = 0
+            schema.save(self._outbox, job.record)
+
+    def driver_ended(self, request: DriverEnded) -> None:
+        if not self.is_current(request.caller):
+            return
+        job = self.running[request.caller.job]
+        if request.exit_code is None:
+            self._start_again(job, "its program was killed or stopped")
+        else:
+            job.record.exit_code = request.exit_code
+            state: EndState = "failed" if request.exit_code else "finished"
+            self.end(job, state, f"its program exited with code {request.exit_code}")
+
+    def node_died(self, node: str) -> None:
+        for job in [job for job in self.running.values() if job.record.node == node]:
+            self._start_again(job, f"its node {node} died")
+
+    def orders_for(self, node: str) -> list[DriverOrder]:
+        return [
+            DriverOrder(caller, program, self._copies.holders(program.bundle))
+            for where, caller, program in self._drivers.values()
+            if where == node
+        ]
+
+    def place_drivers(self) -> None:
+        for job in list(self.running.values()):
+            record = job.record
+            if not record.program or record.node:
+                continue
+            if self._copies.holders(record.program.bundle):
+                self._place(record)
+            elif self._outbox.now - job.waiting_since > NODE_RETURN_S:
+                self.end(job, "failed", "no machine that holds its program has returned")
+
+    def end_unattached(self, since: float) -> None:
+        """End the jobs whose programs went while no controller led, or before they attached."""
+        for job in list(self.running.values()):
+            waited_s = self._outbox.now - max(since, job.waiting_since)
+            if not job.record.program and job.driver is None and waited_s > ATTACH_WAIT_S:
+                self.end(job, "failed", "its program did not report to the controller")
+
+    def end(self, job: Job, state: EndState, reason: str) -> None:
+        record = job.record
+        if record.state != "running":
+            return
+        record.state, record.error = state, None if state == "finished" else reason
+        del self.running[record.id]
+        self._close_attempt(job, _describe_end(record))
+        self._events.add(f"job {state}", record.id, reason)
+        if record.program:
+            self._outbox.when_durable(lambda: self._copies.drop(record.key))
+        self._ended.append(record.id)
+        while len(self._ended) > ENDED_JOBS_KEPT:
+            old = self.all.pop(self._ended.pop(0)).record
+            del self._by_key[old.key]
+            self.on_forgotten(old.id)
+            schema.delete(self._outbox, old)
+
+    def _check_versions(self, versions: dict[str, str]) -> None:
+        for id in self._membership.live:
+            theirs = self._membership.records[id].versions
+            if differences := [name for name in versions if theirs.get(name) != versions[name]]:
+                listed = (
+                    f"{name} is {versions[name]} here and {theirs.get(name)} there" for name in differences
+                )
+                raise ClusterUnavailableError(
+                    f"this program's versions differ from node {id}'s: {'; '.join(listed)}"
+                )
+
+    def _create(self, key: str, name: str, program: Program | None) -> None:
+        self._cluster.jobs += 1
+        record = JobRecord(f"j{self._cluster.jobs}", key, name, program)
+        job = Job(record, self._outbox.now)
+        self.all[record.id] = self.running[record.id] = self._by_key[key] = job
+        schema.save(self._outbox, self._cluster)
+        self._save(record)
+        self._events.add("job started", record.id, name)
+
+    def _place(self, record: JobRecord) -> None:
+        taken = {job.record.node for job in self.running.values()}
+        node = next((member for member in self._membership.rotate() if member.info.id not in taken), None)
+        info = (node or next(self._membership.rotate())).info
+        record.attempt_nodes.append(info.id)
+        record.incarnation = info.incarnation
+        self._save(record)
+        self._events.add("driver started", record.id, f"attempt {record.attempt}, on {info.id}")
+
+    def _start_again(self, job: Job, reason: str) -> None:
+        record = job.record
+        if record.fruitless_attempts >= MAX_FRUITLESS_ATTEMPTS:
+            return self.end(
+                job, "failed", f"{reason}, after {MAX_FRUITLESS_ATTEMPTS} restarts with no progress"
+            )
+        record.attempt += 1
+        record.fruitless_attempts += 1
+        record.incarnation, job.waiting_since = None, self._outbox.now
+        self._close_attempt(job, f"job {record.id} is being started again: {reason}")
+        self._events.add("driver lost", record.id, reason)
+
+    def _close_attempt(self, job: Job, reason: str) -> None:
+        for value in job.values.values():  # They name the attempt's actors, which end with it.
+            schema.delete(self._outbox, value)
+        job.values.clear()
+        self._save(job.record)
+        for peer in job.peers:
+            del self._by_peer[peer]
+            self._outbox.notify(peer, JobEnded(reason))
+        job.peers, job.driver = {}, None
+        self.on_attempt_over(job.record, reason)
+
+    def _save(self, record: JobRecord) -> None:
+        schema.save(self._outbox, record)
+        id, caller, program = record.id, record.caller, record.program
+        running, node = record.state == "running", record.node
+
+        def publish() -> None:
+            if self.attempts.pop(id, None) != caller.attempt or not running:
+                self.attempts_changed = True
+            self._drivers.pop(id, None)
+            if running:
+                self.attempts[id] = caller.attempt
+                if program and node:
+                    self._drivers[id] = node, caller, program
+                    self.outdated[node] = None
+
+        self._outbox.when_durable(publish)
+
+
+def _value_id(caller: Caller, key: str) -> str:
+    return f"{caller.job}/{key}"
+
+
+def _describe_end(record: JobRecord) -> str:
+    verb = {"finished": "has finished", "failed": "has failed", "cancelled": "was cancelled"}[record.state]
+    return f"job {record.id} {verb}" + (f": {record.error}" if record.state == "failed" else "")

@@ -1,0 +1,64 @@
+"""The controller's process."""
+
+import asyncio
+import logging
+import os
+import resource
+import signal
+
+import uvloop
+
+from drumline.control.config import ControllerConfig
+from drumline.control.records import open_records
+from drumline.control.shell import Shell
+from drumline.errors import Error
+from drumline.wire.auth import Gate
+from drumline.wire.rpc import Server
+from drumline.wire.sockets import split_address
+
+log = logging.getLogger(__name__)
+
+
+def run(config: ControllerConfig) -> None:
+    """Serve until SIGTERM, SIGINT or the end of the lifeline. The token comes from $DRUMLINE_TOKEN."""
+    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.id} %(levelname)s %(message)s")
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(
+        resource.RLIMIT_NOFILE, (most_files, most_files)
+    )  # Each node and program has a socket.
+    try:
+        uvloop.run(_serve(config, os.environ["DRUMLINE_TOKEN"]))
+    except (Error, OSError) as error:
+        log.error("%s", error)
+        raise SystemExit(1) from None
+    finally:
+        if os.getpgrp() == os.getpid():  # Its etcd member must not outlive it.
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            os.killpg(0, signal.SIGTERM)
+
+
+async def _serve(config: ControllerConfig, token: str) -> None:
+    loop, work = asyncio.get_running_loop(), asyncio.create_task(_control(config, token))
+
+    def lifeline_ended(fd: int) -> None:
+        loop.remove_reader(fd)
+        work.cancel()
+
+    for signal_number in signal.SIGTERM, signal.SIGINT:
+        loop.add_signal_handler(signal_number, work.cancel)
+    if config.lifeline_fd is not None:
+        loop.add_reader(config.lifeline_fd, lifeline_ended, config.lifeline_fd)
+    await asyncio.wait([work])
+    if not work.cancelled():
+        work.result()
+
+
+async def _control(config: ControllerConfig, token: str) -> None:
+    advertise, port = split_address(config.address)
+    records = await open_records(config.id, config.dir, config.peers, config.host, token)
+    try:
+        shell = Shell(config, records)
+        Server(Gate(token.encode(), config.host, port, advertise), shell.accept)
+        await shell.run()
+    finally:
+        await records.close()

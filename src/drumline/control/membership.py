@@ -1,0 +1,154 @@
+"""Which nodes are alive, and under which incarnation."""
+
+from collections import Counter, OrderedDict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from drumline.control import schema
+from drumline.control.history import EventLog
+from drumline.control.outbox import Outbox
+from drumline.control.schema import NodeRecord
+from drumline.wire.control_messages import Heartbeat, Register
+from drumline.wire.nouns import NodeInfo
+
+SILENCE_S = 2.0
+# Logical nodes compete for their host's cores, so that a crowded one is slow to be heard.
+SILENCE_PER_NEIGHBOUR_S = 0.01
+MAX_SILENCE_S = 30.0
+LATENESS_HALF_LIFE_S = 10.0
+REPORT_WAIT_S = 3.0
+COPIES_REQUIRED = 2
+
+
+@dataclass(eq=False, slots=True)
+class Member:
+    """A live node that this leader has heard from."""
+
+    info: NodeInfo
+    peer: int
+    heard_at: float
+    is_ready: bool = False  # Its `Register` has been answered, so it can take orders.
+    store_bytes: int = 0
+    spilled_bytes: int = 0
+
+
+class Membership:
+    def __init__(self, outbox: Outbox, events: EventLog, records: list[NodeRecord], lone: bool) -> None:
+        self._outbox, self._events, self._lone = outbox, events, lone
+        self.records = {record.id: record for record in records}
+        self.live: dict[str, Member] = {}
+        self.by_peer: dict[int, Member] = {}
+        self.hosts: Counter[str] = Counter()  # Of live nodes.
+        # Believed alive by the last leader, and still in time to report to this one.
+        self.expected = {record.id: record for record in records if record.state == "alive"}
+        self.unheard = {record.id for record in records if record.state == "unheard"}
+        self._removed = {record.id for record in records if record.state == "removed"}
+        self._by_last_heard: OrderedDict[str, Member] = OrderedDict()
+        self._rotation: OrderedDict[str, Member] = OrderedDict()
+        self._longest_gap_s = 0.0
+        self._report_wait_s = REPORT_WAIT_S + SILENCE_PER_NEIGHBOUR_S * len(self.expected)
+        self._report_by = self._report_wait_s
+
+    @property
+    def copies_required(self) -> int:
+        """A dead node still counts: only a cluster that has just one node may keep just one copy."""
+        return COPIES_REQUIRED if len(self.records) - len(self._removed) > 1 else 1
+
+    @property
+    def complete(self) -> bool:
+        """Whether any saved checkpoint that the records lack would have been reported by now."""
+        return not self.expected and len(self.unheard) < COPIES_REQUIRED
+
+    def infos(self) -> list[NodeInfo]:
+        return [member.info for member in self.live.values()]
+
+    def could_return(self) -> list[NodeInfo]:
+        """The live nodes, and the dead ones that nobody has given up on."""
+        return [record.info for record in self.records.values() if record.state != "removed"]
+
+    def is_continuing(self, node: NodeInfo) -> bool:
+        record = self.records.get(node.id)
+        return record is not None and record.state == "alive" and record.info == node
+
+    def rotate(self) -> Iterator[Member]:
+        """The live nodes, beginning with the one that has gone longest without a turn."""
+        for _ in range(len(self._rotation)):
+            id, member = next(iter(self._rotation.items()))
+            self._rotation.move_to_end(id)
+            yield member
+
+    def join(self, request: Register) -> NodeInfo:
+        """Record a new incarnation. Any earlier one must have been declared dead."""
+        id = request.node.id
+        previous = self.records[id].info.incarnation if id in self.records else 0
+        info = replace(request.node, incarnation=previous + 1)
+        self.records[id] = NodeRecord(id, info, request.pid, request.dir, request.versions, "alive")
+        schema.save(self._outbox, self.records[id])
+        self._events.add("node joined", id, f"incarnation {info.incarnation}, at {info.address}")
+        self.unheard.discard(id)
+        self._removed.discard(id)
+        return info
+
+    def connect(self, info: NodeInfo, peer: int) -> Member:
+        self._forget(info.id)
+        member = Member(info, peer, self._outbox.now)
+        self.live[info.id] = self.by_peer[peer] = member
+        self._by_last_heard[info.id] = self._rotation[info.id] = member
+        self.hosts[info.host] += 1
+        if self.expected:  # While reports keep coming, the rest are probably on their way.
+            self._report_by = min(self._outbox.now + self._report_wait_s, 2 * MAX_SILENCE_S)
+        return member
+
+    def hear(self, member: Member, beat: Heartbeat) -> None:
+        member.store_bytes, member.spilled_bytes = beat.store_bytes, beat.spilled_bytes
+        self._longest_gap_s = max(self._longest_gap_s, self._outbox.now - member.heard_at)
+        member.heard_at = self._outbox.now
+        self._by_last_heard.move_to_end(member.info.id)
+
+    def silent(self, elapsed_s: float) -> list[str]:
+        """The nodes to declare dead. Live nodes that were late of late make the limit longer."""
+        self._longest_gap_s *= 0.5 ** (elapsed_s / LATENESS_HALF_LIFE_S)
+        limit_s = min(max(SILENCE_S, 2 * self._longest_gap_s), MAX_SILENCE_S)
+        overdue = list(self.expected) if self._outbox.now > self._report_by else []
+        for id, member in self._by_last_heard.items():
+            excess_s = self._outbox.now - member.heard_at - limit_s
+            if excess_s <= 0:
+                break
+            if excess_s > SILENCE_PER_NEIGHBOUR_S * (self.hosts[member.info.host] - 1):
+                overdue.append(id)
+        return overdue
+
+    def declare_dead(self, id: str, cause: str) -> None:
+        record = self.records[id]
+        record.state = "dead"
+        if self._lone and id in self.expected:
+            record.state = "unheard"
+            self.unheard.add(id)
+        schema.save(self._outbox, record)
+        self._events.add("node died", id, cause)
+        self._forget(id)
+
+    def stop_awaiting(self) -> None:
+        """The records are known to be current, so a node that stayed silent has nothing to add."""
+        while self.unheard:
+            record = self.records[self.unheard.pop()]
+            record.state = "dead"
+            schema.save(self._outbox, record)
+
+    def remove(self, id: str) -> None:
+        # The record stays, so that incarnations still rise if the node does return.
+        self.records[id].state = "removed"
+        schema.save(self._outbox, self.records[id])
+        self._events.add("node removed", id, "an operator gave up on it")
+        self.unheard.discard(id)
+        self._removed.add(id)
+
+    def _forget(self, id: str) -> None:
+        self.expected.pop(id, None)
+        if member := self.live.pop(id, None):
+            del self.by_peer[member.peer], self._by_last_heard[id], self._rotation[id]
+            self.hosts[member.info.host] -= 1
+            if not self.hosts[member.info.host]:
+                del self.hosts[member.info.host]

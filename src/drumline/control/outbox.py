@@ -1,0 +1,82 @@
+"""Orders the controller's effects, so that nothing is said before the records behind it are durable."""
+
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+from drumline.control.effects import Call, Effect, Notify, Refuse, Reply, Write
+from drumline.control.records import MAX_BYTES_PER_WRITE, MAX_KEYS_PER_WRITE
+from drumline.errors import Error
+from drumline.wire.frames import Request
+
+
+class _Batch:
+    def __init__(self) -> None:
+        self.changes: dict[str, bytes | None] = {}
+        self.size = 0
+        self.followers: list[Callable[[], object]] = []
+
+
+class Outbox:
+    """The disk always holds a prefix of the changes. If a write fails, the whole state is thrown away."""
+
+    def __init__(self, revision: int) -> None:
+        self.revision = revision
+        self.now = 0.0  # Seconds for which this leader has been running, not counting its own pauses.
+        self._effects: list[Effect] = []
+        self._batches: deque[_Batch] = deque()
+        self._writing = False
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._batches
+
+    def store(self, key: str, value: bytes | None) -> None:
+        size = len(key) + len(value or b"")
+        batches = self._batches
+        if (
+            len(batches) <= self._writing
+            or len(batches[-1].changes) >= MAX_KEYS_PER_WRITE
+            or batches[-1].size + size > MAX_BYTES_PER_WRITE
+        ):
+            batches.append(_Batch())
+        batches[-1].changes[key] = value
+        batches[-1].size += size
+
+    def when_durable(self, action: Callable[[], object]) -> None:
+        """Act once every change so far is on disk. Actions keep their order."""
+        if self._batches:
+            self._batches[-1].followers.append(action)
+        else:
+            action()
+
+    def at_once(self, effect: Effect) -> None:
+        """For effects that tell nothing about the records."""
+        self._effects.append(effect)
+
+    def reply(self, call: Call, value: object = None) -> None:
+        self._after_writes(Reply(call, value))
+
+    def refuse(self, call: Call, error: Error) -> None:
+        self._after_writes(Refuse(call, error))
+
+    def notify(self, peer: int, request: Request[Any]) -> None:
+        self._after_writes(Notify(peer, request))
+
+    def written(self, revision: int) -> None:
+        self.revision = revision
+        # The batch stays queued meanwhile, so that what its followers add goes behind them.
+        for action in self._batches[0].followers:
+            action()
+        self._batches.popleft()
+        self._writing = False
+
+    def drain(self) -> list[Effect]:
+        if self._batches and not self._writing:
+            self._writing = True
+            self._effects.append(Write(self._batches[0].changes))
+        effects, self._effects = self._effects, []
+        return effects
+
+    def _after_writes(self, effect: Effect) -> None:
+        self.when_durable(lambda: self._effects.append(effect))

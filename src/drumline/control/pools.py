@@ -1,0 +1,324 @@
+"""Leases for batch work and actors: shared evenly between jobs, and between the pools of a job."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from drumline.control.effects import Notify
+from drumline.control.outbox import Outbox
+from drumline.control.slots import Held, Machine, SlotTable
+from drumline.wire.control_messages import LeasesChanged, WantLeases
+from drumline.wire.nouns import Lease
+
+SHARING_GRACE_S = 10.0
+MAX_GRACE_DOUBLINGS = 10
+TURN_S = 2.0  # When there are fewer slots than takers, one with none waits this long for a turn.
+
+
+@dataclass(eq=False, slots=True)
+class Share:
+    """One job's part of the slots, not counting its gangs."""
+
+    pools: "dict[str, Pool]" = field(default_factory=dict)
+    hungry: "dict[Pool, None]" = field(default_factory=dict)
+    revocable: "dict[Pool, None]" = field(default_factory=dict)
+    slots: int = 0
+    cut_short: int = 0  # Leases taken by force since one was last given back.
+
+
+@dataclass(eq=False, slots=True)
+class Pool:
+    want: WantLeases
+    share: Share
+    peer: int | None  # None while its holder has not reported to this leader.
+    served_at: float  # When it last held something, or began to ask.
+    leases: dict[str, Held] = field(default_factory=dict)
+    revocable: dict[str, Held] = field(default_factory=dict)  # Those that would free a slot, oldest first.
+    claims: list[Machine] = field(default_factory=list)  # Room promised to it, once revoked leases end.
+
+    @property
+    def missing(self) -> int:
+        return self.want.count - len(self.leases)
+
+    @property
+    def rank(self) -> tuple[int, float]:
+        # Lent leases count here, or tasks that wait for their children would crowd those children out.
+        return (len(self.leases) + len(self.claims)) * self.want.slots, self.served_at
+
+
+class Pools:
+    def __init__(self, outbox: Outbox, table: SlotTable) -> None:
+        self._outbox, self._table = outbox, table
+        self._shares: dict[str, Share] = {}
+        self._by_peer: dict[int | None, dict[Pool, None]] = {}
+        self._claims: dict[Machine, list[Pool]] = {}
+        self._roomier: dict[Machine, None] = {}
+        self._revoked: dict[str, Held] = {}
+        self._changed: dict[Pool, None] = {}
+
+    def want(self, peer: int, request: WantLeases) -> None:
+        pool = self._pool(request)
+        if pool.missing <= 0:
+            pool.served_at = self._outbox.now
+        pool.want = request
+        if pool.peer != peer:
+            self._connect(pool, peer)
+            self._changed[pool] = None
+        self._review(pool)
+
+    def adopt(self, lease: Lease) -> None:
+        """Take over a lease that an earlier leader granted."""
+        assert lease.kind != "gang"
+        pool = self._pool(WantLeases(lease.caller, lease.pool, lease.kind, lease.slots, count=0))
+        self._hold(pool, self._table.add(lease, self._outbox.now))
+
+    def end(self, held: Held, by_force: bool = False) -> None:
+        pool = self._pool_of(held)
+        if held.take_at is not None:
+            pool.share.cut_short = pool.share.cut_short + 1 if by_force else 0
+        self._uncount(pool, held)
+        del pool.leases[held.lease.id]
+        self._revoked.pop(held.lease.id, None)
+        self._table.remove(held)
+        pool.served_at = self._outbox.now
+        self._changed[pool] = None
+        self._review(pool)
+
+    def lend(self, held: Held, lent: bool) -> None:
+        pool = self._pool_of(held)
+        self._uncount(pool, held)
+        self._table.lend(held, lent)
+        self._count(pool, held)
+
+    def close_peer(self, peer: int | None) -> None:
+        for pool in list(self._by_peer.get(peer, ())):
+            self._close(pool)
+        self._by_peer.pop(peer, None)
+
+    def close_job(self, job: str) -> None:
+        if job in self._shares:
+            for pool in list(self._shares[job].pools.values()):
+                self._close(pool)
+            del self._shares[job]
+
+    def note_room(self, machine: Machine) -> None:
+        if machine in self._claims:
+            self._roomier[machine] = None
+
+    def drop_claims(self, machine: Machine) -> None:
+        for pool in list(self._claims.get(machine, ())):
+            self._unclaim(pool, machine)
+
+    def is_clear(self, machine: Machine) -> bool:
+        """Whether the machine's leases and its gang's reservation fit side by side."""
+        return machine.free + sum(pool.want.slots for pool in self._claims.get(machine, ())) >= 0
+
+    def make_room(self, machine: Machine, grace_s: float | None = None) -> None:
+        """Revoke batch leases, the newest first, until the machine is no longer overdrawn."""
+        if machine.free >= 0:
+            return
+        self.drop_claims(machine)
+        overdrawn = -machine.free
+        batch = [held for held in machine.leases.values() if held.lease.kind == "batch" and held.occupied]
+        for held in sorted(batch, key=lambda held: (held.take_at is None, -held.granted_at)):
+            if overdrawn > 0:
+                self._revoke(held, grace_s)
+                overdrawn -= held.occupied
+
+    def starved_s(self) -> float:
+        """The longest that a pool which could be served now has asked while its job had no slots."""
+        waiting = [pool for share in self._shares.values() if not share.slots for pool in share.hungry]
+        return max((self._outbox.now - pool.served_at for pool in waiting if self._room_for(pool)), default=0)
+
+    def is_busy(self) -> bool:
+        return any(share.hungry or share.revocable for share in self._shares.values())
+
+    def waiting_for(self, job: str) -> str | None:
+        share = self._shares.get(job)
+        return "free slots" if share and share.hungry and not share.slots else None
+
+    def take_overdue(self) -> None:
+        for held in list(self._revoked.values()):
+            if held.take_at is not None and held.take_at <= self._outbox.now:
+                self.end(held, by_force=True)
+
+    def grant(self) -> None:
+        while self._roomier:
+            machine, _ = self._roomier.popitem()
+            self._honour_claims(machine)
+        self._serve_poorest(self._grant_one)
+
+    def rebalance(self) -> None:
+        self._serve_poorest(self._claim_one)
+
+    def publish(self) -> None:
+        for pool in self._changed:
+            if pool.peer is not None:
+                leases = [held.lease for held in pool.leases.values()]
+                revoked = [id for id, held in pool.leases.items() if held.take_at is not None]
+                self._outbox.at_once(Notify(pool.peer, LeasesChanged(pool.want.pool, leases, revoked)))
+        self._changed.clear()
+
+    def _serve_poorest(self, serve: Callable[[Pool], bool]) -> None:
+        """Serve the poorest pool of the poorest job, again and again, until none can be served."""
+        queues = {share: dict(share.hungry) for share in self._shares.values() if share.hungry}
+        while queues:
+            pool = min(
+                (min(queue, key=lambda pool: pool.rank) for queue in queues.values()),
+                key=lambda pool: (pool.share.slots, pool.served_at),
+            )
+            queue = queues[pool.share]
+            if not serve(pool):  # Pools that ask for the same would fare no better.
+                for other in list(queue):
+                    if other is pool or (_alike(other, pool) and pool.missing > len(pool.claims)):
+                        del queue[other]
+            elif pool.missing <= 0:
+                del queue[pool]
+            if not queue:
+                del queues[pool.share]
+
+    def _grant_one(self, pool: Pool) -> bool:
+        if machine := self._room_for(pool):
+            self._grant_on(pool, machine)
+        return machine is not None
+
+    def _room_for(self, pool: Pool) -> Machine | None:
+        return next((m for m in self._table.roomiest(pool.want.slots or None) if self._suits(pool, m)), None)
+
+    def _grant_on(self, pool: Pool, machine: Machine) -> None:
+        want = pool.want
+        held = self._table.grant(machine, self._outbox.now, want.caller, want.pool, want.slots, want.kind)
+        self._hold(pool, held)
+
+    def _suits(self, pool: Pool, machine: Machine) -> bool:
+        # An actor cannot be revoked, so it must not settle on slots that are only lent.
+        room = machine.firm if pool.want.kind == "actor" else machine.info.slots
+        return room >= pool.want.slots and machine.info.id not in pool.want.avoid
+
+    def _honour_claims(self, machine: Machine) -> None:
+        while claimants := self._claims.get(machine):
+            pool = claimants[0]
+            if machine.free + sum(other.want.slots for other in claimants[1:]) < 0:
+                return
+            self._unclaim(pool, machine)
+            if self._suits(pool, machine):
+                self._grant_on(pool, machine)
+
+    def _claim_one(self, pool: Pool) -> bool:
+        if pool.missing <= len(pool.claims):
+            return False
+        tried = set()
+        for victim in self._victims(pool):
+            machine = victim.machine
+            if machine in tried or not self._suits(pool, machine):
+                continue
+            tried.add(machine)
+            ending = sum(held.occupied for held in machine.leases.values() if held.take_at is not None)
+            short = pool.want.slots - machine.free - ending
+            chosen = []
+            for held in [victim, *(held for held in machine.leases.values() if held is not victim)]:
+                owner = self._pool_of(held) if held.lease.kind == "batch" else pool
+                if short > 0 and owner is not pool and held.lease.id in owner.revocable:
+                    chosen.append(held)
+                    short -= held.occupied
+            if short <= 0:
+                for held in chosen:
+                    self._revoke(held, None)
+                self._claim(pool, machine)
+                return True
+        return False
+
+    def _victims(self, poor: Pool) -> Iterable[Held]:
+        """Leases that may be revoked for a pool, the richest holder's first."""
+        now, slots = self._outbox.now, poor.want.slots
+        starved = not poor.leases and not poor.claims and now - poor.served_at > TURN_S
+        for share in sorted(self._shares.values(), key=lambda share: -share.slots):
+            for rich in sorted(share.revocable, key=lambda pool: -len(pool.revocable)):
+                if share is poor.share:
+                    lead = len(rich.revocable) * rich.want.slots - poor.rank[0]
+                else:
+                    lead = share.slots - poor.share.slots
+                if lead >= slots + max(slots, rich.want.slots):
+                    yield from reversed(rich.revocable.values())
+                elif starved and lead >= 0:
+                    yield from (held for held in rich.revocable.values() if now - held.granted_at > TURN_S)
+
+    def _revoke(self, held: Held, grace_s: float | None) -> None:
+        pool = self._pool_of(held)
+        if grace_s is None:  # The grace grows, so that taking turns cannot cut a long task short for ever.
+            grace_s = SHARING_GRACE_S * 2 ** min(pool.share.cut_short, MAX_GRACE_DOUBLINGS)
+        take_at = self._outbox.now + grace_s
+        if held.take_at is None or take_at < held.take_at:
+            self._uncount(pool, held)
+            held.take_at = take_at
+            self._revoked[held.lease.id] = held
+            self._changed[pool] = None
+
+    def _claim(self, pool: Pool, machine: Machine) -> None:
+        pool.claims.append(machine)
+        self._claims.setdefault(machine, []).append(pool)
+        pool.share.slots += pool.want.slots
+        self._table.take(machine, pool.want.slots, firm=False)
+        self._roomier[machine] = None
+
+    def _unclaim(self, pool: Pool, machine: Machine) -> None:
+        pool.claims.remove(machine)
+        self._claims[machine].remove(pool)
+        if not self._claims[machine]:
+            del self._claims[machine]
+        pool.share.slots -= pool.want.slots
+        self._table.take(machine, -pool.want.slots, firm=False)
+
+    def _pool(self, want: WantLeases) -> Pool:
+        share = self._shares.setdefault(want.caller.job, Share())
+        if want.pool not in share.pools:
+            share.pools[want.pool] = Pool(want, share, None, self._outbox.now)
+            self._connect(share.pools[want.pool], None)
+        return share.pools[want.pool]
+
+    def _pool_of(self, held: Held) -> Pool:
+        return self._shares[held.lease.caller.job].pools[held.lease.pool]
+
+    def _connect(self, pool: Pool, peer: int | None) -> None:
+        self._by_peer.get(pool.peer, {}).pop(pool, None)
+        pool.peer = peer
+        self._by_peer.setdefault(peer, {})[pool] = None
+
+    def _hold(self, pool: Pool, held: Held) -> None:
+        pool.leases[held.lease.id] = held
+        self._count(pool, held)
+        self._changed[pool] = None
+        self._review(pool)
+
+    def _count(self, pool: Pool, held: Held) -> None:
+        if held.take_at is None and held.occupied:
+            pool.share.slots += held.occupied
+            if held.lease.kind == "batch":
+                pool.revocable[held.lease.id] = held
+                pool.share.revocable[pool] = None
+
+    def _uncount(self, pool: Pool, held: Held) -> None:
+        if held.take_at is None:
+            pool.share.slots -= held.occupied
+        if pool.revocable.pop(held.lease.id, None) and not pool.revocable:
+            del pool.share.revocable[pool]
+
+    def _review(self, pool: Pool) -> None:
+        while len(pool.claims) > max(pool.missing, 0):
+            self._unclaim(pool, pool.claims[-1])
+        if pool.missing > 0:
+            pool.share.hungry[pool] = None
+            return
+        pool.share.hungry.pop(pool, None)
+        if not pool.leases:  # A job may go through any number of pools.
+            del pool.share.pools[pool.want.pool], self._by_peer[pool.peer][pool]
+
+    def _close(self, pool: Pool) -> None:
+        pool.want.count = 0
+        self._review(pool)
+        for held in list(pool.leases.values()):
+            self.end(held)
+
+
+def _alike(one: Pool, other: Pool) -> bool:
+    a, b = one.want, other.want
+    return (a.kind, a.slots, a.avoid) == (b.kind, b.slots, b.avoid)

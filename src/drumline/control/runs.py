@@ -1,0 +1,353 @@
+"""Runs: their generations and commits. Both change one record, so a commit and an abort have one order."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from drumline.control import schema
+from drumline.control.allocator import Allocator
+from drumline.control.copies import Copies
+from drumline.control.effects import Call, NotYet, Reply
+from drumline.control.gang_queue import Ticket, never_fits
+from drumline.control.history import CHECKPOINT_SAVED, EventLog, MetricHistory
+from drumline.control.jobs import Jobs
+from drumline.control.membership import Membership
+from drumline.control.outbox import Outbox
+from drumline.control.schema import ClusterRecord, JobRecord, RunRecord, number_of
+from drumline.control.slots import Held, Machine
+from drumline.errors import Error, GangRefusedError, ResumeError
+from drumline.wire.control_messages import (
+    AdmitGang,
+    Commit,
+    GenerationAborted,
+    OpenRun,
+    Placement,
+    Run,
+    Saved,
+)
+from drumline.wire.frames import FencedError
+from drumline.wire.nouns import Caller, Lease
+from drumline.wire.status_messages import GangProgress
+
+MAX_ERROR_LENGTH = 8000
+
+
+@dataclass(eq=False, slots=True)
+class Gang:
+    record: RunRecord
+    members: dict[int, Held] = field(default_factory=dict)  # By rank, of the live generation.
+    abort_reason: str = "it was aborted while another controller led"
+    progress: GangProgress | None = None
+    metrics: MetricHistory = field(default_factory=MetricHistory)
+
+    @property
+    def owns_checkpoint(self) -> bool:
+        return self.record.saved is not None and self.record.saved.owner == self.record.id
+
+    def is_live(self, generation: int) -> bool:
+        return self.record.live and generation == self.record.generations - 1
+
+
+class Runs:
+    def __init__(
+        self,
+        outbox: Outbox,
+        events: EventLog,
+        cluster: ClusterRecord,
+        membership: Membership,
+        allocator: Allocator,
+        copies: Copies,
+        jobs: Jobs,
+        records: list[RunRecord],
+    ) -> None:
+        self._outbox, self._events, self._cluster, self._membership = outbox, events, cluster, membership
+        self._table, self._queue, self._copies, self._jobs = allocator.table, allocator.queue, copies, jobs
+        self.all = {record.id: Gang(record) for record in records}
+        self._by_job: dict[str, dict[int, Gang]] = {}
+        for gang in self.all.values():
+            self._by_job.setdefault(gang.record.job, {})[gang.record.index] = gang
+            if gang.record.saved and gang.owns_checkpoint:
+                copies.keep(gang.record.saved)
+                if gang.record.state != "open":
+                    copies.end(gang.record.id)
+
+    def of_job(self, job: str) -> list[Gang]:
+        return list(self._by_job.get(job, {}).values())
+
+    def is_unissued(self, owner: str) -> bool:
+        """Whether this is a run's id that these records have not given out yet."""
+        return is_run_id(owner) and number_of(owner) > self._cluster.runs
+
+    def get(self, run: str) -> Gang:
+        if run not in self.all:
+            raise Error(f"this cluster has no run {run}")
+        return self.all[run]
+
+    def checked(self, caller: Caller, run: str) -> Gang:
+        self._jobs.current(caller)
+        if (gang := self.get(run)).record.job != caller.job:
+            raise FencedError(f"run {run} belongs to job {gang.record.job}")
+        return gang
+
+    def reply_run(self, call: Call, gang: Gang) -> None:
+        self._confirm_term()
+        record = gang.record
+        run = Run(record.id, record.name, record.state, record.generations, None, record.error)
+        self._reply_with_saved(call, gang, lambda saved: replace(run, saved=saved))
+
+    def reply_checkpoint(self, call: Call, name: str) -> None:
+        self._confirm_term()
+        self._reply_with_saved(call, self.find(name), lambda saved: saved)
+
+    def find(self, name: str) -> Gang | None:
+        """The newest run of a name that has a checkpoint, or else the run with that id."""
+        named = (
+            gang for gang in reversed(self.all.values()) if gang.record.name == name and gang.record.saved
+        )
+        return next(named, self.all.get(name))
+
+    def open(self, request: OpenRun) -> Gang:
+        job = self._jobs.current(request.caller).record.id
+        if gang := self._by_job.get(job, {}).get(request.index):
+            if difference := _difference(gang.record, request):
+                raise ResumeError(f"job {job} was started again, and its call to train differs: {difference}")
+            return gang
+        if request.workers < 1 or request.slots_per_worker < 1:
+            raise GangRefusedError("a gang needs at least one worker, and each worker at least one slot")
+        saved = self._to_resume(request).record.saved if request.resume else None
+        self._cluster.runs += 1
+        shape = request.workers, request.slots_per_worker, request.terms
+        record = RunRecord(f"r{self._cluster.runs}", job, request.index, request.name, *shape, saved)
+        gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = Gang(record)
+        schema.save(self._outbox, self._cluster)
+        schema.save(self._outbox, record)
+        start = f"resumes {saved.owner} at step {saved.step}" if saved else "starts at step 0"
+        self._events.add("run opened", record.id, f"{request.name or 'a run'} of job {job} {start}")
+        return gang
+
+    def admit(self, call: Call, request: AdmitGang) -> None:
+        gang = self.checked(request.caller, request.run)
+        record = gang.record
+        if record.state != "open":
+            raise FencedError(f"run {record.id} has {record.state}")
+        if record.generations - 1 <= request.after:
+            self.abort(gang, record.generations - 1, "its driver asked for a new generation")
+        if record.live:
+            return self._reply_placement(gang, [call])
+        if not (ticket := self._queue.tickets.get(record.id)):
+            shape = record.workers, record.slots_per_worker, record.generations > 0
+            ticket = Ticket(record.id, *shape, self._outbox.now, request.queue_timeout_s, request.avoid_pairs)
+            if not ticket.fits(nodes := self._membership.could_return()):
+                raise GangRefusedError(never_fits(ticket, nodes))
+            self._queue.add(ticket)
+        ticket.calls.append(call)
+
+    def start_ready(self) -> None:
+        while ready := self._queue.next_ready():
+            self._start(*ready)
+
+    def refuse_overdue(self) -> None:
+        for ticket, reason in self._queue.overdue():
+            self._leave_queue(ticket.run, GangRefusedError(reason))
+            self._events.add("gang refused", ticket.run, reason)
+
+    def abort(self, gang: Gang, generation: int, reason: str) -> None:
+        if not gang.is_live(generation):
+            return
+        self._end_generation(gang)
+        gang.abort_reason = reason
+        self._queue.keep_place(gang.record.id)
+        self._events.add("generation aborted", gang.record.id, f"generation {generation}: {reason}")
+        self._tell_aborted(gang)
+
+    def commit(self, call: Call, request: Commit) -> None:
+        bundle = request.bundle
+        gang = self.checked(request.caller, bundle.owner)
+        record, last = gang.record, gang.record.saved
+        if bundle != last:
+            if not gang.is_live(bundle.generation):
+                raise FencedError(f"generation {bundle.generation} of run {record.id} is over")
+            if not (last and gang.owns_checkpoint and bundle.order <= last.order):  # Else it came late.
+                self._record_commit(gang, request)
+        self._outbox.when_durable(lambda: self._copies.reply_when_saved(record.id, call))
+
+    def fail(self, gang: Gang, error: str) -> None:
+        if gang.record.state == "open":
+            gang.record.state, gang.record.error = "failed", error[-MAX_ERROR_LENGTH:]
+            self._close(gang, error.strip().rpartition("\n")[2])
+
+    def delete_checkpoint(self, run: str) -> None:
+        gang = self.get(run)
+        users = [
+            other for other in self.all.values() if other.record.saved and other.record.saved.owner == run
+        ]
+        for user in [gang, *users]:
+            if user.record.state == "open":
+                raise Error(f"run {user.record.id} is still going, and needs that checkpoint")
+        for user in dict.fromkeys([*users, gang]):
+            user.record.saved = None
+            schema.save(self._outbox, user.record)
+            if user.record.job not in self._jobs.all:
+                self._forget(user)
+        self._events.add("checkpoint deleted", run, gang.record.name or "")
+        self._outbox.when_durable(lambda: self._copies.drop(run))
+
+    def adopt(self, lease: Lease) -> None:
+        """Take over a member's lease that an earlier leader granted."""
+        if (gang := self.all.get(lease.pool)) and gang.is_live(lease.generation):
+            gang.members[lease.rank] = self._table.add(lease, self._outbox.now)
+
+    def finish_rebuilding(self) -> None:
+        """Every node has reported or is dead. Whole gangs carry on, and the rest start again."""
+        for gang in self.all.values():
+            record = gang.record
+            if record.job not in self._jobs.running:
+                self.fail(gang, f"job {record.job} has ended")
+            elif len(gang.members) < record.workers:
+                self.abort(gang, record.generations - 1, "a member was lost while no controller led")
+
+    def driver_attached(self, job: str) -> None:
+        for gang in self.of_job(job):
+            if gang.record.state == "open" and gang.record.generations and not gang.record.live:
+                self._tell_aborted(gang)
+
+    def attempt_over(self, job: JobRecord, reason: str) -> None:
+        for gang in self.of_job(job.id):
+            if job.state != "running":
+                self.fail(gang, reason)
+            elif gang.record.state == "open":
+                self._leave_queue(gang.record.id, FencedError(reason))
+                self.abort(gang, gang.record.generations - 1, reason)
+
+    def forget_job(self, job: str) -> None:
+        for gang in self.of_job(job):
+            gang.progress, gang.metrics = None, MetricHistory()
+            if not gang.owns_checkpoint:
+                self._forget(gang)
+
+    def _to_resume(self, request: OpenRun) -> Gang:
+        if request.name is None:
+            raise ResumeError("resume=True needs the name of the run to continue")
+        for gang in self.all.values():
+            if gang.record.name == request.name and gang.record.state == "open":
+                job = self._jobs.running[gang.record.job]
+                if job.driver is None and not job.record.program:
+                    raise NotYet  # Its program may have gone while no controller led.
+                raise ResumeError(f"{request.name!r} is still running, in job {gang.record.job}")
+        found = self.find(request.name)
+        if not found or not found.record.saved:
+            raise ResumeError(f"there is no saved checkpoint named {request.name!r} to resume")
+        if difference := _difference(found.record, request):
+            raise ResumeError(f"cannot resume {request.name!r}: {difference}")
+        return found
+
+    def _start(self, ticket: Ticket, machines: list[Machine]) -> None:
+        gang = self.all[ticket.run]
+        record, generation = gang.record, gang.record.generations
+        record.generations, record.live = generation + 1, True
+        schema.save(self._outbox, record)
+        shape = self._jobs.running[record.job].record.caller, record.id, record.slots_per_worker
+        for rank, machine in enumerate(machines):
+            gang.members[rank] = self._table.grant(
+                machine, self._outbox.now, *shape, "gang", generation, rank
+            )
+            gang.members[rank].visible = False
+        members = list(gang.members.values())
+        step = record.saved.step if record.saved else 0
+        where = f"{len(members)} members on {len(set(machines))} nodes"
+        self._events.add(
+            "generation started", record.id, f"generation {generation} from step {step}: {where}"
+        )
+
+        def publish() -> None:
+            for held in members:
+                held.visible = True
+                self._table.outdated[held.lease.node] = None
+
+        self._outbox.when_durable(publish)
+        self._reply_placement(gang, ticket.calls)
+
+    def _reply_placement(self, gang: Gang, calls: list[Call]) -> None:
+        leases = [gang.members[rank].lease for rank in range(gang.record.workers)]
+        generation = gang.record.generations - 1
+        for call in calls:
+            self._reply_with_saved(call, gang, lambda saved: Placement(generation, leases, saved))
+
+    def _reply_with_saved(
+        self, call: Call, gang: Gang | None, build: Callable[[Saved | None], object]
+    ) -> None:
+        bundle = gang.record.saved if gang else None
+
+        def reply() -> None:  # A bundle's holders are known only once its commit is durable.
+            saved = Saved(bundle, self._copies.holders(bundle)) if bundle else None
+            self._outbox.at_once(Reply(call, build(saved)))
+
+        self._outbox.when_durable(reply)
+
+    def _confirm_term(self) -> None:
+        """Only a write proves that no other controller leads by now, with newer records."""
+        schema.save(self._outbox, self._cluster)
+
+    def _record_commit(self, gang: Gang, request: Commit) -> None:
+        record, bundle = gang.record, request.bundle
+        if record.saved and bundle.step < record.saved.step:
+            raise Error(f"run {record.id} cannot save step {bundle.step}: step {record.saved.step} is saved")
+        if not self._copies.are_enough(request.holders):
+            # Recording it would give up a checkpoint that has two copies for one that has not.
+            reason = f"a machine that was to hold the checkpoint of step {bundle.step} is gone"
+            self.abort(gang, bundle.generation, reason)
+            raise FencedError(reason)
+        record.saved = bundle
+        if bundle.final:  # One write both saves the result and ends the run.
+            record.state, record.live = "finished", False
+        schema.save(self._outbox, record)
+        self._outbox.when_durable(lambda: self._copies.keep(bundle, request.holders))
+        self._events.add(CHECKPOINT_SAVED, record.id, f"step {bundle.step}, on {', '.join(request.holders)}")
+        self._jobs.note_checkpoint(self._jobs.running[record.job])
+        if bundle.final:
+            self._close(gang, f"at step {bundle.step}")
+
+    def _close(self, gang: Gang, summary: str) -> None:
+        record = gang.record
+        self._end_generation(gang)
+        self._leave_queue(record.id, FencedError(f"run {record.id} has {record.state}"))
+        self._events.add(f"run {record.state}", record.id, summary)
+        self._outbox.when_durable(lambda: self._copies.end(record.id))
+
+    def _end_generation(self, gang: Gang) -> None:
+        gang.record.live = False
+        schema.save(self._outbox, gang.record)
+        for held in gang.members.values():
+            self._table.remove(held)
+        gang.members.clear()
+
+    def _leave_queue(self, run: str, error: Error) -> None:
+        if ticket := self._queue.remove(run):
+            for call in ticket.calls:
+                self._outbox.refuse(call, error)
+
+    def _tell_aborted(self, gang: Gang) -> None:
+        record = gang.record
+        if (job := self._jobs.running.get(record.job)) and job.driver is not None:
+            self._outbox.notify(
+                job.driver, GenerationAborted(record.id, record.generations - 1, gang.abort_reason)
+            )
+
+    def _forget(self, gang: Gang) -> None:
+        record = gang.record
+        schema.delete(self._outbox, record)
+        del self.all[record.id], self._by_job[record.job][record.index]
+        if not self._by_job[record.job]:
+            del self._by_job[record.job]
+
+
+def is_run_id(owner: str) -> bool:
+    return owner.startswith("r") and owner[1:].isdecimal()
+
+
+def _difference(record: RunRecord, request: OpenRun) -> str:
+    before = {"workers": str(record.workers)} | record.terms
+    after = {"workers": str(request.workers)} | request.terms
+    changed = [name for name in before | after if before.get(name) != after.get(name)]
+    return "; ".join(f"{name} was {before.get(name)} and is now {after.get(name)}" for name in changed)

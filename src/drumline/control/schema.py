@@ -1,0 +1,121 @@
+"""The durable records. Each is a small MessagePack pair: the format's version, and its fields."""
+
+from collections.abc import Mapping
+from typing import ClassVar, Literal, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from drumline.control.outbox import Outbox
+from drumline.control.records import RecordsError
+from drumline.wire.nouns import Bundle, Caller, NodeInfo, Program
+
+FORMAT_VERSION = 1
+
+
+class Record(Struct):
+    folder: ClassVar[str]
+    id: str
+
+
+class ClusterRecord(Record):
+    folder = "cluster"
+    jobs: int = 0  # How many there have been, which numbers the next.
+    runs: int = 0
+    stale: str | None = None  # The proof that these records are out of date, once a node has given one.
+
+
+class NodeRecord(Record):
+    folder = "node"
+    info: NodeInfo
+    pid: int
+    dir: str
+    versions: dict[str, str]
+    # Unheard: dead, and not seen since a lone controller started. Removed: not expected to return.
+    state: Literal["alive", "dead", "unheard", "removed"]
+
+
+class JobRecord(Record):
+    folder = "job"
+    key: str  # Tells a repeated request from a new one.
+    name: str
+    program: Program | None  # None unless it was submitted.
+    state: Literal["running", "finished", "failed", "cancelled"] = "running"
+    attempt: int = 0
+    attempt_nodes: list[str] = []
+    incarnation: int | None = None  # Of the current attempt's node; None until it has one.
+    fruitless_attempts: int = 0  # Lost since the last saved checkpoint.
+    exit_code: int | None = None
+    error: str | None = None
+
+    @property
+    def caller(self) -> Caller:
+        return Caller(self.id, self.attempt)
+
+    @property
+    def node(self) -> str | None:
+        return None if self.incarnation is None else self.attempt_nodes[-1]
+
+
+class ValueRecord(Record):
+    folder = "value"
+    job: str
+    value: bytes
+
+
+class RunRecord(Record):
+    folder = "run"
+    job: str
+    index: int
+    name: str | None
+    workers: int
+    slots_per_worker: int
+    terms: dict[str, str]
+    saved: Bundle | None  # Another run's, from a resume until the first commit.
+    state: Literal["open", "finished", "failed"] = "open"
+    generations: int = 0
+    live: bool = False  # Whether the last generation may still commit.
+    error: str | None = None
+
+
+class EventRecord(Record):
+    folder = "event"
+    time: float
+    kind: str
+    subject: str
+    text: str
+
+
+Kind = TypeVar("Kind", bound=Record)
+
+
+def number_of(id: str) -> int:
+    """Jobs, runs and events are a letter and a count: j1, r1, e1."""
+    return int(id[1:])
+
+
+def save(outbox: Outbox, record: Record) -> None:
+    outbox.store(f"{record.folder}/{record.id}", msgspec.msgpack.encode((FORMAT_VERSION, record)))
+
+
+def delete(outbox: Outbox, record: Record) -> None:
+    outbox.store(f"{record.folder}/{record.id}", None)
+
+
+def load(stored: Mapping[str, bytes], kind: type[Kind]) -> list[Kind]:
+    """Decode the records of one kind, oldest first where their ids are counted."""
+    records = []
+    for key in sorted(stored, key=lambda key: (len(key), key)):
+        if not key.startswith(f"{kind.folder}/"):
+            continue
+        try:
+            version, fields = msgspec.msgpack.decode(stored[key], type=tuple[int, msgspec.Raw])
+            if version != FORMAT_VERSION:
+                raise RecordsError(
+                    f"the controller's record {key} has format {version}, "
+                    f"and this version of Drumline reads only format {FORMAT_VERSION}"
+                )
+            records.append(msgspec.msgpack.decode(fields, type=kind))
+        except msgspec.DecodeError as error:
+            raise RecordsError(f"the controller's record {key} is corrupt: {error}") from None
+    return records

@@ -1,0 +1,117 @@
+"""The requests of programs and of the command line, each handed to the part that decides it."""
+
+from collections.abc import Callable
+from typing import Any
+
+from drumline.control.allocator import Allocator
+from drumline.control.effects import Call, Reply
+from drumline.control.history import EventLog
+from drumline.control.jobs import Jobs
+from drumline.control.membership import Membership
+from drumline.control.outbox import Outbox
+from drumline.control.runs import Runs
+from drumline.control.status import StatusBoard
+from drumline.errors import Error
+from drumline.wire import control_messages as messages
+from drumline.wire.status_messages import GetEvents, GetMetrics, ReportProgress
+
+# These read checkpoints, or give out numbers that a newer disk may have given out already.
+NEEDS_CURRENT_RECORDS = (
+    messages.OpenJob,
+    messages.Submit,
+    messages.OpenRun,
+    messages.AdmitGang,
+    messages.Commit,
+    messages.GetRun,
+    messages.FindCheckpoint,
+    messages.DeleteCheckpoint,
+)
+
+
+class ProgramService:
+    def __init__(
+        self,
+        outbox: Outbox,
+        events: EventLog,
+        membership: Membership,
+        allocator: Allocator,
+        jobs: Jobs,
+        runs: Runs,
+        board: StatusBoard,
+    ) -> None:
+        self._outbox, self._membership, self._allocator = outbox, membership, allocator
+        self._jobs, self._runs = jobs, runs
+
+        def answering(decide: Callable[[Any], object]) -> Callable[[Call, Any], None]:
+            return lambda call, request: outbox.reply(call, decide(request))
+
+        self.handlers: dict[type, Callable[[Call, Any], None]] = {
+            messages.OpenJob: jobs.open,
+            messages.Submit: jobs.submit,
+            messages.Attach: self._attach,
+            messages.CloseJob: answering(self._close_job),
+            messages.CancelJob: answering(self._cancel_job),
+            messages.WantLeases: self._want_leases,
+            messages.Lend: self._lend,
+            messages.SetValue: jobs.set_value,
+            messages.GetValue: answering(lambda request: jobs.get_value(request.caller, request.key)),
+            messages.OpenRun: lambda call, request: runs.reply_run(call, runs.open(request)),
+            messages.GetRun: lambda call, request: runs.reply_run(call, runs.get(request.run)),
+            messages.AdmitGang: runs.admit,
+            messages.AbortGeneration: answering(self._abort),
+            messages.Commit: runs.commit,
+            messages.FailRun: answering(self._fail_run),
+            messages.FindCheckpoint: lambda call, request: runs.reply_checkpoint(call, request.name),
+            messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),
+            messages.RemoveNode: answering(self._remove_node),
+            messages.ListNodes: answering(lambda _: membership.infos()),
+            ReportProgress: answering(board.report),
+            GetEvents: answering(lambda request: events.after(request.after)),
+            GetMetrics: answering(lambda request: runs.get(request.run).metrics.points),
+        }
+
+    def _attach(self, call: Call, request: messages.Attach) -> None:
+        self._jobs.attach(call, request)
+        if request.is_driver:
+            self._runs.driver_attached(request.caller.job)
+
+    def _close_job(self, request: messages.CloseJob) -> None:
+        job = self._jobs.running.get(request.caller.job)
+        if job and not job.record.program:  # A submitted job ends with its program's exit code.
+            self._jobs.detach_driver(job)
+            self._jobs.end(job, request.state, f"its program closed it as {request.state}")
+
+    def _cancel_job(self, request: messages.CancelJob) -> None:
+        if request.job not in self._jobs.all:
+            raise Error(f"this cluster has no job {request.job}")
+        self._jobs.end(self._jobs.all[request.job], "cancelled", "an operator cancelled it")
+
+    def _want_leases(self, call: Call, request: messages.WantLeases) -> None:
+        self._jobs.current(request.caller)
+        if request.slots > 1 and not any(
+            record.info.slots >= request.slots for record in self._membership.records.values()
+        ):
+            raise Error(f"no node of this cluster has {request.slots} slots")
+        self._allocator.pools.want(call.peer, request)
+        self._outbox.at_once(Reply(call, None))
+
+    def _lend(self, call: Call, request: messages.Lend) -> None:
+        self._jobs.current(request.caller)
+        for id in request.leases:
+            if (held := self._allocator.table.leases.get(id)) and held.lease.caller == request.caller:
+                self._allocator.lend(held, request.lent)
+        self._outbox.at_once(Reply(call, None))
+
+    def _abort(self, request: messages.AbortGeneration) -> None:
+        self._runs.abort(self._runs.checked(request.caller, request.run), request.generation, request.reason)
+
+    def _fail_run(self, request: messages.FailRun) -> None:
+        self._runs.fail(self._runs.checked(request.caller, request.run), request.error)
+
+    def _remove_node(self, request: messages.RemoveNode) -> None:
+        if request.node not in self._membership.records:
+            raise Error(f"this cluster has no node {request.node}")
+        if request.node in self._membership.live:
+            raise Error(f"node {request.node} is alive: stop it first")
+        self._membership.remove(request.node)
+        self._allocator.queue.note_nodes_changed()

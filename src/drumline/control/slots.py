@@ -1,0 +1,117 @@
+"""The ledger of slots: which leases each node has, and how much room is left on it."""
+
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import Literal
+
+from drumline.wire.nouns import Caller, Lease, NodeInfo
+
+
+@dataclass(eq=False, slots=True)
+class Machine:
+    info: NodeInfo
+    free: int  # Less what is promised. Negative until revoked leases have ended.
+    firm: int  # What would be free if all batch work were revoked and all lent slots taken back.
+    leases: "dict[str, Held]" = field(default_factory=dict)
+
+
+@dataclass(eq=False, slots=True)
+class Held:
+    lease: Lease
+    machine: Machine
+    granted_at: float
+    visible: bool = True  # A gang's leases are not sent out until their generation is durable.
+    lent: bool = False
+    take_at: float | None = None  # Set once it is revoked.
+
+    @property
+    def occupied(self) -> int:
+        return 0 if self.lent else self.lease.slots
+
+
+class SlotTable:
+    """Nodes are filed by their free slots, so finding room does not depend on how many there are."""
+
+    def __init__(self, lease_prefix: str) -> None:
+        self.machines: dict[str, Machine] = {}
+        self.leases: dict[str, Held] = {}
+        self.firm = 0  # Over all machines.
+        self.gang_slots = 0
+        self.outdated: dict[str, None] = {}  # Nodes whose orders must be sent again.
+        self.on_room: Callable[[Machine], None] = lambda machine: None
+        self._by_free: dict[int, OrderedDict[str, Machine]] = {}
+        self._lease_prefix = lease_prefix
+        self._granted = 0
+
+    def add_machine(self, info: NodeInfo) -> Machine:
+        machine = self.machines[info.id] = Machine(info, info.slots, info.slots)
+        self.firm += info.slots
+        self._file(machine)
+        self.on_room(machine)
+        return machine
+
+    def remove_machine(self, machine: Machine) -> None:
+        del self.machines[machine.info.id]
+        self.firm -= machine.firm
+        self._unfile(machine)
+
+    def roomiest(self, at_least: int | None) -> Iterator[Machine]:
+        """Machines with the most free slots first, and among equals the one least recently changed."""
+        for free in sorted(self._by_free, reverse=True):
+            if at_least is None or free >= at_least:
+                yield from self._by_free[free].values()
+
+    def take(self, machine: Machine, slots: int, firm: bool) -> None:
+        """Count slots as used, or with a negative number as given back."""
+        self._unfile(machine)
+        machine.free -= slots
+        self._file(machine)
+        if firm:
+            machine.firm -= slots
+            self.firm -= slots
+        if slots < 0:
+            self.on_room(machine)
+
+    def grant(
+        self,
+        machine: Machine,
+        now: float,
+        caller: Caller,
+        pool: str,
+        slots: int,
+        kind: Literal["batch", "actor", "gang"],
+        generation: int = 0,
+        rank: int = 0,
+    ) -> Held:
+        self._granted += 1
+        id = f"{self._lease_prefix}-{self._granted}"
+        return self.add(Lease(id, caller, pool, machine.info.id, slots, kind, generation, rank), now)
+
+    def add(self, lease: Lease, now: float) -> Held:
+        held = self.leases[lease.id] = Held(lease, self.machines[lease.node], now)
+        held.machine.leases[lease.id] = held
+        self._count(held, lease.slots)
+        return held
+
+    def remove(self, held: Held) -> None:
+        self.lend(held, False)
+        del self.leases[held.lease.id], held.machine.leases[held.lease.id]
+        self._count(held, -held.lease.slots)
+
+    def lend(self, held: Held, lent: bool) -> None:
+        if held.lent != lent:
+            held.lent = lent
+            self.take(held.machine, -held.lease.slots if lent else held.lease.slots, firm=False)
+
+    def _count(self, held: Held, slots: int) -> None:
+        self.take(held.machine, slots, firm=held.lease.kind != "batch")
+        if held.lease.kind == "gang":
+            self.gang_slots += slots
+        self.outdated[held.lease.node] = None
+
+    def _file(self, machine: Machine) -> None:
+        self._by_free.setdefault(machine.free, OrderedDict())[machine.info.id] = machine
+
+    def _unfile(self, machine: Machine) -> None:
+        del self._by_free[machine.free][machine.info.id]

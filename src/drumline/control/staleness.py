@@ -1,0 +1,42 @@
+"""Finds out from a node's report that the controller's records are older than the cluster."""
+
+from drumline.control.jobs import Jobs
+from drumline.control.membership import Membership
+from drumline.control.runs import Runs
+from drumline.control.schema import ClusterRecord, number_of
+from drumline.wire.control_messages import Register
+
+
+def newer_knowledge(
+    report: Register, revision: int, cluster: ClusterRecord, membership: Membership, jobs: Jobs, runs: Runs
+) -> str | None:
+    """What the node knows that the records lack. Nodes are told only what is durable, so this is proof.
+
+    Terms and revisions alone would not do: an old disk overtakes them by being restarted or written to.
+    """
+    if report.cluster not in (None, cluster.id):
+        return "it belongs to a cluster of which there is no record"
+    record = membership.records.get(report.node.id)
+    if report.node.incarnation > (record.info.incarnation if record else 0):
+        return f"it has reached incarnation {report.node.incarnation}"
+    for caller in [*report.drivers, *(lease.caller for lease in report.leases)]:
+        job = jobs.all.get(caller.job)
+        if number_of(caller.job) > cluster.jobs or (job and caller.attempt > job.record.attempt):
+            return f"it runs attempt {caller.attempt} of job {caller.job}"
+    for lease in report.leases:
+        gang = runs.all.get(lease.pool)
+        if lease.kind == "gang" and (
+            lease.generation >= gang.record.generations if gang else runs.is_unissued(lease.pool)
+        ):
+            return f"it runs generation {lease.generation} of run {lease.pool}"
+    for copy in report.copies:
+        bundle, gang = copy.bundle, runs.all.get(copy.bundle.owner)
+        if copy.revision is None:
+            continue
+        if gang and gang.record.saved and gang.owns_checkpoint:
+            is_newer = bundle.order > gang.record.saved.order
+        else:
+            is_newer = gang.record.state == "open" if gang else runs.is_unissued(bundle.owner)
+        if is_newer or copy.revision > revision:
+            return f"it holds the saved step {bundle.step} of {bundle.owner}"
+    return None

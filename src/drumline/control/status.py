@@ -1,0 +1,121 @@
+"""The cluster as people see it."""
+
+from typing import Literal
+
+from drumline.control.allocator import Allocator
+from drumline.control.copies import Copies
+from drumline.control.jobs import Job, Jobs
+from drumline.control.membership import Membership
+from drumline.control.runs import Gang, Runs
+from drumline.control.schema import NodeRecord
+from drumline.wire.status_messages import (
+    ControllerStatus,
+    GangProgress,
+    GangStatus,
+    JobStatus,
+    MemberStatus,
+    NodeStatus,
+    ReportProgress,
+    Status,
+)
+
+
+class StatusBoard:
+    def __init__(
+        self, membership: Membership, allocator: Allocator, copies: Copies, jobs: Jobs, runs: Runs
+    ) -> None:
+        self._membership, self._allocator, self._copies = membership, allocator, copies
+        self._jobs, self._runs = jobs, runs
+        self.controllers: list[ControllerStatus] = []
+
+    def report(self, request: ReportProgress) -> None:
+        self._jobs.current(request.caller).progress = request.progress
+        for progress in request.progress.gangs:
+            gang = self._runs.all.get(progress.run)
+            if gang and gang.record.job == request.caller.job:
+                gang.progress = progress
+                gang.metrics.add(progress.step, progress.metrics)
+
+    def status(self, all_wait_for: str | None) -> Status:
+        return Status(
+            self.controllers,
+            [self._node(record) for record in self._membership.records.values() if record.state != "removed"],
+            [self._job(job, all_wait_for) for job in self._jobs.all.values()],
+            [self._gang(gang) for gang in self._runs.all.values()],
+        )
+
+    def _node(self, record: NodeRecord) -> NodeStatus:
+        info, member = record.info, self._membership.live.get(record.id)
+        machine = self._allocator.table.machines.get(record.id)
+        # While revoked leases run out their grace, a slot has two holders.
+        used = min(info.slots, sum(held.occupied for held in machine.leases.values())) if machine else 0
+        return NodeStatus(
+            id=record.id,
+            state="alive" if member else "dead",
+            pid=record.pid,
+            dir=record.dir,
+            address=info.address,
+            slots=info.slots,
+            slots_used=used,
+            store_capacity=info.store_capacity,
+            store_bytes=member.store_bytes if member else 0,
+            spilled_bytes=member.spilled_bytes if member else 0,
+        )
+
+    def _job(self, job: Job, all_wait_for: str | None) -> JobStatus:
+        record = job.record
+        return JobStatus(
+            id=record.id,
+            name=record.name,
+            state=record.state,
+            node=record.node,
+            attempt=record.attempt,
+            attempt_nodes=list(record.attempt_nodes),
+            exit_code=record.exit_code,
+            waiting_for=(all_wait_for or self._waiting_for(job)) if record.state == "running" else None,
+            stages=job.progress.stages,
+            error=record.error,
+        )
+
+    def _waiting_for(self, job: Job) -> str | None:
+        record, queue = job.record, self._allocator.queue
+        if record.program and not record.node:
+            return "a machine that holds its program"
+        for gang in self._runs.of_job(record.id):
+            if ticket := queue.tickets.get(gang.record.id):
+                return queue.waiting_for(ticket)
+        return self._allocator.pools.waiting_for(record.id) or job.progress.waiting_for
+
+    def _gang(self, gang: Gang) -> GangStatus:
+        record, queue = gang.record, self._allocator.queue
+        generation, ticket = max(record.generations - 1, 0), queue.tickets.get(record.id)
+        progress = gang.progress or GangProgress(record.id)
+        is_fresh = progress.generation == generation
+        reported = {member.rank: member for member in progress.members if is_fresh}
+        members = [
+            reported.get(rank, MemberStatus(rank, held.lease.node))
+            for rank, held in sorted(gang.members.items())
+        ]
+        state: Literal["queued", "reserving", "running", "finished", "failed"]
+        if record.state != "open":
+            state, members = record.state, list(reported.values())
+        else:
+            state = "running" if record.live else "reserving" if ticket and ticket.machines else "queued"
+        bundle = self._copies.recorded(record.saved.owner) if record.saved else None
+        return GangStatus(
+            run=record.id,
+            job=record.job,
+            name=record.name,
+            state=state,
+            generation=generation,
+            epoch=progress.epoch,
+            step=max(progress.step if is_fresh else 0, bundle.step if bundle else 0),
+            saved_step=bundle.step if bundle else None,
+            saved_on=[node.id for node in self._copies.holders(bundle)] if bundle else [],
+            slots_needed=record.workers * record.slots_per_worker,
+            slots_held=queue.reserved_slots(ticket)
+            if ticket
+            else len(gang.members) * record.slots_per_worker,
+            members=members,
+            metrics=progress.metrics,
+        )
