@@ -101,6 +101,7 @@ class Node:
         """Serve until cancelled, and then leave no process or spill file."""
         try:
             self._vault.load()
+            linux.return_free_memory()  # Imports leave megabytes of it.
             serve(self._gate, self._routes)
             spawn(self._vault.scrub_forever())
             spawn(self._report_unnoted_copies())

@@ -11,7 +11,12 @@ _PLAIN_OUTPUT = {"PYTHONUNBUFFERED": "1", "PYTHONIOENCODING": "utf-8:backslashre
 _ONE_THREAD = dict.fromkeys(
     ("POLARS_MAX_THREADS", "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1"
 )
+# Fresh pages are slow, so freed memory is kept for reuse, within bounds. See journal/worker-allocators.md.
 _ALLOCATORS = {
+    "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 * 2**20),
+    # Polars' and Arrow's jemalloc. A background thread would not survive the fork anyway.
+    "_RJEM_MALLOC_CONF": "background_thread:false,narenas:1,oversize_threshold:0",
     "JE_ARROW_MALLOC_CONF": "background_thread:false",
 }
 

@@ -8,7 +8,7 @@ import signal
 from pathlib import Path
 
 _PR_SET_CHILD_SUBREAPER = 36
-_prctl = ctypes.CDLL(None).prctl
+_libc = ctypes.CDLL(None)
 
 
 def end_group_with_this_process() -> None:
@@ -27,7 +27,12 @@ def end_group_with_this_process() -> None:
 
 def adopt_orphans() -> None:
     """Become the parent of any descendant whose own parent ends. This lasts across `exec`."""
-    _prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+    _libc.prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+
+
+def return_free_memory() -> None:
+    if trim := getattr(_libc, "malloc_trim", None):  # Only glibc has it.
+        trim(0)
 
 
 def volunteer_for_oom_kill() -> None:

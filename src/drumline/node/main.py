@@ -46,6 +46,7 @@ def run(config: NodeConfig) -> NoReturn:
     linux.end_group_with_this_process()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    os.environ.setdefault("UV_THREADPOOL_SIZE", "1")  # It only resolves names.
     try:
         if not (token := os.environ.get("DRUMLINE_TOKEN")):
             raise Error("set $DRUMLINE_TOKEN to the cluster's token")

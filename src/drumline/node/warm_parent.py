@@ -20,9 +20,8 @@ from drumline.wire.auth import Gate
 from drumline.wire.node_messages import WorkerInfo
 from drumline.wire.nouns import Lease, NodeInfo
 
-# By name, because these lie above the node: only this process may load them.
+# By name, because it lies above the node: only this process may load it.
 WORKER_MODULE = "drumline.core.worker"
-WARM_MODULES = ("numpy", "polars")
 MAX_MESSAGE_BYTES = 2**16
 
 
@@ -45,12 +44,11 @@ class Reap(Struct, tag=True):
 
 def serve(node: socket.socket, key: bytes) -> None:
     gc.disable()
-    for name in WARM_MODULES:
-        import_module(name)
     main = import_module(WORKER_MODULE).main
     decoder = msgspec.msgpack.Decoder(Fork | Reap)
     gc.freeze()  # A collection in a worker would otherwise copy every page that holds an object.
     gc.enable()
+    linux.return_free_memory()
     while True:
         message, outputs, _, _ = socket.recv_fds(node, MAX_MESSAGE_BYTES, 2)
         if not message:
