@@ -35,7 +35,6 @@ from drumline.wire.nouns import Bundle, Caller, Lease, NodeInfo
 from drumline.wire.pool import ConnectionPool
 from drumline.wire.rpc import Connection, Routes, serve, spawn
 from drumline.wire.sockets import split_address
-from drumline.wire.versions import installed_versions
 
 # Beside a store this large, a warm parent's memory is of no account.
 STAY_WARM_STORE_BYTES = 128 * 10**6
@@ -51,8 +50,8 @@ def _advertised_host(config: NodeConfig) -> str:
 
 
 class Node:
-    def __init__(self, config: NodeConfig, folder: NodeFolder, key: bytes) -> None:
-        self._config, self._folder = config, folder
+    def __init__(self, config: NodeConfig, folder: NodeFolder, key: bytes, versions: dict[str, str]) -> None:
+        self._config, self._folder, self._versions = config, folder, versions
         self._advertise = _advertised_host(config)
         self._attempts = Attempts()
         self._last_assignment = (-1, -1)
@@ -60,7 +59,6 @@ class Node:
         self._processes = Processes()
         forker = Forker(self._processes, stay_warm=config.store_capacity >= STAY_WARM_STORE_BYTES)
         forker.expect_work(False)
-        self._versions = installed_versions()
         self._store = StoreService(
             folder.store, config.store_capacity, key, config.host, self._advertise, self._check_caller
         )

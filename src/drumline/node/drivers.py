@@ -2,12 +2,10 @@
 
 import asyncio
 import contextlib
-import io
 import logging
 import shutil
 import signal
 import sys
-import zipfile
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
@@ -40,8 +38,9 @@ def _reported_code(outcome: Exit) -> int | None:
 
 
 def _unpack(archive: bytes, target: Path) -> None:
-    with zipfile.ZipFile(io.BytesIO(archive)) as files:
-        files.extractall(target)
+    target.mkdir(parents=True, exist_ok=True)
+    (packed := target.with_name(f"{target.name}.zip")).write_bytes(archive)
+    shutil.unpack_archive(packed, target)  # Unlike `zipfile`, it costs an idle node no memory.
 
 
 def _read_log(path: Path, offset: int) -> bytes:
@@ -110,7 +109,7 @@ class Drivers:
     async def _run(self, order: DriverOrder, driver: _Driver) -> None:
         try:
             code = await self._run_process(order, driver)
-        except (Error, OSError, ValueError, zipfile.BadZipFile) as error:
+        except (Error, OSError, ValueError) as error:
             problem = f"node {self._config.id} could not start {order.program.script}: {error}"
             log.error("%s", problem)
             with contextlib.suppress(OSError):

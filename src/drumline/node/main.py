@@ -8,6 +8,7 @@ import signal
 from pathlib import Path
 from typing import NoReturn
 
+import msgspec
 import uvloop
 
 from drumline.errors import Error
@@ -21,13 +22,34 @@ log = logging.getLogger(__name__)
 SHUTDOWN_S = 3.0
 
 
-async def _serve(config: NodeConfig, key: bytes) -> None:
+def _read_versions() -> dict[str, str]:
+    """In a short-lived child, because reading package metadata would cost the node 3 MB for good."""
+    ours, theirs = os.pipe()
+    if (pid := os.fork()) == 0:
+        try:
+            from drumline.wire.versions import installed_versions
+
+            os.write(theirs, msgspec.json.encode(installed_versions()))
+        except Exception:
+            log.exception("cannot read the installed versions")
+        finally:
+            os._exit(0)
+    os.close(theirs)
+    with open(ours, "rb") as pipe:
+        answer = pipe.read()
+    os.waitpid(pid, 0)
+    if not answer:
+        raise Error("its libraries are not all installed")
+    return msgspec.json.decode(answer, type=dict[str, str])
+
+
+async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> None:
     loop, stop = asyncio.get_running_loop(), asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
     if (lifeline := config.lifeline_fd) is not None:
         loop.add_reader(lifeline, stop.set)
-    node = Node(config, NodeFolder(Path(config.dir).resolve()), key)
+    node = Node(config, NodeFolder(Path(config.dir).resolve()), key, versions)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop.set())
     await stop.wait()
@@ -50,7 +72,8 @@ def run(config: NodeConfig) -> NoReturn:
     try:
         if not (token := os.environ.get("DRUMLINE_TOKEN")):
             raise Error("set $DRUMLINE_TOKEN to the cluster's token")
-        uvloop.new_event_loop().run_until_complete(_serve(config, token.encode()))
+        versions = _read_versions()
+        uvloop.new_event_loop().run_until_complete(_serve(config, token.encode(), versions))
     except (Error, OSError) as error:
         log.error("the node cannot run: %s", error)
         os._exit(1)

@@ -20,8 +20,10 @@ from drumline.wire.auth import Gate
 from drumline.wire.node_messages import WorkerInfo
 from drumline.wire.nouns import Lease, NodeInfo
 
-# By name, because it lies above the node: only this process may load it.
+# By name, because these lie above the node: only this process may load them. None may run a Polars query on
+# import, since a fork after the first query hangs.
 WORKER_MODULE = "drumline.core.worker"
+ACTOR_MODULES = ("drumline.data.engine.executor", "drumline.gang.member")
 MAX_MESSAGE_BYTES = 2**16
 
 
@@ -45,6 +47,9 @@ class Reap(Struct, tag=True):
 def serve(node: socket.socket, key: bytes) -> None:
     gc.disable()
     main = import_module(WORKER_MODULE).main
+    for name in ACTOR_MODULES:
+        with contextlib.suppress(Exception):  # A worker that needs it fails alike, and can tell the user.
+            import_module(name)
     decoder = msgspec.msgpack.Decoder(Fork | Reap)
     gc.freeze()  # A collection in a worker would otherwise copy every page that holds an object.
     gc.enable()
