@@ -51,7 +51,9 @@ def read(frame, start, stop, order):
     return arrange([arrays], layout.columns, np.array(order))
 
 
-@pytest.mark.parametrize("columns", [COLUMNS, *([c] for c in COLUMNS)], ids=["all", *(c.name for c in COLUMNS)])
+@pytest.mark.parametrize(
+    "columns", [COLUMNS, *([c] for c in COLUMNS)], ids=["all", *(c.name for c in COLUMNS)]
+)
 @pytest.mark.parametrize(("start", "stop", "order"), [(0, 4, [3, 1, 0, 2]), (1, 3, [1, 0]), (3, 4, [0])])
 def test_values_are_those_of_to_numpy(columns, start, stop, order):
     arrays = read(pl.DataFrame(columns), start, stop, order)

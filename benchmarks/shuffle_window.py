@@ -1,0 +1,127 @@
+"""The shuffle window: how well sorted input is mixed, against the memory and reads that it costs.
+
+python benchmarks/shuffle_window.py mixing    # Trains on the real epoch plan; needs no cluster.
+"""
+
+import os
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+import argparse
+from concurrent.futures import ProcessPoolExecutor
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+
+from drumline.gang.rows.plan import MB, Deal, EpochPlan, Rules
+
+# The plan is told that the rows take 1 GB, in partitions of 4 MB. The model sees 16 features of each.
+ROWS, PARTITIONS, PARTITION_BYTES, FEATURES = 2**20, 256, 4 * MB, 16
+BATCH, EPOCHS, SEEDS = 128, 2, 5
+
+
+class Block(NamedTuple):
+    rows: int
+    size: int
+
+
+class Design(NamedTuple):
+    name: str
+    settings: dict
+    partition_order: str = "spread"  # Or "random", or "dataset".
+    presorted: bool = True
+
+
+def narrow(width: int, **settings: int) -> dict:
+    return {"first_width": width, "later_width": width, "window_bytes": 1, **settings}
+
+
+DESIGNS = [
+    Design("input shuffled beforehand", {}, presorted=False),
+    Design("dataset order, 8", narrow(8), "dataset"),
+    *(Design(f"random order, {width}", narrow(width), "random") for width in (8, 16, 64)),
+    *(Design(f"spread, {width}", narrow(width)) for width in (4, 8, 16, 32, 64, 256)),
+    *(Design(f"spread, 64; {runs} runs", narrow(64, runs_per_hand=runs)) for runs in (1, 8, 128)),
+    Design("default", {}),
+]
+
+
+def epoch_order(design: Design, workers: int, seed: int, epoch: int) -> tuple[np.ndarray, int, int]:
+    """Return the rows by step, the largest window's bytes, and the number of ranges read."""
+    rules, block = Rules(workers, seed, True, **design.settings), Block(ROWS // PARTITIONS, PARTITION_BYTES)
+    plan = EpochPlan(rules, epoch, PARTITIONS, lambda _: [block])
+    if design.partition_order == "dataset":
+        plan.order.sort()
+    elif design.partition_order == "random":
+        np.random.default_rng([seed, epoch]).shuffle(plan.order)
+    plan.extend()
+    streams, ranges = [[] for _ in range(workers)], 0
+    for index, window in enumerate(plan.windows):
+        deal = Deal(plan, index)
+        for rank, stream in enumerate(streams):
+            for hand in deal.hands(rank, rules.rows_below(window.first_seat, rank)):
+                runs = [run.partition * block.rows + np.arange(run.start, run.stop) for run in hand.runs]
+                stream.append(np.concatenate(runs)[rules.hand_order(epoch, rank, hand.rows)])
+                ranges += len(runs)
+    steps = np.hstack([np.concatenate(stream).reshape(-1, BATCH) for stream in streams])
+    return steps, max(window.size for window in plan.windows), ranges
+
+
+def make_task(task: str, rng: np.random.Generator) -> tuple[np.ndarray, np.ndarray, int]:
+    """Classification on rows sorted by label, or by a time over which features and labels both drift."""
+    x = rng.standard_normal((ROWS, FEATURES), np.float32)
+    if task == "time":
+        now = np.linspace(0, 1, ROWS, dtype=np.float32)[:, None]
+        x += np.sin(now * rng.uniform(2, 20, FEATURES).astype(np.float32))
+        scores = x @ rng.standard_normal((FEATURES, 10), np.float32) / 2 + rng.gumbel(size=(ROWS, 10))
+        return x, (scores + 2 * np.sin(now * rng.uniform(2, 20, 10))).argmax(axis=1), 10
+    classes = int(task.split()[0])
+    labels = np.arange(ROWS) * classes // ROWS
+    return x + rng.standard_normal((classes, FEATURES), np.float32)[labels] / 2, labels, classes
+
+
+def train(case: tuple[Design, str, int, int]) -> list[float]:
+    """Softmax regression by SGD with momentum. Return the loss on a sample of all rows after each epoch."""
+    design, task, workers, seed = case
+    rng = np.random.default_rng(seed)
+    x, labels, classes = make_task(task, rng)
+    x = np.hstack([x, np.ones((ROWS, 1), np.float32)])
+    sample = rng.choice(ROWS, 50_000)
+    stored = np.arange(ROWS) if design.presorted else rng.permutation(ROWS)
+    weights = np.zeros((FEATURES + 1, classes), np.float32)
+    velocity, losses = np.zeros_like(weights), []
+
+    def predict(inputs: np.ndarray) -> np.ndarray:
+        odds = np.exp((scores := inputs @ weights) - scores.max(axis=1, keepdims=True))
+        return odds / odds.sum(axis=1, keepdims=True)
+
+    for epoch in range(EPOCHS):
+        for rows in stored[epoch_order(design, workers, seed, epoch)[0]]:
+            error = predict(inputs := x[rows])
+            error[np.arange(len(rows)), labels[rows]] -= 1
+            velocity = 0.9 * velocity + inputs.T @ error / len(rows)
+            weights -= 0.02 * velocity
+        losses.append(float(-np.log(predict(x[sample])[np.arange(len(sample)), labels[sample]]).mean()))
+    return losses
+
+
+def mixing(workers: int) -> None:
+    tasks = ["time", "10 labels", "100 labels"]
+    print(f"Loss above that of shuffled input after each epoch; {workers} ranks, mean of {SEEDS} seeds.\n")
+    print("| Design | Window, MB | Ranges a GB |", " | ".join(tasks), "|\n" + "|---" * 6 + "|")
+    with ProcessPoolExecutor(6) as pool:
+        losses = list(pool.map(train, product(DESIGNS, tasks, [workers], range(SEEDS))))
+    by_design = np.reshape(losses, (len(DESIGNS), len(tasks), SEEDS, EPOCHS)).mean(axis=2)
+    for design, excess in zip(DESIGNS, by_design / by_design[0] - 1, strict=True):
+        _, window_bytes, ranges = epoch_order(design, workers, 0, 0)
+        cells = (", ".join(f"{value:.1%}" for value in by_epoch) for by_epoch in excess)
+        print(f"| {design.name} | {window_bytes // MB} | {ranges:,} |", " | ".join(cells), "|")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("part", choices=["mixing"])
+    parser.add_argument("--workers", type=int, default=4)
+    arguments = parser.parse_args()
+    {"mixing": mixing}[arguments.part](arguments.workers)
