@@ -23,7 +23,7 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     # One exchange: the weighted gradients, then how many ranks have each, then the total weight.
     sums = np.zeros(sum(sizes) + len(parameters) + 1, np.float64 if wide else np.float32)
     gradients = torch.from_numpy(sums[: sum(sizes)])
-    pieces, counts = gradients.split(sizes), sums[sum(sizes) : -1]
+    pieces, counts = torch.split(gradients, sizes), sums[sum(sizes) : -1]
     if weight:
         for index, (parameter, piece) in enumerate(zip(parameters, pieces, strict=True)):
             if parameter.grad is not None:

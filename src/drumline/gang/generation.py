@@ -121,8 +121,10 @@ class Generation:
     async def _run_member(self, rank: int, launch: Launch) -> None:
         try:
             await self._actors[rank].call("run", launch)
-        except (ActorDiedError, ConnectionLostError) as error:
-            self._lose(GenerationLostError(f"{self._name(rank)} was lost: {error}"))
+        except ActorDiedError as error:
+            self._lose(GenerationLostError(str(error)))
+        except ConnectionLostError as error:
+            self._lose(GenerationLostError(f"{self._name(rank)} was cut off: {error}"))
 
     async def _stop(self, wait: bool) -> None:
         for task in self._tasks:

@@ -9,6 +9,7 @@ import random
 import sys
 from collections import deque
 from collections.abc import Hashable, Mapping
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -35,7 +36,7 @@ def find_anchors(obj: object, _parents: frozenset[int] = frozenset()) -> Anchors
     return {
         key: (child, find_anchors(child, parents))
         for key, child in children.items()
-        if is_restorable(child) or _children(child)
+        if is_restorable(child) or isinstance(child, tuple | deque) or _is_plain_instance(child)
     }
 
 
@@ -105,6 +106,8 @@ def _children(obj: object) -> Mapping[Any, Any]:
 
 def _is_plain_instance(obj: object) -> bool:
     """Say whether the object's pickle is just its attributes."""
+    if type(obj) is SimpleNamespace:
+        return True
     hooks = ("__reduce__", "__reduce_ex__", "__getstate__")
     plain = all(getattr(type(obj), hook) is getattr(object, hook) for hook in hooks)
     return (

@@ -10,7 +10,7 @@ from drumline.data.plan import Plan
 from drumline.errors import Error
 from drumline.gang.checkpoints.format import Position
 from drumline.gang.rows.messages import RowTicket
-from drumline.gang.rows.service import RowService
+from drumline.gang.rows.service import RowService, open_rows
 from drumline.wire.rpc import spawn
 
 
@@ -22,7 +22,7 @@ class Inputs:
     ) -> None:
         self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         self._name, self._plans, self._shuffle = name, plans, shuffle
-        self._open_service = partial(RowService, session, workers=workers, seed=seed)
+        self._open_service = partial(open_rows, session, workers=workers, seed=seed)
         self._services: dict[str, RowService] = {}
         self._starved: set[str] = set()
         self._lend: Callable[[bool], None] | None = None
@@ -36,10 +36,10 @@ class Inputs:
     def tickets(self) -> dict[str, RowTicket]:
         return {dataset: service.ticket for dataset, service in self._services.items()}
 
-    def open(self, records: Mapping[str, bytes]) -> None:
+    async def open(self, records: Mapping[str, bytes]) -> None:
         """Pin the inputs, or take the pins from a checkpoint's records. No rows are made yet."""
         for dataset, plan in self._plans.items():
-            service = self._services[dataset] = self._open_service(
+            service = self._services[dataset] = await self._open_service(
                 plan,
                 name=f"{self._name}-{dataset}",
                 shuffle=self._shuffle and dataset == "data",

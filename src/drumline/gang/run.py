@@ -5,7 +5,7 @@ import contextlib
 import secrets
 from collections.abc import Awaitable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from drumline.core.context import in_worker
 from drumline.core.session import Session
@@ -72,7 +72,7 @@ class Coordinator:
 
     async def run(self) -> Ending:
         try:
-            self._inputs.open({})
+            await self._inputs.open({})
             run = await self._open_run()
             if run.state == "failed":
                 raise rebuild_error(run.error or "the run has failed")
@@ -150,7 +150,7 @@ class Coordinator:
         if run.saved:
             position, records = await read_patiently(self._session, self._newest_saved, self._read_beginning)
             await self._inputs.close()
-            self._inputs.open(records)
+            await self._inputs.open(records)
             self._progress.saved_step = position.step
             self._tell(f"resumes from step {position.step}")
         await self._inputs.near(position)
@@ -200,8 +200,9 @@ class Coordinator:
 
     async def _unless_input_fails(self, work: Awaitable[T]) -> T:
         task = asyncio.ensure_future(work)
+        either: list[asyncio.Future[Any]] = [task, self._inputs.failed]
         try:
-            await asyncio.wait([task, self._inputs.failed], return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
         finally:
             task.cancel()
             await asyncio.wait([task])

@@ -1,7 +1,6 @@
 """The member's side: when to ask for a snapshot, and copying one into the node's store."""
 
 import math
-import select
 import time
 
 from drumline.core.store import Store
@@ -10,6 +9,7 @@ from drumline.gang.checkpoints.format import MAX_INLINE_BYTES, Position
 from drumline.gang.driver_link import DriverLink
 from drumline.gang.messages import Launch, SnapshotTaken
 from drumline.gang.tracking import NO_VALUE, Tracker
+from drumline.wire.idle import is_readable
 from drumline.wire.node_messages import Part
 from drumline.wire.store_messages import Keep
 
@@ -32,9 +32,7 @@ class Snapshots:
         """Never blocks. Once it says yes, it need not be asked again until the snapshot is taken."""
         now = time.monotonic()
         if self._unanswered is not None:
-            poller = select.poll()
-            poller.register(self._link.channel, select.POLLIN)
-            if not poller.poll(0):
+            if not is_readable(self._link.channel.sock):
                 self.ask_at = now + POLL_INTERVAL_S
                 return False
             self._await_answer()

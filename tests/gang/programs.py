@@ -1,0 +1,40 @@
+"""Pieces of training functions that the gang's tests share."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import numpy as np
+
+import drumline as dl
+
+REPOSITORY = str(Path(__file__).parents[2])  # For programs that import this module.
+
+
+def crash_once_saved(gang, name, step):
+    """In the first generation, end the last rank's process as soon as `step` is the saved one."""
+    if gang.generation == 0 and gang.step == step and gang.rank == gang.size - 1:
+        while True:
+            with contextlib.suppress(dl.ResumeError):
+                if dl.load_checkpoint(name).step == step:
+                    os._exit(1)
+            time.sleep(0.02)
+
+
+def order_sensitive(epochs, size=10, at_step=lambda gang: None):
+    """A function whose result depends on every batch, their order, and the global generator."""
+
+    def fit(gang):
+        weights = np.zeros(3)
+        gang.track(weights=weights)
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(size):
+                at_step(gang)
+                ids = batch["id"]
+                update = np.array([len(ids), np.sin(ids) @ np.arange(len(ids)), np.random.random()])
+                weights[1:] *= 0.99
+                weights += gang.all_reduce(update)
+        return weights.tolist()
+
+    return fit

@@ -1,0 +1,68 @@
+"""The collector, the pace and the stored format. No cluster."""
+
+import msgspec
+import pytest
+
+from drumline.errors import GangFailedError, ResumeError
+from drumline.gang.checkpoints.collector import Collector, Pace, Snapshot
+from drumline.gang.checkpoints.format import Packed, Position, RankState, decode_manifest
+from drumline.gang.failures import GenerationLostError, Restarts
+from drumline.gang.messages import Sender, SnapshotTaken
+from drumline.wire.node_messages import Part
+
+
+def taken(rank, serial=1, batch_size=8, cost_s=0.0):
+    nothing = Packed([], [])
+    state = RankState({"w": Packed(["model"], [])}, nothing, nothing, None)
+    parts = [Part("model", 10**6, objects=[(f"store{rank}", "name")])]
+    position = Position(0, serial, serial, batch_size)
+    return SnapshotTaken(Sender("r1", 0, rank), serial, position, state, parts, True, cost_s)
+
+
+def test_a_snapshot_needs_every_rank_at_one_step():
+    collector = Collector(2)
+    assert [collector.add(each) for each in (taken(1), taken(1), taken(0, serial=2))] == [None] * 3
+    assert collector.add(taken(0)) == Snapshot([taken(0), taken(1)])
+
+
+def test_ranks_with_different_batch_sizes_are_named():
+    collector = Collector(2)
+    collector.add(taken(0))
+    with pytest.raises(GangFailedError, match=r"rank 0 .* size 8, but rank 1 .* size 9"):
+        collector.add(taken(1, batch_size=9))
+
+
+def test_equal_models_are_stored_once():
+    bundle, [root, model] = Snapshot([taken(0), taken(1)]).to_bundle({"data": [b"pins"]})
+    assert model.objects == [("store0", "name"), ("store1", "name")]
+    manifest = decode_manifest(root.inline)
+    assert (root.digest, manifest.parts) == (bundle.root, ["model"])
+    assert [manifest.inline[digest] for digest in manifest.records["data"]] == [b"pins"]
+
+
+def test_an_unknown_format_is_refused():
+    with pytest.raises(ResumeError, match="format 99"):
+        decode_manifest(msgspec.msgpack.encode({"version": 99, "other": "fields"}))
+
+
+@pytest.mark.parametrize(
+    ("fixed_s", "costs_s", "least_s", "most_s"),
+    [
+        (None, [0.001] * 3, 0.5, 0.5),
+        (None, [0.001, 0.001, 1], 0.5, 0.5),
+        (None, [0.1] * 3, 10, 20),
+        (2, [1] * 3, 2, 2),
+    ],
+)
+def test_the_pace_stretches_only_for_a_lasting_cost(fixed_s, costs_s, least_s, most_s):
+    pace = Pace(fixed_s)
+    for cost_s in costs_s:
+        pace.on_saved(Snapshot([taken(0), taken(1, cost_s=cost_s)]), saving_s=0.01)
+    assert least_s <= pace.interval_s <= most_s
+
+
+def test_a_pair_that_could_not_talk_is_remembered_once():
+    restarts = Restarts(limit=5)
+    for pair in [("n0", "n1"), None, ("n0", "n1")]:
+        restarts.on_lost(GenerationLostError("lost", pair))
+    assert restarts.avoid_pairs == [("n0", "n1")]

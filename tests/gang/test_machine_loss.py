@@ -1,0 +1,118 @@
+"""Whole machines fail under a running gang."""
+
+import json
+
+import pytest
+
+from tests.gang.programs import REPOSITORY
+from tests.support.waiting import wait_for
+
+# With an argument, rank 0 stops at step 25 until that file exists, so that a fault lands mid-run.
+PROGRAM = f"""
+    import json, os, sys, time
+    sys.path.insert(0, {REPOSITORY!r})
+    import drumline as dl
+    from tests.gang.programs import order_sensitive
+
+    gate = sys.argv[1:]
+
+    def hold(gang):
+        if gate and gang.step == 25 and gang.rank == 0:
+            print("holding", flush=True)
+            while not os.path.exists(gate[0]):
+                time.sleep(0.02)
+
+    result = dl.train(
+        order_sensitive(3, at_step=hold), dl.range(800, blocks=12), workers=4, name="run", checkpoint_every=10
+    )
+    print(json.dumps(vars(result)))
+"""
+
+
+def result_of(program):
+    return json.loads(program.wait().stdout.splitlines()[-1])
+
+
+def held_gang(cluster):
+    """The gang's status, once it is at step 25 with step 20 saved."""
+    [gang] = cluster.wait_for_status(
+        lambda status: [g for g in status["gangs"] if g["state"] == "running" and g["saved_step"] == 20]
+    )
+    return gang
+
+
+@pytest.fixture(scope="module")
+def clean(shared_cluster):
+    return result_of(shared_cluster.run(PROGRAM))
+
+
+@pytest.mark.parametrize("fault", ["wipe", "pause"])
+def test_losing_a_machine_gives_the_same_bits(cluster, clean, fault):
+    program = cluster.start(PROGRAM, gate := cluster.work / "go")
+    program.wait_for_output("holding")
+    gang = held_gang(cluster)
+    [victim, *_] = [member["node"] for member in gang["members"] if member["node"] in gang["saved_on"]]
+    getattr(cluster, fault)(victim)
+    gate.touch()
+    result = result_of(program)
+    assert (result["values"], result["steps"]) == (clean["values"], clean["steps"])
+    assert result["generations"] > 1
+    assert "restarts from step 20" in program.stderr
+
+
+def test_training_goes_on_while_no_controller_leads(cluster, clean):
+    source = PROGRAM.replace(
+        "def hold(gang):", "def hold(gang):\n        gang.step == 59 and print('last step')"
+    )
+    program = cluster.start(source, gate := cluster.work / "go")
+    program.wait_for_output("holding")
+    held_gang(cluster)
+    cluster.kill("c0")
+    gate.touch()
+    program.wait_for_output("last step")
+    cluster.up()
+    assert result_of(program) == clean
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_with_no_copy_in_reach_the_run_waits_and_then_fails(make_cluster, clean, returns):
+    cluster = make_cluster(nodes=5, slots=2)
+    patience = (
+        f"import drumline.gang.checkpoints.reader as reader; reader.PATIENCE_S = {600 if returns else 2}"
+    )
+    program = cluster.start(
+        PROGRAM.replace("gate = ", f"{patience}\n    gate = "), gate := cluster.work / "go"
+    )
+    program.wait_for_output("holding")
+    held_gang(cluster)
+    holders = wait_for(lambda: len(on := held_gang(cluster)["saved_on"]) == 3 and on, "the third copy")
+    cluster.kill(*holders)
+    gate.touch()
+    if returns:
+        cluster.wait_for_status(lambda status: "checkpoint" in (status["jobs"][0]["waiting_for"] or ""))
+        cluster.up()
+        assert result_of(program)["values"] == clean["values"]
+    else:
+        assert program.wait(check=False).returncode != 0
+        assert "DataLostError: no copy of the newest saved checkpoint (step 20" in program.stderr
+        assert "restarts from" not in program.stderr
+
+
+def test_a_successor_driver_continues_the_run_and_repeats_no_ended_one(cluster, clean):
+    first_run = f"""
+    def note(gang):
+        with open({str(cluster.work / "calls")!r}, "a") as file:
+            file.write("called\\n")
+        return "kept"
+
+    assert dl.train(note, workers=1).values == ["kept"]
+    gate = """
+    script = cluster.write(PROGRAM.replace("gate = ", first_run))
+    program = cluster.start_cli("submit", script, "--", gate := cluster.work / "go")
+    program.wait_for_output("holding")
+    held_gang(cluster)
+    cluster.wipe(cluster.status()["jobs"][0]["node"])
+    program.wait_for_output("resumes from step 20")
+    gate.touch()
+    assert result_of(program)["values"] == clean["values"]
+    assert (cluster.work / "calls").read_text() == "called\n"
