@@ -11,7 +11,7 @@ from typing import Any, Literal, Self
 
 import polars as pl
 
-from drumline.data.expressions import plan_errors
+from drumline.data.expressions import check_row_wise, plan_errors
 from drumline.data.sources.source import Source
 from drumline.errors import PlanError
 
@@ -27,8 +27,11 @@ class Plan:
 
     def __post_init__(self) -> None:
         known = [node.schema for node in self.inputs if node.schema is not None]
-        schema = self.output_schema(*known) if len(known) == len(self.inputs) else self.declared_schema()
-        object.__setattr__(self, "schema", schema)
+        if len(known) == len(self.inputs):
+            object.__setattr__(self, "schema", self.output_schema(*known))
+        else:
+            self.check(None)
+            object.__setattr__(self, "schema", self.declared_schema())
 
     @property
     def operator(self) -> str:
@@ -39,6 +42,9 @@ class Plan:
         """This node's rows from its inputs' rows. The default suits nodes that only move or drop rows."""
         return frames[0]
 
+    def check(self, schema: pl.Schema | None) -> None:
+        """Refuses what Polars would take, but blocks cannot compute. `schema` is the first input's."""
+
     def declared_schema(self) -> pl.Schema | None:
         return None
 
@@ -48,7 +54,11 @@ class Plan:
         Building a node does this if it can. Otherwise the engine does, once the schemas are known.
         """
         with plan_errors(self.operator):
-            return self.apply(*(pl.LazyFrame(schema=schema) for schema in schemas)).collect_schema()
+            output = self.apply(*(pl.LazyFrame(schema=schema) for schema in schemas)).collect_schema()
+            self.check(schemas[0])
+        if not output:
+            raise PlanError(f"{self.operator}: no column would be left.")
+        return output
 
     def with_inputs(self, *inputs: "Plan") -> Self:
         """The same operation on other inputs, checked again."""
@@ -74,6 +84,9 @@ class Filter(ByRow):
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         return frames[0].filter(self.predicate)
 
+    def check(self, schema: pl.Schema | None) -> None:
+        check_row_wise(self.operator, [self.predicate], schema)
+
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Select(ByRow):
@@ -82,6 +95,14 @@ class Select(ByRow):
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         return frames[0].select(self.expressions)
 
+    def check(self, schema: pl.Schema | None) -> None:
+        varying = check_row_wise(self.operator, self.expressions, schema)
+        if not varying or (schema and not pl.LazyFrame(schema=schema).select(varying).collect_schema()):
+            raise PlanError(
+                "select: no expression reads a column, so each block would give one row. For a "
+                "constant in every row, use with_columns(name=...).select('name')."
+            )
+
 
 @dataclass(frozen=True, eq=False, repr=False)
 class WithColumns(ByRow):
@@ -89,6 +110,9 @@ class WithColumns(ByRow):
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         return frames[0].with_columns(self.expressions)
+
+    def check(self, schema: pl.Schema | None) -> None:
+        check_row_wise(self.operator, self.expressions, schema)
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -178,7 +202,7 @@ class Join(Plan):
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Unique(Plan):
-    """ "first" and "last" go by the input's row order."""
+    """Which row is first or last goes by the input's row order."""
 
     subset: tuple[str, ...] | None
     keep: Keep

@@ -6,6 +6,8 @@ from typing import Any, Protocol
 import polars as pl
 from msgspec import Struct
 
+FRAME_BYTES = 8 << 20  # About how much input becomes one frame.
+
 
 class Split(Struct, frozen=True, array_like=True, gc=False):
     """A part of the input that is read alone. It travels pickled, and is never stored."""
@@ -55,3 +57,13 @@ class Source(Protocol):
         predicate's. Where they are cut depends only on the arguments. Raises `InputError`, or
         `DataLostError` for a file that differs from its pin.
         """
+
+
+def narrow(frame: pl.DataFrame, columns: Sequence[str] | None, predicate: pl.Expr | None) -> pl.DataFrame:
+    """The rows and columns that `Source.read` was asked for."""
+    if predicate is None:
+        return frame if columns is None else frame[list(columns)]
+    rows = frame.lazy().filter(predicate)
+    return (rows if columns is None else rows.select(pl.selectors.by_name(columns))).collect(
+        engine="in-memory"
+    )

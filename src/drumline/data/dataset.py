@@ -1,0 +1,345 @@
+"""The lazy, immutable table that programs build plans with."""
+
+import math
+import os
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import accumulate, pairwise
+from typing import Any, Concatenate, Literal, ParamSpec, TypeVar, get_args
+
+import polars as pl
+from polars._typing import ColumnNameOrSelector, IntoExpr, PolarsDataType, SchemaDict
+
+from drumline.data import plan as nodes
+from drumline.data.engine import api as engine
+from drumline.data.expressions import parse_expressions, plan_errors
+from drumline.data.keys import Keys, resolve_keys, without_computed
+from drumline.data.plan import JoinKind, Keep, Plan
+from drumline.errors import PlanError
+
+Expressions = IntoExpr | Iterable[IntoExpr]
+Columns = ColumnNameOrSelector | Iterable[ColumnNameOrSelector]
+ConcatKind = Literal["vertical", "vertical_relaxed", "diagonal", "diagonal_relaxed"]
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class Dataset:
+    """Rows spread over a cluster. Methods mean what they mean on a Polars `LazyFrame`.
+
+    Nothing is read until a result is asked for. A mistake that the plan alone shows raises `PlanError`
+    from the call that makes it.
+    """
+
+    def __init__(self, plan: Plan) -> None:
+        self.plan = plan
+        self._schema = plan.schema
+
+    def __repr__(self) -> str:
+        columns = ", ".join(f"{name}: {dtype}" for name, dtype in (self._schema or {}).items())
+        return f"Dataset({columns or 'columns known once map_batches has run'})"
+
+    def __iter__(self) -> Iterator[Any]:
+        raise TypeError("A Dataset is not iterable. Use iter_batches() or collect().")
+
+    # By row
+
+    def filter(self, *predicates: Expressions, **constraints: Any) -> "Dataset":
+        """Keeps the rows for which every predicate is true, and each named column has the given value."""
+        parts = [*parse_expressions(*predicates), *(pl.col(name) == v for name, v in constraints.items())]
+        if not parts:
+            raise PlanError("filter: needs at least one predicate.")
+        return Dataset(nodes.Filter((self.plan,), parts[0] if len(parts) == 1 else pl.all_horizontal(parts)))
+
+    def select(self, *exprs: Expressions, **named_exprs: IntoExpr) -> "Dataset":
+        """Keeps only these columns and row-wise expressions."""
+        return Dataset(nodes.Select((self.plan,), parse_expressions(*exprs, **named_exprs)))
+
+    def with_columns(self, *exprs: Expressions, **named_exprs: IntoExpr) -> "Dataset":
+        """Adds or replaces columns with row-wise expressions."""
+        return Dataset(nodes.WithColumns((self.plan,), parse_expressions(*exprs, **named_exprs)))
+
+    def drop(self, *columns: Columns, strict: bool = True) -> "Dataset":
+        """Removes columns."""
+        return self._reshape("drop", *map(_frozen, columns), strict=strict)
+
+    def rename(self, mapping: Mapping[str, str] | Callable[[str], str], *, strict: bool = True) -> "Dataset":
+        """Renames columns."""
+        return self._reshape("rename", mapping if callable(mapping) else dict(mapping), strict=strict)
+
+    def drop_nulls(self, subset: Columns | None = None) -> "Dataset":
+        """Removes the rows that have a null in any column, or in any of `subset`."""
+        return self._reshape("drop_nulls", _frozen(subset))
+
+    def explode(
+        self,
+        columns: Columns,
+        *more_columns: ColumnNameOrSelector,
+        empty_as_null: bool = False,
+        keep_nulls: bool = True,
+    ) -> "Dataset":
+        """Gives each element of the list columns a row of its own."""
+        return self._reshape(
+            "explode", _frozen(columns), *more_columns, empty_as_null=empty_as_null, keep_nulls=keep_nulls
+        )
+
+    def unnest(
+        self,
+        columns: Columns | None = None,
+        *more_columns: ColumnNameOrSelector,
+        separator: str | None = None,
+    ) -> "Dataset":
+        """Gives each field of the struct columns a column of its own."""
+        return self._reshape("unnest", _frozen(columns), *more_columns, separator=separator)
+
+    def cast(self, dtypes: Mapping[Any, Any] | PolarsDataType, *, strict: bool = True) -> "Dataset":
+        """Changes the types of columns."""
+        return self._reshape("cast", dict(dtypes) if isinstance(dtypes, Mapping) else dtypes, strict=strict)
+
+    def with_row_index(self, name: str = "index", offset: int = 0) -> "Dataset":
+        """Numbers the rows of the whole dataset, in a new first column."""
+        check_count("with_row_index", "offset", offset, least=0)
+        return Dataset(nodes.WithRowIndex((self.plan,), name, offset))
+
+    def pipe(self, function: Callable[Concatenate["Dataset", P], T], *args: P.args, **kwargs: P.kwargs) -> T:
+        """Returns `function(self, *args, **kwargs)`."""
+        return function(self, *args, **kwargs)
+
+    def _reshape(self, method: str, *arguments: Any, **options: Any) -> "Dataset":
+        return Dataset(nodes.Reshape((self.plan,), method, arguments, options))
+
+    # By block
+
+    def map_batches(self, fn: Callable[..., Any], *, schema: SchemaDict | None = None) -> "Dataset":
+        """Calls `fn` on each block. It takes a `pl.DataFrame`, and returns one or yields several.
+
+        A class is built once for each executor, and its instance is called. `fn` must give the same rows
+        in the same order each time, since a lost block is made again. With `schema`, the steps that
+        follow are checked at once, and not only when `fn` has run.
+        """
+        if not callable(fn):
+            raise PlanError(f"map_batches: needs a function or a class, not {type(fn).__name__}.")
+        return Dataset(nodes.MapBatches((self.plan,), fn, None if schema is None else pl.Schema(schema)))
+
+    # Across blocks
+
+    def repartition(self, n: int | None = None, by: Expressions = None) -> "Dataset":
+        """Deals the rows into `n` blocks. With `by`, the next `map_batches` sees all rows of a key at once."""
+        if n is not None:
+            check_count("repartition", "n", n, least=1)
+        if by is None:
+            return Dataset(nodes.Repartition((self.plan,), n, ()))
+        keys = resolve_keys("repartition", self.plan, by)
+        return Dataset(without_computed(nodes.Repartition((keys.plan,), n, keys.columns), keys))
+
+    def group_by(self, *by: Expressions, maintain_order: bool = False, **named_by: IntoExpr) -> "GroupBy":
+        """Groups the rows by columns or row-wise expressions. Each group keeps its rows' order."""
+        _refuse_maintain_order("group_by", maintain_order)
+        return GroupBy(resolve_keys("group_by", self.plan, *by, **named_by))
+
+    def join(
+        self,
+        other: "Dataset",
+        on: Expressions = None,
+        how: JoinKind = "inner",
+        *,
+        left_on: Expressions = None,
+        right_on: Expressions = None,
+        suffix: str = "_right",
+        nulls_equal: bool = False,
+        coalesce: bool | None = None,
+    ) -> "Dataset":
+        """Joins on equal keys. As in Polars, null keys match nothing unless `nulls_equal`."""
+        _check_dataset("join", other)
+        _check_choice("join", "how", how, JoinKind)
+        if (on is None) == (left_on is None) or (left_on is None) != (right_on is None):
+            raise PlanError("join: pass either on=, or both left_on= and right_on=.")
+        on = _frozen(on)
+        left = resolve_keys("join", self.plan, left_on if on is None else on, prefix="__left_key")
+        right = resolve_keys("join", other.plan, right_on if on is None else on, prefix="__right_key")
+        if len(left.columns) != len(right.columns):
+            raise PlanError(
+                f"join: {len(left.columns)} keys on the left, and {len(right.columns)} on the right."
+            )
+        if left.computed or right.computed:
+            coalesce = False  # Polars merges the key columns only if all keys are plain columns.
+        joined = nodes.Join(
+            (left.plan, right.plan), left.columns, right.columns, how, suffix, nulls_equal, coalesce
+        )
+        return Dataset(without_computed(joined, *([left] if how in ("semi", "anti") else [left, right])))
+
+    def unique(
+        self, subset: Expressions = None, *, keep: Keep = "any", maintain_order: bool = False
+    ) -> "Dataset":
+        """Keeps one row for each value of `subset` (default: all columns), the same one on every run."""
+        _refuse_maintain_order("unique", maintain_order)
+        _check_choice("unique", "keep", keep, Keep)
+        if subset is None:
+            return Dataset(nodes.Unique((self.plan,), None, keep))
+        keys = resolve_keys("unique", self.plan, subset)
+        return Dataset(without_computed(nodes.Unique((keys.plan,), keys.columns, keep), keys))
+
+    def sort(
+        self,
+        by: Expressions,
+        *more_by: IntoExpr,
+        descending: bool | Sequence[bool] = False,
+        nulls_last: bool | Sequence[bool] = False,
+        maintain_order: bool = True,
+    ) -> "Dataset":
+        """Sorts the whole dataset. Equal rows always keep their order, whatever `maintain_order` says."""
+        keys = resolve_keys("sort", self.plan, *parse_expressions(by), *more_by)
+
+        def for_each_key(option: str, value: bool | Sequence[bool]) -> tuple[bool, ...]:
+            values = (value,) * len(keys.columns) if isinstance(value, bool) else tuple(value)
+            if len(values) != len(keys.columns):
+                raise PlanError(f"sort: {option} has {len(values)} values for {len(keys.columns)} keys.")
+            return values
+
+        directions = for_each_key("descending", descending), for_each_key("nulls_last", nulls_last)
+        return Dataset(without_computed(nodes.Sort((keys.plan,), keys.columns, *directions), keys))
+
+    def random_split(self, fractions: Sequence[float], seed: int = 0) -> list["Dataset"]:
+        """Puts each row in exactly one part, with these chances. A seed always gives the same parts."""
+        if not all(fraction >= 0 for fraction in fractions) or not math.isclose(sum(fractions), 1):
+            raise PlanError(f"random_split: the fractions {fractions} must be at least 0 and add up to 1.")
+        check_count("random_split", "seed", seed, least=0)
+        sums = list(accumulate(fractions, initial=0.0))
+        bounds = pairwise(part / sums[-1] for part in sums)
+        return [Dataset(nodes.RandomSplit((self.plan,), low, high, seed)) for low, high in bounds]
+
+    # Results
+
+    @property
+    def schema(self) -> pl.Schema:
+        """The columns and their types. After a `map_batches` without `schema=`, this has to run it."""
+        if self._schema is None:
+            self._schema = engine.schema(self.plan)
+        return pl.Schema(self._schema)
+
+    @property
+    def columns(self) -> list[str]:
+        """The names in `schema`."""
+        return self.schema.names()
+
+    def collect_schema(self) -> pl.Schema:
+        """The same as `schema`."""
+        return self.schema
+
+    def collect(self) -> pl.DataFrame:
+        """Runs the plan, and brings all rows into this process."""
+        return engine.collect(self.plan)
+
+    def count(self) -> int:
+        """The number of rows."""
+        return engine.count(self.plan)
+
+    def head(self, n: int = 5) -> pl.DataFrame:
+        """The first `n` rows."""
+        check_count("head", "n", n, least=0)
+        return engine.head(self.plan, n)
+
+    def iter_batches(self) -> Iterator[pl.DataFrame]:
+        """The rows in order, block by block, made at the pace at which they are taken."""
+        return engine.iter_batches(self.plan)
+
+    def materialize(self) -> "Dataset":
+        """Runs the plan now, and keeps its rows in the cluster for the datasets built on the result."""
+        return Dataset(engine.materialize(self.plan))
+
+    def write_parquet(self, folder: str | os.PathLike[str], *, overwrite: bool = False) -> None:
+        """Writes each row once. Refuses a folder that has files, unless `overwrite`."""
+        engine.write_parquet(self.plan, os.fspath(folder), overwrite)
+
+    def explain(self) -> str:
+        """The stages that would run, after optimisation."""
+        return engine.explain(self.plan)
+
+
+class GroupBy:
+    """The result of `Dataset.group_by`."""
+
+    def __init__(self, keys: Keys) -> None:
+        self._keys = keys
+
+    def agg(self, *aggs: Expressions, **named_aggs: IntoExpr) -> Dataset:
+        """One row for each group: its keys, then any Polars aggregates of its rows."""
+        keys = self._keys
+        plan: Plan = nodes.Aggregate((keys.plan,), keys.columns, parse_expressions(*aggs, **named_aggs))
+        if not keys.computed:
+            return Dataset(plan)
+        # Polars leaves a column out of `pl.all()` if a key has its name.
+        shadowed = [name for name in keys.computed.values() if name in (plan.schema or ())]
+        if shadowed and any(a.meta.has_multiple_outputs() for a in parse_expressions(*aggs, **named_aggs)):
+            plan = nodes.Reshape((plan,), "drop", tuple(shadowed), {})
+        return Dataset(nodes.Reshape((plan,), "rename", (keys.computed,), {}))
+
+    def len(self, name: str | None = None) -> Dataset:
+        """The number of rows in each group."""
+        return self.agg(pl.len().alias(name or "len"))
+
+    def sum(self) -> Dataset:
+        """Each other column's sum."""
+        return self.agg(pl.all().sum())
+
+    def mean(self) -> Dataset:
+        """Each other column's mean."""
+        return self.agg(pl.all().mean())
+
+    def min(self) -> Dataset:
+        """Each other column's least value."""
+        return self.agg(pl.all().min())
+
+    def max(self) -> Dataset:
+        """Each other column's greatest value."""
+        return self.agg(pl.all().max())
+
+
+def concat(items: Iterable[Dataset], *, how: ConcatKind = "vertical") -> Dataset:
+    """The rows of each dataset in turn. "diagonal" fills missing columns, and "_relaxed" widens types."""
+    datasets = list(items)
+    _check_choice("concat", "how", how, ConcatKind)
+    if not datasets:
+        raise PlanError("concat: needs at least one dataset.")
+    for dataset in datasets:
+        _check_dataset("concat", dataset)
+    if how != "vertical":
+        with plan_errors("concat"):
+            empties = [pl.LazyFrame(schema=dataset.schema) for dataset in datasets]
+            common = pl.concat(empties, how=how).collect().schema
+        datasets = [
+            dataset.select(
+                (pl.col(name) if name in dataset.schema else pl.lit(None)).cast(dtype).alias(name)
+                for name, dtype in common.items()
+            )
+            for dataset in datasets
+        ]
+    return Dataset(nodes.Concat(tuple(dataset.plan for dataset in datasets)))
+
+
+def _frozen(columns: Any) -> Any:
+    """A copy that the caller cannot change or use up."""
+    is_collection = isinstance(columns, Iterable) and not isinstance(columns, str | pl.Expr | pl.Series)
+    return (sorted(columns) if isinstance(columns, set) else list(columns)) if is_collection else columns
+
+
+def _check_dataset(operator: str, value: object) -> None:
+    if not isinstance(value, Dataset):
+        raise PlanError(f"{operator}: needs a Dataset, not {type(value).__name__}. See dl.from_polars.")
+
+
+def _check_choice(operator: str, option: str, value: str, choices: Any) -> None:
+    if value not in get_args(choices):
+        raise PlanError(f"{operator}: {option}={value!r} is not one of {', '.join(get_args(choices))}.")
+
+
+def check_count(operator: str, option: str, value: Any, *, least: int) -> None:
+    if not hasattr(value, "__index__") or value < least:
+        raise PlanError(f"{operator}: {option} must be a whole number of at least {least}, not {value!r}.")
+
+
+def _refuse_maintain_order(operator: str, asked: bool) -> None:
+    if asked:
+        raise PlanError(
+            f"{operator}: maintain_order is not supported. The order is the same on every run; "
+            "for the input's order, use with_row_index() before and sort() after."
+        )

@@ -1,0 +1,59 @@
+"""Turns keys that are expressions into columns, so that the plan's nodes deal in names alone."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import polars as pl
+
+from drumline.data.expressions import check_row_wise, parse_expressions, plan_errors
+from drumline.data.plan import Plan, Reshape, WithColumns
+from drumline.errors import PlanError
+
+
+@dataclass(frozen=True)
+class Keys:
+    plan: Plan  # The input, with a column for each computed key.
+    columns: tuple[str, ...]
+    computed: dict[str, str]  # The added columns, and the name that Polars gives each one's expression.
+
+
+def resolve_keys(operator: str, plan: Plan, *keys: Any, prefix: str = "__key", **named: Any) -> Keys:
+    expressions = [
+        single for key in parse_expressions(*keys, **named) for single in _expand(operator, key, plan.schema)
+    ]
+    if not expressions:
+        raise PlanError(f"{operator}: needs at least one key.")
+    check_row_wise(operator, expressions, plan.schema)
+    columns, computed, additions = [], {}, []
+    for position, expression in enumerate(expressions):
+        with plan_errors(operator):
+            name = expression.meta.output_name()
+        if expression.meta.is_column():
+            columns.append(name)
+        else:
+            columns.append(f"{prefix}_{position}")
+            computed[columns[-1]] = name
+            additions.append(expression.alias(columns[-1]))
+    return Keys(WithColumns((plan,), tuple(additions)) if additions else plan, tuple(columns), computed)
+
+
+def without_computed(plan: Plan, *keys: Keys) -> Plan:
+    added = tuple(column for key in keys for column in key.computed)
+    return Reshape((plan,), "drop", added, {}) if added else plan
+
+
+def _expand(operator: str, key: pl.Expr, schema: pl.Schema | None) -> list[pl.Expr]:
+    if not key.meta.has_multiple_outputs():
+        return [key]
+    if schema is None:
+        raise PlanError(
+            f"{operator}: the columns that {key} stands for are not known before map_batches has run. "
+            "Name each one, or pass schema= to map_batches."
+        )
+    with plan_errors(operator):
+        names = pl.LazyFrame(schema=schema).select(key).collect_schema().names()
+    if key.meta.is_column_selection():
+        return [pl.col(name) for name in names]
+    if len(names) == 1:
+        return [key.alias(names[0])]
+    return [pl.struct(key).struct.field(name).alias(name) for name in names]

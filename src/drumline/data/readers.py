@@ -1,0 +1,237 @@
+"""The functions that start a dataset. Their options have Polars' names and meanings."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
+from typing import Any
+
+import polars as pl
+from polars._typing import PolarsDataType, SchemaDict
+
+from drumline.data.dataset import Dataset, check_count
+from drumline.data.plan import Scan
+from drumline.data.sources.csv import CsvFormat
+from drumline.data.sources.csv_syntax import CsvSyntax
+from drumline.data.sources.drift import ColumnRules, ExtraColumns, MissingColumns
+from drumline.data.sources.files import FileSource, SchemaOptions
+from drumline.data.sources.listing import Listing, Paths
+from drumline.data.sources.memory import FrameSource, RangeSource
+from drumline.data.sources.ndjson import NdjsonFormat
+from drumline.data.sources.parquet import ParquetFormat
+from drumline.data.sources.text import Decoder
+from drumline.errors import PlanError
+
+_INSTEAD = {
+    "n_rows": "Use head(n).",
+    "credential_provider": "Put the keys in storage_options.",
+    "raise_if_empty": "Empty files give no rows.",
+    "cast_options": "Use schema_overrides.",
+    "try_parse_hive_dates": "Use hive_schema.",
+}
+
+
+def read_csv(
+    source: Paths,
+    *,
+    columns: Sequence[str] | Sequence[int] | None = None,
+    has_header: bool | None = None,
+    separator: str | None = None,
+    comment_prefix: str | None = None,
+    quote_char: str | None = '"',
+    eol_char: str = "\n",
+    encoding: str = "utf8",
+    skip_lines: int = 0,
+    skip_rows: int = 0,
+    skip_rows_after_header: int = 0,
+    new_columns: Sequence[str] | None = None,
+    with_column_names: Callable[[list[str]], list[str]] | None = None,
+    schema: SchemaDict | None = None,
+    schema_overrides: SchemaDict | Sequence[PolarsDataType] | None = None,
+    infer_schema: bool = True,
+    infer_schema_length: int | None = 100,
+    infer_schema_files: int = 10,
+    try_parse_dates: bool = False,
+    decimal_comma: bool | None = None,
+    null_values: str | Sequence[str] | Mapping[str, str] | None = None,
+    empty_string_is_null: bool = True,
+    truncate_ragged_lines: bool = False,
+    ignore_errors: bool = False,
+    missing_columns: MissingColumns = "raise",
+    extra_columns: ExtraColumns = "raise",
+    hive_partitioning: bool | None = None,
+    hive_schema: SchemaDict | None = None,
+    include_file_paths: str | None = None,
+    row_index_name: str | None = None,
+    row_index_offset: int = 0,
+    glob: bool = True,
+    storage_options: Mapping[str, Any] | None = None,
+    **unsupported: Any,
+) -> Dataset:
+    """Reads CSV files, compressed or not, from a path, folder, glob, list or `s3://` URL.
+
+    `has_header`, `separator` and `decimal_comma` default to True, "," and False. While one is left
+    alone, a file that seems to need another value raises `InputError`.
+    """
+    _refuse("read_csv", unsupported)
+    for option, count in (("skip_lines", skip_lines), ("skip_rows", skip_rows)):
+        check_count("read_csv", option, count, least=0)
+    choices = {"has_header": has_header, "separator": separator, "decimal_comma": decimal_comma}
+    stated = [option for option, value in choices.items() if value is not None]
+    if isinstance(schema_overrides, Mapping):
+        stated += [f"type of {name}" for name in schema_overrides]
+    if isinstance(null_values, str):
+        null_values = [null_values]
+    syntax = CsvSyntax(
+        eol=_byte("eol_char", eol_char),
+        separator=_byte("separator", "," if separator is None else separator),
+        quote=_byte("quote_char", quote_char) if quote_char else None,
+        comment=comment_prefix.encode() if comment_prefix else None,
+    )
+    format = CsvFormat(
+        syntax=syntax,
+        decoder=Decoder(encoding, syntax.eol),
+        rules=ColumnRules(missing_columns, extra_columns),
+        has_header=has_header is not False,
+        skip_lines=skip_lines,
+        skip_rows=skip_rows,
+        skip_rows_after_header=skip_rows_after_header,
+        renames=(),
+        null_values=dict(null_values) if isinstance(null_values, Mapping) else tuple(null_values or ()),
+        empty_string_is_null=empty_string_is_null,
+        decimal_comma=bool(decimal_comma),
+        try_parse_dates=try_parse_dates,
+        ragged=truncate_ragged_lines,
+        ignore_errors=ignore_errors,
+        sampled_rows=infer_schema_length if infer_schema else 0,
+        stated=tuple(stated),
+    )
+    listing = Listing(source, glob, storage_options)
+    if new_columns is not None or with_column_names is not None:
+        names = format.first_header(listing)
+        new = with_column_names(list(names)) if with_column_names else list(new_columns or ())
+        if len(new) > len(names) > 0 or len({*new, *names[len(new) :]}) < len(names):
+            raise PlanError(f"read_csv: the new names {new} do not suit the columns {list(names)}.")
+        format = replace(format, renames=tuple(zip(names, new, strict=False)))
+    options = SchemaOptions(
+        schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
+    )
+    return _dataset(FileSource(listing, format, options), columns, row_index_name, row_index_offset)
+
+
+def read_parquet(
+    source: Paths,
+    *,
+    columns: Sequence[str] | Sequence[int] | None = None,
+    schema: SchemaDict | None = None,
+    schema_overrides: SchemaDict | None = None,
+    infer_schema_files: int = 10,
+    missing_columns: MissingColumns = "raise",
+    extra_columns: ExtraColumns = "raise",
+    hive_partitioning: bool | None = None,
+    hive_schema: SchemaDict | None = None,
+    include_file_paths: str | None = None,
+    row_index_name: str | None = None,
+    row_index_offset: int = 0,
+    glob: bool = True,
+    storage_options: Mapping[str, Any] | None = None,
+    **unsupported: Any,
+) -> Dataset:
+    """Reads Parquet files from a path, folder, glob, list or `s3://` URL."""
+    _refuse("read_parquet", unsupported)
+    format = ParquetFormat(ColumnRules(missing_columns, extra_columns))
+    options = SchemaOptions(
+        schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
+    )
+    files = FileSource(Listing(source, glob, storage_options), format, options)
+    return _dataset(files, columns, row_index_name, row_index_offset)
+
+
+def read_ndjson(
+    source: Paths,
+    *,
+    encoding: str = "utf8",
+    schema: SchemaDict | None = None,
+    schema_overrides: SchemaDict | None = None,
+    infer_schema_length: int | None = 100,
+    infer_schema_files: int = 10,
+    ignore_errors: bool = False,
+    hive_partitioning: bool | None = None,
+    hive_schema: SchemaDict | None = None,
+    include_file_paths: str | None = None,
+    row_index_name: str | None = None,
+    row_index_offset: int = 0,
+    glob: bool = True,
+    storage_options: Mapping[str, Any] | None = None,
+    **unsupported: Any,
+) -> Dataset:
+    """Reads files of JSON lines, compressed or not, from a path, folder, glob, list or `s3://` URL."""
+    _refuse("read_ndjson", unsupported)
+    if infer_schema_length is not None:
+        check_count("read_ndjson", "infer_schema_length", infer_schema_length, least=1)
+    format = NdjsonFormat(Decoder(encoding), ignore_errors, infer_schema_length, is_guessed=schema is None)
+    options = SchemaOptions(
+        schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
+    )
+    files = FileSource(Listing(source, glob, storage_options), format, options)
+    return _dataset(files, None, row_index_name, row_index_offset)
+
+
+def from_polars(frame: pl.DataFrame | pl.LazyFrame | pl.Series) -> Dataset:
+    """The rows of a frame. It stays in this process, and executors get slices of it as they need them."""
+    if not isinstance(frame, pl.DataFrame | pl.LazyFrame | pl.Series):
+        raise PlanError(f"from_polars: needs a Polars frame, not {type(frame).__name__}.")
+    return _from_frame("from_polars", frame.collect() if isinstance(frame, pl.LazyFrame) else frame)
+
+
+def from_arrow(data: Any, **options: Any) -> Dataset:
+    """The rows of an Arrow table or batch. The options are those of `pl.from_arrow`."""
+    return _from_frame("from_arrow", pl.from_arrow(data, **options))
+
+
+def from_pandas(data: Any, **options: Any) -> Dataset:
+    """The rows of a pandas frame. The options are those of `pl.from_pandas`."""
+    return _from_frame("from_pandas", pl.from_pandas(data, **options))
+
+
+def range(n: int, blocks: int | None = None) -> Dataset:
+    """The numbers from 0 to `n` - 1, in one Int64 column named `id`."""
+    check_count("range", "n", n, least=0)
+    if blocks is not None:
+        check_count("range", "blocks", blocks, least=1)
+    return Dataset(Scan((), RangeSource(int(n), blocks and int(blocks))))
+
+
+def _from_frame(operator: str, data: pl.DataFrame | pl.Series) -> Dataset:
+    frame = data.to_frame() if isinstance(data, pl.Series) else data
+    if not frame.width:
+        raise PlanError(f"{operator}: the frame has no columns.")
+    for name, dtype in frame.schema.items():
+        if dtype == pl.Object:
+            raise PlanError(
+                f"{operator}: the column {name!r} holds Python objects. Convert it, for example to bytes."
+            )
+    return Dataset(Scan((), FrameSource(frame, f"{operator}({frame.height:,} rows)")))
+
+
+def _dataset(
+    source: FileSource,
+    columns: Sequence[str] | Sequence[int] | None,
+    index_name: str | None,
+    index_offset: int,
+) -> Dataset:
+    dataset = Dataset(Scan((), source))
+    if columns is not None:
+        dataset = dataset.select(pl.nth(c) if isinstance(c, int) else pl.col(c) for c in columns)
+    return dataset if index_name is None else dataset.with_row_index(index_name, index_offset)
+
+
+def _byte(option: str, value: str) -> bytes:
+    if len(value.encode()) != 1:
+        raise PlanError(f"read_csv: {option} must be a single byte, not {value!r}.")
+    return value.encode()
+
+
+def _refuse(operator: str, unsupported: Mapping[str, Any]) -> None:
+    for option in unsupported:
+        raise PlanError(
+            f"{operator}: the option {option} is not supported. {_INSTEAD.get(option, '')}".strip()
+        )

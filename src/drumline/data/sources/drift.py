@@ -1,0 +1,110 @@
+"""The rules by which files whose columns differ become one table."""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import polars as pl
+
+from drumline.errors import InputError, PlanError
+
+MissingColumns = Literal["insert", "raise"]
+ExtraColumns = Literal["ignore", "raise"]
+_TIME_UNITS = ["ms", "us", "ns"]
+
+
+@dataclass(frozen=True)
+class ColumnRules:
+    """Columns are matched by name, so their order never matters."""
+
+    missing: MissingColumns
+    extra: ExtraColumns
+
+    def __post_init__(self) -> None:
+        if self.missing not in ("insert", "raise") or self.extra not in ("ignore", "raise"):
+            raise PlanError(
+                "missing_columns must be 'insert' or 'raise', and extra_columns 'ignore' or 'raise'."
+            )
+
+    def complaint(self, found: Collection[str], expected: Collection[str]) -> str | None:
+        missing = [name for name in expected if name not in found]
+        extra = [name for name in found if name not in expected]
+        if missing and extra and (self.missing == "raise" or len(missing) == len(expected)):
+            return (
+                f"it has the columns {_few(extra)} in place of {_few(missing)}. Read it apart, or pass "
+                "missing_columns='insert' and extra_columns='ignore'."
+            )
+        if missing and self.missing == "raise":
+            return f"it lacks the columns {_few(missing)}. To fill them with nulls, pass missing_columns='insert'."
+        if extra and self.extra == "raise":
+            return (
+                f"it has the further columns {_few(extra)}. Name all columns in schema=, with "
+                "missing_columns='insert', or leave these out with extra_columns='ignore'."
+            )
+        return None
+
+    def merge(self, samples: Mapping[str, Mapping[str, Any]]) -> dict[str, Any]:
+        """One schema for the sampled files."""
+        merged: dict[str, Any] = {}
+        origins: dict[str, str] = {}
+        for path, sample in samples.items():
+            grows = not merged or (self.missing == "insert" and self.extra == "raise")
+            if not grows and (complaint := self.complaint(sample, merged)):
+                raise InputError(f"{path}: compared with {next(iter(samples))}, {complaint}")
+            for name, dtype in sample.items():
+                if name not in merged and not grows:
+                    continue
+                if (wider := widen(merged.get(name, pl.Null), dtype)) is None:
+                    raise InputError(
+                        f"{path}: the column {name!r} is {dtype}, but it is {merged[name]} in {origins[name]}. "
+                        "Choose its type with schema_overrides=, or read the files apart and use dl.concat."
+                    )
+                if wider != merged.get(name):
+                    merged[name], origins[name] = wider, path
+        return merged
+
+
+def widen(one: Any, other: Any) -> Any:
+    """The type that holds the values of both, or None."""
+    if one == other or other == pl.Null:
+        return one
+    if one == pl.Null:
+        return other
+    if isinstance(one, pl.List) and isinstance(other, pl.List):
+        inner = widen(one.inner, other.inner)
+        return None if inner is None else pl.List(inner)
+    if isinstance(one, pl.Struct) and isinstance(other, pl.Struct):
+        ours, theirs = one.to_schema(), other.to_schema()
+        fields = {
+            name: widen(ours.get(name, pl.Null), theirs.get(name, pl.Null)) for name in {**ours, **theirs}
+        }
+        return None if any(dtype is None for dtype in fields.values()) else pl.Struct(fields)
+    if isinstance(one, pl.Datetime) and isinstance(other, pl.Datetime) and one.time_zone == other.time_zone:
+        return max(one, other, key=lambda dtype: _TIME_UNITS.index(dtype.time_unit))
+    if isinstance(one, pl.Duration) and isinstance(other, pl.Duration):
+        return max(one, other, key=lambda dtype: _TIME_UNITS.index(dtype.time_unit))
+    if all(dtype.base_type() in (pl.String, pl.Categorical, pl.Enum) for dtype in (one, other)):
+        return pl.String()
+    if one.is_numeric() and other.is_numeric() and one.is_decimal() == other.is_decimal():
+        both = [pl.DataFrame(schema={"value": dtype}) for dtype in (one, other)]
+        return pl.concat(both, how="vertical_relaxed").dtypes[0]
+    return None
+
+
+def convert(column: pl.Series, dtype: Any) -> pl.Series | None:
+    """The same values in the dataset's type, or None if any would change."""
+    if column.null_count() == len(column):
+        return pl.repeat(None, len(column), dtype=dtype, eager=True).alias(column.name)
+    if widen(column.dtype, dtype) is None and dtype != pl.String:
+        return None
+    try:
+        converted = column.cast(dtype)
+        is_exact = dtype == pl.String or converted.cast(column.dtype).equals(column)
+    except pl.exceptions.PolarsError:
+        return None
+    return converted if is_exact else None
+
+
+def _few(names: list[str]) -> str:
+    shown = ", ".join(repr(name[:60]) for name in names[:8])
+    return shown if len(names) <= 8 else f"{shown} and {len(names) - 8} more"

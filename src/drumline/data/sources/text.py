@@ -1,0 +1,266 @@
+"""Text files as UTF-8 records: decompressed, decoded, cut into chunks, and with line numbers for errors."""
+
+import bz2
+import codecs
+import gzip
+import io
+import lzma
+import re
+import zipfile
+import zlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from itertools import groupby
+from typing import Any, Generic, NamedTuple, TypeVar
+
+import polars as pl
+
+from drumline.data.sources.source import FRAME_BYTES
+from drumline.data.sources.storage import BUFFER_BYTES, File, Storage, is_hidden
+from drumline.errors import InputError, PlanError
+
+MAX_RECORD_BYTES = 32 << 20
+_BZIP2 = re.compile(rb"BZh[1-9](1AY&SY|\x17rE8P\x90)")
+_DAMAGE = (OSError, EOFError, zlib.error, lzma.LZMAError, zipfile.BadZipFile)
+L = TypeVar("L")
+
+
+class RecordError(Exception):
+    """A record that cannot be read, by its offset in the bytes that were being looked at."""
+
+    def __init__(self, offset: int, cause: str) -> None:
+        self.offset, self.cause = offset, cause
+
+
+@dataclass(frozen=True)
+class Lines:
+    """Records that each take one line."""
+
+    eol: bytes = b"\n"
+
+    def first_end(self, data: bytes, start: int) -> int:
+        """Where the record that begins at `start` ends, or 0 if not within `data`."""
+        return data.find(self.eol, start) + 1
+
+    def last_end(self, data: bytes) -> int:
+        """Where the last whole record ends, or 0."""
+        return data.rfind(self.eol) + 1
+
+    def unending(self) -> str:
+        return f"this record is longer than the limit of {MAX_RECORD_BYTES >> 20} MB."
+
+
+class Text:
+    """A reader of whole records. Offsets count bytes of UTF-8."""
+
+    def __init__(self, stream: Any, is_plain: bool) -> None:
+        self.is_plain = is_plain  # Offsets are those of the file, so that it can be read from the middle.
+        self._stream = stream
+        self._buffer: bytes = stream.read(BUFFER_BYTES)
+        self.offset = self._used = 3 if self._buffer.startswith(codecs.BOM_UTF8) else 0
+
+    def seek(self, offset: int) -> None:
+        if offset != self.offset:
+            self._stream.seek(offset)
+            self._buffer, self._used, self.offset = b"", 0, offset
+
+    def read_at(self, offset: int, size: int) -> bytes:
+        """Reading in order goes on only after a `seek`."""
+        self._stream.seek(offset)
+        self._buffer, self._used, self.offset = b"", 0, -1
+        data: bytes = self._stream.read(size)
+        return data
+
+    def next_line(self, offset: int, eol: bytes) -> int:
+        """Just after the first line end at or after `offset`, or the end of the file."""
+        while block := self.read_at(offset, 4096):
+            if (found := block.find(eol)) >= 0:
+                return offset + found + 1
+            offset += len(block)
+        return offset
+
+    def record(self, syntax: Lines) -> bytes:
+        """The next record with its line end, or nothing at the end."""
+        while not (end := syntax.first_end(self._buffer, self._used)):
+            if len(self._buffer) - self._used > MAX_RECORD_BYTES:
+                raise RecordError(self.offset, syntax.unending())
+            if not (more := self._stream.read(max(BUFFER_BYTES, len(self._buffer) - self._used))):
+                end = len(self._buffer)
+                break
+            self._buffer, self._used = self._buffer[self._used :] + more, 0
+        record = self._buffer[self._used : end]
+        self._used, self.offset = end, self.offset + len(record)
+        return record
+
+    def unread(self, record: bytes) -> None:
+        """Takes back the last `record`."""
+        self._used -= len(record)
+        self.offset -= len(record)
+
+    def chunks(self, syntax: Lines, stop: int | None, size: int = FRAME_BYTES) -> Iterator[tuple[int, bytes]]:
+        """The rest, or all before `stop`, as runs of records with their offsets. Each ends with a line end."""
+        offset, held = self.offset, self._buffer[self._used :]
+        while True:
+            wanted = size if stop is None else min(size, stop - offset - len(held))
+            more = self._stream.read(wanted) if wanted > 0 else b""
+            if len(more) < size:
+                data = held + more if stop is None else (held + more)[: max(0, stop - offset)]
+                break
+            data = held + more
+            del more
+            end = syntax.last_end(data)
+            data, held = data[:end], data[end:]
+            if data:
+                yield offset, data
+            elif len(held) > MAX_RECORD_BYTES:
+                raise RecordError(offset, syntax.unending())
+            offset += end
+        if data:
+            yield offset, data if data.endswith(syntax.eol) else data + syntax.eol
+
+
+class Chunk(NamedTuple, Generic[L]):
+    file: File
+    offset: int
+    data: bytes
+    layout: L  # Chunks with equal layouts can be parsed as one.
+
+
+@dataclass(frozen=True)
+class Decoder:
+    """Opens text files, and puts the file and line into their errors."""
+
+    encoding: str = "utf8"
+    eol: bytes = b"\n"
+
+    def __post_init__(self) -> None:
+        try:
+            codecs.lookup(self.encoding.removesuffix("-lossy"))
+        except LookupError:
+            raise PlanError(f"There is no encoding {self.encoding!r}.") from None
+
+    @property
+    def is_lossy(self) -> bool:
+        return self.encoding.endswith("-lossy")
+
+    @contextmanager
+    def open(self, storage: Storage, file: File) -> Iterator[Text]:
+        try:
+            with storage.open(file) as raw, ExitStack() as stack:
+                stream = _decompressed(raw, file, stack)
+                name = self.encoding.removesuffix("-lossy")
+                if codecs.lookup(name).name not in ("utf-8", "utf-8-sig"):
+                    errors = "replace" if self.is_lossy else "strict"
+                    stream = _Utf8(stack.enter_context(io.TextIOWrapper(stream, name, errors, newline="")))
+                yield Text(stream, is_plain=stream is raw)
+        except RecordError as error:
+            raise self.locate(storage, file, error.offset, error.cause) from None
+        except UnicodeError as error:
+            raise InputError(
+                f"{file.path}: it is not {self.encoding} text ({error}). Set encoding=."
+            ) from None
+        except _DAMAGE as error:
+            raise InputError(f"{file.path}: it is truncated or damaged: {error}.") from None
+
+    def locate(self, storage: Storage, file: File, offset: int, cause: str) -> InputError:
+        with self.open(storage, file) as text:
+            line = 1 + sum(data.count(self.eol) for _, data in text.chunks(_Bytes(b""), offset))
+        return InputError(f"{file.path}, line {line}: {cause}")
+
+    def parse(
+        self, storage: Storage, chunks: Iterable[Chunk[L]], parse: Callable[[bytes, L], pl.DataFrame]
+    ) -> Iterator[pl.DataFrame]:
+        """Parses tiny files together, since each call into Polars has a fixed cost."""
+        for batch in _batches(chunks):
+            try:
+                yield parse(b"".join(chunk.data for chunk in batch), batch[0].layout)
+            except RecordError as error:
+                offset = error.offset
+                for chunk in batch:
+                    if offset < len(chunk.data):
+                        break
+                    offset -= len(chunk.data)
+                raise self.locate(storage, chunk.file, chunk.offset + offset, error.cause) from None
+
+
+def first_failure(data: bytes, ends: Sequence[int], parse: Callable[[bytes], object]) -> tuple[int, str]:
+    """The index of the first record that Polars cannot parse, and its complaint. All of `data` fails."""
+    good, bad, complaint = 0, len(ends), ""
+    count = bad
+    while good < bad:
+        try:
+            parse(data[: ends[count - 1]])
+            good = count
+        except pl.exceptions.PolarsError as error:
+            bad, complaint = count - 1, str(error)
+        count = (good + bad + 1) // 2
+    return min(good, len(ends) - 1), complaint.split("\n\n")[0][:400]
+
+
+def check_utf8(data: bytes, start: int, stop: int) -> None:
+    try:
+        data[start:stop].decode()
+    except UnicodeDecodeError as error:
+        raise RecordError(
+            start + error.start,
+            f"the byte {error.object[error.start]:#x} is not UTF-8 text. Set encoding=, for example to "
+            "'windows-1252' or 'utf-16'.",
+        ) from None
+
+
+class _Bytes(Lines):
+    def last_end(self, data: bytes) -> int:
+        return len(data)
+
+
+class _Utf8:
+    def __init__(self, text: io.TextIOWrapper) -> None:
+        self._text = text
+
+    def read(self, size: int) -> bytes:
+        return self._text.read(size).encode()
+
+
+def _batches(chunks: Iterable[Chunk[L]]) -> Iterator[list[Chunk[L]]]:
+    for _, run in groupby(chunks, lambda chunk: chunk.layout):
+        batch, size = [], 0
+        for chunk in run:
+            batch.append(chunk)
+            size += len(chunk.data)
+            if size >= FRAME_BYTES // 2:
+                yield batch
+                batch, size = [], 0
+        if batch:
+            yield batch
+
+
+def _decompressed(raw: io.BufferedReader, file: File, stack: ExitStack) -> Any:
+    head = raw.peek(10)[:10]
+    if head.startswith(b"\x1f\x8b"):
+        return stack.enter_context(gzip.open(raw))
+    if head.startswith(b"\x28\xb5\x2f\xfd"):
+        import pyarrow
+
+        return stack.enter_context(pyarrow.CompressedInputStream(raw, "zstd"))
+    if _BZIP2.match(head):
+        return stack.enter_context(bz2.open(raw))
+    if head.startswith(b"\xfd7zXZ\x00"):
+        return stack.enter_context(lzma.open(raw))
+    if head.startswith(b"PK\x03\x04"):
+        archive = stack.enter_context(zipfile.ZipFile(raw))
+        names = [
+            name
+            for name in archive.namelist()
+            if not any(map(is_hidden, name.split("/"))) and name[-1] != "/"
+        ]
+        if len(names) != 1:
+            raise InputError(
+                f"{file.path}: it is a zip archive or workbook of {len(names)} files. Unpack or export it."
+            )
+        return stack.enter_context(archive.open(names[0]))
+    if head.startswith(b"PAR1\x15"):
+        raise InputError(
+            f"{file.path}: it is a Parquet file. Use dl.read_parquet, or a glob that leaves it out."
+        )
+    return raw
