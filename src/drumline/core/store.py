@@ -25,6 +25,7 @@ from drumline.wire.store_messages import Keep, ObjectInfo, Range
 # Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
 Buffer: TypeAlias = Any
 
+OPEN_TIMEOUT_S = 15.0  # `close` cannot interrupt a connection that is still being made.
 FULL_DISK_PATIENCE_S = 20.0
 FULL_DISK_RETRY_S = 0.25
 REMOTE_CHUNK_BYTES = 4 * 2**20
@@ -55,9 +56,11 @@ class _Pins:
     """The connection that owns this process's pins. Views keep it open after their store is closed."""
 
     def __init__(self, node: NodeInfo, key: bytes, caller: Caller) -> None:
-        self._channel, self._pid = Channel.open(node.address, key, timeout_s=None), os.getpid()
+        self._channel, self._pid = Channel.open(node.address, key, OPEN_TIMEOUT_S), os.getpid()
         weakref.finalize(self, self._channel.close).atexit = False
+        self._channel.sock.settimeout(OPEN_TIMEOUT_S)
         arena = self._channel.call(m.OpenStore(caller))
+        self._channel.sock.settimeout(None)
         self.client, self.arena_fd = arena.client, None
         with contextlib.suppress(OSError):
             if arena.label in os.readlink(arena.path):
@@ -205,7 +208,7 @@ class Store:
         try:
             channel = self._idle.pop()
         except IndexError:
-            channel = Channel.open(self._node.address, self._key, timeout_s=None)
+            channel = Channel.open(self._node.address, self._key, OPEN_TIMEOUT_S)
         self._busy.add(channel)
         return channel
 
