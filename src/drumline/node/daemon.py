@@ -107,6 +107,7 @@ class Node:
         finally:
             await self._processes.kill_all()
             self._store.close()
+            self._folder.clear_scratch()
 
     def registration(self) -> Register:
         self._last_assignment = (-1, -1)

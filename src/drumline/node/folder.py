@@ -38,8 +38,11 @@ class NodeFolder:
         except BlockingIOError:
             raise Error(f"another node is running in {path}") from None
         self.allegiance = self._read_allegiance()
-        shutil.rmtree(self._scratch, ignore_errors=True)
         self._jobs_with_scratch: set[str] = set()
+        self.clear_scratch()
+
+    def clear_scratch(self) -> None:
+        shutil.rmtree(self._scratch, ignore_errors=True)
 
     def scratch_of(self, job: str) -> Path:
         self._jobs_with_scratch.add(job)
