@@ -5,7 +5,7 @@ import sys
 import typer
 
 from drumline import __version__
-from drumline.cli import cluster, status
+from drumline.cli import checkpoints, cluster, dashboard, demo, hosts, jobs, status
 from drumline.cli.common import Dir
 from drumline.cli.output import printable
 from drumline.errors import Error
@@ -33,8 +33,23 @@ def _common_options(
     pass
 
 
-for _command in (cluster.up, cluster.down, status.status):
+for _command in (
+    *(demo.demo, cluster.up, cluster.down, status.status, dashboard.dashboard),
+    *(jobs.submit, jobs.jobs, jobs.logs, jobs.cancel, jobs.events),
+    *(hosts.controller, hosts.node, hosts.token, cluster.remove_node),
+):
     app.command()(_command)
+
+_checkpoints = typer.Typer(no_args_is_help=True)
+app.add_typer(_checkpoints, name="checkpoints", help="List, export and delete saved checkpoints.")
+_checkpoints.command("list")(checkpoints.list_checkpoints)
+_checkpoints.command()(checkpoints.export)
+_checkpoints.command()(checkpoints.delete)
+
+
+@_checkpoints.callback()
+def _checkpoint_options(dir: Dir = None) -> None:
+    pass
 
 
 def main() -> None:

@@ -47,6 +47,8 @@ def down(dir: Dir = None) -> None:
     """Stop all of the cluster's processes. Checkpoints stay."""
     folder = ClusterFolder(dir)
     if not folder.shape_file.exists():
+        if folder.address_file.exists():
+            raise LaunchError(f"`drumline up` did not start what runs in {folder.path}: stop it with SIGTERM")
         print(f"There is no cluster in {folder.path}.")
     elif LocalCluster(folder).down():
         print(f"The cluster in {folder.path} is stopped.")

@@ -50,13 +50,13 @@ class Client:
     leader: LeaderLink
     nodes: ConnectionPool
 
-    async def ask(self, request: Request[R]) -> R:
+    async def ask(self, request: Request[R], patience_s: float = PATIENCE_S) -> R:
         # The link's own patience does not cover a leader that falls silent after it was found.
         try:
-            async with asyncio.timeout(PATIENCE_S + 1):
-                return await self.leader.call(request, PATIENCE_S)
+            async with asyncio.timeout(patience_s + 1):
+                return await self.leader.call(request, patience_s)
         except TimeoutError:
-            raise ClusterUnavailableError(f"the controller did not answer in {PATIENCE_S:.0f} s") from None
+            raise ClusterUnavailableError(f"the controller did not answer in {patience_s:.0f} s") from None
 
 
 @contextlib.asynccontextmanager

@@ -36,6 +36,7 @@ def status(json: Json = False, dir: Dir = None) -> None:
         elif seen.controllers or any(node.state == "alive" for node in seen.nodes):
             _show(seen)
         raise
+    current.nodes.sort(key=lambda node: (len(node.id), node.id))  # So that n2 comes before n10.
     if json:
         print_json(current)
     else:
@@ -119,11 +120,13 @@ def show_jobs(jobs: Sequence[JobStatus], title: str | None = None) -> None:
             job.node,
             max(len(job.attempt_nodes) - 1, 0),
             job.exit_code,
-            job.waiting_for,
+            job.waiting_for or (job.error if job.exit_code is None else None),
         )
         for job in jobs
     ]
-    print_table(["job", "name", "state", "node", "restarts", "exit", "waiting for"], rows, title)
+    print_table(
+        ["job", "name", "state", "node", "restarts", "exit", "waiting for, or why it ended"], rows, title
+    )
 
 
 def _show_stages(jobs: Sequence[JobStatus]) -> None:

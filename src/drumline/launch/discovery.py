@@ -28,6 +28,10 @@ def parse_addresses(text: str) -> list[str]:
     return addresses
 
 
+def given_token() -> str:
+    return os.environ.get("DRUMLINE_TOKEN", "").strip()
+
+
 def find_cluster(dir: Path | None = None) -> Endpoint | None:
     """Look in `dir`, else at $DRUMLINE_ADDRESS, else in $DRUMLINE_DIR, else in the default folder.
 
@@ -35,10 +39,14 @@ def find_cluster(dir: Path | None = None) -> Endpoint | None:
     """
     try:
         if dir is None and (address := os.environ.get("DRUMLINE_ADDRESS")):
-            if not (token := os.environ.get("DRUMLINE_TOKEN", "").strip()):
+            if not (token := given_token()):
                 raise LaunchError("DRUMLINE_ADDRESS is set, so DRUMLINE_TOKEN must hold the cluster's token")
             return Endpoint(parse_addresses(address), token)
         folder = ClusterFolder(dir)
+        if folder.address_file.exists() and not folder.shape_file.exists():
+            return Endpoint(
+                parse_addresses(folder.address_file.read_text()), given_token() or folder.read_token()
+            )
         named = dir is not None or os.environ.get("DRUMLINE_DIR")
         if not named and (not folder.shape_file.exists() or folder.stopped_marker.exists()):
             return None

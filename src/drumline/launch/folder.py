@@ -56,6 +56,7 @@ class ClusterFolder:
         self.path = Path(path or os.environ.get("DRUMLINE_DIR") or DEFAULT_DIR).expanduser().absolute()
         self.token_file = self.path / "token"
         self.shape_file = self.path / "cluster.json"
+        self.address_file = self.path / "address"  # In place of the shape, on one host of many.
         self.stopped_marker = self.path / "stopped"  # Tells `drumline down` from a crash.
 
     def disk(self, id: str) -> Path:
@@ -74,8 +75,7 @@ class ClusterFolder:
     def locked(self) -> Iterator[None]:
         """Make the folder if need be, and keep out any other `up` or `down`."""
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for name in ("controllers", "nodes", "logs", "run"):
-            (self.path / name).mkdir(mode=0o700, exist_ok=True)
+        (self.path / "run").mkdir(mode=0o700, exist_ok=True)
         with open(self.path / "run" / "lock", "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             yield

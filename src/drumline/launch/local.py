@@ -61,6 +61,10 @@ class LocalCluster:
         """Start whichever processes are down, on what is left of their disks, and wait until they serve."""
         with self.folder.locked():
             running, before = self.running(), self.folder.read_shape()
+            if not before and self.folder.address_file.exists():
+                raise LaunchError(
+                    f"{self.folder.path} is part of a cluster that spans hosts: use another --dir"
+                )
             shape = self._reshape(before, wishes, running) if before else _new_shape(wishes)
             if len(shape.controllers) > 1:
                 find_etcd()
@@ -154,7 +158,8 @@ class LocalCluster:
     def _start(
         self, config: ControllerConfig | NodeConfig, environment: dict[str, str], fds: list[int]
     ) -> Daemon:
-        self.folder.disk(config.id).mkdir(mode=0o700, exist_ok=True)
+        for folder in (self.folder.disk(config.id), self.folder.log_file(config.id).parent):
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.folder.config_file(config.id).write_bytes(msgspec.json.encode(config))
         with open(self.folder.log_file(config.id), "ab") as log:
             self.started[config.id] = child = subprocess.Popen(

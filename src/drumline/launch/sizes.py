@@ -8,7 +8,7 @@ from drumline.errors import Error
 
 UNITS = {"": 1, "k": 2**10, "m": 2**20, "g": 2**30, "t": 2**40}
 MIN_STORE_BYTES = 16 * 2**20
-MAX_DEFAULT_STORE_BYTES = 4 * 2**30
+MAX_DEFAULT_STORE_BYTES = 32 * 2**30
 STORES_SHARE_OF_MEMORY = 0.3
 
 

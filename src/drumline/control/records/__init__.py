@@ -27,6 +27,8 @@ __all__ = [
 
 async def open_records(id: str, dir: Path | str, peers: Sequence[Peer], host: str, token: str) -> Records:
     """Open this controller's records. `peers` lists all controllers, this one too, or none if it is alone."""
+    if Path(dir, "records.sqlite" if peers else "etcd").exists():
+        raise RecordsError(f"the records in {dir} are those of {'a lone controller' if peers else 'three'}")
     # Each is imported only when used: the launcher imports this package for `Peer` alone.
     if peers:
         from drumline.control.records.etcd.records import EtcdRecords

@@ -57,7 +57,7 @@ def _records(segment: bytes) -> Iterator[bytes]:
 
 def _fields(message: bytes, at: int = 0) -> dict[int, int]:
     """Return the number fields, up to the first field of bytes. For that one, return where it begins."""
-    fields = {}
+    fields: dict[int, int] = {}
     while at < len(message):
         tag, at = _varint(message, at)
         value, at = _varint(message, at)

@@ -1,0 +1,72 @@
+"""Packs a program with the modules beside it."""
+
+import io
+import os
+import re
+import zipfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from drumline.errors import InputError
+
+MAX_BYTES = 64 * 2**20
+MAX_FILES = 10_000
+
+
+def pack(script: Path, extras: Sequence[Path]) -> bytes:
+    """Return a zip file of the script, its modules and the extras, by their paths below its folder."""
+    if not script.is_file():
+        raise InputError(f"there is no program at {script}")
+    root, buffer, total = script.parent, io.BytesIO(), 0
+    with zipfile.ZipFile(buffer, "w", zipfile.ZIP_DEFLATED, strict_timestamps=False) as archive:
+        for path in _files(script, extras):
+            if (name := path.relative_to(root).as_posix()) in archive.NameToInfo:
+                continue
+            total += path.stat().st_size
+            if total > MAX_BYTES or len(archive.filelist) == MAX_FILES:
+                raise InputError(
+                    f"the program and its files in {root} pass the limit of {MAX_BYTES // 2**20} MB or "
+                    f"{MAX_FILES:,} files at {name}: give it a folder of its own, and read data by its path"
+                )
+            archive.write(path, name)
+    return buffer.getvalue()
+
+
+def _files(script: Path, extras: Sequence[Path]) -> Iterator[Path]:
+    root = script.parent
+    for extra in extras:
+        path = Path(os.path.abspath(extra))
+        path = path.parent.resolve() / path.name
+        if not path.exists() or not path.is_relative_to(root):
+            raise InputError(f"cannot include {extra}: it must be a file or folder inside {root}")
+        yield from _walk(path) if path.is_dir() else [path]
+
+    # A folder without __init__.py may be a package or a million data files, so it needs an import naming it.
+    folders = {path.name: path for path in root.iterdir() if path.name.isidentifier() and os.path.isdir(path)}
+    wanted = {name for name, path in folders.items() if os.path.exists(path / "__init__.py")}
+    sources = [script, *(path for path in sorted(root.glob("*.py")) if _is_readable(path))]
+    while sources:
+        yield (source := sources.pop(0))
+        wanted |= _words_of_imports(source)
+        for name in sorted(wanted & folders.keys()):
+            sources += (path for path in _walk(folders.pop(name)) if path.suffix == ".py")
+
+
+def _words_of_imports(source: Path) -> set[str]:
+    lines = re.findall(r"^.*import.*", source.read_text(errors="replace"), re.MULTILINE)
+    return set(re.findall(r"\w+", " ".join(lines)))
+
+
+def _is_readable(path: Path) -> bool:
+    return path.is_file() and os.access(path, os.R_OK)
+
+
+def _walk(folder: Path) -> Iterator[Path]:
+    visited = set()
+    for parent, children, names in os.walk(folder, followlinks=True):
+        if (real := os.path.realpath(parent)) in visited or "pyvenv.cfg" in names:
+            children.clear()
+            continue
+        visited.add(real)
+        children[:] = sorted(name for name in children if not name.startswith(".") and name != "__pycache__")
+        yield from (path for name in sorted(names) if _is_readable(path := Path(parent, name)))

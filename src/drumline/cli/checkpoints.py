@@ -1,0 +1,125 @@
+"""Commands that list checkpoints, take them out of the cluster, and delete them."""
+
+import os
+import pickle
+import sys
+import zipfile
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Annotated, Any, BinaryIO
+
+from typer import Argument, Option
+
+from drumline.cli.common import Dir, Json, ask, endpoint_of
+from drumline.cli.output import print_json, print_table, printable
+from drumline.errors import Error
+from drumline.wire.control_messages import DeleteCheckpoint
+from drumline.wire.status_messages import GangStatus, GetStatus
+
+Name = Annotated[str, Argument(metavar="NAME", help="A run's name, or its id.")]
+State = Mapping[str, Any]
+FIELDS = ("run", "name", "job", "state", "saved_step", "saved_on")
+
+
+def _saved_runs(dir: Path | None) -> list[GangStatus]:
+    return [gang for gang in ask(dir, GetStatus()).gangs if gang.saved_step is not None]
+
+
+def list_checkpoints(json: Json = False, dir: Dir = None) -> None:
+    """List each run's newest saved checkpoint."""
+    runs = _saved_runs(dir)
+    if json:
+        print_json([{field: getattr(run, field) for field in FIELDS} for run in runs])
+    elif runs:
+        rows = [
+            (r.run, r.name, r.job, r.state, r.saved_step, ",".join(r.saved_on) or "no live node")
+            for r in runs
+        ]
+        print_table(["run", "name", "job", "state", "step", "saved on"], rows)
+    else:
+        print("No checkpoint is saved.")
+
+
+def delete(name: Name, dir: Dir = None) -> None:
+    """Delete an ended run's checkpoint from every node."""
+    matches = [run.run for run in _saved_runs(dir) if name in (run.run, run.name)]
+    if not matches:
+        raise Error(f"there is no saved checkpoint named {name!r}: `drumline checkpoints list` shows them")
+    if len(matches) > 1:
+        raise Error(f"{name!r} could mean any of the runs {', '.join(matches)}: give one of these ids")
+    ask(dir, DeleteCheckpoint(matches[0]))
+    print(f"Deleted the checkpoint of {matches[0]}.")
+
+
+def export(
+    name: Name,
+    file: Annotated[
+        Path, Argument(metavar="FILE", help="Ends in .npz, .pt or .pkl, which picks the format.")
+    ],
+    overwrite: Annotated[bool, Option("--overwrite", help="Replace the file if it exists.")] = False,
+    dir: Dir = None,
+) -> None:
+    """Write rank 0's tracked state from the newest saved checkpoint to a file."""
+    if file.suffix not in WRITERS:
+        raise Error(f"cannot tell the format of {file}: end its name in .npz, .pt or .pkl")
+    if file.exists() and not overwrite:
+        raise Error(f"{file} exists: pass --overwrite to replace it")
+    if not file.parent.is_dir():
+        raise Error(f"there is no folder {file.parent}")
+    endpoint = endpoint_of(dir)
+    os.environ.pop("DRUMLINE_JOB", None)  # Or, run by a submitted program, this would pass for it.
+    os.environ.update(DRUMLINE_ADDRESS=",".join(endpoint.addresses), DRUMLINE_TOKEN=endpoint.token)
+    from drumline.gang.api import load_checkpoint  # Loads NumPy and Polars, which other commands do without.
+
+    sys.path.append(os.getcwd())
+    draft = file.with_name(f".{file.name}.{os.getpid()}")
+    try:
+        checkpoint = load_checkpoint(name)
+        with open(draft, "wb") as output:
+            WRITERS[file.suffix](checkpoint.state, output)
+            output.flush()
+            os.fsync(output.fileno())
+        draft.replace(file)
+    except ModuleNotFoundError as error:
+        raise Error(f"exporting needs the module {error.name}: install it, or run this beside it") from None
+    finally:
+        draft.unlink(missing_ok=True)
+    print(printable(f"Wrote step {checkpoint.step} of {name} to {file}."))
+
+
+def _write_npz(state: State, output: BinaryIO) -> None:
+    import numpy as np
+
+    # Not `np.savez`, which would take a tracked object named "file" for its own argument.
+    with zipfile.ZipFile(output, "w") as archive:
+        for name, value in _leaves(state, ""):
+            try:
+                if f"{name}.npy" in archive.NameToInfo:
+                    raise ValueError("two values have that name")
+                with archive.open(f"{name}.npy", "w", force_zip64=True) as member:
+                    np.save(member, np.asarray(value), allow_pickle=False)
+            except (ValueError, TypeError, RuntimeError) as error:
+                raise Error(f"{name!r} does not fit in a .npz file ({error}): export to .pkl") from None
+
+
+def _leaves(value: Any, name: str) -> Iterator[tuple[str, Any]]:
+    if isinstance(value, list | tuple) and not all(isinstance(item, int | float) for item in value):
+        value = dict(enumerate(value))
+    if not isinstance(value, Mapping):
+        yield name, value
+        return
+    for key, item in value.items():
+        yield from _leaves(item, f"{name}/{key}" if name else key)
+
+
+def _write_torch(state: State, output: BinaryIO) -> None:
+    import torch
+
+    torch.save(state, output)
+
+
+WRITERS: dict[str, Callable[[State, BinaryIO], None]] = {
+    ".npz": _write_npz,
+    ".pt": _write_torch,
+    ".pkl": pickle.dump,
+}

@@ -1,0 +1,61 @@
+"""A submitted job's output, read from the node of each attempt in turn."""
+
+import asyncio
+from collections.abc import Callable
+
+from drumline.cli.common import Client
+from drumline.cli.output import note
+from drumline.errors import Error
+from drumline.wire.leader import PATIENCE_S
+from drumline.wire.node_messages import ReadLog
+from drumline.wire.nouns import Caller
+from drumline.wire.status_messages import GetStatus, JobStatus, Status
+
+POLL_INTERVAL_S = 0.1
+NODE_SILENCE_S = 3.0
+LAST_READ_TRIES = 3
+
+
+def find_job(status: Status, id: str) -> JobStatus:
+    for job in status.jobs:
+        if job.id == id:
+            return job
+    raise Error(f"there is no job {id!r}: `drumline jobs` lists them")
+
+
+async def relay_output(
+    client: Client, id: str, write: Callable[[int, bytes], None], follow: bool
+) -> JobStatus:
+    """Pass on each attempt's output once, so far or until the job ends. Returns the job as last seen."""
+    attempt = offset = failures = 0
+    while True:
+        # Read before the log, so that the log of an attempt that is over by then is whole.
+        status = await client.ask(GetStatus(), PATIENCE_S) if follow else await client.ask(GetStatus())
+        job = find_job(status, id)
+        is_last_read = not follow or job.state != "running" or job.attempt > attempt
+        if attempt < len(job.attempt_nodes):
+            node = job.attempt_nodes[attempt]
+            address = next((n.address for n in status.nodes if n.id == node and n.state == "alive"), None)
+            while chunk := address and await _read(client, address, ReadLog(Caller(id, attempt), offset)):
+                write(attempt, chunk)
+                offset += len(chunk)
+            if chunk is None and is_last_read:
+                if address and (failures := failures + 1) < LAST_READ_TRIES:
+                    continue
+                note(f"drumline: {node} is out of reach, so output of attempt {attempt} may be missing")
+        if is_last_read and attempt >= job.attempt:
+            return job
+        if is_last_read:
+            attempt, offset, failures = attempt + 1, 0, 0
+            note(f"drumline: job {id} was started again, as attempt {attempt}")
+        else:
+            await asyncio.sleep(POLL_INTERVAL_S * (1 + len(status.nodes) / 100))
+
+
+async def _read(client: Client, address: str, request: ReadLog) -> bytes | None:
+    try:
+        async with asyncio.timeout(NODE_SILENCE_S):
+            return await client.nodes.call(address, request)
+    except (ConnectionError, TimeoutError):
+        client.nodes.drop(address)
+        return None

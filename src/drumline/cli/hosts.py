@@ -1,0 +1,52 @@
+"""Commands for a cluster that spans hosts."""
+
+from typing import Annotated
+
+from typer import Option
+
+from drumline.cli.cluster import Memory, Slots
+from drumline.cli.common import Dir
+from drumline.launch import hosts
+from drumline.launch.folder import ClusterFolder
+from drumline.launch.local import Wishes
+
+Listen = Annotated[str | None, Option(metavar="IP", help="Listen here, if not where others reach this host.")]
+
+
+def controller(
+    address: Annotated[
+        str,
+        Option(metavar="HOST:PORT", help="Where others reach it. With --peers it takes three more ports."),
+    ] = "127.0.0.1:7450",
+    peers: Annotated[
+        str | None, Option(metavar="A,B,C", help="All three controllers' addresses, if it is not alone.")
+    ] = None,
+    listen: Listen = None,
+    dir: Dir = None,
+) -> None:
+    """Run one controller of a cluster that spans hosts, in the foreground."""
+    hosts.become_controller(ClusterFolder(dir), address, peers, listen)
+
+
+def node(
+    controllers: Annotated[
+        str, Option(metavar="A,B,C", envvar="DRUMLINE_ADDRESS", help="Every controller's HOST:PORT.")
+    ],
+    slots: Slots = None,
+    memory: Memory = None,
+    id: Annotated[str | None, Option(help="Its name, unique in the cluster.")] = None,
+    host: Annotated[
+        str | None, Option(help="Where others reach it.  [default: its address towards the controllers]")
+    ] = None,
+    listen: Listen = None,
+    dir: Dir = None,
+) -> None:
+    """Run one node of a cluster that spans hosts, in the foreground."""
+    hosts.become_node(ClusterFolder(dir), controllers, Wishes(slots=slots, memory=memory), id, host, listen)
+
+
+def token(dir: Dir = None) -> None:
+    """Print the cluster's token, making one if there is none. Whoever has it can run code on every node."""
+    folder = ClusterFolder(dir)
+    with folder.locked():
+        print(folder.ensure_token())

@@ -1,0 +1,158 @@
+"""Commands that start, watch and end jobs."""
+
+import asyncio
+import os
+import secrets
+import sys
+from collections import defaultdict
+from datetime import datetime
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+from drumline.cli import archive
+from drumline.cli.common import Client, Dir, Json, ask, connected
+from drumline.cli.follow import find_job, relay_output
+from drumline.cli.output import note, print_json, print_table
+from drumline.cli.status import show_jobs
+from drumline.errors import ClusterUnavailableError, Error
+from drumline.node.bundle_client import digest_of, store_bundle
+from drumline.wire.control_messages import CancelJob, ListNodes, Submit
+from drumline.wire.leader import PATIENCE_S
+from drumline.wire.node_messages import Part
+from drumline.wire.nouns import Bundle, Program
+from drumline.wire.status_messages import GetEvents, GetStatus, JobStatus
+
+Job = Annotated[str, Argument(metavar="JOB", help="A job's id, such as j1.")]
+
+
+def submit(
+    program: Annotated[Path, Argument(metavar="PROGRAM.py")],
+    arguments: Annotated[list[str] | None, Argument(metavar="[-- ARGS]")] = None,
+    detach: Annotated[bool, Option("--detach", help="Print the job's id and return.")] = False,
+    include: Annotated[
+        list[Path] | None, Option(metavar="PATH", help="Send this file or folder along too. Repeatable.")
+    ] = None,
+    dir: Dir = None,
+) -> None:
+    """Run a program on the cluster, stream its output, and exit with its code.
+
+    The Python files beside it go with it. If its machine dies, it starts again on another. Ctrl-C cancels it.
+    """
+    script = program.resolve()
+    packed = archive.pack(script, include or [])
+    # The owner is random because the job has no id yet. It also makes a repeated request harmless.
+    bundle = Bundle(secrets.token_hex(16), 0, 0, True, digest_of(packed))
+    order = Program(bundle, script.name, arguments or [], os.getcwd())
+    raise typer.Exit(asyncio.run(_submit(dir, order, packed, detach)))
+
+
+async def _submit(dir: Path | None, program: Program, packed: bytes, detach: bool) -> int:
+    async with connected(dir) as client:
+        if not (nodes := await client.ask(ListNodes())):
+            raise ClusterUnavailableError("no node is alive to run the program")
+        parts = [Part(program.bundle.root, len(packed), packed)]
+        holders = await store_bundle(client.nodes, nodes, None, program.bundle, parts)
+        submitting = asyncio.create_task(client.ask(Submit(program, holders), PATIENCE_S))
+        try:
+            id = await asyncio.shield(submitting)
+            if detach:
+                print(id)
+                return 0
+            note(f"drumline: submitted job {id}")
+            return await _follow(client, id)
+        except asyncio.CancelledError:  # Ctrl-C. A second one leaves at once.
+            id = await submitting
+            await client.ask(CancelJob(id))
+            note(f"drumline: cancelled job {id}")
+            raise
+
+
+async def _follow(client: Client, id: str) -> int:
+    try:
+        job = await relay_output(client, id, _write_output, follow=True)
+    except ClusterUnavailableError as error:
+        raise Error(f"{error}. Job {id} goes on when it is back: see `drumline logs --follow {id}`") from None
+    if job.exit_code is None and job.state != "finished":
+        raise Error(
+            f"job {id} was cancelled" if job.state == "cancelled" else f"job {id} failed: {job.error}"
+        )
+    return job.exit_code or 0
+
+
+def _write_output(_attempt: int, chunk: bytes) -> None:
+    sys.stdout.buffer.write(chunk)
+    sys.stdout.buffer.flush()
+
+
+def jobs(json: Json = False, dir: Dir = None) -> None:
+    """List the running jobs, and those that ended lately."""
+    found = ask(dir, GetStatus()).jobs
+    if json:
+        print_json(found)
+    elif found:
+        show_jobs(found)
+    else:
+        print("No job has run yet.")
+
+
+def logs(
+    job: Job,
+    follow: Annotated[
+        bool, Option("--follow", "-f", help="Stream until it ends, and exit as it did.")
+    ] = False,
+    json: Json = False,
+    dir: Dir = None,
+) -> None:
+    """Print a submitted job's output."""
+    raise typer.Exit(asyncio.run(_logs(dir, job, follow, json)))
+
+
+async def _logs(dir: Path | None, id: str, follow: bool, json: bool) -> int:
+    async with connected(dir) as client:
+        if not find_job(await client.ask(GetStatus()), id).attempt_nodes:
+            raise Error(f"no node has run job {id}, so none has its output: only submitted jobs have logs")
+        if json:
+            texts: dict[int, bytearray] = defaultdict(bytearray)
+            job = await relay_output(client, id, lambda attempt, chunk: texts[attempt].extend(chunk), follow)
+            print_json(
+                [
+                    {"attempt": attempt, "node": node, "output": texts[attempt].decode(errors="replace")}
+                    for attempt, node in enumerate(job.attempt_nodes)
+                ]
+            )
+            return _exit_code(job) if follow else 0
+        if follow:
+            return await _follow(client, id)
+        await relay_output(client, id, _write_output, follow=False)
+        return 0
+
+
+def _exit_code(job: JobStatus) -> int:
+    return job.exit_code or int(job.state != "finished")
+
+
+def cancel(job: Job, json: Json = False, dir: Dir = None) -> None:
+    """End a job and free its slots. Its saved checkpoints stay."""
+    was_running = find_job(ask(dir, GetStatus()), job).state == "running"
+    if was_running:
+        ask(dir, CancelJob(job))
+    ended = find_job(ask(dir, GetStatus()), job)
+    if json:
+        print_json(ended)
+    elif was_running and ended.state == "cancelled":
+        print(f"Cancelled {job}.")
+    else:
+        print(f"Job {job} had already ended: {ended.state}.")
+
+
+def events(json: Json = False, dir: Dir = None) -> None:
+    """List what has happened lately: nodes lost, generations started, checkpoints saved."""
+    found = ask(dir, GetEvents())
+    if json:
+        print_json(found)
+    else:
+        rows = [(f"{datetime.fromtimestamp(e.time):%F %T}", e.kind, e.subject, e.text) for e in found]
+        print_table(["time", "event", "subject", "detail"], rows)

@@ -1,0 +1,107 @@
+"""One process of a cluster that spans hosts, run in the foreground for a service manager to keep."""
+
+import os
+import re
+import socket
+import zlib
+from typing import NoReturn
+
+import msgspec
+
+from drumline.control.config import ControllerConfig
+from drumline.control.records import Peer
+from drumline.control.records.interface import find_etcd
+from drumline.launch import sizes
+from drumline.launch.discovery import given_token, parse_addresses
+from drumline.launch.folder import ClusterFolder, write_durably
+from drumline.launch.local import Wishes, allow_many_files, daemon_command, daemon_environment
+from drumline.launch.sizes import LaunchError
+from drumline.node.config import NodeConfig
+from drumline.wire.sockets import split_address
+
+EVERY_INTERFACE = "0.0.0.0"
+
+
+def become_controller(folder: ClusterFolder, address: str, peers: str | None, listen: str | None) -> NoReturn:
+    addresses = sorted(set(parse_addresses(peers or address)))  # So that the order given does not matter.
+    if address not in addresses:
+        raise LaunchError(f"--peers must list every controller, and lacks this one's --address, {address}")
+    Wishes(controllers=len(addresses))
+    if any(split_address(address)[0] == EVERY_INTERFACE for address in addresses):
+        raise LaunchError(
+            f"others cannot reach {EVERY_INTERFACE}: give this host's own address, and --listen"
+        )
+    if folder.shape_file.exists():
+        raise LaunchError(f"{folder.path} belongs to `drumline up`: give this controller its own --dir")
+    members = [Peer(f"c{index}", address) for index, address in enumerate(addresses)]
+    if len(members) > 1:
+        find_etcd()
+    config = ControllerConfig(
+        id=members[addresses.index(address)].id,
+        dir=str(folder.path / "controller"),
+        address=address,
+        host=listen or split_address(address)[0],
+        peers=members if len(members) > 1 else [],
+    )
+    _become(config, folder, addresses, may_make_token=len(members) == 1)
+
+
+def become_node(
+    folder: ClusterFolder,
+    controllers: str,
+    wishes: Wishes,
+    id: str | None,
+    host: str | None,
+    listen: str | None,
+) -> NoReturn:
+    addresses = parse_addresses(controllers)
+    if host == EVERY_INTERFACE:
+        raise LaunchError(f"others cannot reach {EVERY_INTERFACE}: give it as --listen, not as --host")
+    host = host or _own_address_towards(addresses[0])
+    # Cloned machines often share a name, and nodes of one host share an address.
+    id = id or f"{host}-{zlib.crc32(bytes(folder.path)) % 2**16:04x}"
+    if not re.fullmatch(r"\w[\w.-]{0,63}", id):
+        raise LaunchError(f"a node's id is up to 64 letters, digits, dots and dashes, unlike {id!r}")
+    if (shape := folder.read_shape()) and id in shape.node_ids:
+        raise LaunchError(f"{id} belongs to `drumline up`: give this node another --id")
+    config = NodeConfig(
+        id=id,
+        dir=str(folder.path / "node"),
+        controllers=addresses,
+        slots=wishes.slots or sizes.default_slots(nodes=1),
+        store_capacity=sizes.parse_memory(wishes.memory or sizes.default_memory(nodes=1)),
+        host=listen or host,
+        advertise=host,
+    )
+    _become(config, folder, addresses, may_make_token=False)
+
+
+def _own_address_towards(address: str) -> str:
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        try:
+            probe.connect(split_address(address))  # Picks a route, and sends nothing.
+        except OSError as error:
+            raise LaunchError(f"there is no route to the controller at {address}: {error}") from None
+        return str(probe.getsockname()[0])
+
+
+def _become(
+    config: ControllerConfig | NodeConfig, folder: ClusterFolder, controllers: list[str], may_make_token: bool
+) -> NoReturn:
+    """Turn this process into the daemon, which sheds the command line's memory and keeps its pid."""
+    with folder.locked():
+        if not (given_token() or folder.token_file.exists() or may_make_token):
+            raise LaunchError(
+                f"the cluster's token is needed, in {folder.token_file} or $DRUMLINE_TOKEN: "
+                f"`drumline token` makes one on the first host"
+            )
+        token = given_token() or folder.ensure_token()
+        write_durably(folder.address_file, ",".join(controllers).encode() + b"\n")
+        folder.stopped_marker.unlink(missing_ok=True)
+        folder.config_file(config.id).write_bytes(msgspec.json.encode(config))
+    os.makedirs(config.dir, mode=0o700, exist_ok=True)
+    allow_many_files()
+    if os.getpgrp() != os.getpid():
+        os.setpgid(0, 0)
+    command = daemon_command(config, str(folder.config_file(config.id)))
+    os.execve(command[0], command, daemon_environment(token))
