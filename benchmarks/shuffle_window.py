@@ -34,7 +34,7 @@ class Design(NamedTuple):
 
 
 def narrow(width: int, **settings: int) -> dict:
-    return {"first_width": width, "later_width": width, "window_bytes": 1, **settings}
+    return {"narrowest": width, "wide": width, "window_bytes": 1, **settings}
 
 
 DESIGNS = [
@@ -42,7 +42,7 @@ DESIGNS = [
     Design("dataset order, 8", narrow(8), "dataset"),
     *(Design(f"random order, {width}", narrow(width), "random") for width in (8, 16, 64)),
     *(Design(f"spread, {width}", narrow(width)) for width in (4, 8, 16, 32, 64, 256)),
-    *(Design(f"spread, 64; {runs} runs", narrow(64, runs_per_hand=runs)) for runs in (1, 8, 128)),
+    *(Design(f"spread, 256; {runs} runs a hand", narrow(256, runs_per_hand=runs)) for runs in (1, 8, 128)),
     Design("default", {}),
 ]
 

@@ -168,7 +168,15 @@ def frames_of(counts, text=False):
 
 def small_rules(workers, shuffle=True):
     return Rules(
-        workers, 1, shuffle, first_width=2, later_width=5, window_bytes=1, hand_bytes=600, runs_per_hand=4
+        workers,
+        1,
+        shuffle,
+        narrowest=2,
+        wide=5,
+        window_bytes=1,
+        small_dataset_bytes=0,
+        hand_bytes=600,
+        runs_per_hand=4,
     )
 
 

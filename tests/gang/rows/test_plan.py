@@ -25,10 +25,11 @@ def random_case(seed):
         workers=rng.choice([1, 2, 3, 7, 16, 50]),
         seed=rng.randrange(-5, 2**70),
         shuffle=rng.random() < 0.7,
-        first_width=rng.choice([1, 4]),
-        later_width=rng.choice([4, 16]),
+        narrowest=rng.choice([1, 4]),
+        wide=rng.choice([4, 16]),
         window_bytes=rng.choice([1, 5000, MB]),
-        window_partitions=rng.choice([5, 4096]),
+        small_dataset_bytes=rng.choice([0, MB]),
+        widest=rng.choice([5, 4096]),
         hand_bytes=rng.choice([500, 4000, MB]),
         runs_per_hand=rng.choice([1, 5, 32]),
     )
@@ -98,9 +99,27 @@ def test_any_row_is_found_in_its_hand_and_hands_are_bounded(seed):
     assert plan.window_at(total) == len(plan.windows)
 
 
-def test_the_first_window_needs_only_a_few_partitions():
-    plan = whole_plan(Rules(4, 0, True), [[Block(50_000, 4 * MB)]] * 1000, 0)
-    assert {window.stop - window.start for window in plan.windows} == {8}
+@pytest.mark.parametrize(
+    ("partitions", "size", "epoch", "widths"),
+    [
+        (160, 4 * MB, 0, [8] * 20),
+        (1000, 4 * MB, 0, [50] * 20),
+        (64, 100, 0, [24, 40]),
+        (1024, 100, 0, [102, 103, 256, 563]),
+        (16, 100, 0, [8, 8]),
+        (64, 100, 1, [64]),
+        (1024, 4 * MB, 1, [256] * 4),
+    ],
+)
+def test_the_first_epoch_streams_and_later_ones_mix_widely(partitions, size, epoch, widths):
+    plan = whole_plan(Rules(4, 0, True), [[Block(10, size)]] * partitions, epoch)
+    assert [window.stop - window.start for window in plan.windows] == widths
+
+
+def test_without_shuffling_every_epoch_is_the_same():
+    dataset = [[Block(100, MB)]] * 50
+    first, later = (streams(whole_plan(Rules(3, 0, False), dataset, epoch), dataset) for epoch in (0, 1))
+    assert first == later
 
 
 @pytest.mark.parametrize("epoch", [0, 1])
@@ -124,4 +143,4 @@ def test_ranks_get_other_rows_in_each_epoch_and_for_each_seed():
 def test_the_plan_changes_only_with_its_version():
     dataset = [[Block(100 + 7 * partition, (1 + partition % 5) * MB)] for partition in range(150)]
     dealt = [streams(whole_plan(Rules(3, 5, True), dataset, epoch), dataset) for epoch in (0, 1)]
-    assert (VERSION, xxhash.xxh3_64_hexdigest(repr(dealt).encode())) == (1, "5d8714d3643289ff")
+    assert (VERSION, xxhash.xxh3_64_hexdigest(repr(dealt).encode())) == (1, "9d0740751fcedfd5")

@@ -14,7 +14,7 @@ Checkpoints hold positions in this plan: any change to what it computes needs a 
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate
-from typing import Generic, NamedTuple, Protocol, TypeVar
+from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 from msgspec import Struct
@@ -23,7 +23,8 @@ from numpy.typing import NDArray
 VERSION = 1
 MB = 2**20
 
-_GROUPS, _RUNS, _ROWS = range(3)  # Separate random streams.
+_GROUPS, _STRIPS, _RUNS, _ROWS = range(4)  # Separate random streams.
+_GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Its consecutive multiples lie evenly among the 64-bit numbers.
 
 
 class Sized(Protocol):
@@ -35,6 +36,12 @@ class Sized(Protocol):
 
 
 B = TypeVar("B", bound=Sized)
+Numbers = NDArray[np.int64]
+
+
+def share_of(items: Any, taker: Any, takers: int) -> Any:
+    """How many items one taker gets when they are dealt in turn. For numbers or arrays."""
+    return (items - taker + takers - 1) // takers
 
 
 class Rules(Struct, frozen=True):
@@ -43,30 +50,47 @@ class Rules(Struct, frozen=True):
     workers: int
     seed: int
     shuffle: bool
-    # The fewest partitions in a window. The first epoch's are few, because it streams.
-    first_width: int = 8
-    later_width: int = 64
+    narrowest: int = 8  # In partitions, as are the next two.
+    wide: int = 256
+    widest: int = 4096
     window_bytes: int = 32 * MB
-    window_partitions: int = 4096  # Closes a window of tiny partitions, however few its bytes.
+    small_dataset_bytes: int = 256 * MB
     hand_bytes: int = 2 * MB
     runs_per_hand: int = 32
 
-    def width(self, epoch: int) -> int:
+    def width(self, epoch: int, partitions: int) -> int:
+        """The fewest partitions in a window."""
         if not self.shuffle:
             return 1
-        # A large gang must not read from just a few machines.
-        return max(self.later_width, self.workers) if epoch else max(self.first_width, self.workers // 2)
+        if epoch:  # The rows were all kept, so width costs no memory.
+            return self.wide
+        # Rows of ten times the stores must pass without spilling. A large gang needs many sources.
+        return max(self.narrowest, min(partitions // 20, self.wide), self.workers // 2)
+
+    def is_full(self, window: "Window", epoch: int, partitions: int) -> bool:
+        count = window.stop - window.start
+        large = window.size >= max(self.window_bytes, 2 * self.workers * self.hand_bytes)
+        if count >= self.widest or (large and window.size * partitions > self.small_dataset_bytes * count):
+            return True
+        # Few bytes may still be slow to make. So the first epoch begins early, and its windows double.
+        streams = epoch == 0 or not self.shuffle
+        return streams and max(window.start, min(partitions // 3, 64)) <= count <= partitions - window.stop
 
     def rows_below(self, seat: int, rank: int) -> int:
         """How many of a rank's rows have seats before this one."""
-        return (seat - rank + self.workers - 1) // self.workers
+        return int(share_of(seat, rank, self.workers))
 
     def steps(self, rows: int, batch_size: int) -> int:
         return -(-rows // (self.workers * batch_size))
 
     def hand_order(self, epoch: int, rank: int, rows: int) -> NDArray[np.intp]:
         """The order in which a member takes the rows of any hand of this length."""
-        return np.argsort(self.draw((rows,), _ROWS, epoch, rank)) if self.shuffle else np.arange(rows)
+        if not self.shuffle:
+            return np.arange(rows)
+        # Sorting keys that end in their own index is several times faster than `argsort`.
+        keys = self.draw((rows,), _ROWS, epoch, rank) << 32 | np.arange(rows, dtype=np.uint64)
+        keys.sort()
+        return (keys & 0xFFFFFFFF).astype(np.intp)
 
     def draw(self, shape: tuple[int, ...], *stream: int) -> NDArray[np.uint64]:
         # NumPy promises the same raw bits in every version, but not the same permutations.
@@ -118,18 +142,19 @@ class EpochPlan(Generic[B]):
 
     def extend(self) -> None:
         """Form the windows whose partitions have all become known."""
-        rules = self.rules
-        enough_bytes = max(rules.window_bytes, 2 * rules.workers * rules.hand_bytes)
+        partitions = len(self.order)
         start, stop, seat, rows, size = self.forming
-        while stop < len(self.order) and (blocks := self._blocks_of(self.order[stop])) is not None:
+        while stop < partitions and (blocks := self._blocks_of(self.order[stop])) is not None:
             group_end = self.group_end(stop)
             stop += 1
             for block in blocks:
                 rows += block.rows
                 size += block.size
-            full = size >= enough_bytes or stop - start >= rules.window_partitions
-            if stop == len(self.order) or (full and stop == group_end):
-                self.windows.append(Window(start, stop, seat, rows, size))
+            if stop < group_end:
+                continue
+            window = Window(start, stop, seat, rows, size)
+            if stop == partitions or self.rules.is_full(window, self.epoch, partitions):
+                self.windows.append(window)
                 start, seat, rows, size = stop, seat + rows, 0, 0
         self.forming = Window(start, stop, seat, rows, size)
 
@@ -153,60 +178,77 @@ def _in_groups(rules: Rules, epoch: int, partitions: int) -> tuple[list[int], li
     """Order the partitions in groups that each span the whole dataset. Also return where the groups end."""
     if not rules.shuffle:
         return list(range(partitions)), list(range(1, partitions + 1))
-    groups = max(1, partitions // rules.width(epoch))
-    # Each stretch of `groups` neighbours gives one partition to each group.
-    stretches = -(-partitions // groups)
-    group_of = np.argsort(rules.draw((stretches, groups), _GROUPS, epoch)).reshape(-1)[:partitions]
+    groups = max(1, partitions // rules.width(epoch, partitions))
+    # Each stretch of `groups` neighbours gives one partition to each group, and consecutive groups get
+    # partitions that lie far apart.
+    spread = np.argsort(np.arange(groups, dtype=np.uint64) * _GOLDEN)
+    turns = (rules.draw((-(-partitions // groups), 1), _GROUPS, epoch) % groups).astype(np.intp)
+    group_of = spread[(np.arange(groups) + turns) % groups].reshape(-1)[:partitions]
     return np.argsort(group_of, kind="stable").tolist(), np.bincount(group_of).cumsum().tolist()
 
 
 class Deal:
-    """The hands of one window that has rows."""
+    """The hands of one window that has rows.
+
+    The window's rows form a ring, in the dataset's order. The ring is cut into arcs, each arc into one
+    strip for each rank, and each strip into one run for each of that rank's hands. So every hand spans
+    the window, and the hands that the ranks hold at one time sample it evenly.
+    """
 
     def __init__(self, plan: EpochPlan[B], index: int) -> None:
         self._rules = rules = plan.rules
+        self._stream = plan.epoch, index
         window = plan.windows[index]
         blocks = [(partition, at, block.rows, block.size) for partition, at, block in plan.blocks(window)]
-        self._blocks = blocks * 2  # The window's rows form a ring.
+        self._blocks = blocks * 2  # A run may pass the ring's end.
         self._block_starts = [0, *accumulate(rows for _, _, rows, _ in self._blocks)]
 
-        ranks = range(rules.workers)
-        first_rows = np.array([rules.rows_below(window.first_seat, rank) for rank in ranks])
-        rows = np.array([rules.rows_below(window.end_seat, rank) for rank in ranks]) - first_rows
-        rounds = min(-(-window.size // (rules.workers * rules.hand_bytes)), int(rows.max())) or 1
-        # By round and rank: where each hand starts in its rank's stream.
-        self._first_rows = first_rows + rows * np.arange(rounds + 1)[:, None] // rounds
-        hand_rows = np.diff(self._first_rows, axis=0).reshape(-1)
-
-        # The ring is cut into arcs, and each arc into one run for each hand.
-        arcs = min(rules.runs_per_hand, int(hand_rows.max())) if rules.shuffle else 1
-        lengths = (hand_rows + np.arange(arcs)[:, None]) // arcs
+        ranks = np.arange(rules.workers)
+        self._first_rows = share_of(window.first_seat, ranks, rules.workers)
+        self._rows = share_of(window.end_seat, ranks, rules.workers) - self._first_rows
+        most_rows = int(self._rows.max())
+        size = max(window.size, 8 * window.rows)  # A member's order of the rows takes memory too.
+        self._rounds = min(-(-size // (rules.workers * rules.hand_bytes)), most_rows)
+        self._runs_by_rank: dict[int, tuple[Numbers, Numbers, Numbers]] = {}
         if rules.shuffle:
-            bits = rules.draw(lengths.shape, _RUNS, plan.epoch, index)
-            turns, origin = np.argsort(bits), int(bits.sum()) % window.rows
-        else:
-            turns, origin = np.arange(hand_rows.size)[None], 0
-        ends = np.empty_like(lengths)
-        in_turn = np.take_along_axis(lengths, turns, axis=1)
-        np.put_along_axis(ends, turns, origin + in_turn.cumsum().reshape(lengths.shape), axis=1)
-        self._run_starts = (ends - lengths).reshape(arcs, rounds, rules.workers)
-        self._run_ends = ends.reshape(arcs, rounds, rules.workers)
+            self._arcs = min(rules.runs_per_hand, most_rows // self._rounds)
+            strips = share_of(self._rows, np.arange(self._arcs)[:, None], self._arcs)
+            bits = rules.draw(strips.shape, _STRIPS, *self._stream)
+            arc_rows = strips.sum(axis=1, keepdims=True)
+            arc_starts = int(bits.sum()) % window.rows + arc_rows.cumsum(axis=0) - arc_rows
+            self._strip_starts = arc_starts + _starts_in_turn(strips, bits)
 
     def hands(self, rank: int, row: int) -> Iterator[Hand]:
         """A rank's hands, from the one that holds this row of its stream to the end of the window."""
-        first_rows = self._first_rows[:, rank]
-        for round_ in range(int(first_rows.searchsorted(row, "right")) - 1, len(first_rows) - 1):
-            for hand in self._cut(rank, round_):
+        if rank not in self._runs_by_rank:
+            self._runs_by_rank[rank] = self._runs(rank)
+        first_rows, starts, ends = self._runs_by_rank[rank]
+        for round_ in range(int(first_rows.searchsorted(row, "right")) - 1, self._rounds):
+            for hand in self._cut(
+                int(first_rows[round_]), starts[:, round_].tolist(), ends[:, round_].tolist()
+            ):
                 if hand.first_row + hand.rows > row:
                     yield hand
 
-    def _cut(self, rank: int, round_: int) -> Iterator[Hand]:
+    def _runs(self, rank: int) -> tuple[Numbers, Numbers, Numbers]:
+        """Where a rank's hands start in its stream, and by arc and hand, where runs start and end."""
+        rounds = np.arange(self._rounds + 1)
+        cuts = self._rows[rank] * rounds // self._rounds
+        if self._rules.shuffle:
+            lengths = np.diff(share_of(cuts, np.arange(self._arcs)[:, None], self._arcs))
+            bits = self._rules.draw(lengths.shape, _RUNS, *self._stream, rank)
+            starts = self._strip_starts[:, [rank]] + _starts_in_turn(lengths, bits)
+        else:  # The ranks take turns.
+            all_cuts = self._rows[:, None] * rounds // self._rounds
+            lengths = np.diff(cuts)[None]
+            starts = (all_cuts[:rank, 1:].sum(axis=0) + all_cuts[rank:, :-1].sum(axis=0))[None]
+        return self._first_rows[rank] + cuts, starts, starts + lengths
+
+    def _cut(self, first_row: int, starts: list[int], ends: list[int]) -> Iterator[Hand]:
         """One hand as a rule, but several if it drew rows far longer than the window's average."""
-        limit = 2 * self._rules.hand_bytes
-        first_row, rows, size = int(self._first_rows[round_, rank]), 0, 0
+        limit, rows, size = 2 * self._rules.hand_bytes, 0, 0
         runs: list[Run] = []
-        starts, ends = self._run_starts[:, round_, rank], self._run_ends[:, round_, rank]
-        for at, end in zip(starts.tolist(), ends.tolist(), strict=True):
+        for at, end in zip(starts, ends, strict=True):
             while at < end:
                 which = bisect_right(self._block_starts, at) - 1
                 partition, block, block_rows, block_size = self._blocks[which]
@@ -221,3 +263,10 @@ class Deal:
                 at, rows, size = at + count, rows + count, size + count * block_size // block_rows
         if runs:
             yield Hand(first_row, rows, size, runs)
+
+
+def _starts_in_turn(lengths: Numbers, bits: NDArray[np.uint64]) -> Numbers:
+    """Lay each row's pieces end to end, in the order of their bits, and return where each starts."""
+    turns, ends = np.argsort(bits), np.empty_like(lengths)
+    np.put_along_axis(ends, turns, np.take_along_axis(lengths, turns, axis=1).cumsum(axis=1), axis=1)
+    return ends - lengths

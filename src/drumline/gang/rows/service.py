@@ -23,6 +23,7 @@ from drumline.wire.rpc import Connection, spawn
 BUDGET_SHARE = 1 / 3
 
 _RECORD_HEADER = b"epoch plan %d\n" % VERSION
+_ENDED = "the training call has ended"
 
 _services: "WeakValueDictionary[str, RowService]" = WeakValueDictionary()
 
@@ -67,6 +68,7 @@ class RowService:
         self._nearing: list[tuple[Position, asyncio.Future[None]]] = []
         self._ready_until: dict[tuple[int, int], int] = {}  # By epoch and window: how far it was found ready.
         self._starved = False
+        self._stopped_by: BaseException | None = None
         self._review: asyncio.Handle | None = None
         self._budget_bytes = self._budget()
 
@@ -99,10 +101,9 @@ class RowService:
         _services.pop(self.ticket.service, None)
         for unsubscribe in self._subscriptions:
             unsubscribe()
-        for pending in (self._review, self._starting):
-            if pending is not None:
-                pending.cancel()
-        self._refuse_all(Error("the training call has ended"))
+        if self._starting is not None:
+            self._starting.cancel()
+        self._stop(Error(_ENDED))
         await self._feed.close()
 
     def handle(self, request: Any) -> asyncio.Future[Share] | None:
@@ -139,7 +140,7 @@ class RowService:
         return int(sum(node.store_capacity for node in self._session.nodes.values()) * BUDGET_SHARE)
 
     def _review_soon(self) -> None:
-        if self._starting is None:
+        if self._starting is None and self._stopped_by is None:
             self._starting = spawn(self._start())
         if self._review is None:
             self._review = self._loop.call_soon(self._review_now)
@@ -153,8 +154,8 @@ class RowService:
 
     def _review_now(self) -> None:
         self._review = None
-        if self.failed.done():
-            self._refuse_all(self.failed.result())
+        if self._stopped_by is not None:
+            self._stop(self._stopped_by)
             return
         try:
             if self._supply.partitions is not None:
@@ -209,9 +210,10 @@ class RowService:
     def _fail(self, error: BaseException) -> None:
         if not self.failed.done():
             self.failed.set_result(error)
-        self._refuse_all(self.failed.result())
+        self._stop(self.failed.result())
 
-    def _refuse_all(self, error: BaseException) -> None:
+    def _stop(self, error: BaseException) -> None:
+        self._stopped_by = error
         while self._questions:
             self._questions.popitem()[1].answer.set_exception(error)
         while self._nearing:
@@ -222,5 +224,5 @@ class RowService:
 def _dispatch(connection: Connection, request: Any) -> asyncio.Future[Share] | None:
     """A session has one handler for each type of request, and may have several services."""
     if (service := _services.get(request.service)) is None:
-        raise Error("the training call has ended")
+        raise Error(_ENDED)
     return service.handle(request)

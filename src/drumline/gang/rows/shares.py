@@ -10,7 +10,7 @@ from drumline.gang.rows.plan import Deal, EpochPlan, Hand
 from drumline.wire.store_messages import Range
 
 HANDS_PER_SHARE = 16
-DEALS_KEPT = 8
+DEALS_KEPT = 4
 
 
 class Dealer:
