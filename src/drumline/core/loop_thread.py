@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 import uvloop
@@ -19,6 +19,7 @@ class LoopThread:
     def __init__(self) -> None:
         self.loop = uvloop.new_event_loop()
         self.failure: Error | None = None
+        self.on_failure: list[Callable[[], None]] = []
         self._waited_for: set[asyncio.Task[Any]] = set()
         self._thread = threading.Thread(target=self.loop.run_forever, name="drumline", daemon=True)
         self._thread.start()
@@ -36,11 +37,12 @@ class LoopThread:
 
         def start() -> None:
             started.append(task := self.loop.create_task(work))
-            self._waited_for.add(task)
-            task.add_done_callback(self._waited_for.discard)
             task.add_done_callback(lambda _: done.set())
-            if self.failure and not despite_failure:
-                task.cancel()
+            if not despite_failure:
+                self._waited_for.add(task)
+                task.add_done_callback(self._waited_for.discard)
+                if self.failure:
+                    task.cancel()
 
         try:
             self.loop.call_soon_threadsafe(start)
@@ -64,6 +66,8 @@ class LoopThread:
             self.failure = error
             for task in self._waited_for:
                 task.cancel()
+            for callback in self.on_failure:
+                callback()
 
     def stop(self) -> None:
         self.run(self._cancel_the_rest(), despite_failure=True)

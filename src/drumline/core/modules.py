@@ -32,7 +32,11 @@ class ModuleLibrary:
         self._installed = _installed_folders()
         self._modules: dict[str, Module] = {}
         for name, module in list(sys.modules.items()):
-            if name != "__main__" and type(module) is ModuleType and self._is_own(name, module.__dict__):
+            if (
+                name != "__main__"
+                and type(module) is ModuleType
+                and self._is_own(name, vars(module).get("__file__"))
+            ):
                 self.find(name)
 
     def environment(self, driver: str) -> Environment:
@@ -55,8 +59,7 @@ class ModuleLibrary:
             self._modules[name] = module
         return self._modules.get(name)
 
-    def _is_own(self, name: str, attributes: dict[str, object]) -> bool:
-        path = attributes.get("__file__")
+    def _is_own(self, name: str, path: object) -> bool:
         if name.partition(".")[0] == "drumline" or not isinstance(path, str):
             return False
         return path.endswith(".py") and not path.startswith(self._installed)
@@ -75,7 +78,7 @@ class ModuleLibrary:
         if path is None and package_path is not None:
             installed = any(folder.startswith(self._installed) for folder in package_path)
             return None if installed else Module(None, b"", package_path)
-        if not self._is_own(name, {"__file__": path}):
+        if path is None or not self._is_own(name, path):
             return None
         try:
             return Module(os.path.abspath(path), Path(path).read_bytes(), package_path)

@@ -2,7 +2,7 @@
 
 import pickle
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import cloudpickle
@@ -34,7 +34,7 @@ def loads(data: bytes | bytearray | memoryview) -> Any:
     return pickle.loads(data)
 
 
-def is_plain(values: Sequence[object]) -> bool:
+def is_plain(values: Iterable[object]) -> bool:
     """Say whether `pickle` will do for all of them: it starts several times faster than `cloudpickle`."""
     return _PLAIN_TYPES.issuperset(map(type, values))
 

@@ -6,19 +6,21 @@ import os
 import secrets
 import socket
 import sys
-import threading
-import zlib
 from collections.abc import Callable, Coroutine, Sequence
+from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar
 
 from drumline.core.context import WorkerContext
 from drumline.core.display import ProgressDisplay
+from drumline.core.home import Home
 from drumline.core.leased_actor import LeasedActor
 from drumline.core.leases import LeasePool
 from drumline.core.loop_thread import LoopThread
 from drumline.core.messages import FindModule
 from drumline.core.modules import ModuleLibrary
 from drumline.core.store import Store
+from drumline.core.tasks.client import Client
+from drumline.core.tasks.keeper import Keeper, Peer
 from drumline.core.worker_links import WorkerLinks
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire.auth import Gate
@@ -74,6 +76,7 @@ class Session:
     caller: Caller
     address: str
     leader: LeaderLink
+    client: Client  # Only a driver's session has one.
 
     def __init__(
         self,
@@ -99,8 +102,7 @@ class Session:
         self._leader_callbacks: list[Callable[[], None]] = []
         self._node_callbacks: list[Callable[[list[NodeInfo], list[NodeInfo]], None]] = []
         self._lent: dict[str, int] = {}
-        self._store: tuple[NodeInfo, Store] | None = None
-        self._store_lock = threading.Lock()
+        self.home = Home(self)
         self._server: Server | None = None
         self._display = None if worker else ProgressDisplay(self.progress)
         self.workers = WorkerLinks(self)
@@ -129,8 +131,6 @@ class Session:
         with self.at_close:
             self.thread.run(self._close(state), despite_failure=True)
             self.thread.stop()
-            if self._store:
-                self._store[1].close()
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         """Wait for a coroutine, from a user's thread. Raises if the job is ended from outside."""
@@ -161,11 +161,7 @@ class Session:
         """The store of a node near this program; another, if that one dies."""
         if self._worker:
             return self._worker.store
-        with self._store_lock:
-            if self._store is None or self.nodes.get(self._store[0].id) != self._store[0]:
-                home = self._choose_home()
-                self._store = home, Store(home, self.key, self.caller)
-            return self._store[1]
+        return self.home.open()[1]
 
     def lease_pool(
         self,
@@ -200,6 +196,7 @@ class Session:
         self.routes.add(NodesChanged, lambda _, change: self._change_nodes(change.joined, change.died))
         self.routes.add(LeasesChanged, self._on_leases)
         self.routes.add(JobEnded, lambda _, ended: self._on_job_ended(ended.reason))
+        keeper = None if self._worker else Keeper(self)
         self.leader = LeaderLink(addresses, self.key, self.routes, self._greet)
         if self._owns_job:
             try:
@@ -219,6 +216,10 @@ class Session:
             spawn(self._report_progress())
         self._server, self.address = serve(gate, self.routes), gate.address
         spawn(self._watch_cluster())
+        if keeper:
+            peer = Peer(lambda answer: self.client.on_answer(answer))
+            deliver = partial(keeper.take_orders, peer)
+            self.client = Client(self.address, self.caller.job, self.thread, 1, deliver, self.home)
 
     async def _greet(self, connection: Connection, leader: Leader) -> None:
         if self._known_caller is None:
@@ -302,19 +303,11 @@ class Session:
                     await asyncio.wait_for(self.leader.call(CloseJob(self.caller, state)), CLOSE_PATIENCE_S)
         self.leader.close()
         self.pool.close()
+        self.home.close()
         if self._server:
             self._server.close()
         if self._display:
             self._display.close()
-
-    def _choose_home(self) -> NodeInfo:
-        nodes = list(self.nodes.values())
-        if not nodes:
-            raise ClusterUnavailableError("the cluster has no live node")
-        own = [node for node in nodes if node.id == os.environ.get("DRUMLINE_NODE")]
-        here = (LOOPBACK, split_address(self.address)[0])
-        near = own or [node for node in nodes if split_address(node.address)[0] in here] or nodes
-        return near[zlib.crc32(self.caller.job.encode()) % len(near)]
 
     def _host_that_nodes_reach(self, leader: Connection) -> str:
         """The leader may be on this machine's loopback while nodes are elsewhere."""

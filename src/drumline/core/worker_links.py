@@ -96,6 +96,9 @@ class WorkerLinks:
 
         spawn(send())
 
+    def on_hang_up(self, lease: Lease) -> None:
+        self._end_unless_told(lease, "exited", "its connection was lost")
+
     def on_lease_gone(self, lease: Lease) -> None:
         self._end_unless_told(lease, "lease ended", "its lease ended")
 
@@ -118,15 +121,11 @@ class WorkerLinks:
         except Error as error:
             return self._finish(WorkerEnded(lease.id, "lease ended", f"it could not start: {error}"))
         link.pid = started.pid
-
-        def on_hang_up() -> None:
-            self._end_unless_told(lease, "exited", "its connection was lost")
-
         try:
             connection = await connect(started.address, session.key, session.routes, timeout_s=None)
         except ConnectionLostError:
-            return on_hang_up()
-        connection.on_close(on_hang_up)
+            return self.on_hang_up(lease)
+        connection.on_close(lambda: self.on_hang_up(lease))
         connection.notify(Setup(session.environment))
         link.connection = connection
 
@@ -213,6 +212,7 @@ class WorkerLinks:
             self.unreachable ^= {node_id}
             for pool in self._session.lease_pools.values():
                 pool.tell()
+            self._session.home.leave_if_lost()
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         for node in died:

@@ -1,0 +1,281 @@
+"""The driver's keeper of a job's tasks, actors and refs. It takes orders from every process of the job.
+
+With one keeper, a ref or an actor outlives the worker that made it, and counting references is exact.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+from drumline.core.tasks import messages as m
+from drumline.core.tasks.crews import ActorCrew, Crew, TaskCrew
+from drumline.core.tasks.janitor import Janitor
+from drumline.core.tasks.ledger import Ledger, Task, Waiter
+from drumline.errors import ActorDiedError, Error, TaskCancelledError
+from drumline.wire.nouns import Lease, NodeInfo
+from drumline.wire.rpc import Connection
+
+if TYPE_CHECKING:
+    from drumline.core.session import Session
+
+IDS_FOR_EACH_PROCESS = 2**40
+_READY = m.Value()
+
+
+class Peer:
+    """A process that gives orders: the driver itself, or a worker."""
+
+    def __init__(self, answer: Callable[[m.Answer], None], lease: Lease | None = None) -> None:
+        self.answer, self.lease = answer, lease
+        self.holds: dict[int, int] = {}  # A worker's, which end when it does.
+
+
+class _Question(Waiter):
+    def __init__(self, peer: Peer, order: m.Wait) -> None:
+        super().__init__(order.ids, order.count, order.for_values)
+        self.peer, self.order = peer, order
+        self.timer: asyncio.TimerHandle | None = None
+        self.lent = False
+
+
+class Keeper:
+    def __init__(self, session: "Session") -> None:
+        self.session = session
+        self.ledger, self.janitor = Ledger(), Janitor(session)
+        self.definitions: dict[str, m.Definition] = {}
+        self.crews: dict[str, Crew] = {}  # By lease.
+        self.cluster_slots = self._largest_node = self.waiting_workers = 0
+        self._task_crews: dict[int, TaskCrew] = {}
+        self._actors: dict[int, ActorCrew] = {}
+        self._names: dict[str, ActorCrew] = {}
+        self._stirred: dict[Crew, None] = {}
+        self._peers: dict[Connection, Peer] = {}
+        self._first_ids = itertools.count(IDS_FOR_EACH_PROCESS, IDS_FOR_EACH_PROCESS)
+        self._handlers: dict[type, Callable[[Peer, Any], None]] = {
+            m.Call: self._submit,
+            m.Definition: lambda _, definition: self._define(definition),
+            m.Put: self._put,
+            m.Hold: self._hold,
+            m.Cancel: lambda _, order: self._cancel(order),
+            m.Kill: lambda _, order: self._kill(order),
+            m.Report: lambda _, report: self._on_report(report),
+            m.Wait: self._wait,
+            m.Unreadable: lambda _, order: self.ledger.unreadable(order.id, order.stored),
+            m.CreateActor: self._create_actor,
+            m.FindActor: self._find_actor,
+        }
+        session.routes.add(m.Join, self._join)
+        session.routes.add(m.Orders, lambda link, batch: self.take_orders(self._peers[link], batch.orders))
+        session.routes.add(m.Reported, self._on_reported)
+        session.on_nodes(self._on_nodes)
+
+    def take_orders(self, peer: Peer, orders: list[m.Order]) -> None:
+        drops: list[int] = []  # Last, which only keeps values a little longer.
+        for order in orders:
+            if isinstance(order, int):
+                drops.append(order)
+            else:
+                self._handlers[type(order)](peer, order)
+        if peer.lease:
+            for ref in drops:
+                if count := peer.holds.pop(ref) - 1:
+                    peer.holds[ref] = count
+        self.ledger.drop(drops)
+        self.act()
+
+    def act(self, crew: Crew | None = None) -> None:
+        """Do all that the events so far call for."""
+        if crew:
+            self._stirred[crew] = None
+        ledger = self.ledger
+        while not self.session.closed and (ledger.ready or ledger.unheld or ledger.woken or self._stirred):
+            while ledger.ready:
+                self._route(ledger.ready.popleft())
+            while ledger.unheld:
+                if actor := self._actors.pop(ledger.unheld.pop(), None):
+                    actor.end(f"{actor.name} ended, because no handle to it was left", for_good=True)
+            while self._stirred and not ledger.ready:
+                self._stirred.popitem()[0].act()
+            while ledger.woken:
+                question = ledger.woken.pop()
+                assert isinstance(question, _Question)
+                self._answer(question)
+        if ledger.garbage:
+            self.janitor.delete(ledger.garbage)
+            ledger.garbage = []
+
+    def discard(self, report: m.Report) -> None:
+        for outcome in report.outcomes:
+            self.ledger.discard(outcome.values)
+
+    def free_name(self, actor: ActorCrew) -> None:
+        if actor.order.name is not None and self._names.get(actor.order.name) is actor:
+            del self._names[actor.order.name]
+            self.ledger.drop([actor.order.constructor.actor])
+
+    def _join(self, connection: Connection, request: m.Join) -> int:
+        self._peers[connection] = peer = Peer(connection.notify, request.lease)
+
+        def leave() -> None:
+            del self._peers[connection]
+            if request.lease.id in self.crews:  # Its reports would go nowhere. Usually it is dead already.
+                self.session.workers.on_hang_up(request.lease)
+            self.ledger.drop([ref for ref, count in peer.holds.items() for _ in range(count)])
+            self.act()
+
+        connection.on_close(leave)
+        return next(self._first_ids)
+
+    def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
+        self.cluster_slots = sum(node.slots for node in self.session.nodes.values())
+        self._largest_node = max([self._largest_node, *(node.slots for node in joined)])
+        for node in died:
+            self.ledger.node_died(node.id)
+        self._stirred |= dict.fromkeys(self._task_crews.values())
+        self.act()
+
+    def _define(self, definition: m.Definition) -> None:
+        self.definitions.setdefault(definition.key, definition)
+
+    def _count_holds(self, peer: Peer, refs: range | list[int]) -> None:
+        if peer.lease:
+            for ref in refs:
+                peer.holds[ref] = peer.holds.get(ref, 0) + 1
+
+    def _put(self, peer: Peer, order: m.Put) -> None:
+        self.ledger.put(order.id, order.value)
+        self._count_holds(peer, [order.id])
+
+    def _hold(self, peer: Peer, order: m.Hold) -> None:
+        self.ledger.hold([order.id])
+        if not order.for_good:
+            self._count_holds(peer, [order.id])
+
+    def _submit(self, peer: Peer, call: m.Call) -> None:
+        actor = self._actors.get(call.actor)
+        if call.role == "task":
+            task = Task(call, call.name or self.definitions[call.function].name)
+        else:
+            task = Task(call, call.function)
+        self.ledger.submit(task)
+        if peer.lease:
+            self._count_holds(peer, task.results)
+            if parent := self.ledger.pending.get(call.parent):
+                parent.children = parent.children or []
+                parent.children.append(call.id)
+        if actor:
+            actor.add(peer, task)
+        elif call.role == "method":
+            self.ledger.settle(task, [m.failed(ActorDiedError, "the actor has ended")])
+        elif call.slots > self._largest_node > 0:
+            self.ledger.settle(task, [m.failed(Error, self._never_fits(task.name, call.slots))])
+
+    def _never_fits(self, name: str, slots: int) -> str:
+        largest = self._largest_node
+        return f"{name} can never run: it needs {slots} slots on one node, and the largest has {largest}"
+
+    def _route(self, task: Task) -> None:
+        call = task.call
+        if not task.pending:
+            return
+        if task.failure:
+            self.ledger.settle(task, [task.failure])
+        if call.role != "task":
+            if actor := self._actors.get(call.actor):
+                self._stirred[actor] = None
+        elif task.pending:
+            if (crew := self._task_crews.get(call.slots)) is None:
+                crew = self._task_crews[call.slots] = TaskCrew(self, call.slots)
+            crew.dispatcher.add(task)
+            self._stirred[crew] = None
+
+    def _on_reported(self, _: Connection, request: m.Reported) -> None:
+        self._on_report(request.report)
+        self.act()
+
+    def _on_report(self, report: m.Report) -> None:
+        if crew := self.crews.get(report.lease):
+            crew.on_report(report)
+            self._stirred[crew] = None
+        else:
+            self.discard(report)
+
+    def _cancel(self, order: m.Cancel) -> None:
+        tasks = [self.ledger.producer(order.id)]
+        for task in tasks:
+            if task is None or not task.pending or task.rebuilds:
+                continue
+            crew: Crew | None
+            if task.call.role == "task":
+                if crew := self._task_crews.get(task.call.slots):
+                    crew.dispatcher.cancelled(task, order.force)
+            elif (crew := self._actors.get(task.call.actor)) and crew.calls.is_running(task):
+                continue  # Interrupting a method would leave the actor's state half changed.
+            self.ledger.settle(task, [m.failed(TaskCancelledError, f"{task.name} was cancelled")])
+            if crew:
+                self._stirred[crew] = None
+            if order.recursive:
+                tasks.extend(self.ledger.pending.get(child) for child in task.children or ())
+
+    def _create_actor(self, peer: Peer, order: m.CreateActor) -> None:
+        call = order.constructor
+        if order.name in self._names:
+            return peer.answer(m.Answer(order.ticket, [_READY]))
+        self.ledger.put(call.actor, None)
+        self._count_holds(peer, [call.actor])
+        self._actors[call.actor] = actor = ActorCrew(self, order, self.definitions[call.function].name)
+        if order.name is not None:
+            self._names[order.name] = actor
+            self.ledger.hold([call.actor])
+            peer.answer(m.Answer(order.ticket, []))
+        if call.slots > self._largest_node > 0:
+            actor.end(self._never_fits(actor.name, call.slots), for_good=True)
+
+    def _find_actor(self, peer: Peer, order: m.FindActor) -> None:
+        if (actor := self._names.get(order.name)) is None:
+            return peer.answer(m.Answer(order.ticket, []))
+        self._hold(peer, m.Hold(ref := actor.order.constructor.actor))
+        peer.answer(m.Answer(order.ticket, [m.Value(actor.order.handle, (ref,))]))
+
+    def _kill(self, order: m.Kill) -> None:
+        if actor := self._actors.get(order.actor):
+            actor.end(f"{actor.name} was killed", for_good=order.no_restart)
+            self._stirred[actor] = None
+
+    def _wait(self, peer: Peer, order: m.Wait) -> None:
+        self.ledger.wait(question := _Question(peer, order))
+        if question.missing <= 0:
+            return
+        if order.timeout_s is not None:
+            question.timer = asyncio.get_running_loop().call_later(order.timeout_s, self._time_out, question)
+        if order.timeout_s != 0:
+            self._lend(question, True)
+
+    def _time_out(self, question: _Question) -> None:
+        self._answer(question)
+        self.act()
+
+    def _answer(self, question: _Question) -> None:
+        if question.timer:
+            question.timer.cancel()
+        if question.lent:
+            self._lend(question, False)
+        peer, values = question.peer, self.ledger.end_wait(question)
+        if not question.order.for_values:
+            values = [value and _READY for value in values]
+        elif any(value and value.stored for value in values):
+            if peer.lease:
+                self.janitor.note_reader(peer.lease.node, values)
+            elif home := self.session.home.node():
+                self.janitor.note_reader(home.id, values)
+        peer.answer(m.Answer(question.order.ticket, values))
+
+    def _lend(self, question: _Question, lent: bool) -> None:
+        lease = question.peer.lease
+        if lease is None or (not lease.slots and lease.kind != "batch"):
+            return
+        question.lent = lent
+        self.waiting_workers += 1 if lent else -1
+        self.session.lend(lease.id, lent)
+        self._stirred |= dict.fromkeys(self._task_crews.values())

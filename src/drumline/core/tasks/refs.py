@@ -1,0 +1,91 @@
+"""Refs, and the client of this process that counts them."""
+
+import threading
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
+
+from drumline.core.context import current_worker, in_worker
+from drumline.core.serialization import pack
+from drumline.core.session import current_session
+from drumline.core.tasks.client import Client, clients_by_driver, join_driver
+from drumline.core.tasks.messages import Hold
+from drumline.errors import Error
+
+T = TypeVar("T", covariant=True)
+
+_packing = threading.local()
+_joining = threading.Lock()
+_worker_client: Client | None = None
+
+
+def current_client() -> Client:
+    global _worker_client
+    if _worker_client:
+        return _worker_client
+    if not in_worker():
+        return current_session().client
+    with _joining:
+        _worker_client = _worker_client or join_driver(current_worker())
+    return _worker_client
+
+
+def joined_client() -> Client | None:
+    """This worker's client, if its code has needed one."""
+    return _worker_client
+
+
+class ObjectRef(Generic[T]):
+    """Stands for a value that may not be ready. The value is kept while any process has a ref to it."""
+
+    __slots__ = ("client", "id")
+
+    def __init__(self, client: Client, ref: int) -> None:
+        """Take over a hold that the keeper has been told of."""
+        self.client, self.id = client, ref
+
+    def __del__(self) -> None:
+        self.client.post(self.id)
+
+    def __repr__(self) -> str:
+        return f"ObjectRef({self.id:x})"
+
+    def __hash__(self) -> int:
+        return hash(self.id)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, ObjectRef) and (self.id, self.client) == (other.id, other.client)
+
+    def __copy__(self) -> "ObjectRef[T]":
+        return self
+
+    def __deepcopy__(self, memo: object) -> "ObjectRef[T]":
+        return self
+
+    def __reduce__(self) -> tuple[Callable[[str, int], "ObjectRef[Any]"], tuple[str, int]]:
+        if (found := getattr(_packing, "found", None)) is None:
+            self.client.post(Hold(self.id, for_good=True))
+        else:
+            found.append(self)
+        return _restore, (self.client.driver, self.id)
+
+
+def _restore(driver: str, ref: int) -> ObjectRef[Any]:
+    client = current_client() if in_worker() else clients_by_driver.get(driver)
+    if client is None or client.driver != driver:
+        raise foreign_ref()
+    client.post(Hold(ref))
+    return ObjectRef(client, ref)
+
+
+def foreign_ref() -> Error:
+    return Error("a ref or an actor handle can be used only in the job that made it")
+
+
+def pack_with_refs(obj: object, what: str) -> tuple[list[bytes | memoryview], list[ObjectRef[Any]]]:
+    """Also return the refs inside. Keep them until the keeper has been told what now holds them."""
+    outer = getattr(_packing, "found", None)
+    found = _packing.found = []
+    try:
+        return pack(obj, what), found
+    finally:
+        _packing.found = outer
