@@ -164,3 +164,26 @@ def test_every_etcd_port_refuses_a_client_without_the_token(trio):
             with pytest.raises((requests.ConnectionError, ssl.SSLError)):
                 https(address, "version", ours.authority, cert)
     trio.wait_for_writes()
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("RECORDS_FAULT_SEEDS", 1))))
+def test_random_faults_that_strike_during_recoveries_too(trio, seed):
+    rng = random.Random(seed)
+    for _ in range(3):
+        forgetful = rng.choice(IDS)
+        trio.back_up(forgetful)
+        fate = rng.choice([trio.wipe, lambda id: trio.restore(id, undetectably=True)])
+        for _ in range(4):
+            time.sleep(rng.uniform(0, 2.5))
+            victims = rng.sample(IDS, rng.choice([1, 1, 2, 3]))
+            if rng.random() < 0.25:
+                trio.signal(signal.SIGSTOP, *victims)
+                time.sleep(rng.uniform(0, 4))
+                trio.signal(signal.SIGCONT, *victims)
+                continue
+            trio.kill(*victims)
+            if fate and forgetful in victims:
+                fate(forgetful)
+                fate = None
+            trio.start(*victims)
+        trio.wait_until_whole()

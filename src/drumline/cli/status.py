@@ -52,11 +52,11 @@ def _seen_from_outside(dir: Path | None) -> Status:
         if daemon := Daemon.running_from(folder.pid_file(id)):
             seen.controllers.append(ControllerStatus(id, address, daemon.pid, str(folder.disk(id)), False))
     for id in shape.node_ids:
-        if daemon := Daemon.running_from(folder.pid_file(id)):
+        if daemon := Daemon.recorded_in(folder.pid_file(id)):
             seen.nodes.append(
                 NodeStatus(
                     id=id,
-                    state="alive",
+                    state="alive" if daemon.running else "dead",
                     pid=daemon.pid,
                     dir=str(folder.disk(id)),
                     address="",

@@ -57,12 +57,16 @@ class Daemon(Struct, frozen=True):
         return cls(pid, stat.started_ticks if stat else -1, _boot_id())
 
     @classmethod
-    def running_from(cls, pid_file: Path) -> Self | None:
+    def recorded_in(cls, pid_file: Path) -> Self | None:
         try:
-            daemon = msgspec.json.decode(pid_file.read_bytes(), type=cls)
+            return msgspec.json.decode(pid_file.read_bytes(), type=cls)
         except (FileNotFoundError, msgspec.DecodeError):  # Torn only by a power loss, which ended it too.
             return None
-        return daemon if daemon.running else None
+
+    @classmethod
+    def running_from(cls, pid_file: Path) -> Self | None:
+        daemon = cls.recorded_in(pid_file)
+        return daemon if daemon and daemon.running else None
 
     def record(self, pid_file: Path) -> None:
         pid_file.write_bytes(msgspec.json.encode(self))

@@ -1,0 +1,54 @@
+"""`drumline controller` and `drumline node`, each with a folder of its own, as on separate hosts."""
+
+import os
+import signal
+
+import pytest
+
+from drumline.launch import ports
+from drumline.launch.processes import occupied_groups
+from tests.support.waiting import wait_for
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_separately_started_processes_form_a_cluster_and_end_on_sigterm(make_cluster, count):
+    c = make_cluster(up=False)
+    env = {"DRUMLINE_TOKEN": c.cli("token", "--dir=first").stdout}
+    addresses = ports.choose_addresses(count)
+    listed = ",".join(addresses)
+    with ports.claim(addresses):
+        daemons = [
+            c.start_cli("controller", f"--dir=c{i}", f"--address={address}", f"--peers={listed}", env=env)
+            for i, address in enumerate(addresses)
+        ] + [
+            c.start_cli(
+                "node", f"--dir={dir}", f"--controllers={listed}", "--slots=1", "--memory=32MB", env=env
+            )
+            for dir in ("first", "second")
+        ]
+        wait_for(lambda: "2 of 2 nodes" in c.cli("status", "--dir=first", check=False).stdout, "two nodes")
+    program = c.write("import drumline as dl; print(dl.get(dl.remote(lambda: 6 * 7).remote()))")
+    assert c.cli("submit", "--dir=first", program).stdout == "42\n"
+    assert {node["pid"] for node in c.json("status", "--dir=first")["nodes"]} == {d.pid for d in daemons[-2:]}
+    assert "spans hosts" in c.cli("up", "--dir=first", check=False).stderr
+
+    for daemon in daemons:
+        os.kill(daemon.pid, signal.SIGTERM)
+    for daemon in daemons:
+        daemon.wait()
+    wait_for(lambda: not occupied_groups([daemon.pid for daemon in daemons]), "their children to end")
+
+
+@pytest.mark.parametrize(
+    ("words", "expected"),
+    [
+        (["node", "--controllers=127.0.0.1:1"], "token is needed"),
+        (["node", "--controllers=127.0.0.1"], "HOST:PORT"),
+        (["node", "--controllers=127.0.0.1:1", "--id=../x"], "a node's id is"),
+        (["controller", "--address=127.0.0.1:1", "--peers=127.0.0.1:1,127.0.0.1:5"], "1 or 3"),
+        (["controller", "--address=127.0.0.1:1", "--peers=127.0.0.1:5"], "lacks this one's"),
+    ],
+)
+def test_a_mistake_is_named(make_cluster, words, expected):
+    run = make_cluster(up=False).cli(*words, check=False)
+    assert run.returncode == 1 and expected in run.stderr

@@ -1,0 +1,121 @@
+import io
+import zipfile
+
+import pytest
+
+from drumline.cli import archive
+from drumline.errors import InputError
+from tests.support.processes import is_running
+from tests.support.waiting import wait_for
+
+WAITS_FOR_A_FILE = """
+    import os, time
+
+    print("attempt", os.environ["DRUMLINE_ATTEMPT"], "pid", os.getpid(), "waiting")
+    while not os.path.exists("go"):
+        time.sleep(0.05)
+    print("done")
+"""
+
+
+def test_a_program_gets_its_modules_and_arguments_and_gives_its_output_and_code(shared_cluster):
+    c = shared_cluster
+    c.write("NAME = 'helper'", "app/helper.py")
+    c.write("NAME = 'deep'", "app/space/deep.py")
+    settings = c.write("{}", "app/settings.json")
+    program = c.write(
+        """
+        import pathlib, sys
+        import helper
+        from space import deep
+
+        settings = pathlib.Path(__file__).with_name("settings.json").read_text()
+        print(helper.NAME, deep.NAME, settings, sys.argv[1:])
+        print("[/x]" * 600_000)
+        print("é", file=sys.stderr)
+        sys.exit(7)
+        """,
+        "app/main.py",
+    )
+    run = c.cli("submit", program, "--include", settings, "--", "--dir", "a b", check=False)
+    expected = f"helper deep {{}} ['--dir', 'a b']\n{'[/x]' * 600_000}\né\n"
+    assert (run.returncode, run.stdout) == (7, expected)
+    job = c.json("jobs")[-1]
+    assert (job["name"], job["state"], job["exit_code"]) == ("main.py", "failed", 7)
+    assert c.cli("logs", job["id"]).stdout == expected
+    assert [attempt["output"] for attempt in c.json("logs", job["id"])] == [expected]
+
+
+def test_an_exception_in_a_task_is_shown_once(shared_cluster):
+    program = shared_cluster.write("""
+        import drumline as dl
+
+        dl.get(dl.remote(lambda: 1 / 0).remote())
+    """)
+    run = shared_cluster.cli("submit", program, check=False)
+    assert run.returncode == 1 and run.output.count("division by zero") == 1
+
+
+def test_a_detached_job_can_be_followed_and_cancelled(shared_cluster):
+    c = shared_cluster
+    id = c.cli("submit", "--detach", c.write(WAITS_FOR_A_FILE)).stdout.strip()
+    follower = c.start_cli("logs", "-f", id).wait_for_output("waiting")
+    assert c.json("cancel", id)["state"] == "cancelled"
+    assert follower.wait(check=False).returncode == 1 and "was cancelled" in follower.stderr
+    wait_for(lambda: not is_running(int(follower.stdout.split()[3])), "the program to end")
+    assert "already ended" in c.cli("cancel", id).stdout
+
+
+def test_ctrl_c_cancels_the_job(shared_cluster):
+    run = shared_cluster.start_cli("submit", shared_cluster.write(WAITS_FOR_A_FILE)).wait_for_output(
+        "waiting"
+    )
+    run.interrupt()
+    assert run.wait(check=False).returncode == 130 and "Traceback" not in run.stderr
+    assert shared_cluster.json("jobs")[-1]["state"] == "cancelled"
+
+
+@pytest.mark.parametrize("fault", ["wipe", "pause", "power cut"])
+def test_the_stream_follows_the_program_to_its_next_attempt(cluster, fault):
+    run = cluster.start_cli("submit", cluster.write(WAITS_FOR_A_FILE)).wait_for_output("waiting")
+    if fault == "power cut":
+        cluster.kill("c0", "n0", "n1", "n2")
+        cluster.up()
+    else:
+        getattr(cluster, fault)(cluster.json("jobs")[0]["node"])
+    run.wait_for_output("attempt 1 pid")
+    (cluster.work / "go").touch()
+    lines = run.wait().stdout.splitlines()
+    assert [line.split(" pid")[0] for line in lines] == ["attempt 0", "attempt 1", "done"]
+
+
+@pytest.mark.parametrize("words", [("submit", "missing.py"), ("logs", "j999"), ("cancel", "j999")])
+def test_a_mistake_gets_one_line(shared_cluster, words):
+    run = shared_cluster.cli(*words, check=False)
+    assert run.returncode == 1
+    assert run.stderr.startswith("error: there is no") and run.stderr.count("\n") == 1
+
+
+def test_only_code_is_packed_and_not_what_merely_lies_nearby(tmp_path):
+    wanted = ["main.py", "other.py", "package/__init__.py", "package/sub/a.py", "space/b.py"]
+    for name in [
+        *wanted,
+        "data/x.py",
+        "logs.csv",
+        "package/big.bin",
+        "space/env/pyvenv.cfg",
+        "space/env/c.py",
+    ]:
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).touch()
+    (tmp_path / "package/sub/a.py").write_text("import_module('space.b')")
+    (tmp_path / "package/loop").symlink_to(tmp_path / "package")
+    assert sorted(zipfile.ZipFile(io.BytesIO(archive.pack(tmp_path / "main.py", []))).namelist()) == wanted
+
+
+def test_a_program_past_the_limit_is_refused(tmp_path):
+    (tmp_path / "main.py").touch()
+    with open(tmp_path / "huge", "wb") as file:
+        file.truncate(archive.MAX_BYTES + 1)
+    with pytest.raises(InputError, match="pass the limit of 64 MB"):
+        archive.pack(tmp_path / "main.py", [tmp_path / "huge"])

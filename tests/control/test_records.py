@@ -1,0 +1,147 @@
+"""What both stores promise, and what is particular to SQLite."""
+
+import asyncio
+import contextlib
+import sqlite3
+
+import pytest
+
+from drumline.control.records import (
+    MAX_BYTES_PER_WRITE,
+    MAX_KEYS_PER_WRITE,
+    Peer,
+    RecordsError,
+    TermLostError,
+    open_records,
+)
+from drumline.control.records.etcd.client import EtcdClient, EtcdError
+from drumline.launch import ports
+
+both_stores = pytest.mark.parametrize("controllers", [1, 3], ids=["sqlite", "etcd"])
+
+
+@contextlib.asynccontextmanager
+async def leading(root, controllers=1):
+    """Yield the first leader's records and term. The others vote, and campaign no more."""
+    addresses = ports.choose_addresses(controllers)
+    peers = [Peer(f"c{index}", address) for index, address in enumerate(addresses)]
+    async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(ports.claim(addresses))
+        opened = []
+        for peer in peers:
+            opened.append(
+                await open_records(
+                    peer.id, root / peer.id, peers if controllers > 1 else [], "127.0.0.1", "token"
+                )
+            )
+            stack.push_async_callback(opened[-1].close)
+        campaigns = {asyncio.create_task(records.campaign()): records for records in opened}
+        done, pending = await asyncio.wait(campaigns, return_when=asyncio.FIRST_COMPLETED)
+        for campaign in pending:
+            campaign.cancel()
+        winner = done.pop()
+        yield campaigns[winner], winner.result()
+
+
+@both_stores
+def test_writes_apply_in_order_and_outlast_their_term(tmp_path, controllers):
+    async def scenario():
+        async with leading(tmp_path, controllers) as (records, first):
+            assert await first.load() == {}
+            start = first.revision
+            writes = [first.write({"a": b"%d" % n, "b/é": b"\0\xff", "c": b"x"}) for n in range(20)]
+            revisions = await asyncio.gather(*writes, first.write({"c": None, "d": b"", "absent": None}))
+            assert [start, *revisions] == sorted({start, *revisions})
+            assert first.revision == revisions[-1]
+
+            second = await records.campaign()
+            assert second.number > first.number and second.revision > first.revision
+            assert first.lost.is_set()
+            with pytest.raises(TermLostError):
+                await first.write({"a": b"stale"})
+            assert await second.load() == {"a": b"19", "b/é": b"\0\xff", "d": b""}
+
+    asyncio.run(scenario())
+
+
+@both_stores
+def test_the_largest_writes_work_and_larger_ones_are_refused(tmp_path, controllers):
+    async def scenario():
+        async with leading(tmp_path, controllers) as (_, term):
+            value = bytes(MAX_BYTES_PER_WRITE // MAX_KEYS_PER_WRITE - 10)
+            for batch in range(6):  # In all, more than gRPC's usual limit for one answer.
+                await term.write({f"{batch}/{n}": value for n in range(MAX_KEYS_PER_WRITE)})
+            for changes in ({"a": bytes(MAX_BYTES_PER_WRITE)}, dict.fromkeys(map(str, range(101)), b"")):
+                with pytest.raises(ValueError, match="over the limit"):
+                    await term.write(changes)
+            assert list((await term.load()).values()) == [value] * 6 * MAX_KEYS_PER_WRITE
+
+    asyncio.run(scenario())
+
+
+@both_stores
+def test_a_cancelled_write_still_runs_before_the_next(tmp_path, controllers):
+    async def scenario():
+        async with leading(tmp_path, controllers) as (_, term):
+            writing = asyncio.create_task(term.write({"a": b"1", "b": b"1"}))
+            await asyncio.sleep(0)
+            writing.cancel()
+            await term.write({"b": b"2"})
+            assert await term.load() == {"a": b"1", "b": b"2"}
+
+    asyncio.run(scenario())
+
+
+def test_a_write_whose_answer_is_lost_is_applied_once_and_its_late_copy_never(tmp_path, monkeypatch):
+    async def scenario():
+        async with leading(tmp_path, 3) as (_, term):
+            send, sent = EtcdClient.change_if, []
+
+            async def lose_first_answer(*arguments):
+                sent.append(arguments)
+                answer = await send(*arguments)
+                if len(sent) == 1:
+                    raise EtcdError("timed out")
+                return answer
+
+            monkeypatch.setattr(EtcdClient, "change_if", lose_first_answer)
+            before = term.revision
+            assert await term.write({"a": b"1"}) == before + 1
+            await term.write({"a": b"2"})
+            await send(*sent[0])
+            assert await term.load() == {"a": b"2"}
+
+    asyncio.run(scenario())
+
+
+def test_terms_and_records_outlast_the_process_and_fence_an_older_one(tmp_path):
+    async def scenario():
+        async with leading(tmp_path) as (_, old):
+            await old.write({"a": b"1"})
+            async with leading(tmp_path) as (_, new):
+                assert new.number == old.number + 1
+                with pytest.raises(TermLostError):
+                    await old.write({"a": b"stale"})
+                assert old.lost.is_set()
+                assert await new.load() == {"a": b"1"}
+
+    asyncio.run(scenario())
+
+
+def test_an_unknown_format_is_refused(tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "records.sqlite")) as database:
+        database.execute("PRAGMA user_version = 99")
+    with pytest.raises(RecordsError, match="has format 99"):
+        asyncio.run(open_records("c0", tmp_path, [], "127.0.0.1", "token"))
+
+
+def test_a_garbled_file_is_refused(tmp_path):
+    (tmp_path / "records.sqlite").write_bytes(b"not a database" * 100)
+    with pytest.raises(RecordsError, match="cannot open the records"):
+        asyncio.run(open_records("c0", tmp_path, [], "127.0.0.1", "token"))
+
+
+def test_three_controllers_do_not_start_afresh_beside_a_lone_ones_records(tmp_path):
+    (tmp_path / "records.sqlite").touch()
+    with pytest.raises(RecordsError, match="a lone controller"):
+        asyncio.run(open_records("c0", tmp_path, [Peer("c0", "127.0.0.1:1")], "127.0.0.1", "token"))

@@ -1,0 +1,85 @@
+"""The rules for a member's return, over every small arrangement of logs."""
+
+import itertools
+
+import msgspec
+import pytest
+
+from drumline.control.records.etcd.client import Seat
+from drumline.control.records.etcd.rejoin import (
+    ABSENCE_PATIENCE_S,
+    Found,
+    Replace,
+    Resume,
+    Second,
+    Standing,
+    Wait,
+    choose_move,
+)
+from drumline.control.records.etcd.wal import LogEnd
+
+IDS = ["c0", "c1", "c2"]
+SEATS = {id: Seat(number, True) for number, id in enumerate(IDS, 1)}
+
+
+def stopped(id, end, **fields):
+    return Standing(log=end and LogEnd(SEATS[id].member_id, *end), **fields)
+
+
+def running(standing, seats=SEATS):
+    return msgspec.structs.replace(standing, running=True, seats=seats)
+
+
+def settle(heard, order):
+    """Let each move in turn, with no leader ever elected, and return who ends up running."""
+    for id in order * 3:
+        if not heard[id].running and not isinstance(choose_move(id, IDS, heard, 0), Wait):
+            heard[id] = running(heard[id])
+    return [id for id in IDS if heard[id].running]
+
+
+def test_without_a_quorum_exactly_two_start_and_one_has_the_longest_log():
+    for ends in itertools.product([None, (2, 5), (2, 9), (3, 7)], repeat=3):
+        survivors = [None, *(id for id, end in zip(IDS, ends, strict=True) if end)]
+        for survivor, order in itertools.product(survivors if any(ends) else [], itertools.permutations(IDS)):
+            heard = {id: stopped(id, end) for id, end in zip(IDS, ends, strict=True)}
+            if survivor:
+                heard[survivor] = running(heard[survivor])
+            started = settle(heard, order)
+            assert len(started) == 2
+            assert max(end for end in ends if end) in [ends[IDS.index(id)] for id in started]
+
+
+def test_a_member_is_replaced_while_the_others_serve_however_good_its_disk_looks():
+    heard = {"c0": stopped("c0", (9, 99), sealed=True), "c2": Standing(running=True, serving=True)}
+    assert choose_move("c0", IDS, heard, 0) == Replace("c2")
+
+
+def test_a_cluster_is_founded_only_when_all_three_say_that_they_have_nothing():
+    blank = dict.fromkeys(IDS, Standing())
+    assert choose_move("c0", IDS, blank, 0) == Found()
+    assert isinstance(choose_move("c0", IDS, {"c0": Standing(), "c1": Standing()}, 1e9), Wait)
+    assert choose_move("c0", IDS, blank | {"c2": Standing(damaged=True)}, 0) != Found()
+    assert isinstance(choose_move("c0", IDS, blank | {"c2": stopped("c2", (2, 5))}, 0), Wait)
+
+
+@pytest.mark.parametrize(
+    ("other", "absent_s", "goes_on"),
+    [
+        (stopped("c1", (2, 5), sealed=True), ABSENCE_PATIENCE_S, True),
+        (stopped("c1", (2, 5), sealed=True), ABSENCE_PATIENCE_S - 1, False),
+        (stopped("c1", (2, 5)), 1e9, False),
+        (stopped("c1", (2, 5), sealed=True, damaged=True), 1e9, False),
+        (Standing(), 1e9, False),
+    ],
+)
+def test_two_go_on_without_the_third_only_late_and_on_their_own_disks(other, absent_s, goes_on):
+    heard = {"c0": stopped("c0", (2, 9), sealed=True), "c1": other}
+    assert (choose_move("c0", IDS, heard, absent_s) == Resume()) == goes_on
+
+
+def test_an_empty_voter_seconds_the_longest_log_when_the_third_is_only_a_learner():
+    seats = SEATS | {"c2": Seat(3, False)}
+    heard = {"c0": running(stopped("c0", (2, 9)), seats), "c1": Standing(), "c2": stopped("c2", (2, 8))}
+    assert choose_move("c1", IDS, heard, 0) == Second("c0")
+    assert isinstance(choose_move("c2", IDS, heard, 0), Wait)
