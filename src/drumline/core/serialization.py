@@ -1,8 +1,11 @@
 """Pickling of code and values, with errors that say what could not travel."""
 
+import io
 import pickle
 import struct
+from collections import ChainMap
 from collections.abc import Callable, Iterable
+from types import CodeType
 from typing import Any
 
 import cloudpickle
@@ -19,15 +22,30 @@ class PicklingError(Error, TypeError):
     """An object cannot be sent to another process."""
 
 
+def _reduce_code(code: CodeType) -> tuple[Any, ...]:
+    return _named_code, (*cloudpickle.Pickler.dispatch_table[CodeType](code), code.co_filename)
+
+
+def _named_code(build: Callable[..., CodeType], arguments: tuple[Any, ...], filename: str) -> CodeType:
+    return build(*arguments).replace(co_filename=filename)
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Keeps the file names of functions, which cloudpickle drops and tracebacks need."""
+
+    dispatch_table = ChainMap({CodeType: _reduce_code}, *cloudpickle.Pickler.dispatch_table.maps)
+
+
 def dumps(obj: object, what: str, on_buffer: Callable[[pickle.PickleBuffer], object] | None = None) -> bytes:
+    file = io.BytesIO()
     try:
-        data: bytes = cloudpickle.dumps(obj, protocol=5, buffer_callback=on_buffer)
+        _Pickler(file, protocol=5, buffer_callback=on_buffer).dump(obj)
     except Exception as error:
         raise PicklingError(
             f"{what} cannot be pickled, so it cannot be sent to another process: {error}. "
             "Create such objects inside the code that runs remotely"
         ) from None
-    return data
+    return file.getvalue()
 
 
 def loads(data: bytes | bytearray | memoryview) -> Any:

@@ -5,7 +5,7 @@ import pickle
 import secrets
 import time
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from typing import Any, TypeVar
 
 import xxhash
