@@ -135,7 +135,7 @@ def test_get_raises_an_error_without_waiting_for_the_rest(tmp_path):
 
 def test_what_cannot_be_pickled_is_named():
     lock = threading.Lock()
-    with pytest.raises(dl.Error, match="an argument cannot be pickled.*lock"):
+    with pytest.raises(dl.Error, match=r"an argument cannot be pickled.*lock"):
         identity.remote(lock)
     with pytest.raises(dl.Error, match="<lambda>, or something that it refers to, cannot be pickled"):
         dl.remote(lambda: lock).remote()
