@@ -16,7 +16,7 @@ def taken(rank, serial=1, batch_size=8, cost_s=0.0):
     state = RankState({"w": Packed(["model"], [])}, nothing, nothing, None)
     parts = [Part("model", 10**6, objects=[(f"store{rank}", "name")])]
     position = Position(0, serial, serial, batch_size)
-    return SnapshotTaken(Sender("r1", 0, rank), serial, position, state, parts, True, cost_s)
+    return SnapshotTaken(Sender("r1", 0, rank), serial, position, state, parts, True, [], cost_s)
 
 
 def test_a_snapshot_needs_every_rank_at_one_step():
@@ -50,7 +50,7 @@ def test_an_unknown_format_is_refused():
     [
         (None, [0.001] * 3, 0.5, 0.5),
         (None, [0.001, 0.001, 1], 0.5, 0.5),
-        (None, [0.1] * 3, 10, 20),
+        (None, [0.1] * 4, 10, 20),
         (2, [1] * 3, 2, 2),
     ],
 )

@@ -84,22 +84,29 @@ def test_state_that_one_rank_alone_tracks_is_saved():
     assert result.values == [[0, 1, 2, 3, 4, 5], [4, 5]]
 
 
-@pytest.mark.parametrize("tracks", [False, True])
-def test_state_that_never_changes_is_not_resumed_from(tracks, capsys):
+@pytest.mark.parametrize("tracks", [(), ("constant",), ("w",), ("w", "count")])
+def test_state_that_misses_the_model_is_not_resumed_from(tracks, capsys):
     def fit(gang):
         began_at, w = gang.step, np.zeros(1)
-        if tracks:
-            gang.track(w=w)
+        constant, count = np.ones(1), np.zeros(1)
+        gang.track(
+            **{
+                name: array
+                for name, array in zip(("w", "constant", "count"), (w, constant, count), strict=True)
+                if name in tracks
+            }
+        )
         for epoch in gang.epochs(1):
             for _ in epoch.batches(5):
                 w = w + 1
+                count += 1
                 if gang.step == 8 and gang.generation == 0:
                     os._exit(1)
         return began_at, w[0]
 
     result = dl.train(fit, dl.range(100), workers=2, name="rebinds", checkpoint_every=2)
     assert (result.values, result.generations) == ([(0, 10)] * 2, 2)
-    assert capsys.readouterr().err.count("rebinds the name") == tracks
+    assert capsys.readouterr().err.count("rebinds the name") == bool(tracks)
     with pytest.raises(dl.ResumeError, match="nothing that ever changed"):
         dl.train(fit, dl.range(100), workers=2, name="rebinds", resume=True)
 

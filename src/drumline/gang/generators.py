@@ -11,7 +11,7 @@ import numpy as np
 
 
 def seed_generators(seed: int, rank: int) -> None:
-    entropy = np.random.SeedSequence([seed % 2**64, rank]).generate_state(3)
+    entropy = np.random.SeedSequence([seed, rank]).generate_state(3)
     for_python, for_numpy, for_torch = map(int, entropy)
     random.seed(for_python)
     np.random.seed(for_numpy)

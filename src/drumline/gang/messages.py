@@ -71,6 +71,7 @@ class SnapshotTaken(Request[float]):
     state: RankState
     parts: list[Part]
     changed: bool  # Whether anything tracked has ever changed.
+    rebound: list[str]  # Tracked arrays that the function has let go of.
     cost_s: float
 
 

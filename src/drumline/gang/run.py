@@ -88,6 +88,7 @@ class Coordinator:
     def on_saved(self, bundle: Bundle) -> None:
         self._restarts.on_saved()
         self._progress.saved_step = bundle.step
+        self._progress.step = max(self._progress.step, bundle.step)  # The members' reports may lag.
 
     def warn_once(self, topic: str, text: str) -> None:
         if topic not in self._warned:
@@ -159,7 +160,7 @@ class Coordinator:
         if not checkpoint.manifest.resumable:
             raise ResumeError(
                 f"run {self._order.name!r} cannot be continued: it tracked nothing that ever changed, "
-                "so its checkpoint does not hold its model"
+                "or rebound a tracked array, so its checkpoint does not hold its model"
             )
         return checkpoint.manifest.position, await checkpoint.records()
 

@@ -1,7 +1,10 @@
 """One rank's tracked state: what goes into a snapshot, and what comes back from a checkpoint."""
 
+import sys
 from collections.abc import Mapping
 from typing import Any, Literal
+
+import numpy as np
 
 from drumline.errors import ResumeError
 from drumline.gang import in_place
@@ -17,9 +20,11 @@ class Tracker:
     def __init__(self, saved: RankState | None = None, pieces: Mapping[str, bytes] | None = None) -> None:
         self.objects: dict[str, Any] = {}
         self.changed = saved is not None
+        self.rebound: list[str] = []
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._first_seen: dict[str, Packed] = {}
         self._in_loop = False
+        self._in_use: set[str] = set()  # Arrays that the function held when its loop began.
         self._generators_at_loop_end: dict[str, Any] | None = None
         self._saved, self._pieces = saved, pieces or {}
         self._owed = dict(saved.tracked) if saved else {}  # Names that have yet to be restored for good.
@@ -39,6 +44,7 @@ class Tracker:
                 known = ", ".join(self._saved.tracked)
                 raise ResumeError(f"{name!r} is tracked now, but the checkpoint holds only: {known}")
             self.objects[name] = obj
+            self._in_use.discard(name)
             self._pass(name, "track", restore=name in self._owed)
             if not self._saved:
                 self._owed.pop(name, None)
@@ -59,13 +65,17 @@ class Tracker:
                 self._pieces = {}
         if point == "batches":
             self._in_loop = True
+            self._in_use.update(filter(self._is_held_array, self.objects))
             self._note_first_sight()
 
     def leave_epochs(self) -> None:
         """Code below the loop must not move the generators for a run that is later given more epochs."""
         self._generators_at_loop_end = generator_states()
+        self._find_rebound()
 
     def capture(self, value: object = NO_VALUE) -> tuple[RankState, dict[str, memoryview]]:
+        if value is NO_VALUE:  # After its return, the function holds nothing.
+            self._find_rebound()
         pieces: dict[str, memoryview] = {}
         tracked = {name: self._pack(name, pieces) for name in self.objects}
         self.changed |= any(packed != self._first_seen.get(name) for name, packed in tracked.items())
@@ -81,6 +91,14 @@ class Tracker:
     def _pack(self, name: str, pieces: dict[str, memoryview]) -> Packed:
         obj = self.objects[name]
         return pack(obj.state_dict() if in_place.has_state_dict(obj) else obj, f"tracked {name!r}", pieces)
+
+    def _is_held_array(self, name: str) -> bool:
+        """Say whether it is an array with references beyond the tracker's own and this call's."""
+        owns_memory = isinstance(self.objects[name], np.ndarray) and self.objects[name].base is None
+        return owns_memory and sys.getrefcount(self.objects[name]) > 2
+
+    def _find_rebound(self) -> None:
+        self.rebound = sorted(name for name in self._in_use if not self._is_held_array(name))
 
     def _note_first_sight(self) -> None:
         if not self.changed:

@@ -15,6 +15,7 @@ DEFAULT_INTERVAL_S = 0.5
 # Of 1% in all. The rest is for the nodes' copying, which competes with the members for cores.
 SNAPSHOT_SHARE = 0.006
 MAX_SAVING_SHARE = 0.25  # Leaves the holders' disks and links mostly to the rows.
+COLD_FACTOR = 3  # The first snapshot also pays for cold pages and connections.
 MAX_SOURCES = 4
 
 
@@ -37,8 +38,13 @@ class Snapshot:
         return self.ranks[0].state.value is not None
 
     @property
-    def changed(self) -> bool:
-        return any(rank.changed for rank in self.ranks)
+    def rebound_names(self) -> list[str]:
+        return list(dict.fromkeys(name for rank in self.ranks for name in rank.rebound))
+
+    @property
+    def resumable(self) -> bool:
+        """False if the model must be somewhere other than in the tracked objects."""
+        return any(rank.changed for rank in self.ranks) and not self.rebound_names
 
     @property
     def tracked_names(self) -> list[str]:
@@ -63,7 +69,9 @@ class Snapshot:
                 else:
                     parts[digest] = Part(digest, len(piece), inline=piece)
         states = [rank.state for rank in self.ranks]
-        manifest = Manifest(VERSION, self.position, self.changed, states, record_digests, inline, list(parts))
+        manifest = Manifest(
+            VERSION, self.position, self.resumable, states, record_digests, inline, list(parts)
+        )
         root = encode_manifest(manifest)
         sender = self.ranks[0].sender
         bundle = Bundle(sender.run, sender.generation, self.position.step, self.final, digest_of(root))
@@ -107,13 +115,14 @@ class Pace:
 
     def on_saved(self, snapshot: Snapshot, saving_s: float) -> None:
         slowest_s = max(rank.cost_s for rank in snapshot.ranks)
-        self._needed_s.append(max(slowest_s / SNAPSHOT_SHARE, saving_s / MAX_SAVING_SHARE))
+        needed_s = max(slowest_s / SNAPSHOT_SHARE, saving_s / MAX_SAVING_SHARE)
+        self._needed_s.append(needed_s if self._needed_s else needed_s / COLD_FACTOR)
 
     @property
     def interval_s(self) -> float:
         if self._fixed_s is not None:
             return self._fixed_s
-        if len(self._needed_s) < 2:  # The first snapshot pays for cold pages and connections.
+        if not self._needed_s:
             return DEFAULT_INTERVAL_S
         # The least, because one rank that was once descheduled says nothing of the next snapshot.
         return max(DEFAULT_INTERVAL_S, min(self._needed_s))

@@ -64,10 +64,10 @@ class Saver:
         try:
             while True:
                 snapshot, began = await self._waiting.get(), time.monotonic()
-                self._warn_if_unchanged(snapshot)
+                self._warn_if_stale(snapshot)
                 if snapshot.final:
                     return await self._save_final(snapshot)
-                if snapshot.changed:
+                if snapshot.resumable:
                     await self._try_to_save(snapshot)
                 self._owner.pace.on_saved(snapshot, time.monotonic() - began)
                 self._answer(snapshot.serial)
@@ -133,14 +133,18 @@ class Saver:
             self._question[1].set_result(self._owner.pace.interval_s)
             self._question = None
 
-    def _warn_if_unchanged(self, snapshot: Snapshot) -> None:
-        if not snapshot.changed and snapshot.tracked_names and snapshot.position.step:
-            self._owner.warn_once(
-                "unchanged",
-                f"has nothing tracked that changed by step {snapshot.position.step} "
-                f"({', '.join(snapshot.tracked_names)}), so a restart would begin at step 0. "
-                "Update tracked state in place: `w -= g` changes it, but `w = w - g` rebinds the name",
-            )
+    def _warn_if_stale(self, snapshot: Snapshot) -> None:
+        if snapshot.resumable or not snapshot.tracked_names or not snapshot.position.step:
+            return
+        if snapshot.rebound_names:
+            problem = f"no longer uses the arrays that it tracked as {', '.join(snapshot.rebound_names)}"
+        else:
+            problem = f"has changed nothing that it tracks ({', '.join(snapshot.tracked_names)})"
+        self._owner.warn_once(
+            "stale",
+            f"{problem} at step {snapshot.position.step}, so it cannot restart from there. Update tracked "
+            "state in place: `w -= g` changes it, but `w = w - g` rebinds the name and leaves it unchanged",
+        )
 
     def _delete(self, snapshot: Snapshot) -> None:
         names: dict[NodeInfo, set[str]] = defaultdict(set)

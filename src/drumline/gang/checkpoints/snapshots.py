@@ -72,13 +72,13 @@ class Snapshots:
             self._schedule()
 
     def _copy(self, position: Position, value: object) -> SnapshotTaken:
-        began = time.monotonic()
+        began, tracker = time.monotonic(), self._tracker
         self._serial += 1
-        state, pieces = self._tracker.capture(value)
+        state, pieces = tracker.capture(value)
         parts = [self._place(digest, piece) for digest, piece in pieces.items()]
         cost_s = time.monotonic() - began
         return SnapshotTaken(
-            self._link.sender, self._serial, position, state, parts, self._tracker.changed, cost_s
+            self._link.sender, self._serial, position, state, parts, tracker.changed, tracker.rebound, cost_s
         )
 
     def _place(self, digest: str, piece: memoryview) -> Part:
