@@ -1,0 +1,142 @@
+"""What `Dataset` calls for its results. Each blocks, and leaves nothing behind in the cluster."""
+
+import contextlib
+import weakref
+from collections.abc import Awaitable, Callable, Generator
+from dataclasses import dataclass
+from typing import TypeVar
+
+import polars as pl
+
+from drumline.core.session import Session, current_session
+from drumline.data.engine import codec, publish
+from drumline.data.engine.explain import explain
+from drumline.data.engine.flow import Stored, schema_of
+from drumline.data.engine.nodes import Materialized
+from drumline.data.engine.operators.blocks import WriteBlocks, count_rows
+from drumline.data.engine.planner import plan_last_stage
+from drumline.data.engine.query import Query, pin, version_of
+from drumline.data.engine.results import Results
+from drumline.data.plan import Plan
+from drumline.wire.store_messages import Keep
+
+__all__ = ["collect", "count", "explain", "head", "iter_batches", "materialize", "schema", "write_parquet"]
+
+T = TypeVar("T")
+
+
+def collect(plan: Plan) -> pl.DataFrame:
+    async def work(query: Query) -> tuple[list[pl.DataFrame], pl.Schema]:
+        results = await Results.open(query)
+        return await results.all(), results.schema
+
+    return _concat(*_run(plan, work))
+
+
+def count(plan: Plan) -> int:
+    async def work(query: Query) -> int:
+        stage = await query.add_stage("last", await plan_last_stage(query, frozenset()), count_rows, "count")
+        await query.measure(stage)
+        return sum(output.rows for output in stage.outputs if output)
+
+    return _run(plan, work)
+
+
+def head(plan: Plan, n: int) -> pl.DataFrame:
+    if n == 0 and plan.schema is not None:
+        return pl.DataFrame(schema=plan.schema)
+
+    async def work(query: Query) -> tuple[list[pl.DataFrame], pl.Schema]:
+        results, frames, rows = await Results.open(query, limit=max(n, 1)), [], 0
+        async for frame in results.stream():
+            frames.append(frame)
+            if (rows := rows + frame.height) >= n:
+                break
+        return frames, results.schema
+
+    return _concat(*_run(plan, work)).head(n)
+
+
+def schema(plan: Plan) -> pl.Schema:
+    return head(plan, 0).schema
+
+
+def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
+    session = current_session()
+    query = _open(session, plan)
+    try:
+        frames = session.run(Results.open(query)).stream()
+
+        async def take() -> pl.DataFrame | None:
+            return await anext(frames, None)
+
+        while (frame := session.run(take())) is not None:
+            yield frame
+        query.warn_of_bad_records()
+    finally:
+        _close(session, query)
+
+
+@dataclass(eq=False)
+class _Keeper:
+    query: Query
+    stored: Stored
+
+
+def materialize(plan: Plan) -> Plan:
+    session = current_session()
+    query = _open(session, plan)
+
+    async def work() -> Stored:
+        flow = await plan_last_stage(query)
+        stage = await query.add_stage("last", flow, WriteBlocks(Keep.VALUE, flow.keep_frames), "materialize")
+        await query.measure(stage)
+        query.warn_of_bad_records()
+        return Stored(stage, schema_of(stage) or plan.schema, flow.keep_frames)
+
+    try:
+        keeper = _Keeper(query, session.run(work()))
+    except BaseException:
+        _close(session, query)
+        raise
+    weakref.finalize(keeper, _close, session, query).atexit = False
+    return Materialized((), keeper.stored.schema or pl.Schema(), version_of(keeper.stored.stage), keeper)
+
+
+def write_parquet(plan: Plan, folder: str, overwrite: bool) -> None:
+    _run(plan, lambda query: publish.write_parquet(query, folder, overwrite))
+
+
+def _concat(frames: list[pl.DataFrame], schema: pl.Schema) -> pl.DataFrame:
+    return (
+        pl.concat([codec.conform(frame, schema) for frame in frames])
+        if frames
+        else pl.DataFrame(schema=schema)
+    )
+
+
+def _open(session: Session, plan: Plan) -> Query:
+    pinned = pin(plan)
+
+    async def make() -> Query:
+        return Query(session, pinned)
+
+    return session.run(make())
+
+
+def _close(session: Session, query: Query) -> None:
+    """Safe on any thread, and in a finalizer."""
+    with contextlib.suppress(RuntimeError):  # The session's loop has ended, and the job's objects with it.
+        session.thread.loop.call_soon_threadsafe(query.close)
+
+
+def _run(plan: Plan, work: Callable[[Query], Awaitable[T]]) -> T:
+    session, pinned = current_session(), pin(plan)
+
+    async def run() -> T:
+        with contextlib.closing(Query(session, pinned)) as query:
+            result = await work(query)
+            query.warn_of_bad_records()
+            return result
+
+    return session.run(run())

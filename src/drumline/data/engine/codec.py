@@ -1,0 +1,142 @@
+"""Frames as bytes: Arrow record batches, with the schema kept apart so that small pieces stay small."""
+
+import io
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import lru_cache
+
+import polars as pl
+import pyarrow as pa
+import xxhash
+
+from drumline.errors import PlanError
+
+DataType = pl.DataType | pl.datatypes.DataTypeClass
+
+
+def map_leaves(dtype: DataType, change: Callable[[DataType], DataType]) -> DataType:
+    if isinstance(dtype, pl.List):
+        return pl.List(map_leaves(dtype.inner, change))
+    if isinstance(dtype, pl.Array):
+        return pl.Array(map_leaves(dtype.inner, change), dtype.size)
+    if isinstance(dtype, pl.Struct):
+        return pl.Struct({field.name: map_leaves(field.dtype, change) for field in dtype.fields})
+    return change(dtype)
+
+
+def _portable(dtype: DataType) -> DataType:
+    if dtype == pl.Object:
+        raise PlanError("a column of type Object cannot leave its task. Store it as Binary or String.")
+    # Category codes depend on the process, and Arrow has no 128-bit integers.
+    return pl.String if dtype in (pl.Categorical, pl.Enum, pl.Int128, pl.UInt128) else dtype
+
+
+def _cast(frame: pl.DataFrame, dtypes: dict[str, DataType]) -> pl.DataFrame:
+    return (
+        frame.with_columns([frame[name].cast(dtype) for name, dtype in dtypes.items()]) if dtypes else frame
+    )
+
+
+class Codec:
+    """Writes and reads frames of one schema."""
+
+    def __init__(self, schema: pl.Schema) -> None:
+        self.schema = schema
+        portable = {name: map_leaves(dtype, _portable) for name, dtype in schema.items()}
+        self._to_portable = {name: dtype for name, dtype in portable.items() if dtype != schema[name]}
+        self._from_portable: dict[str, DataType] = {name: schema[name] for name in self._to_portable}
+        self.empty = pl.DataFrame(schema=schema)
+        self._arrow_schema = self.portable(self.empty).to_arrow().schema
+        self.empty.write_ipc_stream(stream := io.BytesIO())
+        self.id = stream.getvalue()
+
+    def portable(self, frame: pl.DataFrame) -> pl.DataFrame:
+        return _cast(frame, self._to_portable)
+
+    def batch(self, portable: pl.DataFrame) -> pa.RecordBatch:
+        batches = portable.rechunk().to_arrow().to_batches()
+        return batches[0] if batches else pa.RecordBatch.from_pylist([], self._arrow_schema)
+
+    def decode(self, pieces: Iterable[memoryview]) -> pl.DataFrame:
+        """One contiguous frame. A single piece is read in place."""
+        schema = self._arrow_schema
+        batches = [pa.ipc.read_record_batch(pa.py_buffer(piece), schema) for piece in pieces if piece]
+        if not batches:
+            return self.empty
+        batch = batches[0] if len(batches) == 1 else pa.concat_batches(batches)
+        return _cast(pl.DataFrame(batch), self._from_portable)
+
+
+@lru_cache(maxsize=64)
+def _codec_for(columns: tuple[tuple[str, pl.DataType], ...]) -> Codec:
+    return Codec(pl.Schema(columns))
+
+
+def codec_for(frame: pl.DataFrame) -> Codec:
+    return _codec_for(tuple(zip(frame.columns, frame.dtypes, strict=True)))
+
+
+@lru_cache(maxsize=64)
+def codec_of(schema_id: bytes) -> Codec:
+    return codec_for(pl.read_ipc_stream(schema_id))
+
+
+def digest(portable: Iterable[pl.DataFrame]) -> str:
+    """Of the values and their order, whatever lies in padding or under nulls."""
+    state = xxhash.xxh3_64()
+    for frame in portable:
+        state.update(frame.height.to_bytes(8, "little"))
+        if frame.height:
+            state.update(frame.hash_rows(1).to_numpy().data)
+    return state.hexdigest()
+
+
+def size_of(frame: pl.DataFrame) -> int:
+    return max(int(frame.estimated_size()), frame.height)
+
+
+def slices(frame: pl.DataFrame, limit_bytes: int) -> Iterator[pl.DataFrame]:
+    """Equal runs of rows, of about the limit at most."""
+    count = -(-size_of(frame) // limit_bytes)
+    if count <= 1:
+        yield frame
+    else:
+        yield from frame.iter_slices(-(-frame.height // count))
+
+
+def merge(frames: Sequence[pl.DataFrame]) -> pl.DataFrame:
+    return frames[0] if len(frames) == 1 else pl.concat(frames, rechunk=True)
+
+
+def common_schema(schemas: Iterable[pl.Schema], operator: str) -> pl.Schema:
+    """The blocks of a dataset may differ only in the order of columns, and where one is all null."""
+    first, *others = schemas
+    common = dict(first)
+    for other in others:
+        if other.keys() != common.keys():
+            raise PlanError(f"{operator}: one block has the columns {list(common)}, another {list(other)}")
+        for name, dtype in other.items():
+            if _can_stand_for(common[name], dtype):
+                common[name] = dtype
+            elif not _can_stand_for(dtype, common[name]):
+                raise PlanError(
+                    f"{operator}: the column {name!r} is {common[name]} in one block and {dtype} in "
+                    "another. Cast it to one type."
+                )
+    return pl.Schema(common)
+
+
+def _can_stand_for(vague: DataType, exact: DataType) -> bool:
+    if isinstance(vague, pl.List) and isinstance(exact, pl.List):
+        return _can_stand_for(vague.inner, exact.inner)
+    if isinstance(vague, pl.Struct) and isinstance(exact, pl.Struct):
+        return len(vague.fields) == len(exact.fields) and all(
+            a.name == b.name and _can_stand_for(a.dtype, b.dtype)
+            for a, b in zip(vague.fields, exact.fields, strict=True)
+        )
+    return vague in (pl.Null, exact)
+
+
+def conform(frame: pl.DataFrame, schema: pl.Schema) -> pl.DataFrame:
+    if frame.columns == schema.names() and frame.dtypes == schema.dtypes():
+        return frame
+    return pl.DataFrame([frame[name].cast(dtype) for name, dtype in schema.items()])

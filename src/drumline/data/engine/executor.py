@@ -1,0 +1,66 @@
+"""The actor that runs tasks. Nodes import this module before they fork workers."""
+
+from typing import Any
+
+import msgspec
+import polars as pl
+
+from drumline.core.context import current_worker
+from drumline.core.failures import task_error
+from drumline.core.serialization import loads
+from drumline.data.engine import codec
+from drumline.data.engine.operators import blocks, exchange, joins, parquet, sorting, steps  # noqa: F401
+from drumline.data.engine.operators.context import Context, Frames, Program
+from drumline.data.engine.work import MissingInputError, Output, Part, Receipt, Task, receipt_key
+from drumline.errors import Error
+from drumline.wire.store_messages import Keep, UnreadableError
+
+
+class Executor:
+    def __init__(self) -> None:
+        self._store = current_worker().store
+        self._programs: dict[str, Program] = {}
+        self._cached_for = ""
+        self._cache: dict[str, Any] = {}
+
+    def run(self, task: Task, program: bytes | None, forget: list[str]) -> Output:
+        """`program` comes with the first task of each stage, and `forget` names stages that are over."""
+        for group in forget:
+            self._programs.pop(group, None)
+        if program is not None:
+            self._programs[task.group] = loads(program)
+        if task.group != self._cached_for:
+            self._cached_for, self._cache = task.group, {}
+        context, loaded = Context(self._store, task, self._cache), self._programs[task.group]
+        try:
+            loaded.sink(context, _frames_with_rows(context, loaded))
+        except UnreadableError as error:
+            raise MissingInputError(error.source) from None
+        except Error:
+            raise
+        except (Exception, pl.exceptions.PanicException) as error:
+            raise task_error(error, f"the stage {loaded.name}") from None
+        output = Output(tuple(context.parts), context.tally.bad_records)
+        if output.size:
+            note = msgspec.msgpack.encode(Receipt(task.index, output))
+            self._store.put(f"{task.group}/{receipt_key(task.index)}", [], Keep.ROWS, note)
+        return output
+
+
+def _frames_with_rows(context: Context, program: Program) -> Frames:
+    """If there are none, records the schema of an empty one, so that an empty dataset has columns."""
+    empty, has_rows = None, False
+    for partition in context.task.partitions:
+        context.position = partition.position
+        reader, branch_steps = program.branches[partition.branch]
+        frames = reader(context, partition.input)
+        for step in branch_steps:
+            frames = step(context, frames)
+        for frame in frames:
+            if frame.height:
+                has_rows = True
+                yield frame
+            else:
+                empty = frame
+    if not has_rows and empty is not None:
+        context.parts.append(Part(0, 0, "", codec.codec_for(empty).id))

@@ -1,0 +1,1 @@
+"""What runs inside an executor: a reader, then steps, then a sink, each a stream of bounded frames."""

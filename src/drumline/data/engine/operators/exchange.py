@@ -1,0 +1,264 @@
+"""The indexed shuffle: a map writes objects that are ordered by bucket, and a reducer reads a range."""
+
+import itertools
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass, replace
+from typing import Any
+
+import msgspec
+import numpy as np
+import polars as pl
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from drumline.core.store import Buffer
+from drumline.data.engine import codec, sizes
+from drumline.data.engine.operators.context import Context, Frames, by_source
+from drumline.data.engine.operators.keys import hash_keys, scramble, spread
+from drumline.data.engine.work import Part, Table
+from drumline.data.expressions import plan_errors
+from drumline.errors import OutOfSpaceError
+from drumline.wire.store_messages import Keep
+
+Keys = tuple[str, ...] | None
+MAX_FAN_OUT = 256
+
+
+def batched(frames: Frames, limit_bytes: int) -> Iterator[list[pl.DataFrame]]:
+    """Neighbouring frames of one schema that fit in the limit together."""
+    held: list[pl.DataFrame] = []
+    total = 0
+    for frame in frames:
+        size = codec.size_of(frame)
+        if held and (total + size > limit_bytes or codec.codec_for(frame) is not codec.codec_for(held[0])):
+            yield held
+            held, total = [], 0
+        held.append(frame)
+        total += size
+    if held:
+        yield held
+
+
+def rebatched(frames: Frames, limit_bytes: int) -> Frames:
+    """The same rows, with large frames cut and small ones merged."""
+    cut = (piece for frame in frames for piece in codec.slices(frame, limit_bytes))
+    return map(codec.merge, batched(cut, limit_bytes))
+
+
+def _scatter(frame: pl.DataFrame, targets: NDArray[Any], count: int) -> tuple[Part, list[list[Buffer]]]:
+    coder = codec.codec_for(frame)
+    narrow = targets.astype(np.uint16 if count <= 2**16 else np.uint32)  # NumPy radix-sorts 16 bits.
+    frame = coder.portable(frame)
+    if count > 1:
+        frame = frame.rechunk()[np.argsort(narrow, kind="stable")]
+    batch, start, size = coder.batch(frame), 0, 0
+    buckets: list[list[Buffer]] = []
+    for rows in np.bincount(narrow, minlength=count).tolist():
+        buckets.append([piece := batch.slice(start, rows).serialize()] if rows else [])
+        start += rows
+        size += piece.size if rows else 0
+    return Part(frame.height, size, codec.digest([frame]), coder.id, count), buckets
+
+
+@dataclass(frozen=True)
+class WriteBuckets:
+    count: int
+    # Gives the rows to write and the bucket of each.
+    route: Callable[[Context, pl.DataFrame, int], tuple[pl.DataFrame, NDArray[Any]]]
+
+    def __call__(self, context: Context, frames: Frames) -> None:
+        for frame in rebatched(frames, sizes.FRAME_BYTES):
+            part, buckets = _scatter(*self.route(context, frame, self.count), self.count)
+            context.emit_buckets(part, buckets, Keep.INTERMEDIATE)
+
+
+@dataclass(frozen=True)
+class ByHash:
+    operator: str
+    keys: Keys
+    partitions: int | None = None  # If given, each of this many partitions lies within one bucket.
+
+    def __call__(
+        self, context: Context, frame: pl.DataFrame, count: int
+    ) -> tuple[pl.DataFrame, NDArray[Any]]:
+        with plan_errors(self.operator):
+            hashes = hash_keys(frame, self.keys)
+        if self.partitions is None:
+            return frame, spread(hashes, count)
+        return frame, spread(hashes, self.partitions) * np.uint64(count) // np.uint64(self.partitions)
+
+
+class BucketRange(Struct, frozen=True, array_like=True, gc=False):
+    start: int
+    stop: int
+    size: int  # Of the whole range, whatever the share.
+    share: int = 0  # A hot range can be shared out by map.
+    shares: int = 1
+
+
+@dataclass(frozen=True)
+class Share:
+    """A range of buckets in some indexed objects, which can be read any number of times."""
+
+    context: Context
+    group: str
+    schema: pl.Schema
+    sources: dict[str, str]  # By key, in map order.
+    schemas: dict[str, bytes]
+    start: int
+    stop: int
+    size: int
+    one_key: bool = False
+
+    @property
+    def fits(self) -> bool:
+        return self.size <= sizes.FRAME_BYTES
+
+    def whole(self) -> pl.DataFrame:
+        return self._read(self.sources) if self.fits else codec.merge(list(self.frames()))
+
+    def frames(self) -> Frames:
+        if self.fits:
+            yield self._read(self.sources)
+            return
+        size_of = self.context.store.measure_buckets(
+            self.group, by_source(self.sources), self.start, self.stop
+        )
+        keys = [key for key in self.sources if size_of[key]]
+        if not keys:
+            yield pl.DataFrame(schema=self.schema)
+        for run in sizes.runs([size_of[key] for key in keys], sizes.BLOCK_BYTES):
+            yield self._read({key: self.sources[key] for key in keys[run.start : run.stop]})
+
+    def _read(self, sources: dict[str, str]) -> pl.DataFrame:
+        if not self.size or not sources:
+            return pl.DataFrame(schema=self.schema)
+        pieces = self.context.read(self.group, sources, self.start, self.stop)
+        frames = [
+            codec.codec_of(schema).decode(piece for key in keys for piece in pieces.pop(key))
+            for schema, keys in itertools.groupby(sources, self.schemas.__getitem__)
+        ]
+        return codec.merge([codec.conform(frame, self.schema) for frame in frames])
+
+
+@dataclass(frozen=True)
+class Shuffled:
+    """The output of a map stage, as a reducer refers to it."""
+
+    group: str
+    schema: pl.Schema
+    keys: Keys
+
+    def share(self, context: Context, wanted: BucketRange) -> Share:
+        sources, schemas = context.shared(self.group, _load_table)
+        if wanted.shares > 1:
+            first, last = (len(sources) * (wanted.share + end) // wanted.shares for end in (0, 1))
+            sources = dict(itertools.islice(sources.items(), first, last))
+        return Share(
+            context, self.group, self.schema, sources, schemas, wanted.start, wanted.stop, wanted.size
+        )
+
+
+def _load_table(data: memoryview) -> tuple[dict[str, str], dict[str, bytes]]:
+    table = msgspec.msgpack.decode(data, type=Table)
+    return (
+        {key: table.sources[source] for key, source, _ in table.pieces},
+        {key: table.schemas[schema] for key, _, schema in table.pieces},
+    )
+
+
+def subdivide(
+    sides: Sequence[Share],
+    keys: Sequence[Keys],
+    small_enough: Callable[[Sequence[Share]], bool],
+    depth: int = 0,
+) -> Iterator[Sequence[Share]]:
+    """Split the sides alike, through the node's store, until each part is small enough or is one key."""
+    if sides[0].one_key or small_enough(sides):
+        yield sides
+        return
+    count = min(sizes.ceil_div(sum(side.size for side in sides), sizes.BLOCK_BYTES), MAX_FAN_OUT)
+    largest = max(range(len(sides)), key=lambda at: sides[at].size)
+    # No hash spreads a hot key, so the commonest one gets the last bucket to itself.
+    hashes, repeats = np.unique(hash_keys(next(sides[largest].frames()), keys[largest]), return_counts=True)
+    hot = hashes[repeats.argmax()] if len(hashes) else np.uint64(0)
+
+    def route(frame: pl.DataFrame, keys: Keys) -> NDArray[Any]:
+        hashes = hash_keys(frame, keys)
+        return np.where(hashes == hot, count, spread(scramble(hashes, depth + 1), count))
+
+    with ExitStack() as cleanup:
+        split = [
+            _rewrite(side, side_keys, route, count + 1, cleanup)
+            for side, side_keys in zip(sides, keys, strict=True)
+        ]
+        totals = sum(by_bucket for _, by_bucket in split)
+        for run in [
+            *sizes.runs(np.asarray(totals)[:count].tolist(), sizes.BLOCK_BYTES),
+            range(count, count + 1),
+        ]:
+            parts = [
+                replace(
+                    share,
+                    start=run.start,
+                    stop=run.stop,
+                    size=int(by_bucket[run.start : run.stop].sum()),
+                    one_key=run.start == count,
+                )
+                for share, by_bucket in split
+            ]
+            if any(part.size for part in parts):
+                yield from subdivide(parts, keys, small_enough, depth + 1)
+
+
+def _rewrite(
+    side: Share,
+    keys: Keys,
+    route: Callable[[pl.DataFrame, Keys], NDArray[Any]],
+    count: int,
+    cleanup: ExitStack,
+) -> tuple[Share, NDArray[np.int64]]:
+    store, group = side.context.store, side.context.task.group
+    schemas: dict[str, bytes] = {}
+    by_bucket = np.zeros(count, np.int64)
+    cleanup.callback(lambda: store.delete([f"{group}/{key}" for key in schemas]))
+    for frame in side.frames():
+        if frame.height:
+            part, buckets = _scatter(frame, route(frame, keys), count)
+            schemas[key := f"scratch.{uuid.uuid4().hex}"] = part.schema
+            store.put_buckets(f"{group}/{key}", buckets, Keep.INTERMEDIATE)
+            by_bucket += [bucket[0].size if bucket else 0 for bucket in buckets]
+    return replace(
+        side, group=group, sources=dict.fromkeys(schemas, store.address), schemas=schemas
+    ), by_bucket
+
+
+@dataclass(frozen=True)
+class ReadKeys:
+    """Yields frames that each hold all rows of their keys."""
+
+    shuffled: Shuffled
+    key_limit_bytes: int | None = None
+    partitions: int | None = None  # Cut the frames where these partitions of the hashes meet.
+
+    def __call__(self, context: Context, wanted: BucketRange) -> Frames:
+        keys = self.shuffled.keys
+        for [share] in subdivide([self.shuffled.share(context, wanted)], [keys], lambda sides: sides[0].fits):
+            if self.key_limit_bytes is not None and share.size > self.key_limit_bytes:
+                key = next(share.frames()).select(keys).row(0, named=True)
+                raise OutOfSpaceError(
+                    f"repartition: the key {key} has {share.size / sizes.MIB:,.0f} MiB of rows, and one "
+                    f"frame holds at most {self.key_limit_bytes // sizes.MIB} MiB. Add a column to `by`, "
+                    "select fewer columns, filter that key out, or use group_by."
+                )
+            frame = share.whole()
+            if self.partitions is None or frame.is_empty():
+                yield frame
+                continue
+            targets = spread(hash_keys(frame, keys), self.partitions)
+            frame, start = frame[np.argsort(targets, kind="stable")], 0
+            for rows in np.unique(targets, return_counts=True)[1].tolist():
+                yield frame.slice(start, rows)
+                start += rows

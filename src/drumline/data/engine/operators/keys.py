@@ -1,0 +1,58 @@
+"""Hashes of keys: equal wherever Polars would join or group two keys, in any process."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from drumline.data.engine.codec import DataType, map_leaves
+
+Hashes = NDArray[np.uint64]
+
+_GOLDEN = 0x9E3779B97F4A7C15
+
+
+def _widest(dtype: DataType) -> DataType:
+    if dtype.is_integer():
+        return pl.Int64
+    if dtype.is_float():
+        return pl.Float64
+    return pl.String if dtype in (pl.Categorical, pl.Enum) else dtype
+
+
+def _hash_column(column: pl.Series) -> Hashes:
+    if column.null_count() == len(column):
+        return np.zeros(len(column), np.uint64)
+    if column.dtype.is_decimal():
+        column = column.cast(pl.String).str.replace(r"\.0*$|(\.\d*?[1-9])0*$", "$1")
+    column = column.cast(map_leaves(column.dtype, _widest), strict=False, wrap_numerical=True)
+    hashes = (column.to_physical() if column.dtype == pl.Int64 else column.hash(1)).fill_null(0).to_numpy()
+    if column.has_nulls():
+        hashes = np.where(column.is_null().to_numpy(), 0, hashes)
+    return hashes.view(np.uint64)
+
+
+def scramble(values: Hashes, salt: int = 0) -> Hashes:
+    """SplitMix64: each salt gives hashes that are independent of the others'."""
+    mixed = values + np.uint64((salt + 1) * _GOLDEN % 2**64)
+    mixed ^= mixed >> np.uint64(30)
+    mixed *= np.uint64(0xBF58476D1CE4E5B9)
+    mixed ^= mixed >> np.uint64(27)
+    mixed *= np.uint64(0x94D049BB133111EB)
+    mixed ^= mixed >> np.uint64(31)
+    return mixed
+
+
+def hash_keys(frame: pl.DataFrame, keys: Sequence[str] | None) -> Hashes:
+    """No keys means all columns."""
+    first, *others = sorted(frame.columns) if keys is None else keys
+    hashes = scramble(_hash_column(frame[first]))
+    for name in others:
+        hashes = scramble(hashes + _hash_column(frame[name]))
+    return hashes
+
+
+def spread(hashes: Hashes, count: int) -> NDArray[np.uint64]:
+    """A number below `count` for each hash. It rises with the hash, so finer counts nest in coarser ones."""
+    return (hashes >> np.uint64(32)) * np.uint64(count) >> np.uint64(32)

@@ -1,0 +1,159 @@
+"""Steps that need no rows but their own partition's."""
+
+import contextlib
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from functools import cached_property, reduce
+from typing import Any
+
+import numpy as np
+import polars as pl
+
+from drumline.core.failures import task_error
+from drumline.data.engine import codec, sizes
+from drumline.data.engine.operators.context import Context, Frames
+from drumline.data.engine.operators.keys import scramble
+from drumline.data.expressions import plan_errors
+from drumline.errors import PlanError, TaskError
+
+# A function's first frame is this small, in case it returns a thousand times as much.
+TRIAL_BYTES = 32 * 2**10
+
+
+def collect(query: pl.LazyFrame) -> pl.DataFrame:
+    """Only the in-memory engine, on contiguous input, sums floats in the same order every time."""
+    return query.collect(engine="in-memory")
+
+
+@dataclass(frozen=True)
+class Operation:
+    """The meaning of a plan node, without its inputs."""
+
+    operator: str
+    apply: Callable[..., pl.LazyFrame]
+
+
+@dataclass(frozen=True)
+class Fused:
+    """Neighbouring operations, as one Polars query on each frame."""
+
+    operations: tuple[Operation, ...]
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        for frame in frames:
+            try:
+                yield collect(
+                    reduce(lambda query, op: op.apply(query), self.operations, frame.rechunk().lazy())
+                )
+            except pl.exceptions.PolarsError:
+                # A function's empty frame need not have the columns and types of its others.
+                if frame.height:
+                    self._check(frame.lazy())
+                    raise
+
+    def _check(self, query: pl.LazyFrame) -> None:
+        for operation in self.operations:
+            with plan_errors(operation.operator):
+                (query := operation.apply(query)).collect_schema()
+
+
+@dataclass(frozen=True)
+class CallFunction:
+    """`map_batches`. The function sees no empty frame, except once in case there is no other."""
+
+    label: str
+    function: Callable[..., Any]
+    declared: pl.Schema | None
+    keep_frames: bool
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        allowed_bytes = TRIAL_BYTES
+        if self.declared is not None:
+            yield pl.DataFrame(schema=self.declared)
+        for frame in frames:
+            if frame.is_empty() and context.position == 0 and self.declared is None:
+                with contextlib.suppress(TaskError):
+                    yield from (result.clear() for result in self._call(frame))
+            row_bytes, start = codec.size_of(frame) / max(frame.height, 1), 0
+            while start < frame.height:
+                rows = frame.height if self.keep_frames else max(int(allowed_bytes / row_bytes), 1)
+                given, largest = frame.slice(start, rows), 1
+                for result in self._call(given):
+                    largest = max(largest, codec.size_of(result))
+                    yield result
+                start += rows
+                growth = max(largest / (given.height * row_bytes), 1)
+                allowed_bytes = int(sizes.FRAME_BYTES / growth)
+
+    @cached_property
+    def _callable(self) -> Callable[..., Any]:
+        function: Callable[..., Any] = self.function() if isinstance(self.function, type) else self.function
+        return function
+
+    def _call(self, frame: pl.DataFrame) -> Frames:
+        for result in self._results(frame):
+            if not isinstance(result, pl.DataFrame):
+                raise TaskError(
+                    f"{self.label} must return a polars.DataFrame or yield several, not "
+                    f"{type(result).__module__}.{type(result).__qualname__}"
+                )
+            if self.declared is None:
+                if result.width:
+                    yield result
+            elif result.height:
+                if codec.common_schema([self.declared, result.schema], self.label) != self.declared:
+                    raise PlanError(f"{self.label}: declared {self.declared}, and gave {result.schema}")
+                yield codec.conform(result, self.declared)
+
+    def _results(self, frame: pl.DataFrame) -> Iterable[object]:
+        try:
+            result = self._callable(frame)
+            several = isinstance(result, list | tuple) or hasattr(result, "__next__")
+            yield from result if several else [result]
+        except (Exception, SystemExit, pl.exceptions.PanicException) as error:
+            raise task_error(error, self.label) from None
+
+
+@dataclass(frozen=True)
+class Limit:
+    rows: int
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        left = self.rows
+        for frame in frames:
+            yield frame.head(left)
+            if (left := left - frame.height) <= 0:
+                return
+
+
+@dataclass(frozen=True)
+class AddRowIndex:
+    name: str
+    offsets: Sequence[int]  # By partition.
+    dtype: type[pl.DataType]
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        start = self.offsets[context.position]
+        for frame in frames:
+            index = pl.Series(self.name, np.arange(start, start + frame.height)).cast(self.dtype)
+            yield index.to_frame().hstack(frame)
+            start += frame.height
+
+
+@dataclass(frozen=True)
+class AddDraw:
+    """A number in [0, 1) for each row, from the seed and the row's place alone."""
+
+    name: str
+    seed: int
+    branch: int
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        stream = np.zeros(1, np.uint64)
+        for salt in (self.seed, self.branch, context.position):
+            stream = scramble(stream, salt)
+        start = 0
+        for frame in frames:
+            places = np.arange(start, start := start + frame.height, dtype=np.uint64)
+            draws = (scramble(scramble(places) ^ stream) >> np.uint64(11)) * 2.0**-53
+            yield frame.hstack([pl.Series(self.name, draws)])

@@ -1,0 +1,303 @@
+"""Carries out the scheduler's decisions with leases and actors. There is one for each session."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol, cast
+from weakref import WeakKeyDictionary
+
+import msgspec
+
+from drumline.core.leased_actor import LeasedActor
+from drumline.core.session import Session
+from drumline.data.engine import scheduler as decisions
+from drumline.data.engine.executor import Executor
+from drumline.data.engine.stage import Stage
+from drumline.data.engine.stores import Stores, object_names
+from drumline.data.engine.work import MissingInputError, Output, Partition, Place, Table, Task
+from drumline.errors import ActorDiedError, Error
+from drumline.wire.frames import ConnectionLostError
+from drumline.wire.nouns import Lease, NodeInfo
+from drumline.wire.rpc import spawn
+from drumline.wire.status_messages import StageProgress
+from drumline.wire.store_messages import SILENT_SOURCE_S, DeleteObjects, Keep
+
+TICK_S = 0.1
+RETRY_S = 0.05
+MAX_FAILED_STARTS = 8  # In a row, for each slot of the cluster.
+STAGES_SHOWN = 64
+
+
+class Owner(Protocol):
+    """Whoever demands outputs."""
+
+    def fail(self, error: BaseException) -> None: ...
+
+
+@dataclass
+class Work:
+    """What it takes to run a stage's tasks, and whom to tell."""
+
+    stage: Stage
+    program: bytes
+    partitions: Sequence[list[Partition]]  # By task.
+    input_bytes: Sequence[int]  # Of raw input, by task.
+    progress: StageProgress
+    on_change: Callable[[Stage, list[int]], None]
+    first_run_at: float | None = None
+    table: tuple[int, asyncio.Task[Place]] | None = None  # With the stage's version that it shows.
+
+
+@dataclass
+class _Hired:
+    actor: LeasedActor
+    programs: set[str] = field(default_factory=set)
+
+
+_runtimes: "WeakKeyDictionary[Session, Runtime]" = WeakKeyDictionary()
+
+
+def runtime_of(session: Session) -> "Runtime":
+    """Call on the session's loop."""
+    if session not in _runtimes:
+        _runtimes[session] = Runtime(session)
+        session.at_close.callback(_runtimes.pop, session)
+    return _runtimes[session]
+
+
+class Runtime:
+    def __init__(self, session: Session) -> None:
+        self.session = session
+        self.scheduler = decisions.Scheduler()
+        self.query_numbers = itertools.count()
+        self._work: dict[str, Work] = {}
+        self._stages: dict[str, Stage] = {}
+        self.stores = Stores(session, self.scheduler, self._stages, self.wake)
+        self._loop = asyncio.get_running_loop()
+        self._leases = session.lease_pool(self._on_grant, self._on_revoke)
+        self._hired: dict[str, _Hired] = {}
+        self._starting: dict[str, Lease] = {}
+        self._parked: list[Lease] = []  # On shunned nodes. Given back, they would only be granted again.
+        self._failed_starts = 0
+        self._table_numbers = itertools.count()
+        self._woken = self._ticking = False
+        session.on_nodes(self._on_nodes)
+        self._on_nodes([], [])
+
+    def open(self, work: Work) -> None:
+        self._work[work.stage.group], self._stages[work.stage.group] = work, work.stage
+        self.scheduler.open(work.stage)
+        shown = self.session.progress.stages
+        shown.append(work.progress)
+        if len(shown) > STAGES_SHOWN:
+            live = {id(work.progress) for work in self._work.values()}
+            shown[:-STAGES_SHOWN] = [stage for stage in shown[:-STAGES_SHOWN] if id(stage) in live]
+
+    def close(self, stages: Sequence[Stage]) -> None:
+        for stage in stages:
+            self.scheduler.close(stage)
+            del self._work[stage.group], self._stages[stage.group]
+        self._delete_groups(set().union(*(stage.visited for stage in stages)), stages)
+        self.wake()
+
+    def wake(self) -> None:
+        """Act on whatever the scheduler has been told."""
+        if not self._woken:
+            self._woken = True
+            self._loop.call_soon(self._act)
+
+    def _act(self) -> None:
+        self._woken = False
+        self._unpark()
+        effects = self.scheduler.decide(time.monotonic())
+        self._leases.want(self.scheduler.executors_wanted + len(self._parked))
+        discarded: dict[str, list[str]] = {}
+        for effect in effects:
+            match effect:
+                case decisions.Run(executor, stage, task):
+                    self._run(executor, self._work[stage.group], task)
+                case decisions.Stop(executor):
+                    self._leases.release(self._hired.pop(executor).actor.lease)
+                case decisions.Discard(node, stage, task, output):
+                    discarded.setdefault(node, []).extend(object_names(stage.group, task, output))
+                case decisions.Changed(stage, tasks) if stage.group in self._work:
+                    self._work[stage.group].progress.done = len(stage.needs) - stage.unknown
+                    self._work[stage.group].on_change(stage, tasks)
+                case decisions.Failed(owner, error):
+                    cast(Owner, owner).fail(error)
+        for node, names in discarded.items():
+            self.stores.delete(node, names)
+        if self.scheduler.has_executors and not self._ticking:
+            self._ticking = True
+            self._loop.call_later(TICK_S, self._tick)
+
+    def _tick(self) -> None:
+        self._ticking = False
+        self.scheduler.tick(time.monotonic())
+        self.wake()
+
+    # Executors.
+
+    def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
+        self.scheduler.slots = max(sum(node.slots for node in self.session.nodes.values()), 1)
+        self.stores.on_nodes(joined, died)
+
+    def _on_grant(self, lease: Lease) -> None:
+        if lease.node in self.stores.shunned:
+            self._parked.append(lease)
+            self.wake()
+        else:
+            self._starting[lease.id] = lease
+            spawn(self._hire(lease))
+
+    def _on_revoke(self, lease: Lease) -> None:
+        if lease in self._parked:
+            self._parked.remove(lease)
+            self._leases.release(lease)
+        self._starting.pop(lease.id, None)
+        self.scheduler.executor_revoked(lease.id)
+        self.wake()
+
+    def _unpark(self) -> None:
+        for lease in list(self._parked):
+            if lease.node not in self.stores.shunned or not self.scheduler.executors_wanted:
+                self._parked.remove(lease)
+                self._leases.want(self.scheduler.executors_wanted + len(self._parked))
+                self._leases.release(lease)
+
+    async def _hire(self, lease: Lease) -> None:
+        try:
+            actor = await self.session.start_actor(lease, Executor, label="executor")
+        except Error as error:
+            self._starting.pop(lease.id, None)
+            self._failed_starts += lease.node in self.session.nodes
+            if self._failed_starts > MAX_FAILED_STARTS * self.scheduler.slots:
+                self._failed_starts = 0
+                self.scheduler.fail_demands(ActorDiedError(f"no executor can be started: {error}"))
+            return self.wake()
+        self._failed_starts = 0
+        node = self.session.nodes.get(lease.node)
+        if self._starting.pop(lease.id, None) is None or node != actor.node or node.id in self.stores.shunned:
+            return self._leases.release(lease)
+        self._hired[lease.id] = _Hired(actor)
+        self.scheduler.executor_started(lease.id, lease.node, time.monotonic())
+        actor.ended.add_done_callback(lambda _: self._on_ended(actor))
+        self.wake()
+
+    def _on_ended(self, actor: LeasedActor) -> None:
+        if actor.ended.cancelled():
+            return
+        ended = actor.ended.result()
+        crash = ended.detail or ended.cause if ended.cause in ("exited", "memory") else None
+        self.scheduler.executor_gone(actor.lease.id, crash)
+        self.wake()
+
+    # Tasks.
+
+    def _run(self, executor: str, work: Work, index: int) -> None:
+        """Locations are looked up now, while the scheduler's view of them holds."""
+        needs = work.stage.needs[index]
+        holders = {
+            (source.group, task): self.stores.address(source.holders[task] or "")
+            for source, task in needs.tasks
+        }
+        places = {side.group: self._broadcast_place(side) for side in needs.whole if side.is_broadcast}
+        tables = {side.group: self._table(side) for side in needs.whole if not side.is_broadcast}
+        task = Task(work.stage.group, index, work.partitions[index], holders, places)
+        work.first_run_at = work.first_run_at or time.monotonic()
+        spawn(self._attempt(executor, self._hired[executor], work, task, tables))
+
+    async def _attempt(
+        self, executor: str, hired: _Hired, work: Work, task: Task, tables: dict[str, asyncio.Task[Place]]
+    ) -> None:
+        node = hired.actor.node.id
+        try:
+            for group, table in tables.items():
+                task.places[group] = await asyncio.shield(table)
+            forget = [group for group in hired.programs if group not in self._work]
+            program = None if task.group in hired.programs else work.program
+            output = await hired.actor.call("run", task, program, forget)
+            hired.programs.difference_update(forget)
+            hired.programs.add(task.group)
+        except ActorDiedError:
+            pass  # How it ended decides whether the task is to blame.
+        except MissingInputError as error:
+            self._forget_tables(str(error))
+            await self.stores.unreadable(str(error), node)
+            self.scheduler.failed(executor, None, time.monotonic())
+        except ConnectionLostError:  # The executor's own node, or the driver's, is going.
+            await asyncio.sleep(RETRY_S)
+            self._forget_tables(None)
+            self.scheduler.failed(executor, None, time.monotonic())
+        except Exception as error:
+            self.scheduler.failed(executor, error, time.monotonic())
+        else:
+            self._count(work, task.index, output)
+            self.scheduler.finished(executor, output, time.monotonic())
+        if task.group not in self._work:
+            self._delete_groups({node}, [work.stage])
+        self.wake()
+
+    def _count(self, work: Work, task: int, output: Output) -> None:
+        progress = work.progress
+        if work.stage.outputs[task] is None:
+            progress.rows += output.rows
+            progress.input_bytes += work.input_bytes[task]
+            progress.seconds = time.monotonic() - (work.first_run_at or 0)
+        else:
+            progress.redone_tasks += 1
+            progress.redone_input_bytes += work.input_bytes[task]
+
+    def _delete_groups(self, nodes: set[str], stages: Sequence[Stage]) -> None:
+        self.stores.tell(nodes, DeleteObjects(self.session.caller, groups=[stage.group for stage in stages]))
+
+    # Objects that each node fetches once.
+
+    def _broadcast_place(self, side: Stage) -> Place:
+        [output], [holder] = side.outputs, side.holders
+        assert output and holder
+        [(key, _)] = output.objects(0)
+        turn = next(self._table_numbers) % (len(side.copies) + 1)
+        nodes = [*side.copies[turn : turn + 1], holder]
+        return Place(f"{side.group}/{key}", tuple(map(self.stores.address, nodes)))
+
+    def _table(self, stage: Stage) -> asyncio.Task[Place]:
+        work = self._work[stage.group]
+        if work.table is None or work.table[0] != stage.version:
+            sources: dict[str, int] = {}
+            schemas: dict[bytes, int] = {}
+            pieces = [
+                (key, sources.setdefault(holder, len(sources)), schemas.setdefault(part.schema, len(schemas)))
+                for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True))
+                if output and holder
+                for key, part in output.objects(task)
+            ]
+            table = Table([self.stores.address(node) for node in sources], list(schemas), pieces)
+            name = f"{stage.group}/table.{self.session.caller.attempt}.{next(self._table_numbers)}"
+            work.table = stage.version, spawn(self._publish(stage, name, msgspec.msgpack.encode(table)))
+        return work.table[1]
+
+    async def _publish(self, stage: Stage, name: str, table: bytes) -> Place:
+        def put() -> str:
+            store = self.session.store
+            store.put(name, [table], Keep.VALUE)
+            return store.address
+
+        try:
+            source = await asyncio.wait_for(asyncio.to_thread(put), SILENT_SOURCE_S)
+        except TimeoutError:
+            raise ConnectionLostError("the driver's own store is silent") from None
+        stage.visited.update(node.id for node in self.session.nodes.values() if node.store_address == source)
+        return Place(name, (source,))
+
+    def _forget_tables(self, source: str | None) -> None:
+        """Drop those that could not be stored, or are in that store."""
+        for work in self._work.values():
+            if work.table and work.table[1].done():
+                with contextlib.suppress(Error):
+                    if work.table[1].result().sources != (source,):
+                        continue
+                work.table = None

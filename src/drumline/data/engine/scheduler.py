@@ -1,0 +1,338 @@
+"""Decides what runs where, and what to make again. No I/O: events come in, and `decide` gives effects."""
+
+import statistics
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from drumline.data.engine.agenda import Agenda, blockers_of
+from drumline.data.engine.stage import NOWHERE, Stage, TaskId
+from drumline.data.engine.work import Output
+from drumline.errors import DataLostError, WorkerCrashedError
+
+IDLE_S = 1.0  # An executor waits this long for the next stage or query.
+NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end by itself.
+MAX_CRASHES = 4
+# A task gets a second attempt, on another node, once it is this many times slower than its peers.
+SLOW_FACTOR = 4
+SLOW_S = 1.0
+SLOW_WITHOUT_PEERS_S = 10.0
+MAX_COPIES = 8
+
+
+class Run(NamedTuple):
+    executor: str
+    stage: Stage
+    task: int
+
+
+class Stop(NamedTuple):
+    executor: str
+
+
+class Discard(NamedTuple):
+    node: str
+    stage: Stage
+    task: int
+    output: Output
+
+
+class Changed(NamedTuple):
+    """These outputs were made, moved or lost."""
+
+    stage: Stage
+    tasks: list[int]
+
+
+class Failed(NamedTuple):
+    owner: Hashable
+    error: BaseException
+
+
+Effect = Run | Stop | Discard | Changed | Failed
+
+
+@dataclass(slots=True)
+class _Executor:
+    node: str
+    since: float  # When it became idle, or began its task.
+    task: TaskId | None = None
+    needless_since: float | None = None
+    revoked: bool = False
+
+
+class Scheduler:
+    def __init__(self) -> None:
+        self.slots = 1  # In the whole cluster. It bounds the look-ahead, and never changes a result.
+        self._demands: dict[Hashable, tuple[Stage, Sequence[int]]] = {}
+        self._agenda: Agenda | None = None
+        self._executors: dict[str, _Executor] = {}
+        self._idle: dict[str, None] = {}
+        self._attempts: dict[TaskId, list[str]] = {}
+        self._held: dict[str, set[TaskId]] = defaultdict(set)
+        self._stages: set[Stage] = set()
+        self._stragglers: list[TaskId] = []
+        self._changed: dict[Stage, list[int]] = defaultdict(list)
+        self._effects: list[Effect] = []
+
+    # Stages and demands.
+
+    def open(self, stage: Stage) -> None:
+        self._stages.add(stage)
+
+    def close(self, stage: Stage) -> None:
+        """Its demands must be withdrawn, and the caller deletes its objects."""
+        self._stages.discard(stage)
+        for task, holder in enumerate(stage.holders):
+            if holder:
+                self._held[holder].discard((stage, task))
+
+    def demand(self, owner: Hashable, stage: Stage, tasks: Sequence[int]) -> None:
+        """Keep these outputs in being, the first most urgently, until the owner's next demand."""
+        self._demands[owner] = stage, tasks
+        self._agenda = None
+
+    def withdraw(self, owner: Hashable) -> None:
+        if self._demands.pop(owner, None):
+            self._agenda = None
+
+    def release(self, stage: Stage, task: int) -> None:
+        """Delete an output that no task needs. Its record stays, and a demand makes it again."""
+        holder, output = stage.holders[task], stage.outputs[task]
+        if holder and output:
+            self._move(stage, task, None)
+            self._effects.append(Discard(holder, stage, task, output))
+            self._agenda = None
+
+    def retire(self, stage: Stage, task: int) -> None:
+        """Delete an output that has been used for good. No demand makes it again."""
+        holder, output = stage.holders[task], stage.outputs[task]
+        if task in stage.missing:
+            self._agenda = None
+        self._move(stage, task, NOWHERE)
+        if holder and output:
+            self._effects.append(Discard(holder, stage, task, output))
+
+    # What happened to executors.
+
+    def executor_started(self, executor: str, node: str, now: float) -> None:
+        self._executors[executor] = _Executor(node, now)
+        self._idle[executor] = None
+
+    def executor_revoked(self, executor: str) -> None:
+        if executor in self._idle:
+            self._stop(executor)
+        elif executor in self._executors:
+            self._executors[executor].revoked = True
+
+    def executor_gone(self, executor: str, crash: str | None = None) -> None:
+        """Only a crash counts against the task. A lost lease or machine is no fault of its own."""
+        if (state := self._executors.get(executor)) is None:
+            return
+        if state.task is not None and crash is not None and state.task[1] in state.task[0].missing:
+            stage, task = state.task
+            stage.crashes[task] = stage.crashes.get(task, 0) + 1
+            if stage.crashes[task] >= MAX_CRASHES:
+                stage.failure = WorkerCrashedError(
+                    f"task {task} of the stage {stage.name} killed its worker {MAX_CRASHES} times: {crash}"
+                )
+        self._stop(executor)
+
+    def finished(self, executor: str, output: Output, now: float) -> None:
+        if (state := self._executors.get(executor)) is None or state.task is None:
+            return
+        stage, task = state.task
+        stage.durations.append(now - state.since)
+        self._end_attempt(executor, now)
+        if stage not in self._stages or stage.holders[task] == state.node:
+            return
+        for side in stage.needs[task].whole:
+            if side.is_broadcast and len(side.copies) < MAX_COPIES and state.node not in side.copies:
+                side.copies.append(state.node)
+        if task not in stage.missing:
+            self._effects.append(Discard(state.node, stage, task, output))
+        elif stage.record(task, output):
+            self._move(stage, task, state.node if output.size else NOWHERE)
+            if self._agenda:
+                self._agenda.made(stage, task)
+        else:
+            self.fail(stage, _came_back_different(stage, task, output))
+
+    def failed(self, executor: str, error: BaseException | None, now: float) -> None:
+        """With no error, the attempt could not reach its inputs, and the task is tried again."""
+        if (state := self._executors.get(executor)) is None or state.task is None:
+            return
+        stage, task = state.task
+        self._end_attempt(executor, now)
+        self._agenda = None
+        if error is not None and task in stage.missing:
+            self.fail(stage, error)
+
+    def fail(self, stage: Stage, error: BaseException) -> None:
+        stage.failure = stage.failure or error
+        self._agenda = None
+
+    def fail_demands(self, error: BaseException) -> None:
+        for owner in list(self._demands):
+            self._effects.append(Failed(owner, error))
+            self.withdraw(owner)
+
+    # What happened to stores.
+
+    def held_by(self, node: str) -> list[TaskId]:
+        return list(self._held.get(node, ()))
+
+    def node_lost(self, node: str) -> None:
+        for stage in self._stages:
+            if node in stage.copies:
+                stage.copies.remove(node)
+        for stage, task in self.held_by(node):
+            self._move(stage, task, stage.copies[0] if stage.copies else None)
+        for executor in [name for name, state in self._executors.items() if state.node == node]:
+            self._stop(executor)
+        self._agenda = None
+
+    def outputs_lost(self, node: str, tasks: Iterable[TaskId]) -> None:
+        for stage, task in tasks:
+            if stage.holders[task] == node and stage in self._stages:
+                stage.copies.clear()
+                self._move(stage, task, None)
+                self._agenda = None
+
+    def found(self, node: str, stage: Stage, task: int, output: Output) -> None:
+        """An output that an earlier driver left, or that a node brought back."""
+        if stage in self._stages and task in stage.missing and stage.record(task, output):
+            self._move(stage, task, node)
+            self._agenda = None
+
+    # Decisions.
+
+    @property
+    def executors_wanted(self) -> int:
+        busy = len(self._executors) - len(self._idle)
+        waiting = self._agenda.waiting if self._agenda else 0
+        return max(min(busy + waiting + len(self._stragglers), self.slots), len(self._executors))
+
+    @property
+    def has_executors(self) -> bool:
+        return bool(self._executors)
+
+    def tick(self, now: float) -> None:
+        """Call several times a second while there are executors."""
+        for executor, state in list(self._executors.items()):
+            if state.task is None:
+                if now - state.since > IDLE_S:
+                    self._stop(executor)
+            elif state.task[0] not in self._stages or state.task[1] not in state.task[0].missing:
+                state.needless_since = state.needless_since or now
+                if now - state.needless_since > NEEDLESS_S:
+                    self._stop(executor)
+        patience = {stage: _patience_s(stage) for stage in {stage for stage, _ in self._attempts}}
+        self._stragglers = [
+            task
+            for task, [executor, *others] in self._attempts.items()
+            if not others and now - self._executors[executor].since > patience[task[0]]
+        ]
+
+    def decide(self, now: float) -> list[Effect]:
+        agenda = self._current_agenda()
+        for may_steal in (False, True):
+            for executor in list(self._idle) if agenda.waiting else ():
+                if task := agenda.take(self._executors[executor].node, may_steal):
+                    self._start(executor, task, now)
+                    agenda.fill()
+                elif may_steal:
+                    break
+        self._stragglers = [task for task in self._stragglers if not self._duplicate(task, now)]
+        self._current_agenda()
+        effects = [*(Changed(*change) for change in self._changed.items()), *self._effects]
+        self._changed, self._effects = defaultdict(list), []
+        return effects
+
+    def _current_agenda(self) -> Agenda:
+        while True:
+            self._agenda = agenda = self._agenda or Agenda(self._demands, self._attempts, 2 * self.slots)
+            agenda.fill()
+            if not agenda.failed:
+                return agenda
+            for owner, error in agenda.failed.items():
+                self._effects.append(Failed(owner, error))
+                self.withdraw(owner)
+
+    def _duplicate(self, task: TaskId, now: float) -> bool:
+        """False if the task still waits for a second attempt."""
+        stage, index = task
+        attempts = self._attempts.get(task, [])
+        if len(attempts) != 1 or index not in stage.missing or stage not in self._stages or blockers_of(task):
+            return True
+        slow_node = self._executors[attempts[0]].node
+        for executor in self._idle:
+            if self._executors[executor].node != slow_node:
+                self._start(executor, task, now)
+                return True
+        return False
+
+    def _start(self, executor: str, task: TaskId, now: float) -> None:
+        del self._idle[executor]
+        state = self._executors[executor]
+        state.task, state.since = task, now
+        self._attempts.setdefault(task, []).append(executor)
+        task[0].visited.add(state.node)
+        self._effects.append(Run(executor, *task))
+
+    def _end_attempt(self, executor: str, now: float) -> None:
+        state = self._executors[executor]
+        self._drop_attempt(executor)
+        state.since, state.needless_since = now, None
+        self._idle[executor] = None
+        if state.revoked:
+            self._stop(executor)
+
+    def _drop_attempt(self, executor: str) -> None:
+        state = self._executors[executor]
+        assert state.task is not None
+        self._attempts[state.task].remove(executor)
+        if not self._attempts[state.task]:
+            del self._attempts[state.task]
+        state.task = None
+
+    def _stop(self, executor: str) -> None:
+        self._effects.append(Stop(executor))
+        if self._executors[executor].task is not None:
+            self._drop_attempt(executor)
+            self._agenda = None
+        del self._executors[executor]
+        self._idle.pop(executor, None)
+
+    def _move(self, stage: Stage, task: int, holder: str | None) -> None:
+        if old := stage.holders[task]:
+            self._held[old].discard((stage, task))
+        if holder:
+            self._held[holder].add((stage, task))
+        stage.move(task, holder)
+        self._changed[stage].append(task)
+
+
+def _patience_s(stage: Stage) -> float:
+    if not stage.durations:
+        return SLOW_WITHOUT_PEERS_S
+    return max(SLOW_S, SLOW_FACTOR * statistics.median(stage.durations))
+
+
+def _came_back_different(stage: Stage, task: int, output: Output) -> DataLostError:
+    first = stage.outputs[task]
+    assert first is not None
+    how = "with other values or in another order"
+    if first.rows != output.rows:
+        how = f"with {output.rows:,} rows instead of {first.rows:,}"
+    advice = "Its expressions must give the same values, in the same order, every time."
+    if "map_batches" in stage.name:
+        advice = (
+            "A map_batches function must give the same rows, in the same order, every time: seed its random "
+            "numbers from its input, and pass maintain_order=True to group_by and unique, and "
+            "maintain_order='left_right' to join."
+        )
+    return DataLostError(
+        f"task {task} of the stage {stage.name} was made again and came back {how}. {advice}"
+    )

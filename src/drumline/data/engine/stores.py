@@ -1,0 +1,152 @@
+"""The driver's dealings with the nodes' stores: what they hold, whether they answer, and what to delete."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from collections.abc import Callable, Collection, Iterable, Mapping
+from typing import Any
+
+import msgspec
+
+from drumline.core.session import Session
+from drumline.data.engine.scheduler import Scheduler
+from drumline.data.engine.stage import Stage
+from drumline.data.engine.suspicion import Suspicion
+from drumline.data.engine.work import Output, Receipt, receipt_key
+from drumline.errors import Error
+from drumline.wire.frames import ConnectionLostError, R, Request
+from drumline.wire.nouns import NodeInfo
+from drumline.wire.rpc import spawn
+from drumline.wire.store_messages import SILENT_SOURCE_S, DeleteObjects, ListObjects, ObjectInfo
+
+GROUP_PREFIX = "data-"
+SHUN_S = 30.0
+# How soon a node that did not answer the driver is asked again.
+RETRY_S = 1.0
+AUDIT_GAP_S = 0.05
+
+
+class Stores:
+    def __init__(
+        self, session: Session, scheduler: Scheduler, stages: Mapping[str, Stage], changed: Callable[[], None]
+    ) -> None:
+        self.shunned: set[str] = set()  # Alive, but treated as lost for now.
+        self._session, self._scheduler, self._stages, self._changed = session, scheduler, stages, changed
+        self._suspicion = Suspicion()
+        self._audits: dict[str, asyncio.Task[bool | None]] = {}
+        self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
+
+    def address(self, node: str) -> str:
+        return self._session.nodes[node].store_address
+
+    async def ask(self, node: str, request: Request[R]) -> R:
+        """Raises `ConnectionLostError` if the node is gone or silent."""
+        if node not in self._session.nodes:
+            raise ConnectionLostError(f"node {node} is gone")
+        try:
+            async with asyncio.timeout(SILENT_SOURCE_S):
+                return await self._session.pool.call(self._session.nodes[node].address, request)
+        except TimeoutError:
+            raise ConnectionLostError(f"node {node} is silent") from None
+
+    def tell(self, nodes: Iterable[str], request: Request[Any]) -> None:
+        """For tidying up. What a node misses goes when the job ends."""
+
+        async def send(node: str) -> None:
+            with contextlib.suppress(Error):
+                await self.ask(node, request)
+
+        for node in nodes:
+            spawn(send(node))
+
+    def delete(self, node: str, names: list[str]) -> None:
+        self.tell([node], DeleteObjects(self._session.caller, names))
+
+    def on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
+        for node in died:
+            self.shunned.discard(node.id)
+            self._scheduler.node_lost(node.id)
+        if self._stages:
+            for node in joined:
+                spawn(self._adopt_from(node.id, self._prefix))
+        self._changed()
+
+    async def adopt(self, group: str) -> None:
+        """Take over the outputs that an earlier attempt of this job left on the nodes."""
+        await asyncio.gather(*(self._adopt_from(node, group) for node in self._session.nodes))
+
+    async def unreadable(self, source: str, reader: str | None = None) -> None:
+        """Find out what a failed read means. Returns once the scheduler knows."""
+        node = next((n.id for n in self._session.nodes.values() if n.store_address == source), None)
+        if node is None:
+            return
+        if node not in self._audits:
+            self._audits[node] = spawn(self._audit(node))
+        is_whole = await asyncio.shield(self._audits[node])
+        if is_whole is None:
+            self._shun(node, RETRY_S)
+        elif is_whole and (culprit := self._suspicion.blame(reader, node, self.shunned, time.monotonic())):
+            self._shun(culprit, SHUN_S)
+        else:
+            await asyncio.sleep(AUDIT_GAP_S if is_whole else 0)
+
+    async def _audit(self, node: str) -> bool | None:
+        """Whether the node holds all that it should, or None if it does not answer."""
+        expected = self._scheduler.held_by(node)
+        try:
+            names = {info.name for info in await self.ask(node, ListObjects(self._prefix))}
+        except Error:
+            return None
+        finally:
+            del self._audits[node]
+        lost = [
+            (stage, task)
+            for stage, task in expected
+            if (output := stage.outputs[task]) and not _is_all_there(stage.group, task, output, names)
+        ]
+        self._scheduler.outputs_lost(node, lost)
+        self._changed()
+        return not lost
+
+    def _shun(self, node: str, duration_s: float) -> None:
+        others = self._session.nodes.keys() - self.shunned - {node}
+        if node in self._session.nodes and node not in self.shunned and others:
+            self.shunned.add(node)
+            self._scheduler.node_lost(node)
+            self._changed()
+            spawn(self._readmit(self._session.nodes[node], duration_s))
+
+    async def _readmit(self, node: NodeInfo, after_s: float) -> None:
+        for delay_s in itertools.chain([after_s], itertools.repeat(RETRY_S)):
+            await asyncio.sleep(delay_s)
+            if self._session.nodes.get(node.id) != node:
+                return
+            with contextlib.suppress(Error):
+                listed = await self.ask(node.id, ListObjects(self._prefix))
+                self.shunned.discard(node.id)
+                return self._offer(node.id, listed)
+
+    async def _adopt_from(self, node: str, prefix: str) -> None:
+        with contextlib.suppress(Error):
+            self._offer(node, await self.ask(node, ListObjects(prefix)))
+
+    def _offer(self, node: str, listed: list[ObjectInfo]) -> None:
+        if node not in self._session.nodes or node in self.shunned:
+            return
+        names = {info.name for info in listed}
+        for info in listed:
+            if info.note and (stage := self._stages.get(info.name.rpartition("/")[0])) is not None:
+                stage.visited.add(node)
+                receipt = msgspec.msgpack.decode(info.note, type=Receipt)
+                if _is_all_there(stage.group, receipt.task, receipt.output, names):
+                    self._scheduler.found(node, stage, receipt.task, receipt.output)
+        self._changed()
+
+
+def _is_all_there(group: str, task: int, output: Output, names: Collection[str]) -> bool:
+    return all(f"{group}/{key}" in names for key, _ in output.objects(task))
+
+
+def object_names(group: str, task: int, output: Output) -> list[str]:
+    return [f"{group}/{key}" for key in [receipt_key(task), *(key for key, _ in output.objects(task))]]

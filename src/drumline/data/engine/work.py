@@ -1,0 +1,87 @@
+"""What the driver and its executors say to each other."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from msgspec import Struct
+
+from drumline.errors import Error
+
+
+class Part(Struct, frozen=True, array_like=True, gc=False):
+    """One object of a task's output. A part of size 0 has no object, and only reports rows or a schema."""
+
+    rows: int
+    size: int
+    digest: str
+    schema: bytes
+    blocks: int = 1
+    layout: bytes = b""  # The sink's own note on how to read it.
+
+
+class Output(Struct, frozen=True, array_like=True, gc=False):
+    """All that a task made. Every attempt at the task must give an equal one."""
+
+    parts: tuple[Part, ...]
+    bad_records: int = 0
+
+    @property
+    def rows(self) -> int:
+        return sum(part.rows for part in self.parts)
+
+    @property
+    def size(self) -> int:
+        return sum(part.size for part in self.parts)
+
+    def objects(self, task: int) -> Iterator[tuple[str, Part]]:
+        return ((part_key(task, at, part), part) for at, part in enumerate(self.parts) if part.size)
+
+
+def part_key(task: int, position: int, part: Part) -> str:
+    """With the digest in the name, attempts that differ can never be taken for each other."""
+    return f"{task}.{position}.{part.digest}"
+
+
+def receipt_key(task: int) -> str:
+    """The object that is stored last, with a `Receipt` as its note, for whoever finds the output later."""
+    return f"{task}.done"
+
+
+class Receipt(Struct, frozen=True, array_like=True):
+    task: int
+    output: Output
+
+
+class Place(Struct, frozen=True, array_like=True, gc=False):
+    """An object that each node fetches once. The last source is the one that must have it."""
+
+    name: str
+    sources: tuple[str, ...]
+
+
+class Table(Struct, frozen=True, array_like=True):
+    """Where a shuffle's map outputs are, in map order."""
+
+    sources: list[str]
+    schemas: list[bytes]
+    pieces: list[tuple[str, int, int]]  # A key, and positions in the two lists above.
+
+
+class Partition(Struct, frozen=True, array_like=True, gc=False):
+    """The unit that a branch's reader and steps handle alone. A task covers a run of them."""
+
+    branch: int
+    position: int  # Within the branch.
+    input: Any  # For the branch's reader.
+
+
+class Task(Struct, frozen=True, array_like=True):
+    group: str  # Names the stage, and holds its objects.
+    index: int
+    partitions: list[Partition]
+    holders: dict[tuple[str, int], str]  # The store of each task whose blocks it reads.
+    places: dict[str, Place]  # By group: location tables and broadcast sides.
+
+
+class MissingInputError(Error):
+    """An executor could not read from a store. The message is that store's address."""
