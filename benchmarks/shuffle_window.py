@@ -1,6 +1,7 @@
 """The shuffle window: how well sorted input is mixed, against the memory and reads that it costs.
 
 python benchmarks/shuffle_window.py mixing    # Trains on the real epoch plan; needs no cluster.
+python benchmarks/shuffle_window.py reading   # Times the loader on a local cluster, by the shape of a hand.
 """
 
 import os
@@ -8,12 +9,20 @@ import os
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import argparse
+import time
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from itertools import product
 from typing import NamedTuple
+from unittest import mock
 
 import numpy as np
+import polars as pl
+import psutil
+from harness import local_cluster, status
 
+import drumline as dl
+from drumline.gang.rows import service
 from drumline.gang.rows.plan import MB, Deal, EpochPlan, Rules
 
 # The plan is told that the rows take 1 GB, in partitions of 4 MB. The model sees 16 features of each.
@@ -119,9 +128,53 @@ def mixing(workers: int) -> None:
         print(f"| {design.name} | {window_bytes // MB} | {ranges:,} |", " | ".join(cells), "|")
 
 
+def widen(frame: pl.DataFrame) -> pl.DataFrame:
+    """To the nightly job's 76 bytes a row."""
+    return frame.with_columns(x=np.ones((frame.height, 16), np.float32), y=pl.lit(0, pl.Float32))
+
+
+def read_only(gang: dl.Gang, size: int, work_s: float) -> tuple[float, float, int]:
+    """After the first epoch: the seconds in all, those between steps, and the steps."""
+    between_s, token = 0.0, np.zeros(1)
+    for epoch in gang.epochs(4):
+        if epoch.index == 1:
+            began, between_s, first_step = time.perf_counter(), 0.0, gang.step
+        asked = time.perf_counter()
+        for _ in epoch.batches(size):
+            between_s += (now := time.perf_counter()) - asked
+            while time.perf_counter() < now + work_s:
+                pass
+            gang.all_reduce(token)
+            asked = time.perf_counter()
+    return time.perf_counter() - began, between_s, gang.step - first_step
+
+
+def reading(workers: int) -> None:
+    """Each member has a node to itself, so nearly all rows cross a socket."""
+    print(
+        "| Hand, MB | Runs | Between steps, µs | Nodes' CPU, s a GB | Flat out, MB/s a rank |\n"
+        + "|---" * 5
+        + "|"
+    )
+    with local_cluster(workers, 2, "256MB"), dl.connect():
+        nodes = [psutil.Process(node["pid"]) for node in status()["nodes"]]
+        data = dl.range(workers * 10**6, blocks=64).map_batches(widen)
+        for hand_mb, runs in [(2, 1), (2, 8), (2, 32), (2, 128), (0.5, 32), (1, 32), (4, 32), (8, 32)]:
+            with mock.patch.object(
+                service, "Rules", partial(Rules, hand_bytes=int(hand_mb * MB), runs_per_hand=runs)
+            ):
+                cpu_s = -sum(sum(node.cpu_times()[:2]) for node in nodes)
+                paced = dl.train(partial(read_only, size=512, work_s=300e-6), data, workers=workers).values
+                cpu_s += sum(sum(node.cpu_times()[:2]) for node in nodes)
+                flat_out = dl.train(partial(read_only, size=8192, work_s=0), data, workers=workers).values
+            between_us = np.mean([between_s / steps for _, between_s, steps in paced]) * 1e6
+            cpu_per_gb, rate = cpu_s / (4 * workers * 0.076), 3 * 76 / flat_out[0][0]
+            print(f"| {hand_mb} | {runs} | {between_us:.1f} | {cpu_per_gb:.2f} | {rate:.0f} |", flush=True)
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("part", choices=["mixing"])
+    parser.add_argument("part", choices=["mixing", "reading"])
     parser.add_argument("--workers", type=int, default=4)
     arguments = parser.parse_args()
-    {"mixing": mixing}[arguments.part](arguments.workers)
+    {"mixing": mixing, "reading": reading}[arguments.part](arguments.workers)

@@ -7,7 +7,7 @@ their place and lengths. So any run of rows is one byte range of records, and at
 
 import math
 import pickle
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import lru_cache
 from itertools import chain
 from typing import Any, Literal
@@ -29,7 +29,15 @@ class Column(msgspec.Struct, array_like=True, frozen=True):
     name: str
     dtype: str  # NumPy's.
     shape: tuple[int, ...]  # Of one row's value.
-    stored: Literal["record", "text", "pickle"]
+    stored: Literal["record", "text", "list", "pickle"]
+    item_dtype: str = ""  # Of a list.
+
+    def loader(self) -> Callable[[bytes], object]:
+        """For a value in the heap."""
+        if self.stored == "list":
+            dtype = np.dtype(self.item_dtype)
+            return lambda data: np.frombuffer(data, dtype).copy()
+        return bytes.decode if self.stored == "text" else pickle.loads
 
 
 Columns = tuple[Column, ...]
@@ -65,7 +73,7 @@ class Layout:
         data = bytes(heap[:used])
         for at, column in enumerate(self.heap_columns):
             places = zip(ends[:, at].tolist(), lengths[:, at].tolist(), strict=True)
-            load = bytes.decode if column.stored == "text" else pickle.loads
+            load = column.loader()
             values = [None if n == _NULL_LENGTH else load(data[end - n : end]) for end, n in places]
             flat = chain.from_iterable(values) if column.shape else values  # type: ignore[arg-type]
             arrays[column.name] = np.fromiter(flat, object).reshape(len(records), *column.shape)
@@ -84,12 +92,15 @@ def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
         if isinstance(series.dtype, pl.String | pl.Categorical | pl.Enum):
             columns.append(Column(series.name, "O", (), "text"))
             heaps.append(series.cast(pl.String).cast(pl.Binary).to_list())
-        elif (values := _to_numpy(series)).dtype == object:
-            columns.append(Column(series.name, "O", values.shape[1:], "pickle"))
-            heaps.append(list(_pickled(values)))
-        else:
+        elif (values := _to_numpy(series)).dtype != object:
             columns.append(Column(series.name, values.dtype.str, values.shape[1:], "record"))
             fields[f"f{at}"] = values
+        elif item_dtype := _list_item_dtype(series, values):
+            columns.append(Column(series.name, "O", (), "list", item_dtype))
+            heaps.append([None if items is None else items.tobytes() for items in values])
+        else:
+            columns.append(Column(series.name, "O", values.shape[1:], "pickle"))
+            heaps.append(list(_pickled(values)))
     note = msgspec.msgpack.encode(columns)
     records = np.zeros(frame.height, layout_of(note).record)
     for name, values in fields.items():
@@ -110,6 +121,14 @@ def _to_numpy(series: pl.Series) -> NDArray[Any]:
     except pl.exceptions.InvalidOperationError:  # NumPy has no 128-bit integers.
         return np.fromiter(series.to_list(), object)
     return np.ascontiguousarray(values)
+
+
+def _list_item_dtype(series: pl.Series, values: NDArray[np.object_]) -> str | None:
+    """If these are lists of plain numbers, which need no pickling, their type."""
+    if not isinstance(series.dtype, pl.List) or not series.dtype.inner.is_numeric():
+        return None
+    dtypes = {getattr(items, "dtype", np.dtype(object)) for items in values if items is not None}
+    return dtypes.pop().str if len(dtypes) == 1 and np.dtype(object) not in dtypes else None
 
 
 def _pickled(values: NDArray[np.object_]) -> Iterator[bytes]:

@@ -64,6 +64,7 @@ class RowService:
         self._starting: asyncio.Task[None] | None = None
         self._supply: Supply[Block] = Supply(rules, feed.known)
         self._dealers: dict[int, Dealer] = {}
+        self._located: dict[int, list[Block]] = {}  # The partitions that are being dealt.
         self._questions: dict[int, _Question] = {}  # By rank.
         self._nearing: list[tuple[Position, asyncio.Future[None]]] = []
         self._ready_until: dict[tuple[int, int], int] = {}  # By epoch and window: how far it was found ready.
@@ -127,8 +128,10 @@ class RowService:
         return question.answer
 
     def _on_change(self, partitions: list[int]) -> None:
-        if not all(map(self._feed.ready, partitions)):
-            self._ready_until.clear()
+        for partition in partitions:
+            self._located.pop(partition, None)
+            if not self._feed.ready(partition):
+                self._ready_until.clear()
         self._review_soon()
 
     def _on_nodes(self, joined: object, died: object) -> None:
@@ -175,7 +178,7 @@ class RowService:
             plan = self._supply.plan(epoch)
             if is_ready(plan, plan.window_at(seat)):
                 if epoch not in self._dealers:
-                    self._dealers[epoch] = Dealer(plan, self._feed.known)
+                    self._dealers[epoch] = Dealer(plan, self._located_blocks)
                 question.answer.set_result(self._dealers[epoch].share(rank, seat // self._rules.workers))
                 del self._questions[rank]
         for (epoch, seat), ready in self._nearing:
@@ -183,6 +186,11 @@ class RowService:
             if not ready.done() and is_ready(plan, plan.window_at(seat)):
                 ready.set_result(None)
         self._nearing = [(position, ready) for position, ready in self._nearing if not ready.done()]
+
+    def _located_blocks(self, partition: int) -> list[Block]:
+        if partition not in self._located:
+            self._located[partition] = self._feed.known(partition) or []
+        return self._located[partition]
 
     def _is_ready(self, plan: EpochPlan[Block], index: int) -> bool:
         if index == len(plan.windows):
@@ -197,15 +205,16 @@ class RowService:
     def _order(self) -> None:
         awaited = {question.position for question in self._questions.values() if question.awaited}
         demand, release = self._supply.orders(self._budget_bytes, awaited)
+        if demand is not None or release:
+            self._ready_until.clear()
+            self._located.clear()
         if demand is not None:
             self._feed.demand(demand)
             self._dealers = {
                 epoch: dealer for epoch, dealer in self._dealers.items() if self._supply.keeps(epoch)
             }
-            self._ready_until.clear()
         if release:
             self._feed.release(release)
-            self._ready_until.clear()
 
     def _fail(self, error: BaseException) -> None:
         if not self.failed.done():

@@ -14,7 +14,7 @@ DEALS_KEPT = 4
 
 
 class Dealer:
-    def __init__(self, plan: EpochPlan[Block], blocks_of: Callable[[int], list[Block] | None]) -> None:
+    def __init__(self, plan: EpochPlan[Block], blocks_of: Callable[[int], list[Block]]) -> None:
         self._plan = plan
         self._blocks_of = blocks_of
         self._deals: dict[int, Deal] = {}
@@ -46,7 +46,7 @@ class Dealer:
     def _locate(self, hand: Hand) -> LocatedHand:
         segments: list[Segment] = []
         for partition, index, start, stop in hand.runs:
-            block = (self._blocks_of(partition) or [])[index]
+            block = self._blocks_of(partition)[index]
             if not segments or segments[-1].layout != block.layout:
                 segments.append(Segment(block.layout, []))
             width = layout_of(block.layout).record.itemsize
