@@ -28,7 +28,7 @@ from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs, is_run_id
 from drumline.control.schema import ClusterRecord, EventRecord, JobRecord, NodeRecord, RunRecord, ValueRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService
-from drumline.control.slots import Held
+from drumline.control.slots import Held, Machine
 from drumline.control.staleness import newer_knowledge
 from drumline.control.status import StatusBoard
 from drumline.errors import ClusterUnavailableError, Error
@@ -40,6 +40,7 @@ from drumline.wire.status_messages import GetStatus
 
 TICK_S = 0.1
 MAX_TICK_S = 0.2  # A longer gap means that this process was paused or overloaded, and does not count.
+NODES_TOLD_PER_TICK = 100
 NEWCOMERS_WAIT_S = 20.0
 
 
@@ -57,7 +58,7 @@ class Controller:
         nonce: str,
         wall_clock: Callable[[], float],
     ) -> None:
-        self._term, self._lone = term, lone
+        self._term = term
         self._outbox = outbox = Outbox(revision)
         self._cluster = cluster = next(iter(schema.load(stored, ClusterRecord)), ClusterRecord(nonce))
         schema.save(outbox, cluster)
@@ -88,6 +89,7 @@ class Controller:
         self._is_current = False  # The records are known to be the newest.
         self._waiting: list[Received] = []
         self._unowned: list[tuple[Member, Copy]] = []
+        self._uninformed: list[str] = []
         self._assign_version = 0
         events.add("leader elected", cluster.id, f"term {term}")
         outbox.when_durable(self._announce)
@@ -95,6 +97,11 @@ class Controller:
     @property
     def stale(self) -> str | None:
         return self._cluster.stale
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether everything that it has decided is durable."""
+        return self._outbox.is_idle
 
     def handle(self, event: Input) -> list[Effect]:
         match event:
@@ -180,8 +187,6 @@ class Controller:
         membership, id = self._membership, request.node.id
         if member := membership.by_peer.get(call.peer):
             return self._outbox.reply(call, member.info.incarnation)
-        if request.highest_term > self._term and not self._lone:
-            raise NotLeaderError(f"term {self._term} is over")
         self._check_records(request)
         is_continuing = membership.is_continuing(request.node)
         if previous := membership.live.get(id):
@@ -202,8 +207,7 @@ class Controller:
             proof = f"it has seen term {report.highest_term}"
         if not proof:
             return
-        if not self._lone and report.cluster == self._cluster.id:
-            raise NotLeaderError(f"node {report.node.id} has heard from a newer leader")
+        # A leader that has merely been replaced gets no further: its write fails, and it says nothing.
         self._cluster.stale = (
             f"the controller's disk is old or was emptied: node {report.node.id} knows more, as {proof}. "
             "It serves nothing, lest it go back on a saved checkpoint. Put its newest folder back, "
@@ -220,9 +224,7 @@ class Controller:
             return
         if machine := table.machines.get(id):
             reported = {lease.id for lease in report.leases}
-            for held in list(machine.leases.values()):
-                if held.visible and held.lease.id not in reported and held.lease.id in table.leases:
-                    self._end_lease(held, "ended")
+            self._end_leases(machine, "ended", lambda held: held.visible and held.lease.id not in reported)
         else:
             table.add_machine(member.info)
             self._allocator.queue.note_nodes_changed()
@@ -231,7 +233,7 @@ class Controller:
                     (self._runs.adopt if lease.kind == "gang" else self._allocator.pools.adopt)(lease)
         table.outdated[id] = None
         self._unowned += [(member, copy) for copy in self._copies.node_reported(member, report.copies)]
-        member.is_ready = True
+        self._membership.mark_ready(member)
 
     def _unnoted_copies(self, member: Member, request: UnnotedCopies) -> None:
         copies = [Copy(bundle, None) for bundle in request.bundles]
@@ -241,6 +243,11 @@ class Controller:
     def _lease_ended(self, member: Member, request: messages.LeaseEnded) -> None:
         if held := self._allocator.table.leases.get(request.lease):
             self._end_lease(held, "ended")
+
+    def _end_leases(self, machine: Machine, how: str, is_over: Callable[[Held], bool]) -> None:
+        for held in list(machine.leases.values()):
+            if held.lease.id in machine.leases and is_over(held):  # One member's end takes its gang along.
+                self._end_lease(held, how)
 
     def _end_lease(self, held: Held, how: str) -> None:
         lease = held.lease
@@ -255,8 +262,7 @@ class Controller:
         self._jobs.tell_all(NodesChanged([], [id]))
         self._copies.node_died(id)
         if machine := self._allocator.table.machines.get(id):
-            while machine.leases:
-                self._end_lease(next(iter(machine.leases.values())), f"was lost with its node: {cause}")
+            self._end_leases(machine, f"was lost with its node: {cause}", lambda held: True)
             self._allocator.remove_machine(machine)
         self._jobs.node_died(id)
 
@@ -289,6 +295,7 @@ class Controller:
         self._runs.start_ready()
         pools.grant()
         pools.rebalance()
+        self._spread_attempts()
 
     def _advance(self) -> None:
         """Do whatever the last input has made possible."""
@@ -324,15 +331,22 @@ class Controller:
 
     def _send_assignments(self) -> None:
         table, jobs = self._allocator.table, self._jobs
-        if not (table.outdated or jobs.outdated or jobs.attempts_changed):
+        if not (table.outdated or jobs.outdated):
             return
         self._assign_version += 1
         attempts = dict(jobs.attempts)
-        for id in table.machines if jobs.attempts_changed else table.outdated | jobs.outdated:
+        for id in table.outdated | jobs.outdated:
             if (machine := table.machines.get(id)) and (member := self._membership.live[id]).is_ready:
                 leases = [held.lease for held in machine.leases.values() if held.visible]
                 assign = Assign(self._term, self._assign_version, leases, jobs.orders_for(id), attempts)
                 self._outbox.at_once(Notify(member.peer, assign))
         table.outdated.clear()
         jobs.outdated.clear()
-        jobs.attempts_changed = False
+
+    def _spread_attempts(self) -> None:
+        """Every node must hear when a job starts or ends, but not at once, and not once for each job."""
+        table = self._allocator.table
+        if self._jobs.attempts_changed and not self._uninformed:
+            self._jobs.attempts_changed, self._uninformed = False, list(table.machines)
+        table.outdated |= dict.fromkeys(self._uninformed[-NODES_TOLD_PER_TICK:])
+        del self._uninformed[-NODES_TOLD_PER_TICK:]

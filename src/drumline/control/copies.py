@@ -1,5 +1,6 @@
 """Keeps each saved bundle on three machines, and has older ones pruned once it is acknowledged."""
 
+import itertools
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -29,6 +30,8 @@ class Kept:
     acknowledged: bool = False
     waiters: list[tuple[Reply, float]] = field(default_factory=list)  # Each with the time to give up.
     unpruned: dict[str, None] = field(default_factory=dict)  # Nodes that may have older bundles.
+    # The last third holder is not pruned until it has the new bundle, which may share parts with the old.
+    heir: str | None = None
     ended: bool = False  # No newer bundle will come.
     retry_at: float = 0
 
@@ -59,6 +62,7 @@ class Copies:
         kept = Kept(bundle, self._outbox.revision)
         if old := self._kept.get(bundle.owner):
             kept.waiters, kept.unpruned = old.waiters, old.unpruned | dict.fromkeys(old.holders)
+            kept.heir = next((node for node in [*old.holders, old.heir] if node not in holders), None)
             self._forget(old)
         self._kept[bundle.owner] = kept
         self._unfinished[bundle.owner] = None
@@ -145,6 +149,7 @@ class Copies:
         elif succeeded:
             self._add_holder(kept, member, noted=True)
         else:
+            kept.heir = None
             self.copy_lost(member.info.id, order.bundle)
             kept.retry_at = self._outbox.now + (RETRY_S if isinstance(order, CopyBundle) else 0)
 
@@ -165,6 +170,8 @@ class Copies:
                 order = CopyBundle(self._term, kept.bundle, kept.revision, self.holders(kept.bundle))
                 self._outbox.at_once(Order(target.peer, order))
             elif not kept.waiters:
+                kept.heir = None
+                self._prune(kept)
                 del self._unfinished[owner]
                 if not kept.acknowledged or len(kept.holders) < COPIES_WANTED or len(self._hosts(kept)) < 2:
                     self._stranded[owner] = None
@@ -176,7 +183,8 @@ class Copies:
         wanted = len(kept.holders) < min(COPIES_WANTED, len(live)) or (new_host and len(hosts) < 2)
         if not kept.holders or not wanted:
             return None
-        for member in self._membership.rotate():
+        heirs = [live[kept.heir]] if kept.heir in live else []
+        for member in itertools.chain(heirs, self._membership.rotate()):
             if member.info.id not in kept.holders and not (new_host and member.info.host in hosts):
                 return member
         return None
@@ -212,9 +220,9 @@ class Copies:
         if kept.acknowledged and self._may_prune:
             order = PruneBundles(self._term, kept.bundle.owner, kept.bundle, kept.ended)
             for node in kept.unpruned:
-                if member := self._membership.live.get(node):
+                if node != kept.heir and (member := self._membership.live.get(node)):
                     self._outbox.at_once(Notify(member.peer, order))
-            kept.unpruned.clear()
+            kept.unpruned = {node: None for node in kept.unpruned if node == kept.heir}
 
     def _forget(self, kept: Kept) -> None:
         owner = kept.bundle.owner

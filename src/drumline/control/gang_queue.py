@@ -36,8 +36,8 @@ class Ticket:
     def slots(self) -> int:
         return self.workers * self.slots_per_worker
 
-    def fits(self, nodes: Iterable[NodeInfo]) -> bool:
-        return sum(node.slots // self.slots_per_worker for node in nodes) >= self.workers
+    def misfit(self, nodes: list[NodeInfo]) -> str | None:
+        return misfit(self.workers, self.slots_per_worker, nodes)
 
 
 class GangQueue:
@@ -90,8 +90,8 @@ class GangQueue:
         for ticket in self.tickets.values():
             if self._nodes_changed:
                 self._assess(ticket)
-                if ticket.lacking and not ticket.fits(nodes := self._membership.could_return()):
-                    refusals.append((ticket, never_fits(ticket, nodes)))
+                if ticket.lacking and (reason := ticket.misfit(self._membership.could_return())):
+                    refusals.append((ticket, reason))
                     continue
             if ticket.lacking and now - ticket.lacking_since > NODE_RETURN_S:
                 refusals.append(
@@ -127,7 +127,7 @@ class GangQueue:
 
     def _assess(self, ticket: Ticket) -> None:
         live, lacking = self._membership.infos(), None
-        if not ticket.fits(live):
+        if ticket.misfit(live):
             alive = sum(node.slots for node in live)
             lacking = f"dead nodes to return: the gang needs {ticket.slots} slots, and {alive} are alive"
         elif len(live) < self._membership.copies_required:
@@ -179,10 +179,13 @@ class GangQueue:
             self._examined_firm = None
 
 
-def never_fits(ticket: Ticket, nodes: list[NodeInfo]) -> str:
-    each = f" of {ticket.slots_per_worker} slots each" if ticket.slots_per_worker > 1 else ""
+def misfit(workers: int, slots_per_worker: int, nodes: list[NodeInfo]) -> str | None:
+    """Why these nodes could not hold the gang even if they were idle."""
+    if sum(node.slots // slots_per_worker for node in nodes) >= workers:
+        return None
+    each = f" of {slots_per_worker} slots each" if slots_per_worker > 1 else ""
     return (
-        f"a gang of {ticket.workers} workers{each} can never fit: it needs {ticket.slots} slots, "
+        f"a gang of {workers} workers{each} can never fit: it needs {workers * slots_per_worker} slots, "
         f"and the cluster has {sum(node.slots for node in nodes)} on {len(nodes)} nodes"
     )
 

@@ -59,7 +59,7 @@ class Membership:
     @property
     def complete(self) -> bool:
         """Whether any saved checkpoint that the records lack would have been reported by now."""
-        return not self.expected and len(self.unheard) < COPIES_REQUIRED
+        return not self.expected and len(self.unheard) < self.copies_required
 
     def infos(self) -> list[NodeInfo]:
         return [member.info for member in self.live.values()]
@@ -95,20 +95,26 @@ class Membership:
         self._forget(info.id)
         member = Member(info, peer, self._outbox.now)
         self.live[info.id] = self.by_peer[peer] = member
-        self._by_last_heard[info.id] = self._rotation[info.id] = member
+        self._rotation[info.id] = member
         self.hosts[info.host] += 1
         if self.expected:  # While reports keep coming, the rest are probably on their way.
             self._report_by = min(self._outbox.now + self._report_wait_s, 2 * MAX_SILENCE_S)
         return member
 
+    def mark_ready(self, member: Member) -> None:
+        """Its silence counts from now, since it sends nothing while it waits for its incarnation."""
+        member.is_ready, member.heard_at = True, self._outbox.now
+        self._by_last_heard[member.info.id] = member
+
     def hear(self, member: Member, beat: Heartbeat) -> None:
         member.store_bytes, member.spilled_bytes = beat.store_bytes, beat.spilled_bytes
-        self._longest_gap_s = max(self._longest_gap_s, self._outbox.now - member.heard_at)
-        member.heard_at = self._outbox.now
-        self._by_last_heard.move_to_end(member.info.id)
+        if member.is_ready:
+            self._longest_gap_s = max(self._longest_gap_s, self._outbox.now - member.heard_at)
+            member.heard_at = self._outbox.now
+            self._by_last_heard.move_to_end(member.info.id)
 
     def silent(self, elapsed_s: float) -> list[str]:
-        """The nodes to declare dead. Live nodes that were late of late make the limit longer."""
+        """The nodes to declare dead. Late heartbeats from live nodes make the limit longer for a while."""
         self._longest_gap_s *= 0.5 ** (elapsed_s / LATENESS_HALF_LIFE_S)
         limit_s = min(max(SILENCE_S, 2 * self._longest_gap_s), MAX_SILENCE_S)
         overdue = list(self.expected) if self._outbox.now > self._report_by else []
@@ -148,7 +154,8 @@ class Membership:
     def _forget(self, id: str) -> None:
         self.expected.pop(id, None)
         if member := self.live.pop(id, None):
-            del self.by_peer[member.peer], self._by_last_heard[id], self._rotation[id]
+            del self.by_peer[member.peer], self._rotation[id]
+            self._by_last_heard.pop(id, None)
             self.hosts[member.info.host] -= 1
             if not self.hosts[member.info.host]:
                 del self.hosts[member.info.host]

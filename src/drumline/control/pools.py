@@ -3,6 +3,8 @@
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from drumline.control.effects import Notify
 from drumline.control.outbox import Outbox
 from drumline.control.slots import Held, Machine, SlotTable
@@ -11,6 +13,7 @@ from drumline.wire.nouns import Lease
 
 SHARING_GRACE_S = 10.0
 MAX_GRACE_DOUBLINGS = 10
+LARGE_POOL = 64
 TURN_S = 2.0  # When there are fewer slots than takers, one with none waits this long for a turn.
 
 
@@ -31,6 +34,7 @@ class Pool:
     share: Share
     peer: int | None  # None while its holder has not reported to this leader.
     served_at: float  # When it last held something, or began to ask.
+    published_at: float = -1
     leases: dict[str, Held] = field(default_factory=dict)
     revocable: dict[str, Held] = field(default_factory=dict)  # Those that would free a slot, oldest first.
     claims: list[Machine] = field(default_factory=list)  # Room promised to it, once revoked leases end.
@@ -54,12 +58,15 @@ class Pools:
         self._roomier: dict[Machine, None] = {}
         self._revoked: dict[str, Held] = {}
         self._changed: dict[Pool, None] = {}
+        self._may_grant = False  # Whether there is new room, or a new wish.
 
     def want(self, peer: int, request: WantLeases) -> None:
         pool = self._pool(request)
         if pool.missing <= 0:
             pool.served_at = self._outbox.now
-        pool.want = request
+        while pool.claims and request.slots != pool.want.slots:
+            self._unclaim(pool, pool.claims[-1])
+        pool.want, self._may_grant = request, True
         if pool.peer != peer:
             self._connect(pool, peer)
             self._changed[pool] = None
@@ -80,13 +87,16 @@ class Pools:
         self._revoked.pop(held.lease.id, None)
         self._table.remove(held)
         pool.served_at = self._outbox.now
-        self._changed[pool] = None
+        self._changed[pool], self._may_grant = None, True
         self._review(pool)
 
     def lend(self, held: Held, lent: bool) -> None:
         pool = self._pool_of(held)
         self._uncount(pool, held)
         self._table.lend(held, lent)
+        if lent and held.take_at is not None:  # Ending it would free nothing now.
+            del self._revoked[held.lease.id]
+            held.take_at, self._changed[pool] = None, None
         self._count(pool, held)
 
     def close_peer(self, peer: int | None) -> None:
@@ -101,6 +111,7 @@ class Pools:
             del self._shares[job]
 
     def note_room(self, machine: Machine) -> None:
+        self._may_grant = True
         if machine in self._claims:
             self._roomier[machine] = None
 
@@ -145,36 +156,36 @@ class Pools:
         while self._roomier:
             machine, _ = self._roomier.popitem()
             self._honour_claims(machine)
-        self._serve_poorest(self._grant_one)
+        if self._may_grant:
+            self._serve_poorest(self._grant_one, fails_alike=_same_shape)
+            self._may_grant = False
 
     def rebalance(self) -> None:
-        self._serve_poorest(self._claim_one)
+        self._serve_poorest(self._claim_one, fails_alike=_same_need)
 
     def publish(self) -> None:
-        for pool in self._changed:
-            if pool.peer is not None:
+        """A notice lists the whole pool, so a large pool gets one in each tick, however much changes."""
+        now, changed, self._changed = self._outbox.now, self._changed, {}
+        for pool in changed:
+            if len(pool.leases) > LARGE_POOL and pool.published_at == now:
+                self._changed[pool] = None
+            elif pool.peer is not None:
+                pool.published_at = now
                 leases = [held.lease for held in pool.leases.values()]
                 revoked = [id for id, held in pool.leases.items() if held.take_at is not None]
                 self._outbox.at_once(Notify(pool.peer, LeasesChanged(pool.want.pool, leases, revoked)))
-        self._changed.clear()
 
-    def _serve_poorest(self, serve: Callable[[Pool], bool]) -> None:
+    def _serve_poorest(
+        self, serve: Callable[[Pool], bool], fails_alike: Callable[[Pool, Pool], bool]
+    ) -> None:
         """Serve the poorest pool of the poorest job, again and again, until none can be served."""
-        queues = {share: dict(share.hungry) for share in self._shares.values() if share.hungry}
-        while queues:
-            pool = min(
-                (min(queue, key=lambda pool: pool.rank) for queue in queues.values()),
-                key=lambda pool: (pool.share.slots, pool.served_at),
-            )
-            queue = queues[pool.share]
-            if not serve(pool):  # Pools that ask for the same would fare no better.
-                for other in list(queue):
-                    if other is pool or (_alike(other, pool) and pool.missing > len(pool.claims)):
-                        del queue[other]
+        pools = [pool for share in self._shares.values() for pool in share.hungry]
+        while pools:
+            pool = min(pools, key=lambda pool: (pool.share.slots, pool.rank))
+            if not serve(pool):
+                pools = [other for other in pools if other is not pool and not fails_alike(pool, other)]
             elif pool.missing <= 0:
-                del queue[pool]
-            if not queue:
-                del queues[pool.share]
+                pools.remove(pool)
 
     def _grant_one(self, pool: Pool) -> bool:
         if machine := self._room_for(pool):
@@ -182,7 +193,9 @@ class Pools:
         return machine is not None
 
     def _room_for(self, pool: Pool) -> Machine | None:
-        return next((m for m in self._table.roomiest(pool.want.slots or None) if self._suits(pool, m)), None)
+        slots = pool.want.slots
+        machines = self._table.roomiest(slots) if slots else self._table.machines.values()
+        return next((machine for machine in machines if self._suits(pool, machine)), None)
 
     def _grant_on(self, pool: Pool, machine: Machine) -> None:
         want = pool.want
@@ -313,12 +326,17 @@ class Pools:
             del pool.share.pools[pool.want.pool], self._by_peer[pool.peer][pool]
 
     def _close(self, pool: Pool) -> None:
-        pool.want.count = 0
+        pool.want = replace(pool.want, count=0)
         self._review(pool)
         for held in list(pool.leases.values()):
             self.end(held)
 
 
-def _alike(one: Pool, other: Pool) -> bool:
-    a, b = one.want, other.want
-    return (a.kind, a.slots, a.avoid) == (b.kind, b.slots, b.avoid)
+def _same_shape(failed: Pool, other: Pool) -> bool:
+    a, b = failed.want, other.want
+    return a.kind == b.kind and a.slots == b.slots and a.avoid == b.avoid
+
+
+def _same_need(failed: Pool, other: Pool) -> bool:
+    """A richer pool of the same job has no better right to anyone's slots."""
+    return other.share is failed.share and failed.missing > len(failed.claims) and _same_shape(failed, other)

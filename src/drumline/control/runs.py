@@ -9,7 +9,7 @@ from drumline.control import schema
 from drumline.control.allocator import Allocator
 from drumline.control.copies import Copies
 from drumline.control.effects import Call, NotYet, Reply
-from drumline.control.gang_queue import Ticket, never_fits
+from drumline.control.gang_queue import Ticket, misfit
 from drumline.control.history import CHECKPOINT_SAVED, EventLog, MetricHistory
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
@@ -18,6 +18,7 @@ from drumline.control.schema import ClusterRecord, JobRecord, RunRecord, number_
 from drumline.control.slots import Held, Machine
 from drumline.errors import Error, GangRefusedError, ResumeError
 from drumline.wire.control_messages import (
+    FILES_TERM,
     AdmitGang,
     Commit,
     GenerationAborted,
@@ -110,12 +111,17 @@ class Runs:
     def open(self, request: OpenRun) -> Gang:
         job = self._jobs.current(request.caller).record.id
         if gang := self._by_job.get(job, {}).get(request.index):
-            if difference := _difference(gang.record, request):
+            if difference := _difference(gang.record, request, ignored=FILES_TERM):
                 raise ResumeError(f"job {job} was started again, and its call to train differs: {difference}")
+            if not gang.record.saved and gang.record.terms != request.terms:
+                gang.record.terms = request.terms
+                schema.save(self._outbox, gang.record)
             return gang
         if request.workers < 1 or request.slots_per_worker < 1:
             raise GangRefusedError("a gang needs at least one worker, and each worker at least one slot")
         saved = self._to_resume(request).record.saved if request.resume else None
+        if reason := misfit(request.workers, request.slots_per_worker, self._membership.could_return()):
+            raise GangRefusedError(reason)
         self._cluster.runs += 1
         shape = request.workers, request.slots_per_worker, request.terms
         record = RunRecord(f"r{self._cluster.runs}", job, request.index, request.name, *shape, saved)
@@ -138,8 +144,8 @@ class Runs:
         if not (ticket := self._queue.tickets.get(record.id)):
             shape = record.workers, record.slots_per_worker, record.generations > 0
             ticket = Ticket(record.id, *shape, self._outbox.now, request.queue_timeout_s, request.avoid_pairs)
-            if not ticket.fits(nodes := self._membership.could_return()):
-                raise GangRefusedError(never_fits(ticket, nodes))
+            if reason := ticket.misfit(self._membership.could_return()):
+                raise GangRefusedError(reason)
             self._queue.add(ticket)
         ticket.calls.append(call)
 
@@ -186,7 +192,7 @@ class Runs:
             if user.record.state == "open":
                 raise Error(f"run {user.record.id} is still going, and needs that checkpoint")
         for user in dict.fromkeys([*users, gang]):
-            user.record.saved = None
+            user.record.saved, user.record.deleted = None, True
             schema.save(self._outbox, user.record)
             if user.record.job not in self._jobs.all:
                 self._forget(user)
@@ -235,9 +241,15 @@ class Runs:
                 if job.driver is None and not job.record.program:
                     raise NotYet  # Its program may have gone while no controller led.
                 raise ResumeError(f"{request.name!r} is still running, in job {gang.record.job}")
-        found = self.find(request.name)
-        if not found or not found.record.saved:
+        trained = (
+            gang
+            for gang in reversed(self.all.values())
+            if gang.record.name == request.name and gang.record.generations and not gang.record.deleted
+        )
+        if not (found := next(trained, None)):
             raise ResumeError(f"there is no saved checkpoint named {request.name!r} to resume")
+        if not found.record.saved:  # Going back to an older run would pass its model off as this one's.
+            raise ResumeError(f"the newest run named {request.name!r} ended before it saved a checkpoint")
         if difference := _difference(found.record, request):
             raise ResumeError(f"cannot resume {request.name!r}: {difference}")
         return found
@@ -346,8 +358,8 @@ def is_run_id(owner: str) -> bool:
     return owner.startswith("r") and owner[1:].isdecimal()
 
 
-def _difference(record: RunRecord, request: OpenRun) -> str:
+def _difference(record: RunRecord, request: OpenRun, ignored: str | None = None) -> str:
     before = {"workers": str(record.workers)} | record.terms
     after = {"workers": str(request.workers)} | request.terms
-    changed = [name for name in before | after if before.get(name) != after.get(name)]
+    changed = [name for name in before | after if name != ignored and before.get(name) != after.get(name)]
     return "; ".join(f"{name} was {before.get(name)} and is now {after.get(name)}" for name in changed)

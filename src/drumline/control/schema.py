@@ -74,6 +74,7 @@ class RunRecord(Record):
     saved: Bundle | None  # Another run's, from a resume until the first commit.
     state: Literal["open", "finished", "failed"] = "open"
     generations: int = 0
+    deleted: bool = False  # Its checkpoint.
     live: bool = False  # Whether the last generation may still commit.
     error: str | None = None
 

@@ -125,13 +125,12 @@ class Shell:
 
     async def _tick(self, machine: Controller) -> None:
         last = time.monotonic()
-        while not machine.stale:
+        while not (machine.stale and machine.is_settled):
             now = time.monotonic()
             self._feed(Ticked(now - last))
             last = now
             await asyncio.sleep(TICK_S)
         log.error("%s", machine.stale)
-        self._feed(Ticked(0))
         await asyncio.Event().wait()
 
     async def _write(self, term: Term) -> None:

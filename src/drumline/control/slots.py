@@ -34,7 +34,7 @@ class SlotTable:
     """Nodes are filed by their free slots, so finding room does not depend on how many there are."""
 
     def __init__(self, lease_prefix: str) -> None:
-        self.machines: dict[str, Machine] = {}
+        self.machines: OrderedDict[str, Machine] = OrderedDict()  # The least recently given a lease first.
         self.leases: dict[str, Held] = {}
         self.firm = 0  # Over all machines.
         self.gang_slots = 0
@@ -56,10 +56,10 @@ class SlotTable:
         self.firm -= machine.firm
         self._unfile(machine)
 
-    def roomiest(self, at_least: int | None) -> Iterator[Machine]:
+    def roomiest(self, at_least: int) -> Iterator[Machine]:
         """Machines with the most free slots first, and among equals the one least recently changed."""
         for free in sorted(self._by_free, reverse=True):
-            if at_least is None or free >= at_least:
+            if free >= at_least:
                 yield from self._by_free[free].values()
 
     def take(self, machine: Machine, slots: int, firm: bool) -> None:
@@ -91,6 +91,7 @@ class SlotTable:
     def add(self, lease: Lease, now: float) -> Held:
         held = self.leases[lease.id] = Held(lease, self.machines[lease.node], now)
         held.machine.leases[lease.id] = held
+        self.machines.move_to_end(lease.node)
         self._count(held, lease.slots)
         return held
 

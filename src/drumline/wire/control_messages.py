@@ -153,6 +153,9 @@ class GetValue(Request[bytes | None]):
 
 # Runs.
 
+# A job's next attempt reads the files that its checkpoint pinned, so only a resume compares this term.
+FILES_TERM = "files"
+
 
 class Saved(Struct, frozen=True):
     bundle: Bundle
@@ -172,7 +175,8 @@ class OpenRun(Request[Run]):
     """The job's `index`-th `train` call. A later attempt of the job gets the same run back.
 
     With `resume`, the run starts from the newest checkpoint of that name. Raises `ResumeError` if there
-    is none, if its run is still going, or if `terms` differ from its own.
+    is none, if its run is still going, or if `terms` differ from its own. Raises `GangRefusedError` if its
+    gang can never fit.
     """
 
     caller: Caller
@@ -218,7 +222,7 @@ class GenerationAborted(Request[None]):
 class Commit(Request[None]):
     """Answers once the checkpoint is saved. Raises `FencedError` if its generation is over.
 
-    A final bundle finishes the run and frees its slots.
+    Too few live holders abort the generation. A final bundle finishes the run and frees its slots.
     """
 
     caller: Caller

@@ -1,0 +1,133 @@
+"""Watches messages, records and nodes for broken promises. It keeps its own books, not the controller's."""
+
+from collections import Counter, defaultdict
+
+from drumline.control import schema
+from drumline.control.effects import Notify, Reply
+from drumline.wire import control_messages as messages
+from drumline.wire.node_messages import Assign
+from tests.simulation.world import Violation
+
+PARTIAL_HOLD_S = 10.0
+
+
+class Checkers:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.disturbed = set()  # Nodes that a fault has touched.
+        self.acknowledged = {}  # Each run's newest bundle.
+        # After a disk is put back, what no node remembers may be done again. Checkpoints must still hold.
+        self.is_rolled_back = False
+        self._requests = {}
+        self._noted = defaultdict(set)
+        self._recorded = set()
+        self._names = {}
+        self._over = defaultdict(lambda: -1)  # Each run's newest generation that is known to be over.
+        self._placements = {}
+        self._assigned, self._lent, self._drivers = set(), set(), set()
+        self._partial_since = {}
+
+    def require(self, condition, checker, detail):
+        if not condition and (checker in ("resume", "pruning") or not self.is_rolled_back):
+            raise Violation(f"{checker}: {detail}")
+
+    def on_request(self, id, request):
+        if type(request) is not messages.Heartbeat:
+            self._requests[id] = request, dict(self.acknowledged)
+
+    def on_lent(self, leases):
+        self._lent.update(leases)
+
+    def on_effect(self, leader, receiver, effect):
+        if type(effect) is Reply and effect.call.id in self._requests:
+            self._on_reply(*self._requests[effect.call.id], effect.value)
+        elif type(effect) is Notify:
+            match effect.request:
+                case Assign(leases=leases):
+                    self._on_assign(receiver.info, leases)
+                case messages.GenerationAborted(run, generation):
+                    self._over[run] = max(self._over[run], generation)
+
+    def on_record(self, key, value):
+        if value and key.startswith("run/"):
+            (run,) = schema.load({key: value}, schema.RunRecord)
+            self._names[run.name] = run.id
+            if run.saved and run.saved not in self._recorded:
+                self._recorded.add(run.saved)
+                self.require(
+                    run.saved.generation > self._over[run.id], "fencing", f"{run.saved} came too late"
+                )
+        elif value and key.startswith("node/"):
+            (node,) = schema.load({key: value}, schema.NodeRecord)
+            self.require(node.state == "alive" or node.id in self.disturbed, "false death", node.id)
+
+    def on_noted(self, node, bundle):
+        self._noted[bundle].add(node.id)
+
+    def on_pruned(self, bundle):
+        if self.acknowledged.get(bundle.owner) == bundle:
+            self.require(self._is_on_two(bundle, or_same=False), "pruning", f"{bundle} is the newest saved")
+
+    def on_driver_started(self, caller):
+        self.require(caller not in self._drivers, "one driver", f"{caller} was started twice")
+        self._drivers.add(caller)
+
+    def restart_hold_clocks(self):
+        """A node that is cut off, or has no leader, cannot be told to let go."""
+        self._partial_since.clear()
+
+    def watch_holds(self, leader):
+        """Call it every second or so."""
+        now, held = self.cluster.world.now, Counter()
+        for node in self.cluster.nodes.values():
+            if node.running:
+                held.update((x.pool, x.generation) for x in node.leases.held.values() if x.kind == "gang")
+        partial = [key for key, count in held.items() if count < len(self._placements.get(key, ()))]
+        for gang in leader.machine.board.status(None).gangs:
+            self.require(gang.state != "queued" or not gang.slots_held, "partial hold", f"{gang} is queued")
+            if gang.state == "reserving":
+                partial.append((gang.run, gang.generation, "reserving"))
+        self._partial_since = {key: self._partial_since.get(key, now) for key in partial}
+        for key, since in self._partial_since.items():
+            self.require(now - since <= PARTIAL_HOLD_S, "partial hold", f"{key} since {since:.1f}")
+
+    def _is_on_two(self, bundle, or_same):
+        return any(
+            other.owner == bundle.owner
+            and (other.order > bundle.order or (or_same and other == bundle))
+            and len(nodes) >= min(2, len(self.cluster.nodes))
+            for other, nodes in self._noted.items()
+        )
+
+    def _on_reply(self, request, acknowledged_before, value):
+        match request:
+            case messages.Commit(_, bundle):
+                self.require(self._is_on_two(bundle, or_same=True), "two copies", bundle)
+                self.require(bundle in self._recorded, "durability", f"{bundle} is not in the records")
+                newest = self.acknowledged.setdefault(bundle.owner, bundle)
+                self.acknowledged[bundle.owner] = max(newest, bundle, key=lambda bundle: bundle.order)
+            case messages.AbortGeneration(_, run, generation):
+                self._over[run] = max(self._over[run], generation)
+            case messages.AdmitGang(_, run):
+                first = self._placements.setdefault((run, value.generation), value.leases)
+                self.require(first == value.leases, "one generation", f"{run} got {value.generation} twice")
+                self._over[run] = max(self._over[run], value.generation - 1)
+                newest = self.acknowledged.get(run)
+                if newest and (newest.generation < value.generation or self.is_rolled_back):
+                    self._check_resume(newest, value.saved)
+            case messages.FindCheckpoint(name):
+                # On an emptied disk no name is known, and the answer says so.
+                if (value or not self.is_rolled_back) and name in self._names:
+                    self._check_resume(acknowledged_before.get(self._names[name]), value)
+
+    def _check_resume(self, newest, saved):
+        if newest:
+            self.require(saved and saved.bundle.step >= newest.step, "resume", f"{saved} is behind {newest}")
+
+    def _on_assign(self, node, leases):
+        firm = sum(lease.slots for lease in leases if lease.kind != "batch")
+        self.require(firm <= node.slots, "slots", f"{node.id} has gangs and actors on {firm} slots")
+        if any(lease.id not in self._assigned and lease.slots for lease in leases):
+            used = sum(lease.slots for lease in leases if lease.id not in self._lent)
+            self.require(used <= node.slots, "slots", f"{node.id} was granted {used} slots")
+        self._assigned.update(lease.id for lease in leases)

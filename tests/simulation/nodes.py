@@ -1,0 +1,126 @@
+"""A node: the production lease table, with a model of its workers, drivers and checkpoint copies."""
+
+import contextlib
+
+from msgspec.structs import replace
+
+from drumline.node.leases import LeaseTable
+from drumline.wire.control_messages import Copy, CopyLost, DriverEnded, Heartbeat, LeaseEnded, Register
+from drumline.wire.frames import FencedError
+from drumline.wire.node_messages import Assign, CopyBundle, NoteCommit, PruneBundles, UnnotedCopies
+from tests.simulation.leaders import Client
+from tests.simulation.programs import Driver
+
+HEARTBEAT_S = 0.5
+UNNOTED_REPORT_S = 2.0
+
+
+class NodeDisk:
+    def __init__(self):
+        self.cluster, self.term = None, 0
+        self.copies = {}  # Each bundle's revision, or None until its commit is noted.
+
+
+class Node(Client):
+    repeats = (DriverEnded,)
+
+    def __init__(self, cluster, info, disk):
+        super().__init__(cluster)
+        self.info, self.disk = info, disk
+        self.leases = LeaseTable()
+        self.drivers = {}
+        self._is_beating = False
+        self._beat()
+        self._report_unnoted()
+
+    def kill(self, silently=False):
+        super().kill(silently)
+        for driver in self.drivers.values():
+            driver.kill(silently)
+
+    def greet(self, leader):
+        disk = self.disk
+        self._is_beating = False
+        follows = disk.cluster in (None, leader.cluster) and leader.term >= disk.term
+        if follows:
+            disk.cluster, disk.term = leader.cluster, leader.term
+        copies = [Copy(bundle, revision) for bundle, revision in disk.copies.items()]
+        leases = list(self.leases.held.values())
+        incarnation = yield Register(
+            self.info, 0, "", {}, disk.cluster, disk.term, leases, list(self.drivers), copies
+        )
+        if not follows:
+            self.link.cut()
+        elif incarnation != self.info.incarnation:
+            self.info = replace(self.info, incarnation=incarnation)
+            self._assign([], [])
+
+    def end_lease(self, id):
+        if id in self.leases.held:
+            self.leases.end(id)
+            self.notify(LeaseEnded(id))
+
+    def driver_ended(self, caller, exit_code):
+        def report():
+            with contextlib.suppress(FencedError):
+                yield DriverEnded(caller, exit_code)
+
+        self.start(report())
+
+    def lose_copy(self, bundle):
+        del self.disk.copies[bundle]
+        self.notify(CopyLost(bundle))
+
+    def obey(self, order):
+        if order.term < self.disk.term:
+            return False
+        copies = self.disk.copies
+        match order:
+            case Assign():
+                self._assign(order.leases, order.drivers)
+            case PruneBundles(_, owner, keep, ended):
+                for bundle in [bundle for bundle in copies if bundle.owner == owner and bundle != keep]:
+                    if ended or not keep or bundle.order < keep.order:
+                        self.cluster.checkers.on_pruned(bundle)
+                        del copies[bundle]
+            case NoteCommit(_, bundle, revision) | CopyBundle(_, bundle, revision):
+                sources = (
+                    [self.cluster.nodes[h.id] for h in order.holders] if type(order) is CopyBundle else [self]
+                )
+                if not any(source.running and bundle in source.disk.copies for source in sources):
+                    return False
+                copies[bundle] = revision
+                self.cluster.checkers.on_noted(self.info, bundle)
+        return True
+
+    def _assign(self, leases, orders):
+        for id in self.leases.assign(leases, self.world.now).already_ended:
+            self.notify(LeaseEnded(id))
+        wanted = {order.caller: order for order in orders}
+        for caller in [caller for caller in self.drivers if caller not in wanted]:
+            self.drivers.pop(caller).kill()
+        for caller, order in wanted.items():
+            if caller not in self.drivers:
+                self.cluster.checkers.on_driver_started(caller)
+                workload = self.cluster.workloads[order.program.script]
+                self.drivers[caller] = Driver(self.cluster, workload, caller, self)
+
+    def _beat(self):
+        for id in self.leases.expired(self.world.now):
+            self.end_lease(id)
+        if self.greeted and not self._is_beating:
+            self._is_beating = True
+            self.start(self._heartbeat(), once=True)
+        self.after(HEARTBEAT_S, self._beat)
+
+    def _heartbeat(self):
+        try:
+            yield Heartbeat(0, 0)
+            self._is_beating = False
+        except FencedError:
+            self.link.cut()
+
+    def _report_unnoted(self):
+        if self.greeted and (bundles := [b for b, revision in self.disk.copies.items() if revision is None]):
+            self.notify(UnnotedCopies(bundles))
+        self.after(UNNOTED_REPORT_S, self._report_unnoted)

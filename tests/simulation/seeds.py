@@ -1,0 +1,18 @@
+"""Runs seeds."""
+
+from tests.simulation.cluster import Cluster
+from tests.simulation.store import Store
+
+
+def simulate(seed, trace=False):
+    """Raises `Violation` if a promise is broken. The same seed always does the same."""
+    Store(seed).run()
+    Cluster(seed, trace).run()
+
+
+def failure_of(seed):
+    try:
+        simulate(seed)
+    except Exception as error:
+        return f"seed {seed}: {type(error).__name__}: {error}"
+    return None

@@ -1,0 +1,104 @@
+"""A quick share of the seeds, and proof that each checker can fail."""
+
+import pytest
+
+from drumline.control import controller, gang_queue, membership
+from drumline.control.copies import Copies
+from drumline.control.jobs import Jobs
+from drumline.control.outbox import Outbox
+from drumline.control.pools import Pools
+from drumline.control.runs import Runs
+from drumline.node.store import budget
+from drumline.node.store.free_space import FreeSpace
+from tests.simulation.seeds import failure_of, simulate
+
+SHARES, SEEDS_PER_SHARE = 4, 250
+SEEDS_TO_CATCH = 2000
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+def test_seeds_pass(share):
+    seeds = range(share * SEEDS_PER_SHARE, (share + 1) * SEEDS_PER_SHARE)
+    assert list(filter(None, map(failure_of, seeds))) == []
+
+
+def test_a_seed_replays_exactly(capsys):
+    traces = []
+    for _ in range(2):
+        simulate(7, trace=True)
+        traces.append(capsys.readouterr().out)
+    assert "FAULT" in traces[0]
+    assert traces[0] == traces[1]
+
+
+def wrapped(owner, name, wrapper):
+    original = getattr(owner, name)
+    return owner, name, lambda *args: wrapper(original, *args)
+
+
+def without_record(outbox_store, outbox, key, value):
+    if not key.startswith("run/"):
+        outbox_store(outbox, key, value)
+
+
+def forget_generations(start, runs, ticket, machines):
+    runs.all[ticket.run].record.generations = 0
+    start(runs, ticket, machines)
+
+
+def accept_any_generation(commit, runs, call, request):
+    gang = runs.get(request.bundle.owner)
+    if gang.record.state == "open" and gang.record.saved != request.bundle:
+        runs._record_commit(gang, request)
+    commit(runs, call, request)
+
+
+def prune_before_acknowledging(keep, copies, bundle, *holders):
+    keep(copies, bundle, *holders)
+    for member in copies._membership.live.values() if bundle.step > 1 else ():
+        copies.drop_on(member, bundle.owner)
+
+
+def reuse_attempt(start_again, jobs, job, reason):
+    job.record.attempt -= 1
+    start_again(jobs, job, reason)
+
+
+def forget_spill_file(spill_ended, store, extent, written):
+    effects = spill_ended(store, extent, written)
+    extent.on_disk = False
+    return effects
+
+
+def keep_one_member(end_generation, runs, gang):
+    gang.members.pop(0, None)
+    end_generation(runs, gang)
+
+
+DEFECTS = {
+    "one note is enough": ("two copies", (Copies, "_are_apart", lambda _, nodes: bool(nodes))),
+    "runs are not written": ("durability", wrapped(Outbox, "store", without_record)),
+    "aborted generations commit": ("fencing", wrapped(Runs, "commit", accept_any_generation)),
+    "generations start again": ("one generation", wrapped(Runs, "_start", forget_generations)),
+    "an old disk is trusted": ("resume", (controller.Controller, "_check_records", lambda *_: None)),
+    "nodes are not waited for": ("resume", (membership.Membership, "complete", True)),
+    "prunes too early": ("pruning", wrapped(Copies, "keep", prune_before_acknowledging)),
+    "gangs do not wait for room": ("slots", (Pools, "is_clear", lambda *_: True)),
+    "an aborted gang keeps its slots": ("partial hold", wrapped(Runs, "_end_generation", keep_one_member)),
+    "suspects too soon": ("false death", (membership, "REPORT_WAIT_S", 0.1)),
+    "attempts are not counted": ("one driver", wrapped(Jobs, "_start_again", reuse_attempt)),
+    "lost copies stay lost": ("progress", (Copies, "_target", lambda *_: None)),
+    "the queue is never examined": ("progress", (gang_queue.GangQueue, "_choose", lambda _: None)),
+    "room is given twice": ("store overlap", (FreeSpace, "take", lambda *_, from_top: 0)),
+    "room is never given back": ("store leak", (FreeSpace, "give", lambda *_: None)),
+    "a spill forgets its file": ("store loss", wrapped(budget.Budget, "spill_ended", forget_spill_file)),
+    "waiters are not woken": ("store progress", (budget.Budget, "spill_ended", lambda *_: [])),
+}
+
+
+@pytest.mark.parametrize("defect", DEFECTS)
+def test_a_checker_catches_a_planted_defect(defect, monkeypatch):
+    checker, patch = DEFECTS[defect]
+    monkeypatch.setattr(*patch)
+    failures = filter(None, map(failure_of, range(SEEDS_TO_CATCH)))
+    assert any(f"Violation: {checker}:" in failure for failure in failures)
