@@ -40,7 +40,9 @@ def main() -> None:
     pixels, digits = load_digits(return_X_y=True)
     names = [f"pixel_{index}" for index in range(PIXELS)]
     images = dl.from_polars(pl.DataFrame(pixels, schema=names).with_columns(digit=digits))
-    rows = images.select("digit", x=pl.concat_arr(*(pl.col(name) / 16 for name in names), pl.lit(1.0)))
+    rows = images.select(
+        "digit", x=pl.concat_arr(*(pl.col(name) / 16 for name in names), pl.lit(1.0, pl.Float64))
+    )
     training, held_out = rows.random_split([0.8, 0.2], seed=0)
 
     result = dl.train(fit, training, validation=held_out, workers=2, name="digits")

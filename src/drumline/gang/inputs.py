@@ -6,11 +6,13 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 
 from drumline.core.session import Session
+from drumline.data.engine.fingerprint import fingerprint
 from drumline.data.plan import Plan
 from drumline.errors import Error
 from drumline.gang.checkpoints.format import Position
 from drumline.gang.rows.messages import RowTicket
 from drumline.gang.rows.service import RowService, open_rows
+from drumline.wire.control_messages import FILES_TERM
 from drumline.wire.rpc import spawn
 
 
@@ -27,10 +29,12 @@ class Inputs:
         self._starved: set[str] = set()
         self._lend: Callable[[bool], None] | None = None
 
-    @property
-    def fingerprint(self) -> str:
-        """Of the training rows alone: other validation rows change no step."""
-        return self._services["data"].fingerprint if "data" in self._services else "none"
+    async def terms(self) -> dict[str, str]:
+        """What a resumed run must share. Other validation rows change no step, so they are left out."""
+        if "data" not in self._plans:
+            return {"data": "none"}
+        plan_alone = await asyncio.to_thread(fingerprint, self._plans["data"], ())
+        return {"data": plan_alone, FILES_TERM: self._services["data"].fingerprint}
 
     @property
     def tickets(self) -> dict[str, RowTicket]:

@@ -97,12 +97,7 @@ class Coordinator:
 
     async def _open_run(self) -> Run:
         order, session = self._order, self._session
-        terms = {
-            "data": self._inputs.fingerprint,
-            "workers": str(order.workers),
-            "seed": str(order.seed),
-            "shuffle": str(order.shuffle),
-        }
+        terms = await self._inputs.terms() | {"seed": str(order.seed), "shuffle": str(order.shuffle)}
         size = order.workers, order.slots_per_worker
         run = await session.leader.call(
             OpenRun(session.caller, self._index, order.name, *size, terms, order.resume)
