@@ -10,6 +10,7 @@ from tests.support.waiting import wait_for
 
 SLEEPER = """
     import os, time, drumline as dl
+    import polars  # It changes how Ctrl-C arrives.
 
     @dl.remote
     def sleep():

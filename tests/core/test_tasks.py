@@ -126,6 +126,19 @@ def test_an_exception_that_cannot_be_rebuilt_still_arrives():
         dl.get(awkward.remote())
 
 
+def test_errors_with_odd_text_or_drumlines_own_class_are_task_errors():
+    with pytest.raises(dl.TaskError, match=r"caf\\udce9"):
+        dl.get(fail.remote(os.fsdecode(b"caf\xe9")))
+
+    @dl.remote
+    def impatient():
+        return dl.get(identity.remote(1), timeout=np.float64(0))
+
+    with pytest.raises(dl.GetTimeoutError, match="in impatient") as caught:
+        dl.get(impatient.remote())
+    assert isinstance(caught.value, dl.TaskError)
+
+
 def test_get_raises_an_error_without_waiting_for_the_rest(tmp_path):
     slow = hold_until.remote(tmp_path / "go")
     with pytest.raises(dl.TaskError):
@@ -242,6 +255,27 @@ def test_cancel_reaches_a_tasks_children_and_spares_a_finished_task(connected, t
     dl.get(finished := identity.remote(1))
     dl.cancel(finished)
     assert dl.get(finished) == 1
+
+
+def test_a_task_that_ignores_cancel_can_be_forced(tmp_path):
+    @dl.remote
+    def stubborn(path):
+        while True:
+            try:
+                path.with_name("pid").write_text(f"{os.getpid()}\n")
+                time.sleep(300)
+            except KeyboardInterrupt:
+                path.touch()
+
+    def pid():
+        return (tmp_path / "pid").exists() and (tmp_path / "pid").read_text().strip()
+
+    ref = stubborn.remote(tmp_path / "interrupted")
+    process = f"/proc/{wait_for(pid)}"
+    dl.cancel(ref)
+    wait_for((tmp_path / "interrupted").exists)
+    dl.cancel(ref, force=True)
+    wait_for(lambda: not os.path.exists(process))
 
 
 def test_slots_limit_what_runs_at_once():

@@ -22,7 +22,13 @@ def task_error(error: BaseException, where: str) -> TaskError:
 def user_traceback(error: BaseException) -> str:
     report = traceback.TracebackException.from_exception(error)
     _hide_plumbing(report)
-    return "".join(report.format()).rstrip()
+    # A file name that is not valid text leaves characters that no message can carry.
+    return "".join(report.format()).rstrip().encode(errors="backslashreplace").decode()
+
+
+def passed_through_user_code(error: BaseException) -> bool:
+    frames = traceback.walk_tb(error.__traceback__)
+    return any(not frame.f_code.co_filename.startswith(_PLUMBING) for frame, _ in frames)
 
 
 def _hide_plumbing(report: traceback.TracebackException) -> None:

@@ -48,6 +48,7 @@ class Home:
                     raise ClusterUnavailableError(f"no node's store is in reach: {problem}")
                 try:
                     if node := self.node():
+                        session.thread.loop.call_soon_threadsafe(session.workers.watch, node.id)
                         self._open = node, Store(node, session.key, session.caller)
                         self.leave_if_lost()
                         continue

@@ -13,6 +13,8 @@ from drumline.errors import Error
 T = TypeVar("T")
 
 CLEANUP_TIMEOUT_S = 10.0
+# Importing Polars makes the kernel restart a wait that Ctrl-C interrupts, unless the wait has a timeout.
+NAP_S = 0.2
 
 
 class LoopThread:
@@ -46,7 +48,8 @@ class LoopThread:
 
         try:
             self.loop.call_soon_threadsafe(start)
-            done.wait()
+            while not done.wait(NAP_S):
+                pass
         except BaseException:
             self.loop.call_soon_threadsafe(lambda: [task.cancel() for task in started])
             if done.wait(CLEANUP_TIMEOUT_S) and not started[0].cancelled():

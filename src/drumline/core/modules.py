@@ -10,8 +10,8 @@ import site
 import sys
 import sysconfig
 from collections.abc import Sequence
-from importlib.abc import MetaPathFinder, SourceLoader
-from importlib.machinery import ModuleSpec, PathFinder
+from importlib.abc import MetaPathFinder
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import decode_source, find_spec
 from pathlib import Path
 from types import CodeType, ModuleType
@@ -106,19 +106,19 @@ def _remember_lines(path: str, text: str) -> None:
     linecache.cache[path] = len(text), None, text.splitlines(keepends=True), path
 
 
-class _ShippedLoader(SourceLoader):
-    def __init__(self, path: str, source: bytes) -> None:
-        self._path, self._source = path, source
+class _ShippedLoader(SourceFileLoader):
+    """Runs the driver's text, whatever source or bytecode is at that path on this machine."""
 
-    def get_filename(self, fullname: str) -> str:
-        return self._path
+    def __init__(self, name: str, path: str, source: bytes) -> None:
+        super().__init__(name, path)
+        self._source = source
 
     def get_data(self, path: str) -> bytes:
-        return self._source if path == self._path else Path(path).read_bytes()
+        return self._source if path == self.path else super().get_data(path)
 
-    def get_code(self, fullname: str) -> CodeType | None:
-        _remember_lines(self._path, decode_source(self._source))
-        return super().get_code(fullname)
+    def get_code(self, fullname: str) -> CodeType:
+        _remember_lines(self.path, decode_source(self._source))
+        return self.source_to_code(self._source, self.path)
 
 
 class _DriverFinder(MetaPathFinder):
@@ -139,7 +139,7 @@ class _DriverFinder(MetaPathFinder):
         if module is None:
             return None
         self._shipped.add(fullname)
-        loader = _ShippedLoader(module.path, module.source) if module.path else None
+        loader = _ShippedLoader(fullname, module.path, module.source) if module.path else None
         spec = ModuleSpec(fullname, loader, origin=module.path)
         spec.has_location = module.path is not None
         spec.submodule_search_locations = module.package_path

@@ -8,7 +8,8 @@ import socket
 import sys
 from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
-from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar
+from pathlib import Path
+from typing import Any, Literal, Self, TypeVar
 
 from drumline.core.context import WorkerContext
 from drumline.core.display import ProgressDisplay
@@ -43,9 +44,6 @@ from drumline.wire.rpc import Connection, Routes, Server, serve, spawn
 from drumline.wire.sockets import LOOPBACK, split_address
 from drumline.wire.status_messages import Progress, ReportProgress
 from drumline.wire.versions import installed_versions
-
-if TYPE_CHECKING:
-    from pathlib import Path
 
 T = TypeVar("T")
 JobState = Literal["finished", "failed", "cancelled"]
@@ -101,6 +99,8 @@ class Session:
         self._known_caller = caller
         self._leader_callbacks: list[Callable[[], None]] = []
         self._node_callbacks: list[Callable[[list[NodeInfo], list[NodeInfo]], None]] = []
+        # Notices that are read together with the answer to `Attach` come up before that answer does.
+        self._overtaking: list[tuple[list[NodeInfo], list[str]]] | None = None
         self._lent: dict[str, int] = {}
         self.home = Home(self)
         self._server: Server | None = None
@@ -246,9 +246,6 @@ class Session:
         self.leader.connection = connection  # Already, so that the callbacks' notices reach it.
         for callback in list(self._leader_callbacks):
             asyncio.get_running_loop().call_soon(callback)
-
-    # Notices that were read together with the answer to `Attach` are handled before that answer is.
-    _overtaking: list[tuple[list[NodeInfo], list[str]]] | None = None
 
     def _change_nodes(self, joined: list[NodeInfo], died_ids: list[str]) -> None:
         if self._overtaking is not None:

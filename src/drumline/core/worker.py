@@ -9,6 +9,7 @@ import numpy  # noqa: F401
 import polars  # noqa: F401
 import pyarrow  # noqa: F401
 
+import drumline.core.api  # noqa: F401
 from drumline.core.context import WorkerContext, enter_worker
 from drumline.core.failures import task_error
 from drumline.core.messages import Construct, Invoke, Setup

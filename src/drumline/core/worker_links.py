@@ -96,6 +96,11 @@ class WorkerLinks:
 
         spawn(send())
 
+    def watch(self, node_id: str) -> None:
+        """Keep a connection to the node, and so learn if this program is cut off from it."""
+        if node_id not in self._nodes and (node := self._session.nodes.get(node_id)):
+            self._nodes[node_id] = spawn(self._open(node))
+
     def on_hang_up(self, lease: Lease) -> None:
         self._end_unless_told(lease, "exited", "its connection was lost")
 
@@ -162,8 +167,7 @@ class WorkerLinks:
         self._session.print(output.stream, "\n".join(mark + line for line in output.lines))
 
     async def _call(self, node_id: str, request: Request[R]) -> R:
-        if node_id not in self._nodes and (node := self._session.nodes.get(node_id)):
-            self._nodes[node_id] = spawn(self._open(node))
+        self.watch(node_id)
         opening = self._nodes.get(node_id)
         if opening and not opening.done():
             await asyncio.wait([opening])
@@ -192,8 +196,7 @@ class WorkerLinks:
 
     async def _reconnect(self, node: NodeInfo) -> None:
         await asyncio.sleep(RETRY_INTERVAL_S)
-        if self._session.nodes.get(node.id) == node and node.id not in self._nodes:
-            self._nodes[node.id] = spawn(self._open(node))
+        self.watch(node.id)
 
     async def _probe(self, connection: Connection) -> None:
         """Hang up on a silent node. Silence is counted in naps, so this process's own pause is one nap."""

@@ -10,7 +10,7 @@ from functools import partial
 
 from drumline.core.context import WorkerContext
 from drumline.core.home import Home
-from drumline.core.loop_thread import LoopThread
+from drumline.core.loop_thread import NAP_S, LoopThread
 from drumline.core.tasks import messages as m
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire.rpc import Connection, Routes, connect
@@ -80,7 +80,8 @@ class Client:
         try:
             if not self._thread.failure:
                 self.post(question)
-                pending.answered.acquire()
+                while not pending.answered.acquire(True, NAP_S):
+                    pass
         finally:
             self._pending.pop(ticket, None)
         if pending.values is None:

@@ -107,6 +107,11 @@ class Dispatcher:
     def cancelled(self, task: Task, force: bool) -> None:
         self._cancelled[task] = force
 
+    def insisted(self, ref: int) -> None:
+        """A task that was cancelled, and may have ignored it, is now cancelled by force."""
+        for worker in self._workers.values():
+            self._cancelled |= {task: True for task in worker.running.values() if ref in task.results}
+
     def reported(
         self, lease: str, done: list[int], seconds: float, unstarted: list[int], now: float
     ) -> list[Task]:

@@ -203,6 +203,10 @@ class Keeper:
 
     def _cancel(self, order: m.Cancel) -> None:
         tasks = [self.ledger.producer(order.id)]
+        if order.force and tasks == [None]:
+            for task_crew in self._task_crews.values():
+                task_crew.dispatcher.insisted(order.id)
+                self._stirred[task_crew] = None
         for task in tasks:
             if task is None or not task.pending or task.rebuilds:
                 continue

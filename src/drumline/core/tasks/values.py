@@ -12,7 +12,7 @@ import xxhash
 
 from drumline import errors
 from drumline.core.context import current_worker
-from drumline.core.failures import task_error
+from drumline.core.failures import passed_through_user_code, task_error
 from drumline.core.serialization import dumps, loads, unpack
 from drumline.core.store import Store
 from drumline.core.tasks.client import Client
@@ -72,7 +72,7 @@ def write(
 
 def fetch(client: Client, ids: list[int], timeout_s: float | None = None) -> list[Any]:
     """Wait for the objects, and raise the first error that any of them turns out to be."""
-    deadline = None if timeout_s is None else time.monotonic() + timeout_s
+    deadline = None if timeout_s is None else time.monotonic() + float(timeout_s)
     values = _wait_for_values(client, ids, deadline)
     return [read(client, ref, values[ref], deadline) for ref in ids]
 
@@ -124,11 +124,10 @@ def _view(stored: Stored, _: NodeInfo, store: Store) -> memoryview:
 
 
 def failure_of(error: BaseException, where: str) -> Failure:
-    """Drumline's own errors stay what they are, so that the first cause appears once."""
-    if isinstance(error, Error) and not isinstance(error, TaskError):
+    """Drumline's own errors, from reading a call's inputs or storing its results, stay what they are."""
+    if isinstance(error, Error) and not isinstance(error, TaskError) and not passed_through_user_code(error):
         kind = next(kind.__name__ for kind in type(error).__mro__ if kind.__name__ in errors.__all__)
-        if type(error).__module__.startswith("drumline."):
-            return Failure(kind, f"in {where}: {error}")
+        return Failure(kind, f"in {where}: {error}")
     cause = getattr(error, "cause", None) if isinstance(error, TaskError) else error
     pickled = None
     with contextlib.suppress(Error):
