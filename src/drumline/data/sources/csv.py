@@ -20,6 +20,7 @@ from drumline.data.sources.storage import BUFFER_BYTES, File, Storage
 from drumline.data.sources.text import Chunk, Decoder, Lines, RecordError, Text, check_utf8, first_failure
 
 Names = tuple[str, ...]  # One file's columns, in its own order.
+_SEARCHED_BYTES = 1 << 20
 # Polars takes bytes that begin like this for a compressed file, or drops them as a byte-order mark.
 _MAGIC = (b"x^", b"x\x01", b"x\x9c", b"x\xda", b"\x1f\x8b", b"\x28\xb5", b"\xef\xbb\xbf")
 
@@ -92,33 +93,46 @@ class CsvFormat:
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         with self.decoder.open(storage, file) as text:
             offset, names = self._header(text, None if self.renames else declared)
-            types: dict[str, Any] = dict.fromkeys(names, pl.Null())
             if declared or not names:
-                return types
+                return dict.fromkeys(names, pl.Null())
             if doubt := advice.on_header(names, self.syntax, self.stated):
                 raise RecordError(offset, doubt)
-            left = self.sampled_rows
-            for start, data in text.chunks(self.syntax, None, FRAME_BYTES if left is None else BUFFER_BYTES):
-                if left == 0:
-                    break
-                if left is not None and len(ends := self.syntax.records(data).ends):
-                    data = data[: ends[:left][-1]]
-                    left -= len(ends[:left])
-                try:
-                    guesses = self._guess(data, names)
-                except RecordError as error:
-                    raise RecordError(start + error.offset, error.cause) from None
-                types = {name: widen(types[name], guesses[name]) or pl.String() for name in names}
+            types = self._guess_types(text, names)
             if self.has_header and (doubt := advice.on_typed_header(types, self.stated)):
                 raise RecordError(offset, doubt)
             return types
 
-    def _guess(self, data: bytes, names: Names) -> dict[str, Any]:
+    def _guess_types(self, text: Text, names: Names) -> dict[str, Any]:
+        """From the first rows. A column that is empty in those is looked for a little further on."""
+        types: dict[str, Any] = dict.fromkeys(names, pl.Null())
+        left = self.sampled_rows
+        if left == 0:
+            return types
+        for start, data in text.chunks(self.syntax, None, FRAME_BYTES if left is None else 4 * BUFFER_BYTES):
+            end = len(data) if left != 0 else 0
+            if left and len(ends := self.syntax.records(data).ends[:left]):
+                end, left = int(ends[-1]), left - len(ends)
+            try:
+                for name, dtype in self._guess(data[:end], names, names).items():
+                    types[name] = widen(types[name], dtype) or pl.String()
+            except RecordError as error:
+                raise RecordError(start + error.offset, error.cause) from None
+            if left == 0:
+                unknown = [name for name in names if types[name] == pl.Null]
+                if not unknown or start > _SEARCHED_BYTES:
+                    break
+                with suppress(RecordError):  # Reading will report it, if it matters.
+                    types |= self._guess(data[end:], names, unknown)
+        return types
+
+    def _guess(self, data: bytes, names: Names, columns: Sequence[str]) -> dict[str, Any]:
+        if not data:
+            return {}
         records, kept = self._sound_records(data, names, Tally())
         if not kept.any():
-            return dict.fromkeys(names, pl.Null())
+            return {}
         texts = dict.fromkeys(names, pl.String)
-        values = self._values(data, records, kept, partial(self._polars, types=texts, columns=names))
+        values = self._values(data, records, kept, partial(self._polars, types=texts, columns=columns))
         guessed = pl.scan_csv(
             b"-\n" + values.write_csv(separator=";").encode(),
             skip_lines=1,

@@ -14,6 +14,32 @@ from drumline.data.sources.csv_syntax import CsvSyntax
 _SEPARATORS = ",;\t|"
 _NUMBER = re.compile(r"-?\d+(\.\d+)?")
 _TITLE = "If there is a title above the header, pass skip_rows= with the number of lines to skip."
+# The option that settles it, the doubtful values, what all other values look like, and the doubt.
+_DOUBTFUL_NUMBERS = (
+    (
+        "decimal_comma",
+        r"^-?\d+,\d+$",
+        r"^-?\d+$",
+        "may have a decimal comma or a thousands separator. Pass decimal_comma=True for the first, or "
+        "decimal_comma=False to keep it as text.",
+    ),
+    (
+        None,
+        r"^(?i:n/?a|null|none|\\N|-+|#[A-Z/0]+[!?]?|(sub|grand )?total|\([0-9.]+\)|[0-9.]+-|\x{2212}[0-9.]+)$",
+        r"^-?[0-9]+(\.[0-9]+)?$",
+        "is no number, though the other values are. If it marks a missing one, add it to null_values=. "
+        "To keep the column as text, say so in schema_overrides=.",
+    ),
+)
+_DOUBTFUL_DATES = (
+    (
+        None,
+        r"^(0?[1-9]|1[0-2])[/-](0?[1-9]|1[0-2])[/-]\d{4}",
+        "^$",
+        "may have the day or the month first. Read it as text with schema_overrides=, and parse it with "
+        "str.to_date(format).",
+    ),
+)
 
 
 def on_header_bytes(header: bytes, syntax: CsvSyntax) -> str | None:
@@ -32,9 +58,14 @@ def on_header_bytes(header: bytes, syntax: CsvSyntax) -> str | None:
 def on_header(names: Sequence[str], syntax: CsvSyntax, stated: Collection[str]) -> str | None:
     if "separator" not in stated and (advice := _other_separator(names, syntax)):
         return advice
+    if "separator" not in stated and len(names) > 1 and all(name.startswith(" ") for name in names[1:]):
+        return (
+            "a space follows each separator, and would become part of the names and values. To read it so, "
+            "pass separator=','; then new_columns= gives clean names, and schema_overrides= parses the numbers."
+        )
     unnamed = sum(re.fullmatch(r"\s*|_duplicated_\d+", name) is not None for name in names)
-    if "has_header" not in stated and unnamed and len(names) - unnamed <= 1 and (names[0] or unnamed > 1):
-        return f"most columns have no name. {_TITLE} If this is the header, pass has_header=True."
+    if "has_header" not in stated and 2 * unnamed >= len(names) and (names[0] or unnamed > 1):
+        return f"many columns have no name. {_TITLE} If this is the header, pass has_header=True."
     return None
 
 
@@ -79,30 +110,20 @@ def on_value(complaint: str) -> str:
     )
 
 
-def on_values(
-    values: pl.DataFrame, types: Mapping[str, Any], stated: Collection[str]
-) -> tuple[int, str] | None:
+def on_values(values: pl.DataFrame, types: Mapping[str, Any], stated: Collection[str]) -> tuple[int, str] | None:
     """A sampled row whose guessed reading is doubtful, and why."""
     for column in values:
-        if f"type of {column.name}" in stated or types[column.name] == pl.Null:
+        dtype, text = types[column.name], column.replace("", None)
+        if f"type of {column.name}" in stated or not (dtype == pl.String or dtype.is_temporal()):
             continue
-        text = column.replace("", None)
-        if types[column.name] == pl.String and "decimal_comma" not in stated:
-            has_comma = text.str.contains(r"^-?\d+,\d+$")
-            if has_comma.any() and (has_comma | text.str.contains(r"^-?\d+$")).all():
-                row = has_comma.arg_true()[0]
-                return row, (
-                    f"{text[row]!r} in the column {column.name!r} may be a number with a decimal comma. "
-                    "Pass decimal_comma=True if so, or decimal_comma=False to keep it as text."
-                )
-        if types[column.name].is_temporal():
-            is_ambiguous = text.str.contains(r"^(0?[1-9]|1[0-2])[/-](0?[1-9]|1[0-2])[/-]\d{4}")
-            if is_ambiguous.all():
-                row = is_ambiguous.arg_true()[0]
-                return row, (
-                    f"{text[row]!r} in the column {column.name!r} may have the day or the month first. Read it "
-                    "as text with schema_overrides=, and parse it with str.to_date(format)."
-                )
+        for option, odd, usual, doubt in _DOUBTFUL_DATES if dtype.is_temporal() else _DOUBTFUL_NUMBERS:
+            is_odd = text.str.contains(odd)
+            if option in stated or not is_odd.any():
+                continue
+            others = text.filter(~is_odd)
+            if others.str.contains(usual).all() and (option or dtype.is_temporal() or len(others)):
+                row = is_odd.arg_true()[0]
+                return row, f"{text[row]!r} in the column {column.name!r} {doubt}"
     return None
 
 

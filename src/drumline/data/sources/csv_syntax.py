@@ -109,9 +109,13 @@ class CsvSyntax(Lines):
         start = text.next_line(offset - 1, self.eol)
         if self.quote is None or not (ahead := text.read_at(start, LOOKAHEAD_BYTES)):
             return start
-        ahead = ahead[: ahead.find(self.quote) + BUFFER_BYTES]
+        if len(ahead) < LOOKAHEAD_BYTES:
+            ahead += self.eol
+        elif self.quote not in ahead:
+            ahead = ahead[:BUFFER_BYTES]
         outside = self._makes_sense(self.records(ahead).fields, width)
-        inside = self._makes_sense(self.records(self.quote + ahead).fields[1:], width)
+        fields = self.records(self.quote + ahead).fields
+        inside = len(fields) > 0 and fields[0] >= 0 and self._makes_sense(fields[1:], width)
         if inside == outside:
             inside = self._count_quotes(text, body, start) % 2 == 1
         while inside and (end := text.next_line(start, self.eol)) > start:
@@ -126,7 +130,7 @@ class CsvSyntax(Lines):
 
     @staticmethod
     def _makes_sense(fields: NDArray[np.intp], width: int) -> bool:
-        return bool((fields >= 0).all() and 2 * np.count_nonzero(fields == width) > np.count_nonzero(fields))
+        return bool((fields >= 0).all() and 2 * np.count_nonzero(fields == width) >= np.count_nonzero(fields))
 
     def _without_comments(self, data: bytes) -> bytes:
         """Fills comments with NULs, which keeps the offsets and hides their quotes."""

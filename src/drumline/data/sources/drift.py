@@ -98,11 +98,29 @@ def convert(column: pl.Series, dtype: Any) -> pl.Series | None:
     if widen(column.dtype, dtype) is None and dtype != pl.String:
         return None
     try:
-        converted = column.cast(dtype)
-        is_exact = dtype == pl.String or converted.cast(column.dtype).equals(column)
+        converted = _cast(column, dtype)
+        is_exact = dtype == pl.String or _cast(converted, column.dtype).equals(column)
     except pl.exceptions.PolarsError:
         return None
     return converted if is_exact else None
+
+
+def _cast(column: pl.Series, dtype: Any) -> pl.Series:
+    return column.to_frame().select(_by_field_name(pl.first(), column.dtype, dtype).alias(column.name)).to_series()
+
+
+def _by_field_name(value: pl.Expr, old: Any, new: Any) -> pl.Expr:
+    """A cast that matches the fields of structs by name."""
+    if isinstance(old, pl.List) and isinstance(new, pl.List):
+        return value.list.eval(_by_field_name(pl.element(), old.inner, new.inner))
+    if not (isinstance(old, pl.Struct) and isinstance(new, pl.Struct)):
+        return value.cast(new)
+    had = old.to_schema()
+    fields = {
+        name: _by_field_name(value.struct.field(name), had[name], dtype) if name in had else pl.lit(None, dtype)
+        for name, dtype in new.to_schema().items()
+    }
+    return pl.when(value.is_not_null()).then(pl.struct(field.alias(name) for name, field in fields.items()))
 
 
 def _few(names: list[str]) -> str:

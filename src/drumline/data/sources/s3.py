@@ -57,8 +57,11 @@ class S3Storage:
         self._retries = int(settings.pop("max_retries", 8))
         self._settings = tuple(sorted(settings.items()))
 
+    def filesystem(self) -> Any:
+        return _client(self._settings)
+
     def find(self, path: str) -> File | None:
-        info = self._call(path, lambda: _client(self._settings).get_file_info(_key(path)))
+        info = self._call(path, lambda: self.filesystem().get_file_info(_key(path)))
         return _file(info) if info.is_file else None
 
     def children(self, folder: str, recursive: bool) -> tuple[list[File], list[str]]:
@@ -68,7 +71,7 @@ class S3Storage:
         selector = FileSelector(root, allow_not_found=True, recursive=recursive)
         infos = [
             info
-            for info in self._call(folder, lambda: _client(self._settings).get_file_info(selector))
+            for info in self._call(folder, lambda: self.filesystem().get_file_info(selector))
             if not any(map(is_hidden, info.path[len(root) :].split("/")))
         ]
         folders = [] if recursive else [SCHEME + info.path for info in infos if not info.is_file]
@@ -77,7 +80,7 @@ class S3Storage:
     @contextmanager
     def open(self, file: File) -> Iterator[io.BufferedReader]:
         try:
-            remote = self._call(file.path, lambda: _client(self._settings).open_input_file(_key(file.path)))
+            remote = self._call(file.path, lambda: self.filesystem().open_input_file(_key(file.path)))
 
             def read_at(size: int, offset: int) -> bytes:
                 return self._call(file.path, lambda: remote.read_at(size, offset))

@@ -74,11 +74,21 @@ class Text:
 
     def next_line(self, offset: int, eol: bytes) -> int:
         """Just after the first line end at or after `offset`, or the end of the file."""
+        start = offset
         while block := self.read_at(offset, 4096):
             if (found := block.find(eol)) >= 0:
                 return offset + found + 1
-            offset += len(block)
+            if (offset := offset + len(block)) - start > MAX_RECORD_BYTES:
+                raise RecordError(start, Lines().unending())
         return offset
+
+    def count(self, byte: bytes, stop: int) -> int:
+        """How often it occurs before `stop`, in a text that was just opened."""
+        count, block = 0, self._buffer
+        while block and stop > 0:
+            count, stop = count + block.count(byte, 0, stop), stop - len(block)
+            block = self._stream.read(FRAME_BYTES)
+        return count
 
     def record(self, syntax: Lines) -> bytes:
         """The next record with its line end, or nothing at the end."""
@@ -101,14 +111,21 @@ class Text:
     def chunks(self, syntax: Lines, stop: int | None, size: int = FRAME_BYTES) -> Iterator[tuple[int, bytes]]:
         """The rest, or all before `stop`, as runs of records with their offsets. Each ends with a line end."""
         offset, held = self.offset, self._buffer[self._used :]
+        if self.is_plain and stop is not None and stop > offset + len(held):
+            # Reading up to a line end, which is nearly always a record's, saves copying the bytes twice.
+            while stop - offset > size + size // 4:
+                data = self.read_at(offset, self.next_line(offset + size, syntax.eol) - offset)
+                if not (end := syntax.last_end(data)):
+                    break
+                yield offset, data[:end]
+                offset += end
+            self.read_at(offset, 0)
+            held, size = b"", size + size // 4 + 1
         while True:
             wanted = size if stop is None else min(size, stop - offset - len(held))
-            more = self._stream.read(wanted) if wanted > 0 else b""
-            if len(more) < size:
-                data = held + more if stop is None else (held + more)[: max(0, stop - offset)]
+            data = held + self._stream.read(max(wanted, 0))
+            if len(data) - len(held) < size:
                 break
-            data = held + more
-            del more
             end = syntax.last_end(data)
             data, held = data[:end], data[end:]
             if data:
@@ -116,7 +133,7 @@ class Text:
             elif len(held) > MAX_RECORD_BYTES:
                 raise RecordError(offset, syntax.unending())
             offset += end
-        if data:
+        if data := data if stop is None else data[: max(0, stop - offset)]:
             yield offset, data if data.endswith(syntax.eol) else data + syntax.eol
 
 
@@ -165,7 +182,7 @@ class Decoder:
 
     def locate(self, storage: Storage, file: File, offset: int, cause: str) -> InputError:
         with self.open(storage, file) as text:
-            line = 1 + sum(data.count(self.eol) for _, data in text.chunks(_Bytes(b""), offset))
+            line = 1 + text.count(self.eol, offset)
         return InputError(f"{file.path}, line {line}: {cause}")
 
     def parse(
@@ -207,11 +224,6 @@ def check_utf8(data: bytes, start: int, stop: int) -> None:
             f"the byte {error.object[error.start]:#x} is not UTF-8 text. Set encoding=, for example to "
             "'windows-1252' or 'utf-16'.",
         ) from None
-
-
-class _Bytes(Lines):
-    def last_end(self, data: bytes) -> int:
-        return len(data)
 
 
 class _Utf8:

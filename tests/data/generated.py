@@ -1,0 +1,222 @@
+"""Seeded tables and plans, each built twice: as a dataset, and as the Polars frame that it must equal."""
+
+import random
+from dataclasses import dataclass
+from datetime import date, datetime, timedelta
+from decimal import Decimal
+
+import polars as pl
+
+import drumline as dl
+
+LEVELS = pl.Enum(["low", "high", "mid"])
+# Each maps a small number to a value, so that keys repeat. Floats are halves, whose sums are exact.
+VALUES = {
+    "int": (pl.Int64, lambda n: n - 2),
+    "float": (pl.Float64, lambda n: {0: float("nan"), 1: -0.0, 2: 0.0}.get(n, n / 2)),
+    "text": (pl.String, lambda n: ["", "é", "a", "a longer text than is inlined"][n % 4] * (1 + n // 4)),
+    "flag": (pl.Boolean, lambda n: n % 2 == 0),
+    "day": (pl.Date, lambda n: date(2027, 1, 1) + timedelta(n)),
+    "time": (pl.Datetime("ms", "Europe/Zurich"), lambda n: datetime(2027, 1, 1) + timedelta(hours=n)),
+    "price": (pl.Decimal(12, 2), lambda n: Decimal(n) / 4),
+    "kind": (pl.Categorical(), lambda n: f"kind {7 * n % 11}"),
+    "level": (LEVELS, lambda n: LEVELS.categories[n % 3]),
+    "blob": (pl.Binary, lambda n: bytes(n % 3) + b"\xff" * (n % 2)),
+    "list": (pl.List(pl.Int64), lambda n: [n, None, 1][: n % 4]),
+    "kinds": (pl.List(pl.Categorical()), lambda n: [f"tag {n}", "x"][: n % 3]),
+    "pair": (pl.Array(pl.Int32, 2), lambda n: [n, n % 2]),
+    "record": (pl.Struct({"a": pl.Int64, "b": pl.String}), lambda n: {"a": n or None, "b": str(n % 2)}),
+}
+KEY_TYPES = [pl.Int8, pl.Int32, pl.Int64, pl.UInt8, pl.UInt32]
+
+
+@dataclass
+class Twin:
+    dataset: dl.Dataset
+    expected: pl.DataFrame
+    is_ordered: bool  # Whether the dataset promises the frame's row order.
+    story: str
+
+    def then(self, story, step, polars_step=None, is_ordered=None):
+        """Polars goes first: if it refuses the step, nothing is asked of the dataset."""
+        try:
+            expected = (polars_step or step)(self.expected)
+        except pl.exceptions.PolarsError:
+            return self
+        is_ordered = self.is_ordered if is_ordered is None else is_ordered
+        return Twin(step(self.dataset), expected, is_ordered, f"{self.story}\n.{story}")
+
+
+def table(rng, names=None):
+    height, spread = rng.choice([0, 1, 7, 60, 60, 300]), rng.choice([2, 6, 40])
+
+    def column(dtype, value):
+        nulls = rng.choice([0, 0.2, 0.2, 0.2, 1])
+        values = [None if rng.random() < nulls else value(rng.randrange(spread)) for _ in range(height)]
+        return pl.Series(values, dtype=dtype)
+
+    names = names or rng.sample(sorted(VALUES), 4)
+    frame = pl.DataFrame({"key": column(rng.choice(KEY_TYPES), int)} | {n: column(*VALUES[n]) for n in names})
+    cuts = sorted(rng.randint(0, height) for _ in range(rng.choice([0, 2, 4])))
+    parts = [dl.from_polars(frame[a:b]) for a, b in zip([0, *cuts], [*cuts, height], strict=True)]
+    return Twin(dl.concat(parts), frame, True, f"table({height} rows cut at {cuts}, {dict(frame.schema)})")
+
+
+def generate(seed):
+    rng = random.Random(seed)
+    twin = table(rng)
+    for _ in range(rng.randint(1, 5)):
+        twin = rng.choice(STEPS)(rng, twin)
+    return twin
+
+
+def some(rng, twin, most=2):
+    return rng.sample(twin.expected.columns, rng.randint(1, min(most, twin.expected.width)))
+
+
+def filter_rows(rng, twin):
+    name = some(rng, twin)[0]
+    column = pl.col(name)
+    tests = [column.is_not_null(), column.is_null(), pl.lit(rng.random() < 0.7)]
+    if twin.expected.schema[name].is_numeric():
+        tests += [column > 1, column.cast(pl.Float64) % 2 == 0]
+    test = rng.choice(tests)
+    return twin.then(f"filter({test})", lambda rows: rows.filter(test))
+
+
+def change_columns(rng, twin):
+    names, new = some(rng, twin, 4), f"c{rng.randrange(1000)}"
+    first, last = pl.col(names[0]), pl.col(names[-1])
+    method, argument = rng.choice(
+        [
+            ("select", names),
+            ("select", [first, pl.lit(1).alias(new)]),
+            ("with_columns", pl.when(last.is_not_null()).then(first).alias(rng.choice([new, names[-1]]))),
+            ("with_columns", pl.selectors.integer().cast(pl.Int64) * 2),
+            ("with_columns", pl.struct(names).alias(new)),
+            ("with_columns", pl.lit("x").alias(names[0])),
+            ("rename", {names[0]: new}),
+            ("rename", {names[0]: names[-1], names[-1]: names[0]}),
+            ("drop", names[1:]),
+            ("drop_nulls", rng.choice([None, names[:1]])),
+        ]
+    )
+    return twin.then(f"{method}({argument})", lambda rows: getattr(rows, method)(argument))
+
+
+def explode(rng, twin):
+    names = [name for name, dtype in twin.expected.schema.items() if dtype in (pl.List, pl.Array)]
+    return twin.then(f"explode({names[0]!r})", lambda rows: rows.explode(names[0])) if names else twin
+
+
+def number_rows(rng, twin):
+    name = f"i{rng.randrange(1000)}"
+    return twin.then(f"with_row_index({name!r})", lambda rows: rows.with_row_index(name, 5)) if twin.is_ordered else twin
+
+
+def map_blocks(rng, twin):
+    def in_halves(rows):
+        yield rows[: rows.height // 2]
+        yield rows[rows.height // 2 :]
+
+    return twin.then("map_batches(in_halves)", lambda rows: rows.map_batches(in_halves), lambda rows: rows)
+
+
+def repartition(rng, twin):
+    count, keys = rng.choice([None, 1, 3, 8]), some(rng, twin)
+    if rng.random() < 0.3:
+        return twin.then(f"repartition({count or 2})", lambda d: d.repartition(count or 2), lambda f: f, False)
+
+    def with_key_counts(rows):
+        return rows.with_columns(pl.len().over(keys).alias("key_rows"))
+
+    return twin.then(
+        f"repartition({count}, by={keys}).map_batches(with_key_counts)",
+        lambda rows: rows.repartition(count, by=keys).map_batches(with_key_counts),
+        with_key_counts,
+        is_ordered=False,
+    )
+
+
+def aggregate(rng, twin):
+    keys, choices = some(rng, twin), [pl.len()]
+    for name, dtype in twin.expected.schema.items():
+        column = pl.col(name)
+        choices += [column.count(), column.null_count(), column.n_unique()]
+        if dtype.is_numeric():
+            choices += [column.sum(), column.filter(column > 1).sum(), column.max() - column.min()]
+        if dtype.is_integer():
+            choices += [column.mean().round(6), column.median(), column.var().round(4), column.sort()]
+        if not dtype.is_nested() and not dtype.is_float():
+            choices += [column.min(), column.max()]
+        if dtype == pl.Boolean:
+            choices += [column.any(), column.all(), column.sum(), column.mean().round(6)]
+        if twin.is_ordered:
+            choices += [column.first(), column.last(), column]
+    aggregates = [choice.alias(f"a{at}_{rng.randrange(99)}") for at, choice in enumerate(rng.sample(choices, 3))]
+    if rng.random() < 0.2:
+        keys = [pl.col(keys[0]).is_null()]
+    story = f"group_by({list(map(str, keys))}).agg({list(map(str, aggregates))})"
+    return twin.then(story, lambda rows: rows.group_by(keys).agg(aggregates), is_ordered=False)
+
+
+def join(rng, twin):
+    shared = [name for name in twin.expected.columns if name in VALUES]
+    other = filter_rows(rng, twin) if rng.random() < 0.2 else table(rng, shared[:2] or None)
+    common = [name for name in twin.expected.columns if name in other.expected.columns]
+    if not common or twin.expected.height * other.expected.height > 100_000:
+        return twin
+    keys = rng.sample(common, rng.randint(1, min(2, len(common))))
+    options = {
+        "how": rng.choice(["inner", "left", "right", "full", "semi", "anti"]),
+        "nulls_equal": rng.random() < 0.3,
+        "coalesce": rng.choice([None, None, True, False]),
+    }
+    return twin.then(
+        f"join({other.story}, on={keys}, **{options})",
+        lambda rows: rows.join(other.dataset, on=keys, **options),
+        lambda rows: rows.join(other.expected, on=keys, **options),
+        is_ordered=False,
+    )
+
+
+def unique(rng, twin):
+    subset = some(rng, twin) if rng.random() < 0.7 else None
+    keep = rng.choice(["first", "last", "none"]) if twin.is_ordered or not subset else "none"
+    return twin.then(f"unique({subset}, keep={keep!r})", lambda rows: rows.unique(subset, keep=keep), is_ordered=False)
+
+
+def sort(rng, twin):
+    names = twin.expected.columns
+    keys = some(rng, twin) if twin.is_ordered else rng.sample(names, len(names))
+    options = {option: [rng.random() < 0.5 for _ in keys] for option in ("descending", "nulls_last")}
+    return twin.then(
+        f"sort({keys}, **{options})", lambda rows: rows.sort(keys, maintain_order=True, **options), is_ordered=True
+    )
+
+
+def concat(rng, twin):
+    other = filter_rows(rng, twin)
+    return twin.then(
+        f"concat(itself{other.story.removeprefix(twin.story)})",
+        lambda rows: dl.concat([rows, other.dataset]),
+        lambda rows: pl.concat([rows, other.expected]),
+    )
+
+
+def split_and_rejoin(rng, twin):
+    seed = rng.randrange(9)
+    return twin.then(
+        f"concat(random_split(seed={seed}))",
+        lambda rows: dl.concat(rows.random_split([0.5, 0.3, 0.2], seed=seed)),
+        lambda rows: rows,
+        is_ordered=False,
+    )
+
+
+def materialize(rng, twin):
+    return twin.then("materialize()", lambda rows: rows.materialize(), lambda rows: rows)
+
+
+STEPS = [filter_rows, change_columns, aggregate, join] * 2
+STEPS += [explode, number_rows, map_blocks, repartition, unique, sort, concat, split_and_rejoin, materialize]

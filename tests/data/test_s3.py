@@ -1,0 +1,180 @@
+"""`s3://` against SeaweedFS on loopback. Every client here has an explicit endpoint, region and keys."""
+
+import gzip
+import http.client
+import itertools
+import json
+import os
+import shutil
+import socket
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import polars as pl
+import pytest
+from polars.testing import assert_frame_equal
+from pyarrow import fs
+
+import drumline as dl
+from drumline.data.sources.source import Tally
+from tests.data.reading import read
+from tests.support.waiting import wait_for
+
+pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="needs `weed`, from conda-forge's seaweedfs")
+
+ROWS = pl.select(id=pl.int_range(60_000)).with_columns(text=pl.format('line\n"{}"', pl.col("id").hash()))
+
+
+class Server:
+    def __init__(self, port):
+        self.port = port
+        self.client = fs.S3FileSystem(
+            access_key="key",
+            secret_key="secret",
+            region="us-east-1",
+            endpoint_override=f"http://127.0.0.1:{port}",
+            allow_bucket_creation=True,
+        )
+
+    def options(self, port=None, **changes):
+        return {
+            "aws_access_key_id": "key",
+            "aws_secret_access_key": "secret",
+            "aws_region": "us-east-1",
+            "aws_endpoint_url": f"http://127.0.0.1:{port or self.port}",
+        } | changes
+
+    def put(self, key, data):
+        with self.client.open_output_stream(f"logs/{key}", compression=None) as stream:
+            stream.write(data)
+
+    def is_ready(self):
+        try:
+            self.client.create_dir("logs")
+            self.put("ready", b"yes")
+        except OSError:
+            return False
+        return True
+
+
+@pytest.fixture(scope="module")
+def s3(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("weed")
+    keys = [{"accessKey": "key", "secretKey": "secret"}]
+    identity = {"name": "test", "credentials": keys, "actions": ["Admin", "Read", "Write", "List"]}
+    (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    names = [f"{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
+    with ExitStack() as stack:
+        ports = {n: stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for n in names}
+    command = ["weed", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", "-s3.config=s3.json"]
+    command += ["-master.telemetry=false", "-master.peers=none", "-s3.port.iceberg=0", "-volume.max=30"]
+    command += ["-master.volumeSizeLimitMB=64", *(f"-{name}={port}" for name, port in ports.items())]
+    with (folder / "log").open("w") as log, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        process = subprocess.Popen(command, cwd=folder, stdout=log, stderr=log)
+        try:
+            server = Server(ports["s3.port"])
+            wait_for(server.is_ready, "SeaweedFS")
+            server.put("rows.csv", ROWS.write_csv().encode())
+            server.put("rows.csv.gz", gzip.compress(ROWS.write_csv().encode(), 1))
+            server.put("rows.ndjson", ROWS.write_ndjson().encode())
+            ROWS.write_parquet(folder / "rows.parquet", row_group_size=9_000)
+            server.put("rows.parquet", (folder / "rows.parquet").read_bytes())
+            with ThreadPoolExecutor(8) as pool:  # More than a listing's page of 1,000.
+                list(pool.map(lambda n: server.put(f"many/{n:04}.csv", b"n\n%d\n" % n), range(1_050)))
+            yield server
+        finally:
+            process.kill()
+            process.wait()
+            for name in os.listdir("/tmp"):
+                if name.startswith("seaweedfs-") and name.endswith(tuple(f"-{p}.sock" for p in ports.values())):
+                    os.unlink(f"/tmp/{name}")
+
+
+@pytest.fixture
+def flaky(s3):
+    """A proxy that refuses, drops or breaks off a share of the replies."""
+    turns, faults = itertools.count(), []
+
+    class Handler(BaseHTTPRequestHandler):
+        def forward(self):
+            fault = {1: "busy", 2: "drop", 3: "break off"}.get(next(turns) % 7)
+            faults.append(fault)
+            if fault == "busy":
+                return self.send_error(503)
+            if fault == "drop":
+                return None
+            upstream = http.client.HTTPConnection("127.0.0.1", s3.port)
+            upstream.request(self.command, self.path, headers=dict(self.headers))
+            reply = upstream.getresponse()
+            body = reply.read()
+            upstream.close()
+            self.send_response_only(reply.status)
+            for name, value in reply.getheaders():
+                if name.lower() != "transfer-encoding":
+                    self.send_header(name, value)
+            if reply.getheader("Content-Length") is None:
+                self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body[: len(body) // 2] if fault else body)
+
+        do_GET = do_HEAD = forward
+
+        def log_message(self, *arguments):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        yield s3.options(proxy.server_port)
+        proxy.shutdown()
+    assert {"busy", "drop", "break off"} <= set(faults)
+
+
+FILES = [("csv", "rows.csv"), ("csv", "rows.csv.gz"), ("ndjson", "rows.ndjson"), ("parquet", "rows.parquet")]
+
+
+@pytest.mark.parametrize(("format", "key"), FILES)
+def test_split_objects_are_read_whole_despite_failing_requests(flaky, format, key):
+    dataset = getattr(dl, f"read_{format}")(f"s3://logs/{key}", storage_options=flaky)
+    assert_frame_equal(read(dataset, 500_000), ROWS)
+
+
+def test_a_paged_listing_is_whole_despite_failing_requests(flaky):
+    source = dl.read_csv("s3://logs/many", storage_options=flaky, infer_schema_files=1).plan.source
+    assert len(source.splits(source.pin(), 1 << 14)) == 1_050
+
+
+def test_a_cluster_reads_folders_and_globs(s3, connected):
+    folder = dl.read_csv("s3://logs/many/", storage_options=s3.options())
+    assert folder.collect()["n"].to_list() == list(range(1_050))
+    assert dl.read_csv("s3://logs/m*/10?9.csv", storage_options=s3.options()).count() == 5
+    assert_frame_equal(dl.read_parquet("s3://logs/*.parquet", storage_options=s3.options()).collect(), ROWS)
+
+
+def test_the_drivers_variables_reach_executors(s3, connected, monkeypatch):
+    for name, value in s3.options().items():
+        monkeypatch.setenv(name.upper(), value)
+    s3.put("hive/day=3/a b+c.csv", b"n\n1\n")
+    assert dl.read_csv("s3://logs/hive").collect().rows() == [(1, 3)]
+
+
+def test_mistakes_are_named_without_the_secret(s3):
+    with pytest.raises(dl.InputError, match=r"s3://logs/nothing\.csv: no such file"):
+        dl.read_csv("s3://logs/nothing.csv", storage_options=s3.options())
+    with pytest.raises(dl.InputError, match=r"s3://logs/rows\.csv.*storage_options") as error:
+        dl.read_csv("s3://logs/rows.csv", storage_options=s3.options(aws_secret_access_key="hunter2"))
+    assert "hunter2" not in str(error.value)
+    with pytest.raises(dl.PlanError, match="'regoin' is not supported"):
+        dl.read_csv("s3://logs/rows.csv", storage_options=s3.options(regoin="x"))
+
+
+def test_an_object_that_changes_is_lost_data(s3):
+    s3.put("changing.csv", b"n\n1\n")
+    source = dl.read_csv("s3://logs/changing.csv", storage_options=s3.options()).plan.source
+    splits = source.splits(source.pin(), 1 << 20)
+    s3.put("changing.csv", b"n\n12\n")
+    with pytest.raises(dl.DataLostError, match=r"changing\.csv"):
+        list(source.read(splits, None, None, Tally()))
