@@ -1,16 +1,13 @@
 """Splits aggregates into a partial step before the shuffle and a merge after it, where that is exact."""
 
-import json
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import polars as pl
 
+from drumline.data.engine.trees import Tree, from_tree, tagged, to_tree
 from drumline.data.expressions import check_row_wise
 from drumline.errors import PlanError
-
-_Node = Any  # An expression as Polars writes it in JSON.
 
 # Their results are merged by the same aggregate.
 _SELF_MERGING = ("Sum", "Min", "Max", "First", "Last", "FirstNonNull", "LastNonNull")
@@ -36,19 +33,7 @@ def split(keys: Sequence[str], aggregates: Sequence[pl.Expr], schema: pl.Schema 
     return Halves(tuple(splitter.partials.values()), merge)
 
 
-def _tree(expression: pl.Expr) -> _Node:
-    return json.loads(expression.meta.serialize(format="json"))
-
-
-def _expression(node: _Node) -> pl.Expr:
-    return pl.Expr.deserialize(json.dumps(node).encode(), format="json")
-
-
-def _tagged(node: _Node) -> tuple[str, Any]:
-    return (node, None) if isinstance(node, str) else next(iter(node.items()))
-
-
-def _substitute(node: _Node, kind: str, replacement: _Node, found: list[_Node]) -> _Node:
+def _substitute(node: Tree, kind: str, replacement: Tree, found: list[Tree]) -> Tree:
     if isinstance(node, list):
         return [_substitute(item, kind, replacement, found) for item in node]
     if not isinstance(node, dict):
@@ -61,8 +46,8 @@ def _substitute(node: _Node, kind: str, replacement: _Node, found: list[_Node]) 
 
 def _expand(aggregate: pl.Expr, keys: Sequence[str], schema: pl.Schema | None) -> list[pl.Expr]:
     """One named expression for each output column."""
-    tree, selectors = _tree(aggregate), list[_Node]()
-    if not _expression(tree).meta.eq(aggregate):  # JSON has no NaN or infinity.
+    tree, selectors = to_tree(aggregate), list[Tree]()
+    if not from_tree(tree).meta.eq(aggregate):  # JSON has no NaN or infinity.
         raise _IndivisibleError
     _substitute(tree, "Selector", None, selectors)
     if schema is None:
@@ -73,11 +58,11 @@ def _expand(aggregate: pl.Expr, keys: Sequence[str], schema: pl.Schema | None) -
     names = groups.agg(aggregate).collect_schema().names()[len(keys) :]
     trees = [tree]
     if selectors:
-        columns = groups.agg(_expression(selectors[0])).collect_schema().names()[len(keys) :]
+        columns = groups.agg(from_tree(selectors[0])).collect_schema().names()[len(keys) :]
         trees = [_substitute(tree, "Selector", {"Column": name}, []) for name in columns]
     if len(trees) != len(names) or any(selector != selectors[0] for selector in selectors):
         raise _IndivisibleError
-    return [_expression(one).alias(name) for one, name in zip(trees, names, strict=True)]
+    return [from_tree(one).alias(name) for one, name in zip(trees, names, strict=True)]
 
 
 class _Splitter:
@@ -86,23 +71,23 @@ class _Splitter:
         self._schema = schema
 
     def merge_of(self, aggregate: pl.Expr) -> pl.Expr:
-        tree = _tree(aggregate)
-        while (kind := _tagged(tree)[0]) in ("Alias", "RenameAlias"):
+        tree = to_tree(aggregate)
+        while (kind := tagged(tree)[0]) in ("Alias", "RenameAlias"):
             tree = tree[kind][0 if kind == "Alias" else "expr"]
-        return _expression(self._rewrite(tree)).alias(aggregate.meta.output_name())
+        return from_tree(self._rewrite(tree)).alias(aggregate.meta.output_name())
 
-    def _rewrite(self, node: _Node) -> _Node:
+    def _rewrite(self, node: Tree) -> Tree:
         """Above the aggregates, a tree works on one value for each group, so it stays as it is."""
-        kind, body = _tagged(node)
+        kind, body = tagged(node)
         if (count := self._count(node)) is not None:
-            return _tree(count.cast(pl.get_index_type()))
+            return to_tree(count.cast(pl.get_index_type()))
         if kind == "Agg":
-            return _tree(self._aggregate(node))
+            return to_tree(self._aggregate(node))
         if kind == "Literal":
             return node
         if kind == "Cast":
             count = self._count(body["expr"])  # A wide type keeps a count of over 2**32.
-            return {kind: body | {"expr": self._rewrite(body["expr"]) if count is None else _tree(count)}}
+            return {kind: body | {"expr": self._rewrite(body["expr"]) if count is None else to_tree(count)}}
         if kind == "BinaryExpr":
             return {kind: body | {side: self._rewrite(body[side]) for side in ("left", "right")}}
         if kind == "Ternary":
@@ -110,35 +95,35 @@ class _Splitter:
         if kind == "Function" and body["function"] != "AsStruct":  # Its fields take the operands' names.
             if body["function"] in ({"Boolean": {name: {"ignore_nulls": True}}} for name in ("Any", "All")):
                 self._values(body["input"][0])
-                return {kind: body | {"input": [_tree(self._partial(_expression(node)))]}}
+                return {kind: body | {"input": [to_tree(self._partial(from_tree(node)))]}}
             return {kind: body | {"input": [self._rewrite(operand) for operand in body["input"]]}}
         raise _IndivisibleError
 
-    def _count(self, node: _Node) -> pl.Expr | None:
-        kind, body = _tagged(node)
+    def _count(self, node: Tree) -> pl.Expr | None:
+        kind, body = tagged(node)
         if kind == "Agg" and "Count" in body:
             self._values(body["Count"]["input"])
         elif kind == "Function" and body["function"] == "NullCount":
             self._values(body["input"][0])
         elif kind != "Len":
             return None
-        return self._partial(_expression(node)).cast(pl.UInt64).sum()
+        return self._partial(from_tree(node)).cast(pl.UInt64).sum()
 
-    def _aggregate(self, node: _Node) -> pl.Expr:
-        name, body = _tagged(node["Agg"])
+    def _aggregate(self, node: Tree) -> pl.Expr:
+        name, body = tagged(node["Agg"])
         operand = (
             body[0] if isinstance(body, list) else body.get("input", body) if isinstance(body, dict) else body
         )
         values = self._values(operand)
         # A filter may leave a block with no rows of the group, which looks like a first value of null.
         if name in _SELF_MERGING and not (name in ("First", "Last") and "Filter" in operand):
-            partial = _tree(self._partial(_expression(node)))
-            return _expression({"Agg": {name: body | {"input": partial} if "input" in body else partial}})
+            partial = to_tree(self._partial(from_tree(node)))
+            return from_tree({"Agg": {name: body | {"input": partial} if "input" in body else partial}})
         if name not in ("Mean", "Var", "Std") or self._schema is None:
             raise _IndivisibleError
         [given, result] = (
             pl.LazyFrame(schema=self._schema).select(each).collect_schema().dtypes()[0]
-            for each in (values, _expression(node))
+            for each in (values, from_tree(node))
         )
         if not (given.is_integer() or given.is_float() or given == pl.Boolean):
             raise _IndivisibleError
@@ -153,16 +138,16 @@ class _Splitter:
         variance = pl.when(total > body[1]).then(squares / (total - body[1]))
         return (variance.sqrt() if name == "Std" else variance).cast(result)
 
-    def _values(self, node: _Node) -> pl.Expr:
+    def _values(self, node: Tree) -> pl.Expr:
         """An aggregate's operand. Each of its values must come from one row."""
-        kind, body = _tagged(node)
-        operands = [_expression(part) for part in (body.values() if kind == "Filter" else [node])]
+        kind, body = tagged(node)
+        operands = [from_tree(part) for part in (body.values() if kind == "Filter" else [node])]
         try:
             if len(check_row_wise("group_by", operands, self._schema)) < len(operands):
                 raise _IndivisibleError
         except PlanError:
             raise _IndivisibleError from None
-        return _expression(node)
+        return from_tree(node)
 
     def _partial(self, aggregate: pl.Expr) -> pl.Expr:
         key = aggregate.meta.serialize(format="json")

@@ -3,10 +3,12 @@
 import io
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
+from typing import Any
 
 import polars as pl
 import pyarrow as pa
 import xxhash
+from numpy.typing import NDArray
 
 from drumline.errors import PlanError
 
@@ -53,8 +55,9 @@ class Codec:
         return _cast(frame, self._to_portable)
 
     def batch(self, portable: pl.DataFrame) -> pa.RecordBatch:
-        batches = portable.rechunk().to_arrow().to_batches()
-        return batches[0] if batches else pa.RecordBatch.from_pylist([], self._arrow_schema)
+        """The frame must have rows."""
+        [batch] = portable.rechunk().to_arrow().to_batches()
+        return batch
 
     def decode(self, pieces: Iterable[memoryview]) -> pl.DataFrame:
         """One contiguous frame. A single piece is read in place."""
@@ -85,9 +88,19 @@ def digest(portable: Iterable[pl.DataFrame]) -> str:
     state = xxhash.xxh3_64()
     for frame in portable:
         state.update(frame.height.to_bytes(8, "little"))
-        if frame.height:
-            state.update(frame.hash_rows(1).to_numpy().data)
+        for column in frame if frame.height else ():
+            state.update(_values_or_hashes(column).data)
     return state.hexdigest()
+
+
+def _values_or_hashes(column: pl.Series) -> NDArray[Any]:
+    """Plain numbers need no hashing one by one, which is slow for arrays."""
+    values = column
+    while isinstance(values.dtype, pl.Array) and values.dtype.size and not values.has_nulls():
+        values = values.arr.explode()
+    if (values.dtype.is_integer() or values.dtype.is_float()) and not values.has_nulls():
+        return values.to_numpy()
+    return column.hash(1).to_numpy()
 
 
 def size_of(frame: pl.DataFrame) -> int:

@@ -1,5 +1,6 @@
 """The actor that runs tasks. Nodes import this module before they fork workers."""
 
+from importlib import import_module
 from typing import Any
 
 import msgspec
@@ -9,11 +10,22 @@ from drumline.core.context import current_worker
 from drumline.core.failures import task_error
 from drumline.core.serialization import loads
 from drumline.data.engine import codec
-from drumline.data.engine.operators import blocks, exchange, joins, parquet, sorting, steps  # noqa: F401
 from drumline.data.engine.operators.context import Context, Frames, Program
 from drumline.data.engine.work import MissingInputError, Output, Part, Receipt, Task, receipt_key
 from drumline.errors import Error
 from drumline.wire.store_messages import Keep, UnreadableError
+
+# What programs are made of. Imported here, each is loaded once for the node, and not by every executor.
+for _module in (
+    "engine.nodes",
+    "engine.operators.joins",
+    "engine.operators.sorting",
+    "sources.csv",
+    "sources.memory",
+    "sources.ndjson",
+    "sources.parquet",
+):
+    import_module(f"drumline.data.{_module}")
 
 
 class Executor:

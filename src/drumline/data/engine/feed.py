@@ -47,7 +47,7 @@ class Feed:
         self, session: Session, pinned: Pinned, encode: Encoder, name: str, saved: record.Record | None
     ) -> None:
         self.fingerprint = pinned.fingerprint
-        self._make_query = lambda: Query(session, pinned, name, saved)
+        self._make_query = partial(Query, session, pinned, name, saved)
         self._encode = encode
         self._starting: asyncio.Task[Stage] | None = None
         self._stage: Stage | None = None

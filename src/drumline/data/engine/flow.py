@@ -41,9 +41,14 @@ class Flow:
     branches: tuple[Branch, ...]  # Several after a concat.
     labels: tuple[str, ...]
     estimated_bytes: int
+    schema: pl.Schema | None = None  # Known after a function, too, once its rows have been stored.
     may_grow: bool = False  # The estimate may be far too low.
     keep_frames: bool = False  # The user chose the frames, so they are neither merged nor cut.
     stored: "Stored | None" = None  # If the flow only reads these blocks.
+
+    @property
+    def partitions(self) -> int:
+        return sum(len(branch.inputs) for branch in self.branches)
 
     def then(self, label: str | None, step: Step, needs: Stage | None = None, **changes: Any) -> Self:
         branches = tuple(branch.then(step, needs) for branch in self.branches)
@@ -107,7 +112,7 @@ class Stored:
             for refs in partitions or [[]]
         ]
         reader = ReadBlocks(self.stage.group, self.schema, keep_frames)
-        return Flow((Branch(reader, inputs),), (), self.size)
+        return Flow((Branch(reader, inputs),), (), self.size, self.schema)
 
 
 def _bytes_of(ref: BlockRef) -> int:

@@ -1,6 +1,5 @@
 """Rewrites a plan so that rows and columns are dropped as early as they can be."""
 
-import json
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -11,6 +10,7 @@ import polars as pl
 
 from drumline.data import plan as nodes
 from drumline.data.engine.nodes import DRAW, Draw, Project, Read
+from drumline.data.engine.trees import tagged, to_tree
 from drumline.data.expressions import conjuncts
 from drumline.data.plan import Plan, walk
 
@@ -109,7 +109,7 @@ def _cannot_fail(predicate: pl.Expr) -> bool:
     """Only such a filter may see rows that an earlier step would have removed."""
 
     def is_safe(node: Any) -> bool:
-        kind, body = (node, None) if isinstance(node, str) else next(iter(node.items()))
+        kind, body = tagged(node)
         if kind == "BinaryExpr":
             return is_safe(body["left"]) and is_safe(body["right"])
         if kind == "Function":
@@ -117,7 +117,7 @@ def _cannot_fail(predicate: pl.Expr) -> bool:
         return kind in ("Column", "Literal")
 
     try:
-        return is_safe(json.loads(predicate.meta.serialize(format="json")))
+        return is_safe(to_tree(predicate))
     except RecursionError:
         return False
 

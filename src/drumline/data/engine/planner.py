@@ -50,10 +50,10 @@ async def plan_last_stage(query: Query, wanted: Wanted = None, limit: int | None
 
     async def build(number: int, node: Plan) -> Flow:
         planner = _NodePlanner(query, str(number), node, limit if node is top else None)
-        flow = await planner.build([await flows[child] for child in node.inputs])
-        if uses[node] > 1:
-            return (await planner.store("shared", flow, node.schema)).flow()
-        return flow
+        inputs = [await flows[child] for child in node.inputs]
+        schema = node.schema or planner.check(*(flow.schema for flow in inputs))
+        flow = replace(await planner.build(inputs, schema), schema=schema)
+        return (await planner.store("shared", flow)).flow() if uses[node] > 1 else flow
 
     for number, node in enumerate(walk(plan)):
         flows[node] = asyncio.create_task(build(number, node))
@@ -75,7 +75,7 @@ class _NodePlanner:
     node: Plan
     limit: int | None
 
-    async def build(self, inputs: list[Flow]) -> Flow:
+    async def build(self, inputs: list[Flow], schema: pl.Schema | None) -> Flow:
         match node := self.node:
             case Read():
                 return await self._read(node)
@@ -85,7 +85,7 @@ class _NodePlanner:
                     raise PlanError("this dataset was materialized in a session that has ended")
                 return stored.flow()
             case nodes.ByRow():
-                return _by_row(node, *inputs)
+                return _by_row(node, inputs[0], schema)
             case nodes.MapBatches():
                 [flow] = inputs
                 label = function_label(node)
@@ -96,8 +96,8 @@ class _NodePlanner:
                     tuple(branch for flow in inputs for branch in flow.branches),
                     (*dict.fromkeys(label for flow in inputs for label in flow.labels), "concat"),
                     sum(flow.estimated_bytes for flow in inputs),
-                    any(flow.may_grow for flow in inputs),
-                    any(flow.keep_frames for flow in inputs),
+                    may_grow=any(flow.may_grow for flow in inputs),
+                    keep_frames=any(flow.keep_frames for flow in inputs),
                 )
             case Draw():
                 [flow] = inputs
@@ -107,7 +107,7 @@ class _NodePlanner:
                 )
             case nodes.WithRowIndex():
                 stored = await self._store_input(0, *inputs)
-                self._check(stored.schema)
+                self.check(stored.schema)
                 if node.offset + stored.rows > 2**32 and pl.get_index_type() == pl.UInt32:
                     raise PlanError(f"with_row_index: {node.offset + stored.rows:,} rows overflow a UInt32")
                 return _numbered(stored, node.operator, node.name, node.offset, pl.get_index_type())
@@ -133,14 +133,14 @@ class _NodePlanner:
         await self.query.measure(stage)
         return stage
 
-    async def store(self, role: str, flow: Flow, schema: pl.Schema | None) -> Stored:
+    async def store(self, role: str, flow: Flow) -> Stored:
         if flow.stored is not None:
             return flow.stored
         stage = await self._run(role, flow, blocks.WriteBlocks(Keep.INTERMEDIATE, flow.keep_frames), "store")
-        return Stored(stage, schema_of(stage) or schema, flow.keep_frames)
+        return Stored(stage, schema_of(stage) or flow.schema, flow.keep_frames)
 
     async def _store_input(self, side: int, flow: Flow) -> Stored:
-        return await self.store(f"input {side}", flow, self.node.inputs[side].schema)
+        return await self.store(f"input {side}", flow)
 
     async def _broadcast(self, flow: Flow) -> tuple[blocks.Broadcast, Stage | None]:
         stage = await self._run("broadcast", flow, blocks.write_whole, "broadcast")
@@ -156,11 +156,10 @@ class _NodePlanner:
             sums = await self.query.sum_buckets(f"{self.key}.{role}", stage, sink.count)
         return _Shuffle(stage, schema_of(stage), sums if sink.count > 1 else [total])
 
-    def _check(self, *schemas: pl.Schema | None) -> None:
+    def check(self, *schemas: pl.Schema | None) -> pl.Schema | None:
         """What could not be checked when the plan was built, because a function had not run."""
         known = [schema for schema in schemas if schema is not None]
-        if self.node.schema is None and len(known) == len(schemas):
-            self.node.output_schema(*known)
+        return self.node.output_schema(*known) if len(known) == len(schemas) else None
 
     # Operators.
 
@@ -168,10 +167,9 @@ class _NodePlanner:
         source, pinned = node.source, self.query.pinned.pins[node.source]
 
         def cut() -> list[Input]:
-            splits = source.splits(pinned, sizes.split_bytes(2**62))
-            if (target := sizes.split_bytes(sum(split.bytes for split in splits))) != sizes.split_bytes(
-                2**62
-            ):
+            splits = source.splits(pinned, sizes.MAX_SPLIT_BYTES)
+            target = sizes.split_bytes(sum(split.bytes for split in splits))
+            if target != sizes.MAX_SPLIT_BYTES and not source.fixed_blocks:
                 splits = source.splits(pinned, target)
             return [Input(split, split.bytes) for split in splits]
 
@@ -182,7 +180,7 @@ class _NodePlanner:
         return Flow((branch,), (node.operator,), estimate, keep_frames=source.fixed_blocks)
 
     async def _by_key(self, flow: Flow, keys: exchange.Keys, key_limit_bytes: int | None = None) -> Flow:
-        count = sizes.bucket_count(flow.estimated_bytes, flow.may_grow)
+        count = sizes.bucket_count(flow.estimated_bytes, flow.partitions, flow.may_grow)
         sink = exchange.WriteBuckets(count, exchange.ByHash(self.node.operator, keys))
         shuffle = await self._shuffle("shuffle", flow, sink)
         runs = sizes.runs(shuffle.bucket_sizes, sizes.partition_bytes(sum(shuffle.bucket_sizes)))
@@ -205,17 +203,16 @@ class _NodePlanner:
         return replace(flow, labels=(node.operator,), keep_frames=True)
 
     async def _aggregate(self, node: nodes.Aggregate, flow: Flow) -> Flow:
-        schema = flow.stored.schema if flow.stored else node.inputs[0].schema
-        self._check(schema)
+        schema = flow.schema
         halves = aggregates.split(node.keys, node.aggregates, schema)
         if halves is None and schema is None:
             stored = await self._store_input(0, flow)
-            self._check(stored.schema)
+            self.check(stored.schema)
             flow, halves = stored.flow(), aggregates.split(node.keys, node.aggregates, stored.schema)
         last = operation(node)
         if halves is not None:
             first, last = (
-                steps.Operation(node.operator, partial(_aggregate, node.keys, half))
+                steps.Operation(node.operator, partial(steps.aggregate, node.keys, half))
                 for half in (halves.partial, halves.merge)
             )
             flow = flow.fuse(node.operator, first, estimated_bytes=flow.estimated_bytes // FILTER_GUESS)
@@ -224,16 +221,20 @@ class _NodePlanner:
     async def _sort(self, node: nodes.Sort, flow: Flow) -> Flow:
         sort = operation(node)
         if self.limit is not None:
-            flow = flow.fuse(node.operator, steps.Operation(node.operator, partial(_top, sort, self.limit)))
+            flow = flow.fuse(
+                node.operator, steps.Operation(node.operator, partial(steps.first_rows, sort, self.limit))
+            )
         stored = await self._store_input(0, flow)
-        self._check(stored.schema)
+        self.check(stored.schema)
         if stored.size <= sizes.BLOCK_BYTES // 2:
             return stored.as_one().then(None, sorting.merge_all).fuse(node.operator, sort)
         order = sorting.Order(node.by, node.descending, node.nulls_last)
         count = sizes.ceil_div(stored.size, max(sizes.partition_bytes(stored.size), sizes.BLOCK_BYTES // 2))
         flow = _numbered(stored, node.operator, sorting.ROW_NUMBER, 0, pl.Int64)
         sample = sorting.Sample(order, max(stored.rows // (count * sorting.SAMPLES_PER_BUCKET), 1))
-        samples = await self.store("samples", replace(flow.then("sample", sample), keep_frames=False), None)
+        samples = await self.store(
+            "samples", replace(flow.then("sample", sample), keep_frames=False, schema=None)
+        )
         bounds, needs = await self._broadcast(
             samples.as_one().then("sort", sorting.ChooseBounds(order, count))
         )
@@ -266,7 +267,8 @@ class _NodePlanner:
         return await self._shuffle_join(spec, flows)
 
     async def _shuffle_join(self, spec: joins.JoinSpec, flows: list[Flow]) -> Flow:
-        count = sizes.bucket_count(sum(f.estimated_bytes for f in flows), any(f.may_grow for f in flows))
+        estimate, maps = sum(flow.estimated_bytes for flow in flows), sum(flow.partitions for flow in flows)
+        count = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows))
         shuffles = await together(
             [
                 self._shuffle(
@@ -276,10 +278,10 @@ class _NodePlanner:
             ]
         )
         left, right = (
-            Shuffled(shuffle.stage.group, _require_schema(shuffle.schema or child.schema), keys)
-            for shuffle, child, keys in zip(shuffles, self.node.inputs, spec.keys, strict=True)
+            Shuffled(shuffle.stage.group, _require_schema(shuffle.schema or flow.schema), keys)
+            for shuffle, flow, keys in zip(shuffles, flows, spec.keys, strict=True)
         )
-        self._check(left.schema, right.schema)
+        self.check(left.schema, right.schema)
         totals = [a + b for a, b in zip(*(shuffle.bucket_sizes for shuffle in shuffles), strict=True)]
         inputs = [
             Input(pair, sum(each.size // each.shares for each in pair))
@@ -292,8 +294,8 @@ class _NodePlanner:
         return Flow((branch,), ("join",), sum(totals), may_grow=True)
 
 
-def _by_row(node: Plan, flow: Flow) -> Flow:
-    before, after = node.inputs[0].schema, node.schema
+def _by_row(node: Plan, flow: Flow, after: pl.Schema | None) -> Flow:
+    before = flow.schema
     estimate = flow.estimated_bytes * len(after) // len(before) if before and after else flow.estimated_bytes
     return flow.fuse(
         None if isinstance(node, Project) else node.operator,
@@ -301,14 +303,6 @@ def _by_row(node: Plan, flow: Flow) -> Flow:
         estimated_bytes=estimate // FILTER_GUESS if isinstance(node, nodes.Filter) else estimate,
         may_grow=flow.may_grow or node.operator in ("explode", "with_columns", "select"),
     )
-
-
-def _aggregate(keys: Sequence[str], expressions: Sequence[pl.Expr], rows: pl.LazyFrame) -> pl.LazyFrame:
-    return rows.group_by(keys, maintain_order=True).agg(expressions)
-
-
-def _top(sort: steps.Operation, limit: int, rows: pl.LazyFrame) -> pl.LazyFrame:
-    return sort.apply(rows).head(limit)
 
 
 def _numbered(stored: Stored, label: str, name: str, offset: int, dtype: Any) -> Flow:

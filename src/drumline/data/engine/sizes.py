@@ -10,6 +10,9 @@ FRAME_BYTES = 16 * MIB
 BROADCAST_BYTES = 32 * MIB
 # The largest key that `repartition(by=)` hands to a function as one frame.
 KEY_BYTES = 128 * MIB
+MAX_SPLIT_BYTES = 48 * MIB
+# Below this, what one map sends to one bucket costs more in overhead than in bytes.
+PIECE_BYTES = 16 * 2**10
 
 # Data is cut into about this many parts, as long as they stay between their least and largest sizes.
 PARTS = 256
@@ -26,17 +29,18 @@ def ceil_div(a: int, b: int) -> int:
 
 def split_bytes(input_bytes: int) -> int:
     """Raw input for each partition. A source reads it as several frames."""
-    return min(max(input_bytes // PARTS, 4 * MIB), 48 * MIB)
+    return min(max(2 * input_bytes // PARTS, 4 * MIB), MAX_SPLIT_BYTES)
 
 
 def partition_bytes(total_bytes: int) -> int:
     return max(min(max(total_bytes // PARTS, MIB), BLOCK_BYTES), total_bytes // MAX_PARTITIONS)
 
 
-def bucket_count(estimated_bytes: int, may_grow: bool) -> int:
+def bucket_count(estimated_bytes: int, maps: int, may_grow: bool) -> int:
     """A guess that only affects speed: small buckets are merged, and large ones are split again."""
-    count = ceil_div(estimated_bytes, partition_bytes(estimated_bytes))
-    return min(max(count, 32 if may_grow else 1), MAX_BUCKETS)
+    wanted = ceil_div(estimated_bytes, partition_bytes(estimated_bytes))
+    affordable = max(estimated_bytes // (maps * PIECE_BYTES), ceil_div(estimated_bytes, BLOCK_BYTES))
+    return min(max(min(wanted, affordable), 32 if may_grow else 1), MAX_BUCKETS)
 
 
 def partitions_per_task(partitions: int, total_bytes: int) -> int:

@@ -64,21 +64,31 @@ class ReadBlocks:
     def __call__(self, context: Context, refs: Sequence[BlockRef]) -> Frames:
         if not refs and self.schema is not None:
             yield pl.DataFrame(schema=self.schema)
-        frames = (frame for ref in refs for frame in self._read(context, ref))
+        runs = sizes.runs([ref.part.size for ref in refs], sizes.FRAME_BYTES)
+        frames = (frame for run in runs for frame in self._read(context, refs[run.start : run.stop]))
         yield from frames if self.keep_frames else map(codec.merge, batched(frames, 2 * sizes.FRAME_BYTES))
 
-    def _read(self, context: Context, ref: BlockRef) -> list[pl.DataFrame]:
-        if ref.rows is None:
-            return self._decode(context, ref)
-        # Many small partitions may be cut from one part.
-        if self.group not in context.cache or context.cache[self.group][0] != ref.key:
-            context.cache[self.group] = ref.key, codec.merge(self._decode(context, ref))
-        return [context.cache[self.group][1].slice(*ref.rows)]
+    def _read(self, context: Context, refs: Sequence[BlockRef]) -> Frames:
+        # Many small partitions may be cut from one part, so the last such part stays decoded.
+        last_key, last = context.cache.get(self.group, (None, None))
+        sources: dict[int, dict[str, str]] = {}
+        for ref in refs:
+            if ref.rows is None or ref.key != last_key:
+                sources.setdefault(ref.part.blocks, {})[ref.key] = context.task.holders[self.group, ref.task]
+        pieces: dict[str, list[memoryview]] = {}
+        for blocks, keys in sources.items():
+            pieces |= context.read(self.group, keys, 0, blocks)
+        for ref in refs:
+            if ref.rows is None:
+                yield from self._decode(ref, pieces.pop(ref.key))
+                continue
+            if ref.key != last_key:
+                last = codec.merge(self._decode(ref, pieces.pop(ref.key)))
+                context.cache[self.group] = ref.key, last
+            yield last.slice(*ref.rows)
 
-    def _decode(self, context: Context, ref: BlockRef) -> list[pl.DataFrame]:
+    def _decode(self, ref: BlockRef, pieces: list[memoryview]) -> list[pl.DataFrame]:
         assert self.schema is not None
-        source = context.task.holders[self.group, ref.task]
-        pieces = context.read(self.group, {ref.key: source}, 0, ref.part.blocks)[ref.key]
         coder = codec.codec_of(ref.part.schema)
         blocks = [[piece] for piece in pieces] if self.keep_frames else [pieces]
         return [codec.conform(coder.decode(block), self.schema) for block in blocks]

@@ -33,6 +33,14 @@ class Operation:
     apply: Callable[..., pl.LazyFrame]
 
 
+def aggregate(keys: Sequence[str], expressions: Sequence[pl.Expr], rows: pl.LazyFrame) -> pl.LazyFrame:
+    return rows.group_by(keys, maintain_order=True).agg(expressions)
+
+
+def first_rows(sort: Operation, count: int, rows: pl.LazyFrame) -> pl.LazyFrame:
+    return sort.apply(rows).head(count)
+
+
 @dataclass(frozen=True)
 class Fused:
     """Neighbouring operations, as one Polars query on each frame."""
