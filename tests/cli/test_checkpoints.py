@@ -10,8 +10,10 @@ TRAINS = """
     import numpy as np
     import drumline as dl
 
+    seen = None if "odd" in sys.argv else [1, 2]
+
     def fit(gang):
-        weights, notes = np.zeros(3), {"steps": 0, "seen": None if "odd" in sys.argv else [1, 2]}
+        weights, notes = np.zeros(3), {"steps": 0, "seen": seen}
         gang.track(weights=weights, notes=notes)
         for epoch in gang.epochs(1):
             for batch in epoch.batches(10):

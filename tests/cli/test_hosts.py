@@ -1,5 +1,7 @@
 """`drumline controller` and `drumline node`, each with a folder of its own, as on separate hosts."""
 
+import contextlib
+import json
 import os
 import signal
 
@@ -7,6 +9,7 @@ import pytest
 
 from drumline.launch import ports
 from drumline.launch.processes import occupied_groups
+from tests.support.network import Network
 from tests.support.waiting import wait_for
 
 
@@ -52,3 +55,40 @@ def test_separately_started_processes_form_a_cluster_and_end_on_sigterm(make_clu
 def test_a_mistake_is_named(make_cluster, words, expected):
     run = make_cluster(up=False).cli(*words, check=False)
     assert run.returncode == 1 and expected in run.stderr
+
+
+def test_three_hosts_go_on_when_the_leaders_is_cut_off_and_take_it_back(make_cluster):
+    c = make_cluster(up=False)
+    env = {"DRUMLINE_TOKEN": "shared by all three"}
+    with contextlib.closing(Network(3)) as network:
+        addresses = [f"{address}:7450" for address in network.addresses]
+        listed = ",".join(addresses)
+
+        def start(host, *words):
+            return c.start_cli(*words, f"--dir=host{host}", env=env, prefix=network.on(host))
+
+        def leader_with(count, seen_from):
+            status = json.loads(start(seen_from, "status", "--json").wait(check=False).stdout)
+            if (
+                len(status["controllers"])
+                == [node["state"] for node in status["nodes"]].count("alive")
+                == count
+            ):
+                return next(one["address"] for one in status["controllers"] if one["leader"])
+
+        for host, address in enumerate(addresses):
+            start(host, "controller", f"--address={address}", f"--peers={listed}")
+            start(host, "node", f"--controllers={listed}", "--slots=1", "--memory=32MB")
+        leader = addresses.index(wait_for(lambda: leader_with(3, 0), "three hosts"))
+        other = (leader + 1) % 3
+
+        network.cut_off(leader)
+        assert wait_for(lambda: leader_with(2, other), "a successor") != addresses[leader]
+        program = c.write("import drumline as dl; print(dl.get(dl.remote(lambda: 6 * 7).remote()))")
+        assert start(other, "submit", program).wait().stdout == "42\n"
+
+        network.heal(leader)
+        wait_for(lambda: leader_with(3, leader), "the host to return")
+        assert [job["state"] for job in json.loads(start(leader, "jobs", "--json").wait().stdout)] == [
+            "finished"
+        ]

@@ -15,6 +15,7 @@ from drumline.control.records import (
     open_records,
 )
 from drumline.control.records.etcd.client import EtcdClient, EtcdError
+from drumline.control.records.etcd.wal import read_log_end
 from drumline.launch import ports
 
 both_stores = pytest.mark.parametrize("controllers", [1, 3], ids=["sqlite", "etcd"])
@@ -112,6 +113,27 @@ def test_a_write_whose_answer_is_lost_is_applied_once_and_its_late_copy_never(tm
             assert await term.load() == {"a": b"2"}
 
     asyncio.run(scenario())
+
+
+def test_a_logs_end_is_read_from_disk_across_segments_and_past_a_torn_record(tmp_path):
+    async def scenario():
+        async with leading(tmp_path, 3) as (_, term):
+            data_dir, ends = tmp_path / "c0" / "etcd", []
+            while len(list(data_dir.glob("member/wal/*.wal"))) < 2:
+                await term.write({"a": bytes(MAX_BYTES_PER_WRITE - 1)})
+            for _ in range(2):
+                await asyncio.sleep(1)  # c0 may be the one member that a write does not wait for.
+                ends.append(read_log_end(data_dir))
+                await term.write({"a": b"small"})
+            return ends, term.revision
+
+    (before, after), revision = asyncio.run(scenario())
+    assert after.index > before.index >= revision - 2 and after.member_id == before.member_id
+
+    last = max(tmp_path.glob("c0/etcd/member/wal/*.wal"))
+    whole = read_log_end(tmp_path / "c0" / "etcd")
+    last.write_bytes(last.read_bytes().rstrip(b"\0")[:-3])
+    assert whole.index - 1 <= read_log_end(tmp_path / "c0" / "etcd").index <= whole.index
 
 
 def test_terms_and_records_outlast_the_process_and_fence_an_older_one(tmp_path):

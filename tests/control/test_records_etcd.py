@@ -117,6 +117,7 @@ def test_a_member_that_forgot_does_not_help_one_that_lags_to_win(trio, disk):
         for path in Path(trio.root, "c1/etcd/member").glob("wal/*.wal" if "log" in disk else "snap/db"):
             path.write_bytes(random.Random(0).randbytes(65536))
     trio.start("c1", "c2")
+    wait_for(lambda: len(trio.events("present", list(trio.hosts.items()))) >= 2, "both to start")
     time.sleep(3)  # A head start in which plain etcd elects c2.
     trio.start("c0")
     trio.wait_until_whole()

@@ -81,5 +81,5 @@ def test_two_go_on_without_the_third_only_late_and_on_their_own_disks(other, abs
 def test_an_empty_voter_seconds_the_longest_log_when_the_third_is_only_a_learner():
     seats = SEATS | {"c2": Seat(3, False)}
     heard = {"c0": running(stopped("c0", (2, 9)), seats), "c1": Standing(), "c2": stopped("c2", (2, 8))}
-    assert choose_move("c1", IDS, heard, 0) == Second("c0")
+    assert choose_move("c1", IDS, heard, 0) == Second("c0", 2)
     assert isinstance(choose_move("c2", IDS, heard, 0), Wait)

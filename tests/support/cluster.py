@@ -26,8 +26,8 @@ class Cluster:
 
     # The command line.
 
-    def start_cli(self, *arguments, env=None):
-        return self._launch([sys.executable, "-P", "-m", "drumline", *arguments], env)
+    def start_cli(self, *arguments, env=None, prefix=()):
+        return self._launch([*prefix, sys.executable, "-P", "-m", "drumline", *arguments], env)
 
     def cli(self, *arguments, check=True, timeout=180, env=None):
         return self.start_cli(*arguments, env=env).wait(timeout, check)

@@ -12,6 +12,8 @@ import psutil
 from drumline.launch.processes import occupied_groups
 from tests.support.waiting import PATIENCE_S, wait_for
 
+SHOWN_CHARACTERS = 8000
+
 
 def is_running(pid):
     try:
@@ -95,5 +97,6 @@ class Program:
         try:
             yield
         except (AssertionError, subprocess.TimeoutExpired) as error:
-            error.add_note(f"{self.process.args}\n--- stdout\n{self.stdout}\n--- stderr\n{self.stderr}")
+            stdout, stderr = self.stdout[-SHOWN_CHARACTERS:], self.stderr[-SHOWN_CHARACTERS:]
+            error.add_note(f"{self.process.args}\n--- stdout\n{stdout}\n--- stderr\n{stderr}")
             raise

@@ -31,10 +31,11 @@ def status(json: Json = False, dir: Dir = None) -> None:
         current = ask(dir, GetStatus())
     except ClusterUnavailableError as error:
         seen = _seen_from_outside(dir)
+        alive = sum(node.state == "alive" for node in seen.nodes)
         if json:
             print_json(msgspec.to_builtins(seen) | {"error": str(error)})
-        elif seen.controllers or any(node.state == "alive" for node in seen.nodes):
-            _show(seen)
+        elif seen.controllers or alive:
+            print(f"Still running: {counted(len(seen.controllers), 'controller')}, {counted(alive, 'node')}.")
         raise
     current.nodes.sort(key=lambda node: (len(node.id), node.id))  # So that n2 comes before n10.
     if json:
@@ -78,9 +79,8 @@ def _show(current: Status) -> None:
         f"in use, {size(sum(node.store_bytes for node in alive))} stored, "
         f"{size(sum(node.spilled_bytes for node in alive))} spilled"
     )
-    if current.controllers:
-        rows = [(c.id, "leader" if c.leader else "standby", c.address, c.pid) for c in current.controllers]
-        print_table(["controller", "role", "address", "pid"], rows, "Controllers")
+    rows = [(c.id, "leader" if c.leader else "standby", c.address, c.pid) for c in current.controllers]
+    print_table(["controller", "role", "address", "pid"], rows, "Controllers")
     _show_nodes(current.nodes)
     ended = [job.id for job in current.jobs if job.state != "running"][-RECENT_ENDED:]
     jobs = [job for job in current.jobs if job.state == "running" or job.id in ended]

@@ -58,6 +58,7 @@ class Member:
                 self._failed_starts = self._failed_starts + 1 if move == Resume() and not served else 0
                 log.warning("etcd has ended")
         finally:
+            self.standing, self.head, self.leads_raft = None, None, False
             self._process.stop()
             for client in self._clients.values():
                 client.close()
@@ -86,9 +87,12 @@ class Member:
             case Replace(sponsor):
                 log.info("rejoining as a learner, through %s", sponsor)
                 members = await self._replace_seat(self._clients[sponsor])
-            case Second(view_of):
+            case Second(view_of, member_id):
+                seats = await self._seats(self._clients[view_of])
+                if seats.get(self._me.id) != Seat(member_id, votes=True):
+                    raise EtcdError(f"the member list of {view_of} is still changing")
                 log.warning("this disk has no usable records, so taking those of %s", view_of)
-                members = [self._peers[id] for id in await self._seats(self._clients[view_of])]
+                members = [self._peers[id] for id in seats]
                 self._process.drop_files()
             case Resume():
                 log.info("no quorum is running, so starting from this disk")

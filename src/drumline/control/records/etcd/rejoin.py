@@ -60,6 +60,7 @@ class Second:
     """Take the old seat with no log, because a quorum needs it and only the longest log can then win."""
 
     view_of: str
+    member_id: int
 
 
 Move = Wait | Found | Replace | Resume | Second
@@ -86,14 +87,10 @@ def choose_move(me: str, everyone: Sequence[str], heard: Mapping[str, Standing],
     if not best.running or not voters:
         return Wait(f"waiting for {ranked[0]}, which has the newest records, to start")
 
-    def holds_seat(id: str) -> bool:
-        log = heard[id].log
-        return log is not None and log.member_id == voters[id]
-
     present = [id for id in ranked if id in voters]
     stopped = [id for id in present if not heard[id].running]
     if len(present) - len(stopped) > len(voters) // 2 or stopped[:1] != [me]:
         return Wait("waiting for the others to elect a leader")
-    if holds_seat(me):
+    if (log := heard[me].log) and log.member_id == voters[me]:
         return Resume()
-    return Wait(f"waiting for {' and '.join(absent)}") if absent else Second(ranked[0])
+    return Wait(f"waiting for {' and '.join(absent)}") if absent else Second(ranked[0], voters[me])

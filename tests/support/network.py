@@ -1,0 +1,50 @@
+"""Hosts in network namespaces, joined by a switch in one more. The machine's own network is untouched."""
+
+import secrets
+import shutil
+import subprocess
+
+import pytest
+
+
+class Network:
+    def __init__(self, hosts):
+        self.addresses = [f"192.0.2.{host + 1}" for host in range(hosts)]  # Reserved for documentation.
+        self._prefix = f"drumline-{secrets.token_hex(4)}"
+        self._switch = f"{self._prefix}-switch"
+        if not shutil.which("ip") or subprocess.run(["ip", "netns", "add", self._switch]).returncode:
+            pytest.skip("needs iproute2, and the right to make network namespaces")
+        self._made = [self._switch]
+        try:
+            _ip(f"-n {self._switch} link add name br0 up type bridge")
+            for host, address in enumerate(self.addresses):
+                _ip(f"netns add {(name := f'{self._prefix}-{host}')}")
+                self._made.append(name)
+                _ip(f"-n {self._switch} link add port{host} type veth peer name eth0 netns {name}")
+                _ip(f"-n {name} address add {address}/24 dev eth0")
+                _ip(f"-n {name} link set eth0 up")
+                _ip(f"-n {name} link set lo up")
+                _ip(f"-n {self._switch} link set port{host} up")
+                self.heal(host)
+        except BaseException:
+            self.close()
+            raise
+
+    def on(self, host):
+        """The words to put before a command."""
+        return ["ip", "netns", "exec", f"{self._prefix}-{host}"]
+
+    def cut_off(self, host):
+        """Its packets vanish, with no error on either side."""
+        _ip(f"-n {self._switch} link set port{host} nomaster")
+
+    def heal(self, host):
+        _ip(f"-n {self._switch} link set port{host} master br0")
+
+    def close(self):
+        for name in self._made:
+            _ip(f"netns delete {name}")
+
+
+def _ip(words):
+    subprocess.run(["ip", *words.split()], check=True)
