@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 
 from drumline.control import schema
-from drumline.control.effects import Notify, Reply
+from drumline.control.effects import Notify, Order, Reply
 from drumline.wire import control_messages as messages
 from drumline.wire.node_messages import Assign
 from tests.simulation.world import Violation
@@ -41,7 +41,7 @@ class Checkers:
     def on_effect(self, leader, receiver, effect):
         if type(effect) is Reply and effect.call.id in self._requests:
             self._on_reply(*self._requests[effect.call.id], effect.value)
-        elif type(effect) is Notify:
+        elif type(effect) in (Notify, Order):
             match effect.request:
                 case Assign(leases=leases):
                     self._on_assign(receiver.info, leases)

@@ -16,6 +16,7 @@ from drumline.control.effects import (
     Written,
 )
 from drumline.wire.control_messages import FindLeader, NotLeaderError
+from drumline.wire.node_messages import Assign
 from tests.simulation.world import Link, Process
 
 SUCCESSOR_SEARCH_S = 0.8
@@ -116,7 +117,9 @@ class Client(Process):
         kind = type(effect)
         if kind is Notify:
             self.obey(effect.request)
-        elif kind is Order:
+        elif kind is Order and type(effect.request) is Assign:
+            self._carry_out(link, effect.request)
+        elif kind is Order:  # These wait for the disk, and so may be overtaken.
             self.after(self.world.latency(), self._carry_out, link, effect.request)
         elif kind is Refuse and isinstance(effect.error, NotLeaderError):
             link.cut()

@@ -1,5 +1,7 @@
 """One front for the slot ledger, the lease pools and the gang queue."""
 
+import math
+
 from drumline.control.gang_queue import GANG_GRACE_S, GangQueue
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
@@ -27,12 +29,12 @@ class Allocator:
         self.fit(held.machine)
 
     def fit(self, machine: Machine) -> None:
-        """Revoke what an overdrawn machine cannot hold: quickly if a gang is there, or is waiting for it."""
+        """Revoke what an overdrawn machine cannot hold. Only a gang is worth cutting a task short for."""
         if not self.pools.is_clear(machine):
             for_gang = self.queue.is_reserving(machine) or any(
                 held.lease.kind == "gang" and not held.lent for held in machine.leases.values()
             )
-            self.pools.make_room(machine, GANG_GRACE_S if for_gang else None)
+            self.pools.make_room(machine, GANG_GRACE_S if for_gang else math.inf)
 
     def drop_unclaimed(self, waited_s: float) -> None:
         """Programs have had time to tell a new leader what they still hold and lend. The rest is over."""

@@ -16,6 +16,7 @@ from drumline.control.effects import (
     Input,
     Notify,
     NotYet,
+    Order,
     Received,
     Reply,
     Ticked,
@@ -116,6 +117,8 @@ class Controller:
             case Answered(peer, NoteCommit() | CopyBundle() as order, succeeded):
                 if member := self._membership.by_peer.get(peer):
                     self._copies.answered(member, order, succeeded)
+            case Answered(peer, Assign()) if peer in self._membership.by_peer:
+                self._allocator.table.machines[self._membership.by_peer[peer].info.id].asked_at = None
             case Disconnected(peer):
                 self._disconnect(peer)
             case Ticked(elapsed_s):
@@ -159,6 +162,8 @@ class Controller:
         except NotYet:
             self._waiting.append(event)
         except Error as error:
+            if call.id and not self.stale:  # A job that is unknown here may be known to a successor.
+                schema.confirm_term(self._outbox, self._cluster)
             self._outbox.refuse(call, error)
 
     def _check_ready(self, request: object) -> None:
@@ -223,6 +228,7 @@ class Controller:
         if self._membership.live.get(id) is not member or self.stale:
             return
         if machine := table.machines.get(id):
+            machine.asked_at = None
             reported = {lease.id for lease in report.leases}
             self._end_leases(machine, "ended", lambda held: held.visible and held.lease.id not in reported)
         else:
@@ -339,8 +345,9 @@ class Controller:
             if (machine := table.machines.get(id)) and (member := self._membership.live[id]).is_ready:
                 leases = [held.lease for held in machine.leases.values() if held.visible]
                 assign = Assign(self._term, self._assign_version, leases, jobs.orders_for(id), attempts)
-                self._outbox.at_once(Notify(member.peer, assign))
+                self._outbox.at_once((Order if id in table.to_ask else Notify)(member.peer, assign))
         table.outdated.clear()
+        table.to_ask.clear()
         jobs.outdated.clear()
 
     def _spread_attempts(self) -> None:

@@ -1,5 +1,6 @@
 """Gives gangs all of their slots or none. One gang reserves at a time, and a queued one holds nothing."""
 
+import itertools
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -9,9 +10,11 @@ from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.pools import TURN_S, Pools
 from drumline.control.slots import Machine, SlotTable
+from drumline.wire.control_messages import AdmitGang
 from drumline.wire.nouns import NodeInfo
 
-GANG_GRACE_S = 1.0  # For batch work in a gang's way. It bounds how long a reservation lasts.
+GANG_GRACE_S = 1.0  # For batch work in a gang's way.
+ANSWER_WAIT_S = 5.0  # For a chosen node's sign of life. These two bound how long a reservation lasts.
 OVERTAKING_S = 15.0  # Smaller gangs may pass one that does not fit, until it has waited this long.
 PLACE_KEPT_S = 5.0
 NODE_RETURN_S = 300.0
@@ -25,8 +28,7 @@ class Ticket:
     slots_per_worker: int
     restarting: bool
     since: float
-    timeout_s: float | None
-    avoid_pairs: list[tuple[str, str]]
+    request: AdmitGang
     calls: list[Call] = field(default_factory=list)
     machines: list[Machine] = field(default_factory=list)  # By rank, while it is reserving.
     lacking: str | None = None  # What dead nodes keep from it.
@@ -87,6 +89,8 @@ class GangQueue:
         now, refusals = self._outbox.now, []
         self._places_kept = {run: until for run, until in self._places_kept.items() if until > now}
         self._examined_firm = None
+        if any(map(self._is_unresponsive, self._uncleared)):
+            self._release()
         for ticket in self.tickets.values():
             if self._nodes_changed:
                 self._assess(ticket)
@@ -98,9 +102,11 @@ class GangQueue:
                     (ticket, f"gave up after {NODE_RETURN_S:g} s of waiting for {ticket.lacking}")
                 )
             elif (
-                ticket.timeout_s is not None and not ticket.machines and now - ticket.since > ticket.timeout_s
+                ticket.request.queue_timeout_s is not None
+                and not ticket.machines
+                and now - ticket.since > ticket.request.queue_timeout_s
             ):
-                waited = f"queue_timeout passed after {ticket.timeout_s:g} s"
+                waited = f"queue_timeout passed after {ticket.request.queue_timeout_s:g} s"
                 refusals.append((ticket, f"{waited} of waiting for {self.waiting_for(ticket)}"))
         self._nodes_changed = False
         return refusals
@@ -112,7 +118,7 @@ class GangQueue:
             self._choose()
         if not (ticket := self._reserving):
             return None
-        while self._uncleared and self._pools.is_clear(self._uncleared[-1]):
+        while self._uncleared and self._is_ready(self._uncleared[-1]):
             self._uncleared.pop()
         if self._uncleared:
             return None
@@ -124,6 +130,12 @@ class GangQueue:
         """How much of its reservation a gang is keeping idle."""
         counts = Counter(ticket.machines).items()
         return sum(max(0, count * ticket.slots_per_worker + min(0, m.free)) for m, count in counts)
+
+    def _is_ready(self, machine: Machine) -> bool:
+        return machine.asked_at is None and self._pools.is_clear(machine)
+
+    def _is_unresponsive(self, machine: Machine) -> bool:
+        return machine.asked_at is not None and self._outbox.now - machine.asked_at > ANSWER_WAIT_S
 
     def _assess(self, ticket: Ticket) -> None:
         live, lacking = self._membership.infos(), None
@@ -143,7 +155,8 @@ class GangQueue:
                 continue
             if self._places_kept and not ticket.restarting:
                 return
-            if ticket.slots <= table.firm and (machines := _spread(ticket, table.machines.values())):
+            responsive = itertools.filterfalse(self._is_unresponsive, table.machines.values())
+            if ticket.slots <= table.firm and (machines := _spread(ticket, responsive)):
                 if ticket.restarting or not self._is_batch_turn():
                     self._reserve(ticket, machines)
                 return
@@ -169,6 +182,8 @@ class GangQueue:
             self._pools.drop_claims(machine)
             self._table.take(machine, count * ticket.slots_per_worker, firm=True)
             self._pools.make_room(machine, GANG_GRACE_S)
+            # A driver often learns of a node's death first. Its gang must not be put back there.
+            self._table.ask_for_sign_of_life(machine, self._outbox.now)
             self._uncleared.append(machine)
 
     def _release(self) -> None:
@@ -191,14 +206,14 @@ def misfit(workers: int, slots_per_worker: int, nodes: list[NodeInfo]) -> str | 
 
 
 def _spread(ticket: Ticket, machines: Iterable[Machine]) -> list[Machine]:
-    """A machine for each rank, dealt evenly, or none at all. Pairs to avoid are a last resort."""
+    """A machine for each rank, dealt evenly, or none at all. Nodes to avoid are a last resort."""
     roomy = sorted(
         (m for m in machines if m.firm >= ticket.slots_per_worker), key=lambda m: (-m.firm, -m.free)
     )
     # A node with a broken link tends to appear in many pairs, so it is the one to leave out.
-    blame = Counter(node for pair in ticket.avoid_pairs for node in pair)
-    shunned: set[str] = set()
-    for pair in ticket.avoid_pairs:
+    blame = Counter(node for pair in ticket.request.avoid_pairs for node in pair)
+    shunned = set(ticket.request.avoid)
+    for pair in ticket.request.avoid_pairs:
         if pair[0] != pair[1] and shunned.isdisjoint(pair):
             shunned.add(max(pair, key=lambda node: blame[node]))
     for candidates in [machine for machine in roomy if machine.info.id not in shunned], roomy:

@@ -119,6 +119,7 @@ class Jobs:
         self._by_peer[call.peer] = job
         if request.is_driver:
             job.driver = call.peer
+            schema.confirm_term(self._outbox, self._cluster)
         self._outbox.reply(call, self._membership.infos())
 
     def detach(self, peer: int) -> None:
@@ -151,10 +152,12 @@ class Jobs:
                 raise Error(f"a job may keep {MAX_VALUES:,} named values of {MAX_VALUE_BYTES:,} bytes each")
             job.values[id] = ValueRecord(id, job.record.id, request.value)
             schema.save(self._outbox, job.values[id])
+        schema.confirm_term(self._outbox, self._cluster)
         self._outbox.reply(call, old and old.value)
 
     def get_value(self, caller: Caller, key: str) -> bytes | None:
         record = self.current(caller).values.get(_value_id(caller, key))
+        schema.confirm_term(self._outbox, self._cluster)
         return record.value if record else None
 
     def note_checkpoint(self, job: Job) -> None:

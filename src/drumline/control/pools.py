@@ -123,7 +123,7 @@ class Pools:
         """Whether the machine's leases and its gang's reservation fit side by side."""
         return machine.free + sum(pool.want.slots for pool in self._claims.get(machine, ())) >= 0
 
-    def make_room(self, machine: Machine, grace_s: float | None = None) -> None:
+    def make_room(self, machine: Machine, grace_s: float) -> None:
         """Revoke batch leases, the newest first, until the machine is no longer overdrawn."""
         if machine.free >= 0:
             return
@@ -225,9 +225,8 @@ class Pools:
             if machine in tried or not self._suits(pool, machine):
                 continue
             tried.add(machine)
-            ending = sum(held.occupied for held in machine.leases.values() if held.take_at is not None)
-            short = pool.want.slots - machine.free - ending
-            chosen = []
+            chosen = [held for held in machine.leases.values() if held.take_at is not None]
+            short = pool.want.slots - machine.free - sum(held.occupied for held in chosen)
             for held in [victim, *(held for held in machine.leases.values() if held is not victim)]:
                 owner = self._pool_of(held) if held.lease.kind == "batch" else pool
                 if short > 0 and owner is not pool and held.lease.id in owner.revocable:

@@ -92,13 +92,13 @@ class Runs:
         return gang
 
     def reply_run(self, call: Call, gang: Gang) -> None:
-        self._confirm_term()
+        schema.confirm_term(self._outbox, self._cluster)
         record = gang.record
         run = Run(record.id, record.name, record.state, record.generations, None, record.error)
         self._reply_with_saved(call, gang, lambda saved: replace(run, saved=saved))
 
     def reply_checkpoint(self, call: Call, name: str) -> None:
-        self._confirm_term()
+        schema.confirm_term(self._outbox, self._cluster)
         self._reply_with_saved(call, self.find(name), lambda saved: saved)
 
     def find(self, name: str) -> Gang | None:
@@ -143,7 +143,7 @@ class Runs:
             return self._reply_placement(gang, [call])
         if not (ticket := self._queue.tickets.get(record.id)):
             shape = record.workers, record.slots_per_worker, record.generations > 0
-            ticket = Ticket(record.id, *shape, self._outbox.now, request.queue_timeout_s, request.avoid_pairs)
+            ticket = Ticket(record.id, *shape, self._outbox.now, request)
             if reason := ticket.misfit(self._membership.could_return()):
                 raise GangRefusedError(reason)
             self._queue.add(ticket)
@@ -296,10 +296,6 @@ class Runs:
             self._outbox.at_once(Reply(call, build(saved)))
 
         self._outbox.when_durable(reply)
-
-    def _confirm_term(self) -> None:
-        """Only a write proves that no other controller leads by now, with newer records."""
-        schema.save(self._outbox, self._cluster)
 
     def _record_commit(self, gang: Gang, request: Commit) -> None:
         record, bundle = gang.record, request.bundle

@@ -99,6 +99,11 @@ def save(outbox: Outbox, record: Record) -> None:
     outbox.store(f"{record.folder}/{record.id}", msgspec.msgpack.encode((FORMAT_VERSION, record)))
 
 
+def confirm_term(outbox: Outbox, cluster: ClusterRecord) -> None:
+    """Hold back the next answers behind a write, the only proof that no successor has newer records."""
+    save(outbox, cluster)
+
+
 def delete(outbox: Outbox, record: Record) -> None:
     outbox.store(f"{record.folder}/{record.id}", None)
 

@@ -13,6 +13,7 @@ class Machine:
     info: NodeInfo
     free: int  # Less what is promised. Negative until revoked leases have ended.
     firm: int  # What would be free if all batch work were revoked and all lent slots taken back.
+    asked_at: float | None = None  # Since when it owes a sign of life.
     leases: "dict[str, Held]" = field(default_factory=dict)
 
 
@@ -39,6 +40,7 @@ class SlotTable:
         self.firm = 0  # Over all machines.
         self.gang_slots = 0
         self.outdated: dict[str, None] = {}  # Nodes whose orders must be sent again.
+        self.to_ask: set[str] = set()  # Those among them that must answer.
         self.on_room: Callable[[Machine], None] = lambda machine: None
         self._by_free: dict[int, OrderedDict[str, Machine]] = {}
         self._lease_prefix = lease_prefix
@@ -55,6 +57,12 @@ class SlotTable:
         del self.machines[machine.info.id]
         self.firm -= machine.firm
         self._unfile(machine)
+
+    def ask_for_sign_of_life(self, machine: Machine, now: float) -> None:
+        if machine.asked_at is None:
+            machine.asked_at = now
+            self.outdated[machine.info.id] = None
+            self.to_ask.add(machine.info.id)
 
     def roomiest(self, at_least: int) -> Iterator[Machine]:
         """Machines with the most free slots first, and among equals the one least recently changed."""

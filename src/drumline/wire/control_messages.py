@@ -154,7 +154,7 @@ class GetValue(Request[bytes | None]):
 # Runs.
 
 # A job's next attempt reads the files that its checkpoint pinned, so only a resume compares this term.
-FILES_TERM = "files"
+FILES_TERM = "data with its files"
 
 
 class Saved(Struct, frozen=True):
@@ -202,6 +202,7 @@ class AdmitGang(Request[Placement]):
     after: int  # Generations up to this one are aborted first; -1 at the start.
     queue_timeout_s: float | None
     avoid_pairs: list[tuple[str, str]] = []  # Nodes that could not talk to each other.
+    avoid: list[str] = []  # Nodes that the driver cannot reach. Both are used only as a last resort.
 
 
 class AbortGeneration(Request[None]):

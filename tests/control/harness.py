@@ -1,0 +1,208 @@
+"""Drives the controller's state machine by hand, with nodes that obey at once."""
+
+import itertools
+from collections import defaultdict, deque
+
+from msgspec.structs import replace
+
+from drumline.control.controller import TICK_S, Controller
+from drumline.control.effects import (
+    Answered,
+    Call,
+    Disconnected,
+    Notify,
+    Order,
+    Received,
+    Refuse,
+    Reply,
+    Ticked,
+    Write,
+    Written,
+)
+from drumline.wire import control_messages as messages
+from drumline.wire.node_messages import Assign, PruneBundles
+from drumline.wire.nouns import Bundle, NodeInfo
+from drumline.wire.status_messages import GetStatus
+
+
+class FakeNode:
+    def __init__(self, info):
+        self.info, self.peer = info, None
+        self.leases, self.drivers, self.copies = [], [], {}
+        self.cluster, self.term, self.is_silent = None, 0, False
+
+
+class Answer:
+    def __init__(self):
+        self.effect = None
+
+    @property
+    def done(self):
+        return self.effect is not None
+
+    def result(self):
+        assert self.done, "the controller has not answered"
+        if isinstance(self.effect, Refuse):
+            raise self.effect.error
+        return self.effect.value
+
+
+class Program:
+    def __init__(self, bench, name):
+        self.bench, self.peer = bench, next(bench.numbers)
+        self.caller = self.call(messages.OpenJob(name, name, {}))
+        self.call(messages.Attach(self.caller, True))
+        self._runs = itertools.count()
+
+    def reconnect(self):
+        self.peer = next(self.bench.numbers)
+        return self.send(messages.Attach(self.caller, True))
+
+    def send(self, request):
+        return self.bench.send(request, self.peer)
+
+    def call(self, request):
+        return self.send(request).result()
+
+    def want(self, count, pool="p", kind="batch", slots=1):
+        self.call(messages.WantLeases(self.caller, pool, kind, slots, count))
+
+    def pool(self, name="p"):
+        return self.bench.pools.get((self.peer, name), messages.LeasesChanged(name, [], []))
+
+    def give_back_revoked(self, pool="p"):
+        for lease in self.pool(pool).leases:
+            if lease.id in self.pool(pool).revoked:
+                self.bench.end_lease(lease)
+
+    def open_run(self, workers, name=None, resume=False, terms=None):
+        return self.call(
+            messages.OpenRun(self.caller, next(self._runs), name, workers, 1, terms or {}, resume)
+        )
+
+    def admit(self, run, after=-1, timeout_s=None, avoid=()):
+        return self.send(messages.AdmitGang(self.caller, run.id, after, timeout_s, list(avoid)))
+
+    def commit(self, run, step, generation=0, final=False, holders=None):
+        bundle = Bundle(run.id, generation, step, final, "root")
+        holders = holders or [id for id, node in self.bench.nodes.items() if node.peer][:2]
+        for id in holders:
+            self.bench.nodes[id].copies[bundle] = None
+        return self.send(messages.Commit(self.caller, bundle, holders))
+
+
+class Bench:
+    def __init__(self, nodes=4, slots=2, hosts=None):
+        self.numbers = itertools.count(1)
+        self.records, self.term, self.revision = {}, 0, 0
+        self.ticks = 0
+        self.disk_is_stuck = False
+        self.pools, self.notices = {}, defaultdict(list)
+        self._answers, self._by_peer = {}, {}
+        self._start()
+        infos = (NodeInfo(f"n{i}", 0, "", "", f"h{i % (hosts or 1)}", slots, 0) for i in range(nodes))
+        self.nodes = {info.id: FakeNode(info) for info in infos}
+        for id in self.nodes:
+            self.register(id)
+
+    def program(self):
+        return Program(self, f"program{next(self.numbers)}")
+
+    def restart_controller(self, records=None, reporting=None):
+        self.records = dict(self.records if records is None else records)
+        self._start()
+        for node in self.nodes.values():
+            node.peer = None
+        for id in self.nodes if reporting is None else reporting:
+            self.register(id)
+
+    def register(self, id):
+        node = self.nodes[id]
+        peer = next(self.numbers)
+        self._by_peer[peer] = node
+        leader = self.send(messages.FindLeader(), peer).result()
+        node.cluster, node.term = node.cluster or leader.cluster, max(node.term, leader.term)
+        copies = [messages.Copy(*copy) for copy in node.copies.items()]
+        drivers = [order.caller for order in node.drivers]
+        report = messages.Register(
+            node.info, 0, "", {}, node.cluster, node.term, node.leases, drivers, copies
+        )
+        if isinstance((answer := self.send(report, peer)).effect, Reply):
+            node.info, node.peer = replace(node.info, incarnation=answer.result()), peer
+        return answer
+
+    def kill(self, id):
+        node = self.nodes[id]
+        peer, node.peer, node.leases, node.drivers = node.peer, None, [], []
+        node.info = replace(node.info, incarnation=0)
+        self.feed(Disconnected(peer))
+
+    def end_lease(self, lease):
+        self.send(messages.LeaseEnded(lease.id), self.nodes[lease.node].peer)
+
+    def wait(self, seconds):
+        for _ in range(round(seconds / TICK_S)):
+            self.ticks += 1
+            self.feed(Ticked(TICK_S))
+            for node in self.nodes.values() if self.ticks % 5 == 0 else ():
+                if node.peer and not node.is_silent:
+                    self.feed(Received(Call(node.peer, 0), messages.Heartbeat(0, 0)))
+
+    def status(self):
+        return self.send(GetStatus()).result()
+
+    def send(self, request, peer=0):
+        call = Call(peer, next(self.numbers))
+        answer = self._answers[call] = Answer()
+        self.feed(Received(call, request))
+        return answer
+
+    def feed(self, event):
+        events = deque([event])
+        while events:
+            for effect in self.machine.handle(events.popleft()):
+                events += self._perform(effect)
+
+    def unstick_disk(self):
+        self.disk_is_stuck = False
+        for event in self._perform(self._stuck_write):
+            self.feed(event)
+
+    def _start(self):
+        self.term += 1
+        self.machine = Controller(
+            self.term, self.revision, self.records, True, f"{self.term}nonce", lambda: 0
+        )
+        self.feed(Ticked(0))
+
+    def _perform(self, effect):
+        match effect:
+            case Write() if self.disk_is_stuck:
+                self._stuck_write = effect
+            case Write(changes):
+                for key, value in changes.items():
+                    self.records[key] = value
+                    if value is None:
+                        del self.records[key]
+                self.revision += 1
+                return [Written(self.revision)]
+            case Reply(call) | Refuse(call) if call.id:
+                self._answers.pop(call).effect = effect
+            case Order(peer, Assign() as order):
+                self._perform(Notify(peer, order))
+                return [] if self._by_peer[peer].is_silent else [Answered(peer, order, True)]
+            case Order(peer, order):
+                self._by_peer[peer].copies[order.bundle] = order.revision
+                return [Answered(peer, order, True)]
+            case Notify(peer, Assign() as order):
+                self._by_peer[peer].leases, self._by_peer[peer].drivers = order.leases, order.drivers
+            case Notify(peer, PruneBundles(_, owner, keep, ended)):
+                copies = self._by_peer[peer].copies
+                for bundle in [bundle for bundle in copies if bundle.owner == owner and bundle != keep]:
+                    if ended or not keep or bundle.order < keep.order:
+                        del copies[bundle]
+            case Notify(peer, messages.LeasesChanged() as notice):
+                self.pools[peer, notice.pool] = notice
+            case Notify(peer, notice):
+                self.notices[peer].append(notice)
+        return []

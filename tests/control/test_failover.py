@@ -1,0 +1,201 @@
+"""Silence, new leaders, old disks and submitted drivers."""
+
+import msgspec
+import pytest
+
+from drumline.control.effects import Ticked
+from drumline.control.records import RecordsError
+from drumline.errors import ClusterUnavailableError
+from drumline.wire import control_messages as messages
+from drumline.wire.frames import FencedError
+from drumline.wire.nouns import Bundle, Caller, Program
+from tests.control.harness import Bench
+
+
+def dead(bench):
+    return [node.id for node in bench.status().nodes if node.state == "dead"]
+
+
+def train(bench, workers=4):
+    program = bench.program()
+    run = program.open_run(workers, "nightly")
+    return program, run, program.admit(run).result()
+
+
+def submit(bench):
+    bundle = Bundle("key", 0, 0, True, "zip")
+    for id in "n0", "n1":
+        bench.nodes[id].copies[bundle] = None
+    job = bench.send(messages.Submit(Program(bundle, "job.py", [], "/"), ["n0", "n1"])).result()
+    bench.wait(0.2)
+    return job
+
+
+def drivers(bench):
+    return [(id, order.caller.attempt) for id, node in bench.nodes.items() for order in node.drivers]
+
+
+def test_silence_takes_two_seconds_and_the_node_rejoins_as_a_new_incarnation():
+    bench = Bench()
+    bench.nodes["n1"].is_silent = True
+    bench.wait(1.9)
+    assert dead(bench) == []
+    bench.wait(0.3)
+    assert dead(bench) == ["n1"]
+    with pytest.raises(FencedError):
+        bench.send(messages.Heartbeat(0, 0), bench.nodes["n1"].peer).result()
+    assert bench.register("n1").result() == 2
+
+
+def test_the_leaders_own_pause_is_not_silence():
+    bench = Bench()
+    bench.feed(Ticked(600))
+    bench.wait(1)
+    assert dead(bench) == []
+
+
+def test_a_slow_write_does_not_count_against_a_joining_node():
+    bench = Bench()
+    bench.kill("n1")
+    bench.disk_is_stuck = True
+    answer = bench.register("n1")
+    bench.wait(5)
+    bench.unstick_disk()
+    assert answer.result() == 2
+    assert dead(bench) == []
+
+
+def test_a_crowded_host_gets_longer_and_separate_hosts_do_not():
+    for hosts, expected in (1, []), (1000, ["n1"]):
+        bench = Bench(nodes=1000, slots=1, hosts=hosts)
+        bench.nodes["n1"].is_silent = True
+        bench.wait(8)
+        assert dead(bench) == expected
+
+
+def test_a_new_leader_leaves_a_running_gang_and_its_lent_slots_alone():
+    bench = Bench()
+    program, run, placement = train(bench, workers=8)
+    lend = messages.Lend(program.caller, [lease.id for lease in placement.leases], True)
+    program.call(lend)
+    program.want(3)
+    before = [node.leases for node in bench.nodes.values()]
+    bench.restart_controller(reporting=["n0", "n1"])
+    attached = program.reconnect()
+    assert not attached.done
+    bench.register("n2"), bench.register("n3")
+    program.want(3)
+    program.call(lend)
+    bench.wait(30)
+    assert [node.leases for node in bench.nodes.values()] == before
+    assert bench.notices[program.peer] == []
+    program.commit(run, 1).result()
+
+
+def test_a_gang_that_lost_a_member_meanwhile_is_aborted():
+    bench = Bench()
+    program, run, _ = train(bench)
+    bench.restart_controller(reporting=["n0", "n1", "n2"])
+    program.reconnect()
+    bench.wait(3.5)
+    assert [(notice.run, notice.generation) for notice in bench.notices[program.peer]] == [(run.id, 0)]
+    assert not any(node.leases for node in bench.nodes.values() if node.peer)
+
+
+def test_a_program_that_went_meanwhile_frees_its_slots_and_its_name():
+    bench = Bench()
+    program, run, _ = train(bench)
+    program.commit(run, 3).result()
+    bench.restart_controller()
+    successor = bench.program()
+    resuming = successor.send(messages.OpenRun(successor.caller, 0, "nightly", 4, 1, {}, True))
+    bench.wait(10.3)
+    assert resuming.result().saved.bundle.step == 3
+    assert not any(node.leases for node in bench.nodes.values())
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_stale_disk_is_found_out_and_stays_so(disk):
+    bench = Bench()
+    program, run, _ = train(bench)
+    program.commit(run, 1).result()
+    old = dict(bench.records) if disk == "old" else {}
+    program.commit(run, 2).result()
+    copies = [dict(node.copies) for node in bench.nodes.values()]
+    bench.revision += 1000  # Revisions alone would miss it.
+    for records, reporting in (old, None), (None, []):
+        bench.restart_controller(records, reporting)
+        bench.wait(5)
+        with pytest.raises(ClusterUnavailableError, match="disk is old or was emptied"):
+            bench.send(messages.FindCheckpoint("nightly")).result()
+    assert [node.copies for node in bench.nodes.values()] == copies
+
+
+def test_a_lone_controller_waits_for_all_nodes_but_one_even_across_restarts():
+    bench = Bench()
+    program, run, _ = train(bench)
+    program.commit(run, 1).result()
+    for _ in range(2):
+        bench.restart_controller(reporting=["n2", "n3"])
+        bench.wait(5)
+    asking = bench.send(messages.FindCheckpoint("nightly"))
+    bench.wait(1)
+    assert not asking.done
+    assert "n0, n1" in bench.status().jobs[0].waiting_for
+    bench.send(messages.RemoveNode("n0")).result()
+    assert asking.result().bundle.step == 1
+
+
+def test_an_unknown_record_format_is_refused():
+    bench = Bench()
+    with pytest.raises(RecordsError, match="job/j1 has format 2"):
+        bench.restart_controller(bench.records | {"job/j1": msgspec.msgpack.encode((2, {}))})
+
+
+def test_a_submitted_job_moves_when_its_node_dies_and_the_old_attempt_is_fenced():
+    bench = Bench()
+    job = submit(bench)
+    ((first, attempt),) = drivers(bench)
+    bench.kill(first)
+    bench.wait(0.2)
+    ((second, next_attempt),) = drivers(bench)
+    assert (attempt, next_attempt, bench.status().jobs[0].attempt_nodes) == (0, 1, [first, second])
+    with pytest.raises(FencedError, match="started again"):
+        bench.send(messages.Attach(Caller(job, 0), True)).result()
+
+
+def test_a_submitted_job_continues_after_power_loss_everywhere():
+    bench = Bench()
+    submit(bench)
+    records = dict(bench.records)
+    for id in bench.nodes:
+        bench.kill(id)
+    bench.restart_controller(records, reporting=[])
+    bench.wait(60)
+    for id in bench.nodes:
+        bench.register(id)
+    bench.wait(0.2)
+    assert [attempt for _, attempt in drivers(bench)] == [1]
+
+
+def test_a_submitted_driver_may_finish_while_no_controller_leads():
+    bench = Bench()
+    job = submit(bench)
+    ((node, _),) = drivers(bench)
+    bench.restart_controller()
+    bench.send(messages.DriverEnded(Caller(job, 0), 0), bench.nodes[node].peer).result()
+    bench.wait(0.2)
+    (status,) = bench.status().jobs
+    assert (status.state, status.attempt, status.exit_code) == ("finished", 0, 0)
+    assert drivers(bench) == []
+    assert not any(node.copies for node in bench.nodes.values())
+
+
+def test_a_driver_that_is_always_killed_fails_its_job():
+    bench = Bench()
+    job = submit(bench)
+    while running := drivers(bench):
+        ((node, attempt),) = running
+        bench.send(messages.DriverEnded(Caller(job, attempt), None), bench.nodes[node].peer).result()
+        bench.wait(0.2)
+    assert "10 restarts with no progress" in bench.status().jobs[0].error

@@ -1,0 +1,161 @@
+"""Commits, generations, copies and resuming."""
+
+import itertools
+
+import pytest
+
+from drumline.control.history import POINTS_KEPT, MetricHistory
+from drumline.control.jobs import ENDED_JOBS_KEPT
+from drumline.errors import Error, GangRefusedError, ResumeError
+from drumline.wire import control_messages as messages
+from drumline.wire.frames import FencedError
+from drumline.wire.status_messages import GetEvents
+from tests.control.harness import Bench
+
+
+def start(bench, name="nightly", workers=2, **options):
+    program = bench.program()
+    run = program.open_run(workers, name, **options)
+    program.admit(run).result()
+    return program, run
+
+
+def steps_on_disk(bench):
+    return sorted(bundle.step for node in bench.nodes.values() if node.peer for bundle in node.copies)
+
+
+def test_nothing_is_acknowledged_or_noted_before_the_write():
+    bench = Bench()
+    program, run = start(bench)
+    bench.disk_is_stuck = True
+    answer = program.commit(run, 5)
+    bench.wait(1)
+    assert not answer.done
+    assert [revision for node in bench.nodes.values() for revision in node.copies.values()] == [None, None]
+    bench.unstick_disk()
+    answer.result()
+
+
+def test_a_generation_is_not_sent_to_nodes_before_the_write():
+    bench = Bench()
+    program = bench.program()
+    run = program.open_run(4)
+    bench.disk_is_stuck = True
+    answer = program.admit(run)
+    program.want(4)
+    assert {lease.kind for node in bench.nodes.values() for lease in node.leases} == {"batch"}
+    bench.unstick_disk()
+    assert [lease in bench.nodes[lease.node].leases for lease in answer.result().leases] == [True] * 4
+
+
+def test_copies_are_brought_to_three_and_older_ones_pruned():
+    bench = Bench(nodes=5)
+    program, run = start(bench)
+    for step in 1, 2, 3:
+        program.commit(run, step).result()
+        bench.wait(0.3)
+        assert steps_on_disk(bench) == [step] * 3
+    bench.kill(bench.status().gangs[0].saved_on[0])
+    bench.wait(0.3)
+    assert steps_on_disk(bench) == [3] * 3
+
+
+def test_copies_must_be_on_two_hosts_where_there_are_two():
+    program, run = start(Bench(nodes=4, hosts=2))
+    program.commit(run, 1, holders=["n0", "n1"]).result()
+    with pytest.raises(FencedError):
+        program.commit(run, 2, holders=["n0", "n2"]).result()
+
+
+def test_a_zombies_commit_is_refused():
+    bench = Bench()
+    program, run = start(bench)
+    program.commit(run, 5).result()
+    assert program.admit(run, after=0).result().saved.bundle.step == 5
+    with pytest.raises(FencedError, match="generation 0"):
+        program.commit(run, 9).result()
+    with pytest.raises(Error, match="step 5 is saved"):
+        program.commit(run, 4, generation=1).result()
+
+
+def test_a_cluster_of_one_node_saves_one_copy():
+    bench = Bench(nodes=1)
+    program, run = start(bench)
+    program.commit(run, 1).result()
+    assert bench.status().gangs[0].saved_on == ["n0"]
+
+
+def test_the_survivor_of_two_nodes_does_not_pass_one_copy_off_as_saved():
+    bench = Bench(nodes=2)
+    program, run = start(bench, workers=1)
+    program.commit(run, 1).result()
+    bench.kill("n1")
+    with pytest.raises(FencedError):
+        program.commit(run, 2).result()
+    waiting = program.admit(run, after=0)
+    bench.wait(301)
+    with pytest.raises(GangRefusedError, match="a checkpoint needs two machines"):
+        waiting.result()
+    saved = bench.send(messages.FindCheckpoint("nightly")).result()
+    assert (saved.bundle.step, saved.bundle in bench.nodes["n0"].copies) == (1, True)
+
+
+def test_resuming():
+    bench = Bench()
+    with pytest.raises(ResumeError, match="no saved checkpoint"):
+        start(bench, resume=True)
+    program, run = start(bench, terms={"seed": "0"})
+    program.commit(run, 7).result()
+    with pytest.raises(ResumeError, match="still running"):
+        start(bench, resume=True, terms={"seed": "0"})
+    program.call(messages.CloseJob(program.caller, "failed"))
+    with pytest.raises(ResumeError, match="seed was 0 and is now 1"):
+        start(bench, resume=True, terms={"seed": "1"})
+    _, resumed = start(bench, resume=True, terms={"seed": "0"})
+    assert resumed.saved.bundle.step == 7
+    with pytest.raises(Error, match="still going"):
+        bench.send(messages.DeleteCheckpoint(run.id)).result()
+
+
+def test_resume_does_not_reach_back_past_the_newest_run():
+    bench = Bench()
+    program, run = start(bench)
+    program.commit(run, 7, final=True).result()
+    program, run = start(bench)
+    program.call(messages.FailRun(program.caller, run.id, "a bug"))
+    with pytest.raises(ResumeError, match="before it saved"):
+        start(bench, resume=True)
+
+
+def test_records_stay_bounded_and_a_last_checkpoint_stays_until_deleted():
+    bench = Bench()
+    program, run = start(bench)
+    program.commit(run, 7, final=True).result()
+    program.call(messages.CloseJob(program.caller, "finished"))
+    sizes = []
+    for _ in range(2):
+        for _ in range(2 * ENDED_JOBS_KEPT):
+            program, _ = start(bench, "other")
+            program.call(messages.SetValue(program.caller, "key", b"value"))
+            program.call(messages.CloseJob(program.caller, "failed"))
+        sizes.append(len(bench.records))
+    assert sizes[0] == sizes[1]
+    bench.kill("n0")
+    bench.restart_controller(reporting=["n1", "n2", "n3"])
+    assert "checkpoint saved" in {event.kind for event in bench.send(GetEvents()).result()}
+    assert bench.send(messages.FindCheckpoint("nightly")).result().bundle.step == 7
+    bench.send(messages.DeleteCheckpoint(run.id)).result()
+    bench.register("n0")
+    assert bench.send(messages.FindCheckpoint("nightly")).result() is None
+    assert steps_on_disk(bench) == []
+
+
+def test_metric_history_spans_the_run_in_bounded_room():
+    history = MetricHistory()
+    for step in [*range(20_000), *range(19_000, 19_500)]:
+        history.add(step, {"loss": 1.0})
+    steps = [step for step, _ in history.points["loss"]]
+    assert steps == sorted(set(steps))
+    assert (steps[0], steps[-1]) == (0, 19_499)
+    assert POINTS_KEPT / 3 < len(steps) <= POINTS_KEPT
+    assert max(b - a for a, b in itertools.pairwise(steps)) < 400
