@@ -5,7 +5,7 @@ import pytest
 
 from drumline.control.effects import Ticked
 from drumline.control.records import RecordsError
-from drumline.errors import ClusterUnavailableError
+from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire import control_messages as messages
 from drumline.wire.frames import FencedError
 from drumline.wire.nouns import Bundle, Caller, Program
@@ -144,6 +144,39 @@ def test_a_lone_controller_waits_for_all_nodes_but_one_even_across_restarts():
     assert "n0, n1" in bench.status().jobs[0].waiting_for
     bench.send(messages.RemoveNode("n0")).result()
     assert asking.result().bundle.step == 1
+
+
+def test_a_node_of_another_cluster_does_not_stop_one_that_is_in_use():
+    bench = Bench()
+    program, run, _ = train(bench, workers=1)
+    bench.kill("n3")
+    bench.nodes["n3"].cluster = "another"
+    with pytest.raises(ClusterUnavailableError, match="belongs to another cluster"):
+        bench.register("n3").result()
+    program.commit(run, 1).result()
+
+
+def test_a_disk_copied_while_the_cluster_was_down_is_not_trusted_before_nodes_report():
+    bench = Bench()
+    program, run, _ = train(bench)
+    program.commit(run, 1).result()
+    for id in bench.nodes:
+        bench.kill(id)
+    old = dict(bench.records)
+    for id in bench.nodes:
+        bench.register(id)
+    program.commit(run, 2, generation=program.admit(run, after=0).result().generation).result()
+    bench.restart_controller(old, reporting=[])
+    asking = bench.send(messages.FindCheckpoint("nightly"))
+    bench.wait(1)
+    bench.register("n0")
+    with pytest.raises(ClusterUnavailableError, match="disk is old"):
+        asking.result()
+
+
+def test_a_request_too_large_to_record_is_refused():
+    with pytest.raises(Error, match="at most 262,144 bytes"):
+        Bench().program().open_run(1, name="x" * 2**20)
 
 
 def test_an_unknown_record_format_is_refused():

@@ -15,7 +15,7 @@ from drumline.control.effects import (
     Write,
     Written,
 )
-from drumline.wire.control_messages import FindLeader, NotLeaderError
+from drumline.wire.control_messages import FindLeader, NotLeaderError, Submit
 from drumline.wire.node_messages import Assign
 from tests.simulation.world import Link, Process
 
@@ -125,7 +125,9 @@ class Client(Process):
             link.cut()
         elif call := self._calls.pop(effect.call.id, None):
             request, task, once = call
-            if type(request) in self.repeats and self.world.random.random() < 0.1:
+            # A refused `Submit` is followed by one with a new key, so its repeat would be a second job.
+            may_repeat = type(request) in self.repeats and (kind is Reply or type(request) is not Submit)
+            if may_repeat and self.world.random.random() < 0.1:
                 self.after(self.world.random.random(), self.notify, request)
             self._step(task, once, effect.value if kind is Reply else effect.error)
 

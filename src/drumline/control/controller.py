@@ -28,7 +28,7 @@ from drumline.control.membership import Member, Membership
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs, is_run_id
 from drumline.control.schema import ClusterRecord, EventRecord, JobRecord, NodeRecord, RunRecord, ValueRecord
-from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService
+from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
 from drumline.control.slots import Held, Machine
 from drumline.control.staleness import newer_knowledge
 from drumline.control.status import StatusBoard
@@ -117,8 +117,9 @@ class Controller:
             case Answered(peer, NoteCommit() | CopyBundle() as order, succeeded):
                 if member := self._membership.by_peer.get(peer):
                     self._copies.answered(member, order, succeeded)
-            case Answered(peer, Assign()) if peer in self._membership.by_peer:
-                self._allocator.table.machines[self._membership.by_peer[peer].info.id].asked_at = None
+            case Answered(peer, Assign()):
+                if (member := self._membership.by_peer.get(peer)) and member.is_ready:
+                    self._allocator.table.machines[member.info.id].asked_at = None
             case Disconnected(peer):
                 self._disconnect(peer)
             case Ticked(elapsed_s):
@@ -151,6 +152,7 @@ class Controller:
                 self._register(call, request)
             elif handler := self._program_handlers.get(type(request)):
                 self._check_ready(request)
+                check_size(request)
                 handler(call, request)
             elif type(request) not in self._node_handlers and not isinstance(request, messages.Heartbeat):
                 raise Error(f"a controller does not serve {type(request).__name__}")
@@ -180,7 +182,7 @@ class Controller:
     def _awaited(self) -> str | None:
         if self._is_current:
             return None
-        nodes = ", ".join(sorted(self._membership.unheard)[:10])
+        nodes = ", ".join(sorted(self._membership.awaited)[:10])
         return f"all but one of the nodes {nodes} to return or be removed: they may know of newer checkpoints"
 
     def _retry_waiting(self) -> None:
@@ -206,6 +208,9 @@ class Controller:
         self._outbox.when_durable(lambda: self._take_stock(member, request, is_continuing))
 
     def _check_records(self, report: Register) -> None:
+        is_in_use = self._cluster.jobs and self._membership.records
+        if is_in_use and report.cluster not in (None, self._cluster.id):  # A stray must not stop a cluster.
+            raise ClusterUnavailableError(f"the folder of node {report.node.id} belongs to another cluster")
         parts = self._cluster, self._membership, self._jobs, self._runs
         proof = newer_knowledge(report, self._outbox.revision, *parts)
         if not proof and report.highest_term > self._term:

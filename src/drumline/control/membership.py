@@ -44,11 +44,13 @@ class Membership:
         # Believed alive by the last leader, and still in time to report to this one.
         self.expected = {record.id: record for record in records if record.state == "alive"}
         self.unheard = {record.id for record in records if record.state == "unheard"}
+        # A disk that was copied while the cluster was down believes all nodes dead. They get a short wait.
+        self._absent = {record.id for record in records if record.state == "dead" and lone}
         self._removed = {record.id for record in records if record.state == "removed"}
         self._by_last_heard: OrderedDict[str, Member] = OrderedDict()
         self._rotation: OrderedDict[str, Member] = OrderedDict()
         self._longest_gap_s = 0.0
-        self._report_wait_s = REPORT_WAIT_S + SILENCE_PER_NEIGHBOUR_S * len(self.expected)
+        self._report_wait_s = REPORT_WAIT_S + SILENCE_PER_NEIGHBOUR_S * len(records)
         self._report_by = self._report_wait_s
 
     @property
@@ -59,7 +61,11 @@ class Membership:
     @property
     def complete(self) -> bool:
         """Whether any saved checkpoint that the records lack would have been reported by now."""
-        return not self.expected and len(self.unheard) < self.copies_required
+        return not self.expected and len(self.awaited) < self.copies_required
+
+    @property
+    def awaited(self) -> set[str]:
+        return self.unheard | self._absent if self._outbox.now <= self._report_by else self.unheard
 
     def infos(self) -> list[NodeInfo]:
         return [member.info for member in self.live.values()]
@@ -97,7 +103,10 @@ class Membership:
         self.live[info.id] = self.by_peer[peer] = member
         self._rotation[info.id] = member
         self.hosts[info.host] += 1
-        if self.expected:  # While reports keep coming, the rest are probably on their way.
+        self._absent.discard(info.id)
+        if (
+            self._outbox.now <= self._report_by
+        ):  # While reports keep coming, the rest are probably on their way.
             self._report_by = min(self._outbox.now + self._report_wait_s, 2 * MAX_SILENCE_S)
         return member
 
@@ -149,6 +158,7 @@ class Membership:
         schema.save(self._outbox, self.records[id])
         self._events.add("node removed", id, "an operator gave up on it")
         self.unheard.discard(id)
+        self._absent.discard(id)
         self._removed.add(id)
 
     def _forget(self, id: str) -> None:

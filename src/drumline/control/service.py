@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Any
 
+import msgspec
+
 from drumline.control.allocator import Allocator
 from drumline.control.effects import Call, Reply
 from drumline.control.history import EventLog
@@ -26,6 +28,14 @@ NEEDS_CURRENT_RECORDS = (
     messages.FindCheckpoint,
     messages.DeleteCheckpoint,
 )
+MAX_RECORDED_BYTES = 256 * 1024
+
+
+def check_size(request: object) -> None:
+    """Refuse a request that would make a record too large to write."""
+    is_recorded = isinstance(request, messages.OpenJob | messages.Submit | messages.OpenRun)
+    if is_recorded and len(msgspec.msgpack.encode(request)) > MAX_RECORDED_BYTES:
+        raise Error(f"a job's or run's name and arguments may take at most {MAX_RECORDED_BYTES:,} bytes")
 
 
 class ProgramService:
@@ -88,8 +98,8 @@ class ProgramService:
 
     def _want_leases(self, call: Call, request: messages.WantLeases) -> None:
         self._jobs.current(request.caller)
-        if request.slots > 1 and not any(
-            record.info.slots >= request.slots for record in self._membership.records.values()
+        if request.slots not in (0, 1) and not any(
+            record.info.slots >= request.slots > 0 for record in self._membership.records.values()
         ):
             raise Error(f"no node of this cluster has {request.slots} slots")
         self._allocator.pools.want(call.peer, request)

@@ -1,0 +1,44 @@
+"""The controller as a real process, with real nodes."""
+
+import pytest
+
+TRAIN = """
+import numpy as np
+import drumline as dl
+
+def fit(gang):
+    count = np.zeros(1)
+    gang.track(count=count)
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(10):
+            count += 1
+
+dl.connect()
+dl.train(fit, dl.range(100), workers=2, name="model")
+"""
+
+
+def test_a_restarted_controller_keeps_its_nodes_and_checkpoints(cluster):
+    cluster.run(TRAIN)
+    before = cluster.status()
+    cluster.kill("c0")
+    cluster.up()
+    after = cluster.status()
+    assert after["gangs"][0]["saved_step"] == before["gangs"][0]["saved_step"] > 0
+    assert len(after["gangs"][0]["saved_on"]) >= 2
+    assert "node died" not in [event["kind"] for event in cluster.json("events")]
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_lone_controller_says_that_its_disk_is_stale(cluster, disk):
+    cluster.run(TRAIN)
+    old = cluster.copy_disk("c0")
+    cluster.run(TRAIN)
+    if disk == "old":
+        cluster.roll_back("c0", old)
+    else:
+        cluster.wipe("c0")
+    assert "disk is old or was emptied" in cluster.cli("up", check=False).stderr
+    loading = cluster.run("import drumline as dl; dl.connect(); dl.load_checkpoint('model')", check=False)
+    assert loading.returncode != 0
+    assert "disk is old or was emptied" in loading.stderr
