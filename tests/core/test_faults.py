@@ -98,6 +98,14 @@ def test_a_lost_put_is_an_error_and_the_program_goes_on(cluster):
     assert dl.get(small) == "small" and dl.get(dl.put(np.ones(LARGE))).sum() == LARGE
 
 
+def test_large_arguments_outlive_every_node(cluster):
+    cluster.pause("n0", "n1", "n2")
+    ref = dl.remote(np.sum).remote(np.ones(LARGE))
+    cluster.wipe("n0", "n1", "n2")
+    cluster.up()
+    assert dl.get(ref, timeout=60) == LARGE
+
+
 def test_a_put_survives_a_pause_of_its_node(cluster):
     ref = dl.put(np.ones(LARGE))
     [node] = cluster.wait_for_status(lambda status: [n["id"] for n in status["nodes"] if n["store_bytes"]])
@@ -129,6 +137,18 @@ def test_work_goes_on_without_a_controller_and_after_its_return(cluster):
     assert dl.get(waiting, timeout=60) == list(range(20))
     assert dl.get(actor.node.remote()) == node
     assert [job["state"] for job in cluster.status()["jobs"]] == ["running"]
+
+
+def test_work_goes_on_under_a_new_leader(make_cluster, monkeypatch):
+    cluster = make_cluster(controllers=3)
+    monkeypatch.setenv("DRUMLINE_DIR", str(cluster.dir))
+    with dl.connect():
+        actor = Resident.options(slots=1).remote()
+        node = dl.get(actor.node.remote())
+        cluster.pause(leader := cluster.leader())
+        assert dl.get([dl.remote(abs).remote(-i) for i in range(20)], timeout=60) == list(range(20))
+        cluster.resume(leader)
+        assert dl.get(actor.node.remote()) == node
 
 
 def test_a_gang_takes_the_slots_of_tasks_and_costs_them_no_retry(cluster, tmp_path):

@@ -77,7 +77,7 @@ def test_num_returns():
         dl.get(identity.options(num_returns=2).remote((1, 2, 3))[1])
 
 
-@pytest.mark.parametrize("length", [0, 10, 1_000_000])
+@pytest.mark.parametrize("length", [0, 10, 100_000, 1_100_000])
 def test_arrays_and_tables_arrive_whole(length):
     array = np.arange(length)
     for passed in (array, dl.put(array), array[::2], np.asfortranarray(array.reshape(2, -1))):
@@ -296,15 +296,15 @@ def test_freed_values_leave_the_stores(connected):
     def stored_bytes(status):
         return sum(node["store_bytes"] + node["spilled_bytes"] for node in status["nodes"])
 
-    big = np.ones(1_000_000)
+    big = np.ones(1_100_000)
     outer = dl.put([dl.put(big)])
     refs = [add.remote(big, identity.remote(dl.put(big))) for _ in range(4)]
-    refs.append(dl.remote(lambda: [dl.put(np.ones(1_000_000))]).remote())
+    refs.append(dl.remote(lambda: [dl.put(np.ones(1_100_000))]).remote())
     dl.get(refs)
     connected.wait_for_status(lambda status: stored_bytes(status) >= 6 * big.nbytes)
     del refs
     connected.wait_for_status(lambda status: big.nbytes <= stored_bytes(status) < 2 * big.nbytes)
-    assert dl.get(dl.get(outer)[0]).sum() == 1_000_000
+    assert dl.get(dl.get(outer)[0]).sum() == 1_100_000
     del outer
     connected.wait_for_status(lambda status: stored_bytes(status) < big.nbytes)
 

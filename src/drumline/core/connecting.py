@@ -15,7 +15,7 @@ from drumline.launch.discovery import find_cluster
 from drumline.launch.private import PrivateCluster
 from drumline.wire.nouns import Caller
 
-_sessions: list[Session] = []  # Innermost last.
+sessions: list[Session] = []  # Innermost last.
 _lock = threading.RLock()
 
 
@@ -29,11 +29,11 @@ def connect(
     always a new private cluster: `nodes` logical nodes, each with `slots` slots and a store of `memory`.
     """
     private = (nodes, slots, memory) != (None, None, None)
-    if _sessions and not private:
-        return _sessions[-1]
     with _lock:
-        if _sessions and not private:
-            return _sessions[-1]
+        if sessions and sessions[-1].thread.failure:  # Its job was ended from outside.
+            sessions[-1].close()
+        if sessions and not private:
+            return sessions[-1]
         if in_worker():
             if private:
                 raise Error("code in a worker cannot start a private cluster")
@@ -45,15 +45,15 @@ def connect(
                 session = Session(endpoint.addresses, endpoint.token.encode(), _submitted_as())
             else:
                 session = _start_private(nodes, slots, memory)
-        _sessions.append(session)
-        session.at_close.callback(_sessions.remove, session)
+        sessions.append(session)
+        session.at_close.callback(sessions.remove, session)
         return session
 
 
 def disconnect() -> None:
     """Close the open session, if there is one. A program that just ends need not call this."""
-    if _sessions and not in_worker():
-        _sessions[-1].close()
+    if sessions and not in_worker():
+        sessions[-1].close()
 
 
 def _submitted_as() -> Caller | None:
@@ -78,9 +78,9 @@ def _watch_exit() -> None:
     watch = ExitWatch()
 
     def close_sessions() -> None:
-        for session in reversed(list(_sessions)):
+        for session in reversed(list(sessions)):
             session.close(final_state(watch.uncaught))
 
     atexit.register(close_sessions)
     # A forked child has no loop thread, and must not end its parent's job.
-    os.register_at_fork(after_in_child=_sessions.clear)
+    os.register_at_fork(after_in_child=sessions.clear)

@@ -57,9 +57,9 @@ REPORT_INTERVAL_S = 0.25
 
 def current_session() -> "Session":
     """Return the open session, connecting as `connect()` would if there is none."""
-    from drumline.core.connecting import connect
+    from drumline.core.connecting import connect, sessions
 
-    return connect()
+    return sessions[-1] if sessions else connect()
 
 
 def final_state(error: BaseException | None) -> JobState:
@@ -219,7 +219,9 @@ class Session:
         if keeper:
             peer = Peer(lambda answer: self.client.on_answer(answer))
             deliver = partial(keeper.take_orders, peer)
-            self.client = Client(self.address, self.caller.job, self.thread, 1, deliver, self.home)
+            self.client = Client(
+                self.address, self.caller.job, self.thread, 1, deliver, self.home, keeper.ledger
+            )
 
     async def _greet(self, connection: Connection, leader: Leader) -> None:
         if self._known_caller is None:

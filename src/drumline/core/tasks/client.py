@@ -12,6 +12,7 @@ from drumline.core.context import WorkerContext
 from drumline.core.home import Home
 from drumline.core.loop_thread import NAP_S, LoopThread
 from drumline.core.tasks import messages as m
+from drumline.core.tasks.ledger import Ledger
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire.rpc import Connection, Routes, connect
 
@@ -37,10 +38,11 @@ class Client:
         thread: LoopThread,
         first_id: int,
         deliver: Callable[[list[m.Order]], None],
-        home: Home | None,
+        home: Home | None = None,
+        ledger: Ledger | None = None,
     ) -> None:
         self.driver, self.job = driver, job
-        self.home = home  # None in a worker, whose store is its node's.
+        self.home, self.ledger = home, ledger  # Only the driver has these.
         self.defined: set[str] = set()
         self._thread, self._deliver = thread, deliver
         self._orders: deque[m.Order] = deque()
@@ -113,7 +115,7 @@ def join_driver(worker: WorkerContext) -> Client:
         connection = await connect(driver, worker.key, routes, timeout_s=None)
         connection.on_close(lambda: thread.fail(ClusterUnavailableError("the job's program has gone")))
         first_id = await connection.call(m.Join(worker.lease))
-        client = Client(driver, worker.caller.job, thread, first_id, partial(_send, connection), None)
+        client = Client(driver, worker.caller.job, thread, first_id, partial(_send, connection))
         routes.add(m.Answer, lambda _, answer: client.on_answer(answer))
         return client
 

@@ -64,6 +64,7 @@ class Ledger:
         self.garbage: list[Stored] = []
         self.unheld: list[int] = []  # Of the refs that stand for no value, such as actors'.
         self.pending: dict[int, Task] = {}
+        self.argument_bytes = 0  # Of the pending tasks.
         self._entries: dict[int, _Entry] = {}
         self._rebuildable: defaultdict[str, set[int]] = defaultdict(set)  # By node.
         self._lineage: OrderedDict[int, Task] = OrderedDict()  # Oldest first.
@@ -113,6 +114,7 @@ class Ledger:
         call = task.call
         task.pending, call.inputs = False, None
         del self.pending[call.id]
+        self.argument_bytes -= len(call.arguments or b"")
         if len(values) != call.returns:
             values = values * call.returns
         worth_keeping = False
@@ -175,6 +177,7 @@ class Ledger:
         call = task.call
         task.pending = True
         self.pending[call.id] = task
+        self.argument_bytes += len(call.arguments or b"")
         if call.refs or call.needs:
             self.hold(call.refs + call.needs)
         self._gather_inputs(task)

@@ -16,6 +16,9 @@ from drumline.core.tasks.refs import ObjectRef, current_client, foreign_ref
 from drumline.errors import Error
 
 MAX_CODE_BYTES = 100 * 2**20
+# A store dies with its node, so the driver keeps even large arguments itself, within these bounds.
+MAX_KEPT_ARGUMENT_BYTES = 8 * 2**20
+ALL_KEPT_ARGUMENT_BYTES = 256 * 2**20
 _NO_ARGUMENTS = pickle.dumps(((), {}), 5)
 
 
@@ -86,7 +89,9 @@ def _new_call(
         return runner.Input(len(needs) - 1)
 
     arguments = [marked(arg) for arg in args], {name: marked(arg) for name, arg in kwargs.items()}
-    value, inside = values.write(client, arguments, "an argument")
+    has_room = client.ledger is not None and client.ledger.argument_bytes < ALL_KEPT_ARGUMENT_BYTES
+    inline_bytes = MAX_KEPT_ARGUMENT_BYTES if has_room else values.INLINE_BYTES
+    value, inside = values.write(client, arguments, "an argument", inline_bytes)
     if value.stored:
         client.post(Put(ref := client.new_ids(1), value))
         needs.append(ObjectRef(client, ref))
