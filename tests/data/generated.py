@@ -111,7 +111,11 @@ def explode(rng, twin):
 
 def number_rows(rng, twin):
     name = f"i{rng.randrange(1000)}"
-    return twin.then(f"with_row_index({name!r})", lambda rows: rows.with_row_index(name, 5)) if twin.is_ordered else twin
+    return (
+        twin.then(f"with_row_index({name!r})", lambda rows: rows.with_row_index(name, 5))
+        if twin.is_ordered
+        else twin
+    )
 
 
 def map_blocks(rng, twin):
@@ -125,7 +129,9 @@ def map_blocks(rng, twin):
 def repartition(rng, twin):
     count, keys = rng.choice([None, 1, 3, 8]), some(rng, twin)
     if rng.random() < 0.3:
-        return twin.then(f"repartition({count or 2})", lambda d: d.repartition(count or 2), lambda f: f, False)
+        return twin.then(
+            f"repartition({count or 2})", lambda d: d.repartition(count or 2), lambda f: f, False
+        )
 
     def with_key_counts(rows):
         return rows.with_columns(pl.len().over(keys).alias("key_rows"))
@@ -153,7 +159,9 @@ def aggregate(rng, twin):
             choices += [column.any(), column.all(), column.sum(), column.mean().round(6)]
         if twin.is_ordered:
             choices += [column.first(), column.last(), column]
-    aggregates = [choice.alias(f"a{at}_{rng.randrange(99)}") for at, choice in enumerate(rng.sample(choices, 3))]
+    aggregates = [
+        choice.alias(f"a{at}_{rng.randrange(99)}") for at, choice in enumerate(rng.sample(choices, 3))
+    ]
     if rng.random() < 0.2:
         keys = [pl.col(keys[0]).is_null()]
     story = f"group_by({list(map(str, keys))}).agg({list(map(str, aggregates))})"
@@ -183,7 +191,9 @@ def join(rng, twin):
 def unique(rng, twin):
     subset = some(rng, twin) if rng.random() < 0.7 else None
     keep = rng.choice(["first", "last", "none"]) if twin.is_ordered or not subset else "none"
-    return twin.then(f"unique({subset}, keep={keep!r})", lambda rows: rows.unique(subset, keep=keep), is_ordered=False)
+    return twin.then(
+        f"unique({subset}, keep={keep!r})", lambda rows: rows.unique(subset, keep=keep), is_ordered=False
+    )
 
 
 def sort(rng, twin):
@@ -191,7 +201,9 @@ def sort(rng, twin):
     keys = some(rng, twin) if twin.is_ordered else rng.sample(names, len(names))
     options = {option: [rng.random() < 0.5 for _ in keys] for option in ("descending", "nulls_last")}
     return twin.then(
-        f"sort({keys}, **{options})", lambda rows: rows.sort(keys, maintain_order=True, **options), is_ordered=True
+        f"sort({keys}, **{options})",
+        lambda rows: rows.sort(keys, maintain_order=True, **options),
+        is_ordered=True,
     )
 
 

@@ -13,7 +13,9 @@ def read(dataset, split_bytes=1 << 25, columns=None, predicate=None, tally=None)
     splits = pickle.loads(pickle.dumps(source.splits(source.pin(), split_bytes)))
     tally = Tally() if tally is None else tally
     frames = [frame for split in splits for frame in remote.read([split], columns, predicate, tally)]
-    assert all(frame.schema == {name: dataset.schema[name] for name in columns or dataset.schema} for frame in frames)
+    assert all(
+        frame.schema == {name: dataset.schema[name] for name in columns or dataset.schema} for frame in frames
+    )
     return pl.concat(frames)
 
 

@@ -4,7 +4,16 @@ import os
 
 import pytest
 
+from drumline.data.engine import sizes
 from tests.data.generated import generate
+
+
+@pytest.fixture(params=["default", "tiny"])
+def block_sizes(request, monkeypatch):
+    """With tiny sizes, the planner shuffles these small tables as it would large ones."""
+    if request.param == "tiny":
+        for name, value in {"MIB": 200, "BLOCK_BYTES": 600, "BROADCAST_BYTES": 0, "PIECE_BYTES": 1}.items():
+            monkeypatch.setattr(sizes, name, value)
 
 
 def comparable(frame, is_ordered):
@@ -13,8 +22,8 @@ def comparable(frame, is_ordered):
     return list(frame.schema.items()), rows if is_ordered else sorted(rows)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("PLAN_SEEDS", 150))))
-def test_a_generated_plan_equals_polars(connected, seed):
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PLAN_SEEDS", 100))))
+def test_a_generated_plan_equals_polars(connected, block_sizes, seed):
     twin = generate(seed)
     print(twin.story)
     rows = twin.dataset.collect()

@@ -62,7 +62,10 @@ COMPRESSORS = {
         (ROWS.write_csv(separator=";", decimal_comma=True), {"separator": ";", "decimal_comma": True}),
         (ROWS.write_csv(include_header=False), {"has_header": False, "schema": ROWS.schema}),
         (ROWS.write_csv(include_header=False), {"has_header": False, "new_columns": ROWS.columns}),
-        (CLEAN.replace("id,name", "ID,NAME"), {"with_column_names": lambda names: [n.lower() for n in names]}),
+        (
+            CLEAN.replace("id,name", "ID,NAME"),
+            {"with_column_names": lambda names: [n.lower() for n in names]},
+        ),
         (CLEAN.replace("id,", "x,"), {"new_columns": ["id"], "schema_overrides": {"id": pl.Int64}}),
         (ROWS.select("price", "id", "name").write_csv(), {"schema": ROWS.schema}),
     ],
@@ -87,8 +90,12 @@ def test_a_truncated_compressed_file_is_named(tmp_path, suffix):
 
 def test_a_large_compressed_file_comes_in_several_frames(tmp_path):
     member = gzip.compress(numbered(100_000).encode(), 1)
-    source = dl.read_csv(write(tmp_path / "a.gz", gzip.compress(b"id,name,price\n") + member * 10)).plan.source
-    heights = [frame.height for frame in source.read(source.splits(source.pin(), 1 << 20), None, None, Tally())]
+    source = dl.read_csv(
+        write(tmp_path / "a.gz", gzip.compress(b"id,name,price\n") + member * 10)
+    ).plan.source
+    heights = [
+        frame.height for frame in source.read(source.splits(source.pin(), 1 << 20), None, None, Tally())
+    ]
     assert sum(heights) == 1_000_000
     assert max(heights) < 500_000
 
@@ -99,7 +106,10 @@ def test_quoted_line_breaks_survive_every_split(tmp_path, seed):
     atoms = rng.sample(["a", "b c", ",", "\n", "\n\n", '"', '""', "\r\n", "1,2,3\n", ",\n", '","', '"\n"'], 4)
     width = rng.choice([1, 2, 3])
     rows = [
-        ["".join(rng.choices(atoms, k=rng.randint(1, 6))) if rng.random() < 0.7 else "x" for _ in range(width)]
+        [
+            "".join(rng.choices(atoms, k=rng.randint(1, 6))) if rng.random() < 0.7 else "x"
+            for _ in range(width)
+        ]
         for _ in range(rng.choice([5, 40]))
     ]
     text = io.StringIO()
@@ -119,11 +129,15 @@ def test_a_huge_quoted_text_that_looks_like_records_is_never_misread(tmp_path):
     rows = pl.DataFrame({"id": [1, 2], "text": ["7,x\n" * 700_000, "end"]})
     with pytest.raises(dl.InputError, match=r"line 2: .*over 1 MB"):
         read(dl.read_csv(write(tmp_path / "a.csv", rows.write_csv())), 500_000)
-    assert_frame_equal(read(dl.read_csv(write(tmp_path / "a.gz", gzip.compress(rows.write_csv().encode())))), rows)
+    assert_frame_equal(
+        read(dl.read_csv(write(tmp_path / "a.gz", gzip.compress(rows.write_csv().encode())))), rows
+    )
 
 
 def test_a_split_of_many_chunks_with_quotes_equals_polars(tmp_path):
-    rows = pl.select(id=pl.int_range(600_000)).with_columns(text=pl.format('line\n"{}",\nand more of it', "id"))
+    rows = pl.select(id=pl.int_range(600_000)).with_columns(
+        text=pl.format('line\n"{}",\nand more of it', "id")
+    )
     assert_frame_equal(read(dl.read_csv(write(tmp_path / "a.csv", rows.write_csv()))), rows)
 
 
@@ -242,7 +256,10 @@ def test_missing_and_extra_columns_need_an_option(tmp_path, sampled):
     filled = dl.read_csv([both, one], infer_schema_files=sampled, missing_columns="insert")
     assert read(filled).rows() == [(1, 2), (3, None)]
     assert read(filled, columns=["b"]).rows() == [(2,), (None,)]
-    assert read(dl.read_csv([one, both], infer_schema_files=sampled, extra_columns="ignore")).rows() == [(3,), (1,)]
+    assert read(dl.read_csv([one, both], infer_schema_files=sampled, extra_columns="ignore")).rows() == [
+        (3,),
+        (1,),
+    ]
 
 
 def test_pushdown_gives_the_same_rows(tmp_path):
@@ -253,7 +270,14 @@ def test_pushdown_gives_the_same_rows(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "options", [{"n_rows": 5}, {"sep": ";"}, {"separator": "||"}, {"encoding": "nope"}, {"schema_overrides": {"x": int}}]
+    "options",
+    [
+        {"n_rows": 5},
+        {"sep": ";"},
+        {"separator": "||"},
+        {"encoding": "nope"},
+        {"schema_overrides": {"x": int}},
+    ],
 )
 def test_unsupported_options_are_refused(tmp_path, options):
     with pytest.raises(dl.PlanError):

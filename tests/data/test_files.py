@@ -108,7 +108,9 @@ def test_hive_folders_become_columns(tmp_path, format):
     save(root / f"day=2027-01-05/city=New%20York/n=1/a.{format}", {"v": [1, 2]})
     save(root / f"day=2027-01-06/city=__HIVE_DEFAULT_PARTITION__/n=2/a.{format}", {"v": [3]})
     days = [date(2027, 1, 5), date(2027, 1, 5), date(2027, 1, 6)]
-    expected = pl.DataFrame({"v": [1, 2, 3], "day": days, "city": ["New York", "New York", None], "n": [1, 1, 2]})
+    expected = pl.DataFrame(
+        {"v": [1, 2, 3], "day": days, "city": ["New York", "New York", None], "n": [1, 1, 2]}
+    )
     assert_frame_equal(read(reader(format)(root)), expected)
     assert_frame_equal(read(reader(format)(root / f"**/*.{format}")), expected)
     assert_frame_equal(read(reader(format)(root, schema=expected.schema)), expected)
@@ -146,7 +148,9 @@ LINES = EVENTS.write_ndjson()
         "\ufeff" + LINES.replace("}\n", "}\r\n\r\n").rstrip(),
         gzip.compress(LINES.encode(), mtime=0),
         "".join(json.dumps(row, separators=(" , ", " : ")) + "\n" for row in EVENTS.to_dicts()),
-        "".join(json.dumps({k: v for k, v in row.items() if v is not None}) + "\n" for row in EVENTS.to_dicts()),
+        "".join(
+            json.dumps({k: v for k, v in row.items() if v is not None}) + "\n" for row in EVENTS.to_dicts()
+        ),
     ],
 )
 def test_json_lines_as_people_save_them(tmp_path, content, split_bytes):
@@ -173,7 +177,10 @@ def test_a_late_json_surprise_is_named_with_its_line(tmp_path, line, advice, spl
 def test_the_remedies_for_late_json_work(tmp_path):
     path = write(tmp_path / "a.jsonl", '{"id": 1}\n' * 300 + '{"id": 1.5, "new": "x"}\n')
     assert read(dl.read_ndjson(path, infer_schema_length=None)).row(-1) == (1.5, "x")
-    assert read(dl.read_ndjson(path, schema_overrides={"id": pl.Float64, "new": pl.String})).row(-1) == (1.5, "x")
+    assert read(dl.read_ndjson(path, schema_overrides={"id": pl.Float64, "new": pl.String})).row(-1) == (
+        1.5,
+        "x",
+    )
     assert read(dl.read_ndjson(path, schema={"id": pl.Float64})).row(-1) == (1.5,)
 
 
@@ -202,7 +209,9 @@ def test_parquet_row_groups_are_read_once_with_their_types(tmp_path, monkeypatch
     dataset = dl.read_parquet(save(tmp_path / "a.parquet", rows, row_group_size=7_000))
     assert_frame_equal(read(dataset, split_bytes), rows)
     wanted = pl.col("kind") == "1"
-    assert_frame_equal(read(dataset, split_bytes, ["nested", "id"], wanted), rows.filter(wanted)["nested", "id"])
+    assert_frame_equal(
+        read(dataset, split_bytes, ["nested", "id"], wanted), rows.filter(wanted)["nested", "id"]
+    )
 
 
 def test_parquet_files_that_drift_safely_become_one_table(tmp_path):
@@ -211,7 +220,12 @@ def test_parquet_files_that_drift_safely_become_one_table(tmp_path):
     save(tmp_path / "1.parquet", old | {"s": [{"x": 1}]})
     save(tmp_path / "2.parquet", {"s": [{"y": "new", "x": 2}], "t": [noon], "b": ["x"], "a": [2**40]})
     write(tmp_path / "3.parquet", b"")
-    expected = {"a": [1, 2**40], "b": [None, "x"], "t": [noon] * 2, "s": [{"x": 1, "y": None}, {"x": 2, "y": "new"}]}
+    expected = {
+        "a": [1, 2**40],
+        "b": [None, "x"],
+        "t": [noon] * 2,
+        "s": [{"x": 1, "y": None}, {"x": 2, "y": "new"}],
+    }
     assert_frame_equal(read(dl.read_parquet(tmp_path)), pl.DataFrame(expected))
 
 

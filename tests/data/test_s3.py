@@ -68,7 +68,9 @@ def s3(tmp_path_factory):
     (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
     names = [f"{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
     with ExitStack() as stack:
-        ports = {n: stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for n in names}
+        ports = {
+            n: stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for n in names
+        }
     command = ["weed", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", "-s3.config=s3.json"]
     command += ["-master.telemetry=false", "-master.peers=none", "-s3.port.iceberg=0", "-volume.max=30"]
     command += ["-master.volumeSizeLimitMB=64", *(f"-{name}={port}" for name, port in ports.items())]
@@ -90,7 +92,9 @@ def s3(tmp_path_factory):
             process.kill()
             process.wait()
             for name in os.listdir("/tmp"):
-                if name.startswith("seaweedfs-") and name.endswith(tuple(f"-{p}.sock" for p in ports.values())):
+                if name.startswith("seaweedfs-") and name.endswith(
+                    tuple(f"-{p}.sock" for p in ports.values())
+                ):
                     os.unlink(f"/tmp/{name}")
 
 

@@ -12,7 +12,7 @@ from polars._typing import ColumnNameOrSelector, IntoExpr, PolarsDataType, Schem
 from drumline.data import plan as nodes
 from drumline.data.engine import api as engine
 from drumline.data.expressions import parse_expressions, plan_errors
-from drumline.data.keys import Keys, resolve_keys, without_computed
+from drumline.data.keys import Keys, resolve_keys, without_computed, without_shadowed
 from drumline.data.plan import JoinKind, Keep, Plan
 from drumline.errors import PlanError
 
@@ -123,7 +123,7 @@ class Dataset:
     # Across blocks
 
     def repartition(self, n: int | None = None, by: Expressions = None) -> "Dataset":
-        """Deals the rows into `n` blocks. With `by`, the next `map_batches` sees all rows of a key at once."""
+        """Deals the rows into `n` blocks. With `by`, the next `map_batches` sees a key's rows at once."""
         if n is not None:
             check_count("repartition", "n", n, least=1)
         if by is None:
@@ -263,15 +263,9 @@ class GroupBy:
 
     def agg(self, *aggs: Expressions, **named_aggs: IntoExpr) -> Dataset:
         """One row for each group: its keys, then any Polars aggregates of its rows."""
-        keys = self._keys
-        plan: Plan = nodes.Aggregate((keys.plan,), keys.columns, parse_expressions(*aggs, **named_aggs))
-        if not keys.computed:
-            return Dataset(plan)
-        # Polars leaves a column out of `pl.all()` if a key has its name.
-        shadowed = [name for name in keys.computed.values() if name in (plan.schema or ())]
-        if shadowed and any(a.meta.has_multiple_outputs() for a in parse_expressions(*aggs, **named_aggs)):
-            plan = nodes.Reshape((plan,), "drop", tuple(shadowed), {})
-        return Dataset(nodes.Reshape((plan,), "rename", (keys.computed,), {}))
+        keys, aggregates = self._keys, parse_expressions(*aggs, **named_aggs)
+        plan: Plan = nodes.Aggregate((without_shadowed(keys, aggregates),), keys.columns, aggregates)
+        return Dataset(nodes.Reshape((plan,), "rename", (keys.computed,), {}) if keys.computed else plan)
 
     def len(self, name: str | None = None) -> Dataset:
         """The number of rows in each group."""

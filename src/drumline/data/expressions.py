@@ -41,6 +41,7 @@ _TAKE_COLLECTIONS = {
     "ReplaceStrict": 2,
 }
 _READS_ROWS = re.compile(r'\{"(?:Column|Selector|Field)":|"Len"')
+_NEEDS_TYPES = re.compile(f'"(?:Selector|(?:To)?Physical|{"|".join(_TAKE_COLLECTIONS)})"')
 _IS_RANDOM = re.compile(r'\{"(?:Random|Sample)":|"method":"Random"')
 
 _BY_KEY = (
@@ -113,6 +114,11 @@ def check_row_wise(operator: str, expressions: Iterable[pl.Expr], schema: pl.Sch
         except _RefusedError as refusal:
             raise PlanError(f"{operator}: cannot compute {_shorten(expression)}: {refusal}") from None
     return varying
+
+
+def depends_on_types(expression: pl.Expr) -> bool:
+    """Whether `check_row_wise` may have more to say once it has a schema."""
+    return _NEEDS_TYPES.search(expression.meta.serialize(format="json")) is not None
 
 
 def conjuncts(predicate: pl.Expr) -> list[pl.Expr]:
@@ -193,8 +199,11 @@ def _is_row_wise_function(call: _Node) -> bool:
 
 @lru_cache(maxsize=1024)
 def _polars_finds_row_wise(call: str) -> bool:
-    meta = pl.Expr.deserialize(call.encode(), format="json").meta
-    return meta.is_row_separable() and meta.is_length_preserving()
+    try:
+        meta = pl.Expr.deserialize(call.encode(), format="json").meta
+        return meta.is_row_separable() and meta.is_length_preserving()
+    except pl.exceptions.PolarsError:
+        return False
 
 
 def _function_varies(call: _Node, schema: pl.Schema | None) -> bool:

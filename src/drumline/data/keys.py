@@ -1,5 +1,7 @@
 """Turns keys that are expressions into columns, so that the plan's nodes deal in names alone."""
 
+import json
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -40,6 +42,19 @@ def resolve_keys(operator: str, plan: Plan, *keys: Any, prefix: str = "__key", *
 def without_computed(plan: Plan, *keys: Keys) -> Plan:
     added = tuple(column for key in keys for column in key.computed)
     return Reshape((plan,), "drop", added, {}) if added else plan
+
+
+def without_shadowed(keys: Keys, aggregates: Sequence[pl.Expr]) -> Plan:
+    """The input of an aggregate. Polars leaves a column out of `pl.all()` if a key has its name."""
+    schema = keys.plan.schema
+    shadowed = tuple(name for name in keys.computed.values() if schema is None or name in schema)
+    text = " ".join(aggregate.meta.serialize(format="json") for aggregate in aggregates) if shadowed else ""
+    if '{"Selector":' not in text:
+        return keys.plan
+    for name in shadowed:
+        if json.dumps(name, ensure_ascii=False) in text or '"ByIndex"' in text:
+            raise PlanError(f"group_by: {name!r} is both a column and a computed key. Give the key an alias.")
+    return Reshape((keys.plan,), "drop", shadowed, {"strict": False})
 
 
 def _expand(operator: str, key: pl.Expr, schema: pl.Schema | None) -> list[pl.Expr]:

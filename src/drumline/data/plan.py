@@ -5,13 +5,13 @@ Nodes are immutable and compared by identity, so a subplan that is used twice is
 names, and every expression outside `Aggregate.aggregates` is row-wise and keeps the row count.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Literal, Self
 
 import polars as pl
 
-from drumline.data.expressions import check_row_wise, plan_errors
+from drumline.data.expressions import check_row_wise, depends_on_types, plan_errors
 from drumline.data.sources.source import Source
 from drumline.errors import PlanError
 
@@ -77,42 +77,70 @@ class ByRow(Plan):
     """A node whose `apply`, block by block, gives the whole-dataset answer."""
 
 
-@dataclass(frozen=True, eq=False, repr=False)
-class Filter(ByRow):
-    predicate: pl.Expr
+class Computation(ByRow):
+    """Evaluates expressions. What only types can show is checked when the rows come, if it was not before."""
 
-    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
-        return frames[0].filter(self.predicate)
+    awaits_types: bool = False
 
-    def check(self, schema: pl.Schema | None) -> None:
-        check_row_wise(self.operator, [self.predicate], schema)
+    def computed(self) -> Sequence[pl.Expr]:
+        raise NotImplementedError
 
-
-@dataclass(frozen=True, eq=False, repr=False)
-class Select(ByRow):
-    expressions: tuple[pl.Expr, ...]
-
-    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
-        return frames[0].select(self.expressions)
+    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        raise NotImplementedError
 
     def check(self, schema: pl.Schema | None) -> None:
-        varying = check_row_wise(self.operator, self.expressions, schema)
-        if not varying or (schema and not pl.LazyFrame(schema=schema).select(varying).collect_schema()):
+        varying = check_row_wise(self.operator, self.computed(), schema)
+        if schema is None:
+            object.__setattr__(self, "awaits_types", any(map(depends_on_types, self.computed())))
+        if isinstance(self, Select) and not _reads_columns(varying, schema):
             raise PlanError(
                 "select: no expression reads a column, so each block would give one row. For a "
                 "constant in every row, use with_columns(name=...).select('name')."
             )
 
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        result = self.compute(frames[0])
+        if self.awaits_types:
+            result.collect_schema()
+            self.check(frames[0].collect_schema())
+        return result
+
+
+def _reads_columns(varying: list[pl.Expr], schema: pl.Schema | None) -> bool:
+    return bool(varying if schema is None else pl.LazyFrame(schema=schema).select(varying).collect_schema())
+
 
 @dataclass(frozen=True, eq=False, repr=False)
-class WithColumns(ByRow):
+class Filter(Computation):
+    predicate: pl.Expr
+
+    def computed(self) -> Sequence[pl.Expr]:
+        return [self.predicate]
+
+    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        return rows.filter(self.predicate)
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Select(Computation):
     expressions: tuple[pl.Expr, ...]
 
-    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
-        return frames[0].with_columns(self.expressions)
+    def computed(self) -> Sequence[pl.Expr]:
+        return self.expressions
 
-    def check(self, schema: pl.Schema | None) -> None:
-        check_row_wise(self.operator, self.expressions, schema)
+    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        return rows.select(self.expressions)
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class WithColumns(Computation):
+    expressions: tuple[pl.Expr, ...]
+
+    def computed(self) -> Sequence[pl.Expr]:
+        return self.expressions
+
+    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        return rows.with_columns(self.expressions)
 
 
 @dataclass(frozen=True, eq=False, repr=False)

@@ -61,7 +61,8 @@ def on_header(names: Sequence[str], syntax: CsvSyntax, stated: Collection[str]) 
     if "separator" not in stated and len(names) > 1 and all(name.startswith(" ") for name in names[1:]):
         return (
             "a space follows each separator, and would become part of the names and values. To read it so, "
-            "pass separator=','; then new_columns= gives clean names, and schema_overrides= parses the numbers."
+            "pass separator=','; then new_columns= gives clean names, "
+            "and schema_overrides= parses the numbers."
         )
     unnamed = sum(re.fullmatch(r"\s*|_duplicated_\d+", name) is not None for name in names)
     if "has_header" not in stated and 2 * unnamed >= len(names) and (names[0] or unnamed > 1):
@@ -93,7 +94,10 @@ def on_other_columns(names: Sequence[str], expected: Collection[str], syntax: Cs
 def on_record(record: bytes, fields: int, names: Sequence[str], syntax: CsvSyntax) -> str:
     shown = record[:120].decode(errors="replace").rstrip()
     if fields < 0:
-        return f"a quote stands in the middle of a field: {shown!r}. If quotes are plain text, pass quote_char=None."
+        return (
+            f"a quote stands in the middle of a field: {shown!r}. If quotes are plain text, "
+            "pass quote_char=None."
+        )
     remedy = _other_separator(names, syntax) or (
         f"{_TITLE if fields > len(names) else 'The file may be truncated.'} To skip such records, pass "
         "ignore_errors=True; to pad or cut them, truncate_ragged_lines=True."
@@ -106,11 +110,14 @@ def on_record(record: bytes, fields: int, names: Sequence[str], syntax: CsvSynta
 def on_value(complaint: str) -> str:
     return (
         f"{complaint}. Choose the column's type with schema_overrides=, guess it from more rows with "
-        "infer_schema_length=None, add the value to null_values=, or pass ignore_errors=True to read it as null."
+        "infer_schema_length=None, add the value to null_values=, "
+        "or pass ignore_errors=True to read it as null."
     )
 
 
-def on_values(values: pl.DataFrame, types: Mapping[str, Any], stated: Collection[str]) -> tuple[int, str] | None:
+def on_values(
+    values: pl.DataFrame, types: Mapping[str, Any], stated: Collection[str]
+) -> tuple[int, str] | None:
     """A sampled row whose guessed reading is doubtful, and why."""
     for column in values:
         dtype, text = types[column.name], column.replace("", None)

@@ -7,7 +7,7 @@ skips. So the structure is checked here, with one bit for each byte.
 import re
 from dataclasses import dataclass
 from functools import cached_property
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +17,7 @@ from drumline.data.sources.storage import BUFFER_BYTES
 from drumline.data.sources.text import Lines, Text
 
 LOOKAHEAD_BYTES = 1 << 20
-Bits = NDArray[np.uint64]
+Bits = NDArray[Any]  # Words of 64.
 
 
 class Records(NamedTuple):
@@ -75,7 +75,7 @@ class CsvSyntax(Lines):
         array = np.frombuffer(data, np.uint8)
         ends = np.flatnonzero(array == self.eol[0])
         separators = _bits(array, self.separator)
-        strays = None
+        strays: Bits | None = None
         if self.quote and self.quote in data:
             quotes = _bits(array, self.quote)
             inside = _prefix_parity(quotes)
@@ -187,4 +187,5 @@ def _counts(bits: Bits, ends: NDArray[np.intp]) -> NDArray[np.intp]:
     """How many bits are set in each record."""
     words = ends >> 6
     through = np.cumsum(np.bitwise_count(bits), dtype=np.intp)[words]
-    return np.diff(through - np.bitwise_count(bits[words] >> (ends & 63).astype(np.uint64)), prepend=0)
+    before: NDArray[np.intp] = through - np.bitwise_count(bits[words] >> (ends & 63).astype(np.uint64))
+    return np.diff(before, prepend=0)

@@ -35,7 +35,10 @@ class ColumnRules:
                 "missing_columns='insert' and extra_columns='ignore'."
             )
         if missing and self.missing == "raise":
-            return f"it lacks the columns {_few(missing)}. To fill them with nulls, pass missing_columns='insert'."
+            return (
+                f"it lacks the columns {_few(missing)}. To fill them with nulls, "
+                "pass missing_columns='insert'."
+            )
         if extra and self.extra == "raise":
             return (
                 f"it has the further columns {_few(extra)}. Name all columns in schema=, with "
@@ -56,7 +59,8 @@ class ColumnRules:
                     continue
                 if (wider := widen(merged.get(name, pl.Null), dtype)) is None:
                     raise InputError(
-                        f"{path}: the column {name!r} is {dtype}, but it is {merged[name]} in {origins[name]}. "
+                        f"{path}: the column {name!r} is {dtype}, "
+                        f"but it is {merged[name]} in {origins[name]}. "
                         "Choose its type with schema_overrides=, or read the files apart and use dl.concat."
                     )
                 if wider != merged.get(name):
@@ -106,7 +110,11 @@ def convert(column: pl.Series, dtype: Any) -> pl.Series | None:
 
 
 def _cast(column: pl.Series, dtype: Any) -> pl.Series:
-    return column.to_frame().select(_by_field_name(pl.first(), column.dtype, dtype).alias(column.name)).to_series()
+    return (
+        column.to_frame()
+        .select(_by_field_name(pl.first(), column.dtype, dtype).alias(column.name))
+        .to_series()
+    )
 
 
 def _by_field_name(value: pl.Expr, old: Any, new: Any) -> pl.Expr:
@@ -117,7 +125,9 @@ def _by_field_name(value: pl.Expr, old: Any, new: Any) -> pl.Expr:
         return value.cast(new)
     had = old.to_schema()
     fields = {
-        name: _by_field_name(value.struct.field(name), had[name], dtype) if name in had else pl.lit(None, dtype)
+        name: _by_field_name(value.struct.field(name), had[name], dtype)
+        if name in had
+        else pl.lit(None, dtype)
         for name, dtype in new.to_schema().items()
     }
     return pl.when(value.is_not_null()).then(pl.struct(field.alias(name) for name, field in fields.items()))

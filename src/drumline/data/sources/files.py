@@ -183,7 +183,7 @@ def _folder(file: File) -> str:
 
 
 def _spread(files: list[File], count: int) -> Iterator[File]:
-    """Files from the first to the last, since columns drift over time; then the rest, in case of empty ones."""
+    """Files from first to last, since columns drift over time; then the rest, in case some are empty."""
     files = [file for file in files if file.size or not file.modified_ns]
     picks = {(len(files) - 1) * step // max(count - 1, 1) for step in range(count)} if files else set()
     yield from (files[index] for index in sorted(picks))

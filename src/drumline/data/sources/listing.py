@@ -35,7 +35,8 @@ class Listing:
         listed = [paths] if isinstance(paths, str | os.PathLike) else paths
         if not isinstance(listed, list | tuple) or not all(isinstance(p, str | os.PathLike) for p in listed):
             raise PlanError(
-                f"The source must be a path, a folder, a glob or a list of those, not {type(paths).__name__}. "
+                "The source must be a path, a folder, a glob or a list of those, "
+                f"not {type(paths).__name__}. "
                 "For data in memory, use dl.from_polars."
             )
         self.named = [_absolute(os.fspath(path)) for path in listed]

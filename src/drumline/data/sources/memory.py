@@ -30,7 +30,7 @@ class FrameSource:
         if self._pinned is None:
             digest = xxhash.xxh3_128()
             for part in self._frame.iter_slices(1 << 22):
-                digest.update(part.select(map(_by_value, self.schema.items())).hash_rows().to_numpy())
+                digest.update(part.select(map(_by_value, self.schema.items())).hash_rows().to_numpy().data)
             self._pinned = msgspec.msgpack.encode(("frame", 1, self._frame.height, digest.digest()))
         return self._pinned
 

@@ -82,8 +82,10 @@ class NdjsonFormat:
                 index, complaint = first_failure(data, ends, lambda part: _polars(part, schema))
                 raise RecordError(
                     ends[index] - len(lines[index]),
-                    f"{_culprit(lines[index], schema)}{complaint}. Choose the type with schema_overrides=, guess "
-                    "it from more rows with infer_schema_length=None, or pass ignore_errors=True to read it as null.",
+                    f"{_culprit(lines[index], schema)}{complaint}. Choose the type with schema_overrides=, "
+                    "guess "
+                    "it from more rows with infer_schema_length=None, "
+                    "or pass ignore_errors=True to read it as null.",
                 ) from None
             frame = _polars(data, schema, lenient=True)
             texts = _polars(data, dict.fromkeys(schema, pl.String))
@@ -106,8 +108,10 @@ class NdjsonFormat:
                     check_utf8(b"".join(kept) + line, offset, offset + len(line))
                     raise RecordError(
                         offset,
-                        f"this is not one whole JSON object ({error}): {line[:80].decode(errors='replace').strip()!r}. "
-                        "Each object must be on a line of its own. To skip such lines, pass ignore_errors=True.",
+                        f"this is not one whole JSON object ({error}): "
+                        f"{line[:80].decode(errors='replace').strip()!r}. "
+                        "Each object must be on a line of its own. To skip such lines, "
+                        "pass ignore_errors=True.",
                     ) from None
                 tally.bad_records += 1
                 kept.append(b"\n".rjust(len(line)))

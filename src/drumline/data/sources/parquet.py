@@ -124,8 +124,10 @@ def _conform(frame: pl.DataFrame, file: File, request: Request) -> pl.DataFrame:
         )
         if (converted := column if column.dtype == dtype else convert(column, dtype)) is None:
             raise InputError(
-                f"{file.path}: the column {name!r} is {column.dtype}, and its values do not fit the dataset's "
-                f"{dtype}. Choose a type for all files with schema_overrides=, or read them apart and use dl.concat."
+                f"{file.path}: the column {name!r} is {column.dtype}, "
+                "and its values do not fit the dataset's "
+                f"{dtype}. Choose a type for all files with schema_overrides=, "
+                "or read them apart and use dl.concat."
             )
         columns.append(converted)
     return pl.DataFrame(columns)

@@ -58,10 +58,11 @@ class S3Storage:
         self._settings = tuple(sorted(settings.items()))
 
     def filesystem(self) -> Any:
-        return _client(self._settings)
+        """Arrow's client, with its own retries, which suit calls that make many requests."""
+        return _client(self._settings, min(1 + self._retries, 4))
 
     def find(self, path: str) -> File | None:
-        info = self._call(path, lambda: self.filesystem().get_file_info(_key(path)))
+        info = self._call(path, lambda: _client(self._settings, 1).get_file_info(_key(path)))
         return _file(info) if info.is_file else None
 
     def children(self, folder: str, recursive: bool) -> tuple[list[File], list[str]]:
@@ -80,20 +81,23 @@ class S3Storage:
     @contextmanager
     def open(self, file: File) -> Iterator[io.BufferedReader]:
         try:
-            remote = self._call(file.path, lambda: self.filesystem().open_input_file(_key(file.path)))
+            remote = self._call(
+                file.path, lambda: _client(self._settings, 1).open_input_file(_key(file.path))
+            )
 
             def read_at(size: int, offset: int) -> bytes:
-                return self._call(file.path, lambda: remote.read_at(size, offset))
+                data: bytes = self._call(file.path, lambda: remote.read_at(size, offset))
+                return data
 
-            with remote, io.BufferedReader(_Ranges(read_at, remote.size()), BUFFER_BYTES) as stream:
-                yield stream
+            with remote:
+                yield io.BufferedReader(_Ranges(read_at, remote.size()), BUFFER_BYTES)
         finally:
             # One look afterwards covers changes before the read and during it.
             if (now := self.find(file.path)) != file:
                 raise changed(file, now)
 
     def _call(self, path: str, request: Callable[[], T]) -> T:
-        """Retries here, not in Arrow's client, so that a reply that breaks off is covered too."""
+        """Retries here, since Arrow's client waits for seconds between its attempts."""
         for attempt in range(self._retries + 1):
             try:
                 return request()
@@ -131,14 +135,14 @@ class _Ranges(io.RawIOBase):
 
 
 @lru_cache(maxsize=8)
-def _client(settings: tuple[tuple[str, Any], ...]) -> Any:
+def _client(settings: tuple[tuple[str, Any], ...], attempts: int) -> Any:
     from pyarrow import fs  # Tens of megabytes that a job on local text files never needs.
 
     return fs.S3FileSystem(
         **dict(settings),
         connect_timeout=_SILENCE_S,
         request_timeout=_SILENCE_S,
-        retry_strategy=fs.AwsStandardS3RetryStrategy(max_attempts=3),
+        retry_strategy=fs.AwsStandardS3RetryStrategy(max_attempts=attempts),
     )
 
 

@@ -109,7 +109,7 @@ class Text:
         self.offset -= len(record)
 
     def chunks(self, syntax: Lines, stop: int | None, size: int = FRAME_BYTES) -> Iterator[tuple[int, bytes]]:
-        """The rest, or all before `stop`, as runs of records with their offsets. Each ends with a line end."""
+        """The rest, or all before `stop`, as runs of records with their offsets. Each ends a line."""
         offset, held = self.offset, self._buffer[self._used :]
         if self.is_plain and stop is not None and stop > offset + len(held):
             # Reading up to a line end, which is nearly always a record's, saves copying the bytes twice.

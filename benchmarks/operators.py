@@ -1,0 +1,126 @@
+"""Times each dataset operator beside one Polars process on as many cores, and checks the answers.
+
+    python benchmarks/operators.py [--nodes 4] [--slots 2] [--rows 1000 20000000] [--only sort]
+
+Both read the same files and bring the result into this process. One JSON line for each operator and size.
+"""
+
+import argparse
+import os
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+from harness import local_cluster, print_figures
+
+FILES = 16
+
+
+def write_inputs(pl, folder: Path, rows: int) -> None:
+    number = pl.col("id")
+    table = pl.select(id=pl.int_range(rows)).with_columns(
+        key=(number.hash(1) % max(rows // 4, 1)).cast(pl.Int64),
+        group=(number.hash(2) % 1000).cast(pl.Int64),
+        value=(number.hash(3) % 10_000) / 4,
+        text=pl.format("customer-{}", number.hash(4) % 100_000),
+    )
+    for format in ("parquet", "csv", "ndjson"):
+        (folder / format).mkdir()
+        for at, part in enumerate(table.iter_slices(max(rows // FILES, 10_000))):
+            getattr(part, f"write_{format}")(folder / format / f"{at:03}.{format}")
+    pl.select(group=pl.int_range(1000), weight=pl.int_range(1000) / 2).write_parquet(folder / "small.parquet")
+
+
+def queries(pl, dl, folder: Path) -> dict:
+    """For each operator, a function that takes either system's file reader and gives a lazy result."""
+    value, key = pl.col("value"), pl.col("key")
+
+    def rows(read):
+        return read("parquet", folder / "parquet")
+
+    def rank_in_key(frame):
+        return frame.with_columns(rank=value.rank("min").over("key"))
+
+    def mapped(read):
+        data = rows(read)
+        return data.repartition(by="key").map_batches(rank_in_key) if is_ours(data) else rank_in_key(data)
+
+    def concatenated(read):
+        both = [rows(read).filter(value > 1250), rows(read).filter(value < 100)]
+        return (dl if is_ours(both[0]) else pl).concat(both)
+
+    def is_ours(data):
+        return isinstance(data, dl.Dataset)
+
+    return {
+        "read_csv": lambda read: read("csv", folder / "csv" / "*").filter(value < 25),
+        "read_ndjson": lambda read: read("ndjson", folder / "ndjson" / "*").filter(value < 25),
+        "read_parquet": lambda read: rows(read).filter(value < 25),
+        "collect": rows,
+        "with_columns": lambda read: rows(read).with_columns(n=pl.col("text").str.len_chars() * value),
+        "explode": lambda read: rows(read).select("id", both=pl.concat_list("key", "group")).explode("both"),
+        "with_row_index": lambda read: rows(read).with_row_index().filter(value < 25),
+        "concat": concatenated,
+        "group_by few": lambda read: rows(read).group_by("group").agg(value.sum(), pl.len()),
+        "group_by many": lambda read: rows(read).group_by("key").agg(value.sum(), pl.len()),
+        "group_by median": lambda read: rows(read).group_by("text").agg(value.median()),
+        "join small": lambda read: rows(read).join(read("parquet", folder / "small.parquet"), on="group"),
+        "join large": lambda read: rows(read).join(rows(read).select(key="id", other=value), on="key"),
+        "join anti": lambda read: rows(read).join(rows(read).select(id=key), on="id", how="anti"),
+        "unique": lambda read: rows(read).unique("key", keep="first"),
+        "sort": lambda read: rows(read).sort("value", "id"),
+        "map_batches by key": mapped,
+    }
+
+
+def timed(run, repeats: int):
+    seconds = []
+    for _ in range(repeats):
+        started = time.perf_counter()
+        result = run()
+        seconds.append(time.perf_counter() - started)
+    return statistics.median(seconds), result
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--slots", type=int, default=2)
+    parser.add_argument("--rows", type=int, nargs="+", default=[1_000, 20_000_000])
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--only", default="", help="part of an operator's name")
+    args = parser.parse_args()
+    cores = args.nodes * args.slots
+    os.environ["POLARS_MAX_THREADS"] = str(cores)  # Read when Polars is imported.
+    import polars as pl
+
+    import drumline as dl
+
+    def our_reader(format, path):
+        return getattr(dl, f"read_{format}")(path)
+
+    def their_reader(format, path):
+        return getattr(pl, f"scan_{format}")(path)
+
+    def digest(frame, is_ordered):
+        hashes = (frame.with_row_index("place") if is_ordered else frame).hash_rows()
+        return frame.schema, frame.height, hashes.bitwise_xor()
+
+    with local_cluster(args.nodes, args.slots, "2GB"), dl.connect():
+        for rows in args.rows:
+            with tempfile.TemporaryDirectory(prefix="drumline-operators-") as folder:
+                write_inputs(pl, Path(folder), rows)
+                for name, query in queries(pl, dl, Path(folder)).items():
+                    if args.only not in name:
+                        continue
+                    ours_s, ours = timed(lambda query=query: query(our_reader).collect(), args.repeats)
+                    theirs_s, theirs = timed(lambda query=query: query(their_reader).collect(), args.repeats)
+                    if digest(ours, name == "sort") != digest(theirs, name == "sort"):
+                        raise SystemExit(f"{name} on {rows} rows differs from Polars")
+                    figures = {"drumline_s": ours_s, "polars_s": theirs_s, "ratio": ours_s / theirs_s}
+                    print_figures({"operator": name, "rows": rows, "cores": cores, **figures})
+
+
+if __name__ == "__main__":
+    main()
