@@ -6,7 +6,7 @@ import pytest
 
 from drumline.control.history import POINTS_KEPT, MetricHistory
 from drumline.control.jobs import ENDED_JOBS_KEPT
-from drumline.errors import Error, GangRefusedError, ResumeError
+from drumline.errors import ClusterUnavailableError, Error, GangRefusedError, ResumeError
 from drumline.wire import control_messages as messages
 from drumline.wire.frames import FencedError
 from drumline.wire.status_messages import GetEvents
@@ -63,7 +63,7 @@ def test_copies_are_brought_to_three_and_older_ones_pruned():
 def test_copies_must_be_on_two_hosts_where_there_are_two():
     program, run = start(Bench(nodes=4, hosts=2))
     program.commit(run, 1, holders=["n0", "n1"]).result()
-    with pytest.raises(FencedError):
+    with pytest.raises(ClusterUnavailableError, match="too few live machines"):
         program.commit(run, 2, holders=["n0", "n2"]).result()
 
 
@@ -90,7 +90,7 @@ def test_the_survivor_of_two_nodes_does_not_pass_one_copy_off_as_saved():
     program, run = start(bench, workers=1)
     program.commit(run, 1).result()
     bench.kill("n1")
-    with pytest.raises(FencedError):
+    with pytest.raises(ClusterUnavailableError, match="too few live machines"):
         program.commit(run, 2).result()
     waiting = program.admit(run, after=0)
     bench.wait(301)

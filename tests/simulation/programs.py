@@ -185,7 +185,10 @@ class Driver(Client):
             bundle = Bundle(run, placement.generation, step, step >= self.workload.steps, f"{self.world.now}")
             holders = store_on_two(self.cluster, bundle)
             yield self.world.random.choice((0.01, 0.2, 0.6))  # Long enough to become a zombie.
-            yield messages.Commit(self.caller, bundle, holders)
+            try:
+                yield messages.Commit(self.caller, bundle, holders)
+            except ClusterUnavailableError:  # A holder has gone. The next checkpoint takes its place.
+                continue
             if bundle.final:
                 return True
         return False

@@ -16,7 +16,7 @@ from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.schema import ClusterRecord, JobRecord, RunRecord, number_of
 from drumline.control.slots import Held, Machine
-from drumline.errors import Error, GangRefusedError, ResumeError
+from drumline.errors import ClusterUnavailableError, Error, GangRefusedError, ResumeError
 from drumline.wire.control_messages import (
     FILES_TERM,
     AdmitGang,
@@ -303,9 +303,7 @@ class Runs:
             raise Error(f"run {record.id} cannot save step {bundle.step}: step {record.saved.step} is saved")
         if not self._copies.are_enough(request.holders):
             # Recording it would give up a checkpoint that has two copies for one that has not.
-            reason = f"a machine that was to hold the checkpoint of step {bundle.step} is gone"
-            self.abort(gang, bundle.generation, reason)
-            raise FencedError(reason)
+            raise ClusterUnavailableError(f"the checkpoint of step {bundle.step} is on too few live machines")
         record.saved = bundle
         if bundle.final:  # One write both saves the result and ends the run.
             record.state, record.live = "finished", False

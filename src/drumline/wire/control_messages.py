@@ -223,7 +223,8 @@ class GenerationAborted(Request[None]):
 class Commit(Request[None]):
     """Answers once the checkpoint is saved. Raises `FencedError` if its generation is over.
 
-    Too few live holders abort the generation. A final bundle finishes the run and frees its slots.
+    With too few live holders it raises `ClusterUnavailableError`, and changes nothing.
+    A final bundle finishes the run and frees its slots.
     """
 
     caller: Caller
