@@ -35,6 +35,9 @@ class Executor:
         self._cached_for = ""
         self._cache: dict[str, Any] = {}
 
+    def store_table(self, name: str, table: bytes) -> None:
+        self._store.put(name, [table], Keep.VALUE)
+
     def run(self, task: Task, program: bytes | None, forget: list[str]) -> Output:
         """`program` comes with the first task of each stage, and `forget` names stages that are over."""
         for group in forget:

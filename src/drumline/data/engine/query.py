@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 import xxhash
 
+from drumline.core.context import current_worker, in_worker
 from drumline.core.serialization import dumps
 from drumline.core.session import Session
 from drumline.data.engine import sizes
@@ -58,7 +59,9 @@ class Query:
     ) -> None:
         self.runtime = runtime_of(session)
         self.pinned = pinned
-        self.name = f"query {next(self.runtime.query_numbers)}" if name is None else f"named {name}"
+        # The same in a successor of the driver, and unique in the job, whose tasks may run queries too.
+        process = current_worker().lease.id if in_worker() else "driver"
+        self.name = f"{process} {next(self.runtime.query_numbers)}" if name is None else f"named {name}"
         self.saved = saved or Record()
         self.stages: dict[str, Stage] = {}  # By a key that depends on the plan alone.
         self.bucket_sizes = dict(self.saved.bucket_sizes)

@@ -12,12 +12,10 @@ from drumline.data.engine.planner import plan_last_stage, together
 from drumline.data.engine.query import Query
 from drumline.data.engine.stage import Stage
 from drumline.data.engine.work import Part
-from drumline.wire.frames import ConnectionLostError
 from drumline.wire.store_messages import Keep, UnreadableError
 
 READERS = 8
 MAX_AHEAD = 64
-RETRY_S = 0.05
 
 
 class Results:
@@ -73,10 +71,7 @@ class Results:
         runtime, coder = self._query.runtime, codec.codec_of(part.schema)
 
         def read(source: str) -> list[pl.DataFrame]:
-            store = runtime.session.store
-            pieces = store.read_buckets(self._stage.group, {source: [key]}, 0, part.blocks)[key]
-            if source == store.address:  # The user's frames must not pin the store.
-                pieces = [memoryview(bytes(piece)) for piece in pieces]
+            pieces = runtime.reader.read(self._stage.group, {source: [key]}, 0, part.blocks)[key]
             return [coder.decode([piece]) for piece in pieces] if keep_frames else [coder.decode(pieces)]
 
         while True:
@@ -85,5 +80,3 @@ class Results:
                 return await asyncio.to_thread(read, runtime.stores.address(self._stage.holders[task] or ""))
             except UnreadableError as error:
                 await runtime.stores.unreadable(error.source)
-            except ConnectionLostError:  # The driver's own node has gone, and it gets another.
-                await asyncio.sleep(RETRY_S)

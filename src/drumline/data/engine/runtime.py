@@ -1,7 +1,6 @@
 """Carries out the scheduler's decisions with leases and actors. There is one for each session."""
 
 import asyncio
-import contextlib
 import itertools
 import time
 from collections.abc import Callable, Sequence
@@ -9,21 +8,21 @@ from dataclasses import dataclass, field
 from typing import Protocol, cast
 from weakref import WeakKeyDictionary
 
-import msgspec
-
 from drumline.core.leased_actor import LeasedActor
 from drumline.core.session import Session
+from drumline.core.shuffle_reads import BucketReader
 from drumline.data.engine import scheduler as decisions
 from drumline.data.engine.executor import Executor
+from drumline.data.engine.places import Places
 from drumline.data.engine.stage import Stage
 from drumline.data.engine.stores import Stores, object_names
-from drumline.data.engine.work import MissingInputError, Output, Partition, Place, Table, Task
+from drumline.data.engine.work import MissingInputError, Output, Partition, Place, Task
 from drumline.errors import ActorDiedError, Error
 from drumline.wire.frames import ConnectionLostError
 from drumline.wire.nouns import Lease, NodeInfo
 from drumline.wire.rpc import spawn
 from drumline.wire.status_messages import StageProgress
-from drumline.wire.store_messages import SILENT_SOURCE_S, DeleteObjects, Keep
+from drumline.wire.store_messages import DeleteObjects
 
 TICK_S = 0.1
 RETRY_S = 0.05
@@ -48,7 +47,6 @@ class Work:
     progress: StageProgress
     on_change: Callable[[Stage, list[int]], None]
     first_run_at: float | None = None
-    table: tuple[int, asyncio.Task[Place]] | None = None  # With the stage's version that it shows.
 
 
 @dataclass
@@ -73,6 +71,8 @@ class Runtime:
         self.session = session
         self.scheduler = decisions.Scheduler()
         self.query_numbers = itertools.count()
+        self.reader = BucketReader(session.key)  # Unlike the session's store, it depends on no one node.
+        session.at_close.callback(self.reader.close)
         self._work: dict[str, Work] = {}
         self._stages: dict[str, Stage] = {}
         self.stores = Stores(session, self.scheduler, self._stages, self.wake)
@@ -82,7 +82,7 @@ class Runtime:
         self._starting: dict[str, Lease] = {}
         self._parked: list[Lease] = []  # On shunned nodes. Given back, they would only be granted again.
         self._failed_starts = 0
-        self._table_numbers = itertools.count()
+        self._places = Places(self.stores, session.caller.attempt)
         self._woken = self._ticking = False
         session.on_nodes(self._on_nodes)
         self._on_nodes([], [])
@@ -99,6 +99,7 @@ class Runtime:
     def close(self, stages: Sequence[Stage]) -> None:
         for stage in stages:
             self.scheduler.close(stage)
+            self._places.forget_stage(stage)
             del self._work[stage.group], self._stages[stage.group]
         self._delete_groups(set().union(*(stage.visited for stage in stages)), stages)
         self.wake()
@@ -143,6 +144,8 @@ class Runtime:
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         self.scheduler.slots = max(sum(node.slots for node in self.session.nodes.values()), 1)
+        for node in died:
+            self._places.forget_source(node.store_address)
         self.stores.on_nodes(joined, died)
 
     def _on_grant(self, lease: Lease) -> None:
@@ -199,24 +202,35 @@ class Runtime:
 
     def _run(self, executor: str, work: Work, index: int) -> None:
         """Locations are looked up now, while the scheduler's view of them holds."""
-        needs = work.stage.needs[index]
+        needs, hired = work.stage.needs[index], self._hired[executor]
         holders = {
             (source.group, task): self.stores.address(source.holders[task] or "")
             for source, task in needs.tasks
         }
-        places = {side.group: self._broadcast_place(side) for side in needs.whole if side.is_broadcast}
-        tables = {side.group: self._table(side) for side in needs.whole if not side.is_broadcast}
+        places = {side.group: self._places.of_broadcast(side) for side in needs.whole if side.is_broadcast}
+        tables = {
+            side.group: self._places.of_table(side, hired.actor)
+            for side in needs.whole
+            if not side.is_broadcast
+        }
         task = Task(work.stage.group, index, work.partitions[index], holders, places)
         work.first_run_at = work.first_run_at or time.monotonic()
-        spawn(self._attempt(executor, self._hired[executor], work, task, tables))
+        spawn(self._attempt(executor, hired, work, task, tables))
 
     async def _attempt(
-        self, executor: str, hired: _Hired, work: Work, task: Task, tables: dict[str, asyncio.Task[Place]]
+        self,
+        executor: str,
+        hired: _Hired,
+        work: Work,
+        task: Task,
+        tables: dict[str, asyncio.Task[Place | None]],
     ) -> None:
         node = hired.actor.node.id
         try:
             for group, table in tables.items():
-                task.places[group] = await asyncio.shield(table)
+                if (place := await asyncio.shield(table)) is None:
+                    raise ConnectionLostError("the executor that was storing a location table is gone")
+                task.places[group] = place
             forget = [group for group in hired.programs if group not in self._work]
             program = None if task.group in hired.programs else work.program
             output = await hired.actor.call("run", task, program, forget)
@@ -225,12 +239,11 @@ class Runtime:
         except ActorDiedError:
             pass  # How it ended decides whether the task is to blame.
         except MissingInputError as error:
-            self._forget_tables(str(error))
+            self._places.forget_source(str(error))
             await self.stores.unreadable(str(error), node)
             self.scheduler.failed(executor, None, time.monotonic())
-        except ConnectionLostError:  # The executor's own node, or the driver's, is going.
+        except ConnectionLostError:  # A node is going, and the news will follow.
             await asyncio.sleep(RETRY_S)
-            self._forget_tables(None)
             self.scheduler.failed(executor, None, time.monotonic())
         except Exception as error:
             self.scheduler.failed(executor, error, time.monotonic())
@@ -253,51 +266,3 @@ class Runtime:
 
     def _delete_groups(self, nodes: set[str], stages: Sequence[Stage]) -> None:
         self.stores.tell(nodes, DeleteObjects(self.session.caller, groups=[stage.group for stage in stages]))
-
-    # Objects that each node fetches once.
-
-    def _broadcast_place(self, side: Stage) -> Place:
-        [output], [holder] = side.outputs, side.holders
-        assert output and holder
-        [(key, _)] = output.objects(0)
-        turn = next(self._table_numbers) % (len(side.copies) + 1)
-        nodes = [*side.copies[turn : turn + 1], holder]
-        return Place(f"{side.group}/{key}", tuple(map(self.stores.address, nodes)))
-
-    def _table(self, stage: Stage) -> asyncio.Task[Place]:
-        work = self._work[stage.group]
-        if work.table is None or work.table[0] != stage.version:
-            sources: dict[str, int] = {}
-            schemas: dict[bytes, int] = {}
-            pieces = [
-                (key, sources.setdefault(holder, len(sources)), schemas.setdefault(part.schema, len(schemas)))
-                for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True))
-                if output and holder
-                for key, part in output.objects(task)
-            ]
-            table = Table([self.stores.address(node) for node in sources], list(schemas), pieces)
-            name = f"{stage.group}/table.{self.session.caller.attempt}.{next(self._table_numbers)}"
-            work.table = stage.version, spawn(self._publish(stage, name, msgspec.msgpack.encode(table)))
-        return work.table[1]
-
-    async def _publish(self, stage: Stage, name: str, table: bytes) -> Place:
-        def put() -> str:
-            store = self.session.store
-            store.put(name, [table], Keep.VALUE)
-            return store.address
-
-        try:
-            source = await asyncio.wait_for(asyncio.to_thread(put), SILENT_SOURCE_S)
-        except TimeoutError:
-            raise ConnectionLostError("the driver's own store is silent") from None
-        stage.visited.update(node.id for node in self.session.nodes.values() if node.store_address == source)
-        return Place(name, (source,))
-
-    def _forget_tables(self, source: str | None) -> None:
-        """Drop those that could not be stored, or are in that store."""
-        for work in self._work.values():
-            if work.table and work.table[1].done():
-                with contextlib.suppress(Error):
-                    if work.table[1].result().sources != (source,):
-                        continue
-                work.table = None

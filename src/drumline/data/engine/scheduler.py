@@ -246,7 +246,7 @@ class Scheduler:
                     break
         self._stragglers = [task for task in self._stragglers if not self._duplicate(task, now)]
         self._current_agenda()
-        effects = [*(Changed(*change) for change in self._changed.items()), *self._effects]
+        effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
         self._changed, self._effects = defaultdict(list), []
         return effects
 

@@ -34,11 +34,12 @@ class Stores:
         self.shunned: set[str] = set()  # Alive, but treated as lost for now.
         self._session, self._scheduler, self._stages, self._changed = session, scheduler, stages, changed
         self._suspicion = Suspicion()
+        self._addresses = {node.id: node.store_address for node in session.nodes.values()}
         self._audits: dict[str, asyncio.Task[bool | None]] = {}
         self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
 
     def address(self, node: str) -> str:
-        return self._session.nodes[node].store_address
+        return self._addresses[node]
 
     async def ask(self, node: str, request: Request[R]) -> R:
         """Raises `ConnectionLostError` if the node is gone or silent."""
@@ -67,6 +68,7 @@ class Stores:
         for node in died:
             self.shunned.discard(node.id)
             self._scheduler.node_lost(node.id)
+        self._addresses |= {node.id: node.store_address for node in joined}
         if self._stages:
             for node in joined:
                 spawn(self._adopt_from(node.id, self._prefix))

@@ -1,0 +1,77 @@
+"""The objects that each node fetches once: broadcast sides, and the location tables of shuffles."""
+
+import asyncio
+import itertools
+from typing import NamedTuple
+
+import msgspec
+
+from drumline.core.leased_actor import LeasedActor
+from drumline.data.engine.stage import Stage
+from drumline.data.engine.stores import Stores
+from drumline.data.engine.work import Place, Table
+from drumline.errors import ActorDiedError
+from drumline.wire.frames import ConnectionLostError
+from drumline.wire.rpc import spawn
+
+
+class _Published(NamedTuple):
+    version: int  # Of the stage.
+    source: str
+    place: asyncio.Task[Place | None]
+
+
+class Places:
+    def __init__(self, stores: Stores, attempt: int) -> None:
+        self._stores, self._attempt = stores, attempt
+        self._tables: dict[Stage, _Published] = {}
+        self._serials = itertools.count()
+
+    def of_broadcast(self, side: Stage) -> Place:
+        """Nodes that have a copy take turns, so that the maker does not serve the whole cluster."""
+        [output], [holder] = side.outputs, side.holders
+        assert output and holder
+        [(key, _)] = output.objects(0)
+        turn = next(self._serials) % (len(side.copies) + 1)
+        nodes = [*side.copies[turn : turn + 1], holder]
+        return Place(f"{side.group}/{key}", tuple(map(self._stores.address, nodes)))
+
+    def of_table(self, stage: Stage, reader: LeasedActor) -> asyncio.Task[Place | None]:
+        """The first executor to need a version stores it on its own node. None if that one was lost."""
+        table = self._tables.get(stage)
+        if table is None or table.version != stage.version or (table.place.done() and not _is_stored(table)):
+            name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
+            place = Place(name, (reader.node.store_address,))
+            stage.visited.add(reader.node.id)
+            storing = spawn(_store(reader, place, self._encode(stage)))
+            table = self._tables[stage] = _Published(stage.version, reader.node.store_address, storing)
+        return table.place
+
+    def forget_source(self, source: str) -> None:
+        self._tables = {stage: table for stage, table in self._tables.items() if table.source != source}
+
+    def forget_stage(self, stage: Stage) -> None:
+        self._tables.pop(stage, None)
+
+    def _encode(self, stage: Stage) -> bytes:
+        sources: dict[str, int] = {}
+        schemas: dict[bytes, int] = {}
+        pieces = [
+            (key, sources.setdefault(holder, len(sources)), schemas.setdefault(part.schema, len(schemas)))
+            for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True))
+            if output and holder
+            for key, part in output.objects(task)
+        ]
+        return msgspec.msgpack.encode(Table(list(map(self._stores.address, sources)), list(schemas), pieces))
+
+
+def _is_stored(table: _Published) -> bool:
+    return not table.place.exception() and table.place.result() is not None
+
+
+async def _store(executor: LeasedActor, place: Place, table: bytes) -> Place | None:
+    try:
+        await executor.call("store_table", place.name, table)
+    except (ActorDiedError, ConnectionLostError):
+        return None
+    return place

@@ -1,0 +1,217 @@
+"""Machines and processes are lost under real queries."""
+
+import textwrap
+
+import pytest
+
+from tests.support.waiting import wait_for
+
+PRELUDE = """
+import asyncio, os, pathlib, random, signal, sys, time
+import polars as pl
+import drumline as dl
+from drumline.data.engine.feed import open_feed
+
+session, c = dl.connect(), pl.col
+HERE = pathlib.Path(sys.argv[1])
+
+def wait_for_fault():
+    print("ready", flush=True)
+    while not (HERE / "go").exists():
+        time.sleep(0.02)
+
+def scanned(frame):
+    with open(HERE / "scans", "a") as log:
+        log.write(f"{frame['id'][0]}\\n")
+    time.sleep(0.05)
+    return frame.with_columns(k=c("id") % 5000, f=c("id").sin())
+
+def pipeline(first=scanned):
+    pairs = dl.range(600_000, 48).map_batches(first).repartition(12, by="k")
+    pairs = pairs.map_batches(lambda frame: frame.with_columns(total=c("f").cum_sum().over("k")))
+    means = pairs.group_by(c("id") % 97).agg(c("total").mean().alias("m"))
+    return pairs.join(means, left_on="k", right_on="id", how="left")
+
+def signature(frame):
+    return frame.height, frame.with_row_index().hash_rows().sum()
+"""
+
+
+def start(cluster, body):
+    return cluster.start(PRELUDE + textwrap.dedent(body), cluster.work)
+
+
+def go(cluster):
+    (cluster.work / "go").touch()
+
+
+def scans(cluster):
+    path = cluster.work / "scans"
+    return len(path.read_text().split()) if path.exists() else 0
+
+
+@pytest.mark.parametrize("fault", ["wipe", "pause"])
+def test_lost_blocks_come_back_the_same_for_a_share_of_the_input(make_cluster, fault):
+    cluster = make_cluster(nodes=4, slots=1)
+    program = start(
+        cluster,
+        """
+        rows = pipeline().materialize()
+        before = signature(rows.collect())
+        wait_for_fault()
+        assert signature(rows.collect()) == before
+        """,
+    )
+    program.wait_for_output("ready")
+    before = scans(cluster)
+    getattr(cluster, fault)("n1")
+    go(cluster)
+    program.wait()
+    assert 0 < scans(cluster) - before <= 48 * 2 / 4
+
+
+def test_a_fault_in_mid_query_and_another_cluster_size_change_no_bit(make_cluster):
+    body = "print(signature(pipeline().collect()))"
+    clean = start(make_cluster(nodes=1, slots=2), body).wait().stdout
+    cluster = make_cluster(nodes=4, slots=1)
+    program = start(cluster, body)
+    wait_for(lambda: scans(cluster) > 20, "some scans")
+    cluster.wipe("n0")
+    wait_for(lambda: scans(cluster) > 50, "more scans")
+    cluster.pause("n2")
+    assert program.wait().stdout == clean
+
+
+def test_a_random_function_is_caught_in_a_map_output(cluster):
+    program = start(
+        cluster,
+        """
+        def noisy(frame):
+            return scanned(frame).with_columns(f=random.random())
+        rows = pipeline(noisy).materialize()
+        wait_for_fault()
+        rows.collect()
+        """,
+    )
+    program.wait_for_output("ready")
+    cluster.wipe("n1")
+    go(cluster)
+    error = program.wait(check=False).stderr
+    assert "DataLostError" in error and "map_batches(noisy)" in error and "maintain_order" in error
+
+
+def test_killed_workers_are_retried_a_few_times(cluster):
+    start(
+        cluster,
+        """
+        def dies(times):
+            def function(frame):
+                with open(HERE / str(times), "a") as log:
+                    log.write("x")
+                if len((HERE / str(times)).read_text()) <= times:
+                    os.kill(os.getpid(), signal.SIGKILL)
+                return frame
+            return function
+
+        assert dl.range(5).map_batches(dies(2)).count() == 5
+        try:
+            dl.range(5).map_batches(dies(99)).count()
+        except dl.WorkerCrashedError as error:
+            assert "map_batches(function)" in str(error)
+        assert (HERE / "99").read_text() == "xxxx"
+        """,
+    ).wait()
+
+
+def test_a_stuck_attempt_does_not_set_the_pace_or_write_twice(cluster):
+    start(
+        cluster,
+        """
+        def sticks_once(frame):
+            yield frame
+            if frame["id"][0] == 0 and not (HERE / "stuck").exists():
+                (HERE / "stuck").touch()
+                time.sleep(3600)
+
+        dl.range(120, 12).map_batches(sticks_once).write_parquet(HERE / "out")
+        assert pl.read_parquet(HERE / "out")["id"].to_list() == list(range(120))
+        assert all(path.suffix == ".parquet" for path in (HERE / "out").iterdir())
+        """,
+    ).wait()
+
+
+FEED = """
+def encode(frame):
+    return [frame["total"].to_numpy()], b"total"
+
+async def make(saved, wanted):
+    feed = open_feed(session, rows.plan, encode, "rows", saved)
+    await feed.start()
+    feed.demand(wanted)
+    while not all(map(feed.ready, wanted)):
+        if feed.failed.done():
+            raise feed.failed.result()
+        await asyncio.sleep(0.01)
+    return feed
+"""
+
+
+def test_a_new_job_rebuilds_a_feed_against_its_record(cluster):
+    start(
+        cluster,
+        FEED
+        + """
+rows = pipeline()
+feed = session.run(make(None, [3, 1]))
+assert not feed.ready(0) and feed.known(0) is None
+(HERE / "saved").write_bytes(b"".join(feed.record()))
+(HERE / "seen").write_text(f"{feed.fingerprint} {feed.known(3)[0].digest}")
+""",
+    ).wait()
+    start(
+        cluster,
+        FEED
+        + """
+rows, saved = pipeline(), (HERE / "saved").read_bytes()
+feed = session.run(make(saved, [3, 0]))
+assert (HERE / "seen").read_text() == f"{feed.fingerprint} {feed.known(3)[0].digest}"
+assert feed.known(1) and not feed.ready(1)
+session.run(feed.close())
+
+rows = pipeline(lambda frame: scanned(frame).reverse())
+try:
+    session.run(make(saved, [3]))
+except dl.DataLostError:
+    sys.exit()
+sys.exit("other rows were taken for the saved ones")
+""",
+    ).wait()
+
+
+@pytest.mark.parametrize("is_random", [False, True])
+def test_a_successor_adopts_only_what_matches_its_inputs(make_cluster, is_random):
+    cluster = make_cluster(nodes=4, slots=1)
+    body = f"""
+def first(frame):
+    return scanned(frame).with_columns(f=pl.lit(random.random() if {is_random} else 0.5), block=c("id").min())
+
+def held(frame):
+    if frame["k"].min() == 0 and not (HERE / "go").exists():
+        (HERE / "held").touch()
+        time.sleep(3600)
+    return frame
+
+rows = dl.range(600_000, 48).map_batches(first).repartition(12, by="k").map_batches(held).collect()
+assert rows.height == 600_000
+assert rows.select("block", "f").n_unique() == 48, "two versions of a block were mixed"
+"""
+    submit = cluster.start_cli("submit", cluster.write(PRELUDE + body), "--", cluster.work)
+    wait_for((cluster.work / "held").exists, "the second stage")
+    [job] = cluster.wait_for_status(
+        lambda status: [j for j in status["jobs"] if j["stages"][1:2] and j["stages"][1]["done"] == 11]
+    )
+    before = scans(cluster)
+    cluster.wipe(job["node"])
+    go(cluster)
+    submit.wait()
+    assert scans(cluster) - before <= 48 * 2 / 4

@@ -1,0 +1,201 @@
+"""The scheduler alone, on a simulated clock."""
+
+import itertools
+import random
+from collections import Counter
+
+import pytest
+
+from drumline.data.engine import scheduler as s
+from drumline.data.engine.stage import Needs, Stage
+from drumline.data.engine.suspicion import Suspicion
+from drumline.data.engine.work import Output, Part
+from drumline.errors import DataLostError, WorkerCrashedError
+
+
+def output(digest="same"):
+    return Output((Part(1, 8, digest, b""),))
+
+
+class World:
+    """Two shuffles and a broadcast, like a preprocessing job's."""
+
+    def __init__(self, nodes=4, slots=2, width=16):
+        self.scheduler, self.now = s.Scheduler(), 1.0
+        self.scheduler.slots = nodes * slots
+        self.scan = self.stage("scan", [Needs()] * width)
+        self.pairs = self.stage("map_batches(pairs)", [Needs([self.scan])] * width)
+        self.partial = self.stage("partial", [Needs((), [(self.pairs, i)]) for i in range(width)])
+        self.side = self.stage("side", [Needs([self.partial])], is_broadcast=True)
+        self.last = self.stage("last", [Needs([self.side], [(self.pairs, i)]) for i in range(width)])
+        self.names, self.node_of, self.running = itertools.count(), {}, {}
+        self.runs, self.errors = [], []
+        for node in range(nodes * slots):
+            self.hire(f"n{node % nodes}")
+
+    def stage(self, name, needs, **options):
+        self.scheduler.open(stage := Stage(name, name, needs, **options))
+        return stage
+
+    def hire(self, node):
+        self.node_of[name := f"e{next(self.names)}"] = node
+        self.scheduler.executor_started(name, node, self.now)
+
+    def decide(self):
+        for effect in self.scheduler.decide(self.now):
+            match effect:
+                case s.Run(executor, stage, task):
+                    needs = stage.needs[task]
+                    assert executor not in self.running
+                    assert not any(whole.missing for whole in needs.whole)
+                    assert all(source.holders[at] for source, at in needs.tasks)
+                    self.running[executor] = stage, task
+                    self.runs.append((stage.name, task))
+                case s.Stop(executor):
+                    self.running.pop(executor, None)
+                    del self.node_of[executor]
+                case s.Failed(_, error):
+                    self.errors.append(error)
+
+    def finish(self, executor, made=None):
+        del self.running[executor]
+        self.scheduler.finished(executor, made or output(), self.now)
+
+    def settle(self, made=None):
+        self.decide()
+        while self.running:
+            self.now += 0.01
+            for executor in list(self.running):
+                self.finish(executor, made)
+            self.decide()
+
+
+def test_only_what_is_demanded_is_made_and_in_its_order():
+    world = World(nodes=1, slots=1)
+    world.scheduler.demand("feed", world.last, [5, 2, 9])
+    world.settle()
+    assert [task for name, task in world.runs if name == "last"] == [5, 2, 9]
+    assert set(Counter(world.runs).values()) == {1}
+
+
+def test_a_lost_node_costs_its_own_share_once():
+    world = World()
+    world.scheduler.demand("feed", world.last, range(16))
+    world.settle()
+    lost = {(stage.name, task) for stage, task in world.scheduler.held_by(world.side.holders[0])}
+    world.runs.clear()
+    world.scheduler.node_lost(world.side.holders[0])
+    world.settle()
+    assert not world.last.missing
+    assert len(set(world.runs)) == len(world.runs)
+    assert set(world.runs) <= lost
+    assert Counter(name for name, _ in world.runs)["scan"] == 4
+    assert not any(name in ("side", "partial") for name, _ in world.runs), "copies of the side survive"
+
+
+def test_a_different_output_fails_the_demand_and_names_the_stage():
+    world = World()
+    world.scheduler.demand("query", world.pairs, range(16))
+    world.settle()
+    world.scheduler.outputs_lost(world.pairs.holders[3], [(world.pairs, 3)])
+    world.settle(output("other"))
+    [error] = world.errors
+    assert isinstance(error, DataLostError)
+    assert "map_batches(pairs)" in str(error) and "maintain_order" in str(error)
+    assert 3 in world.pairs.missing
+
+
+def test_an_offered_output_must_match_its_record():
+    world = World()
+    world.scan.record(0, output())
+    world.scheduler.found("n1", world.scan, 0, output("other"))
+    assert world.scan.holders[0] is None
+    world.scheduler.found("n2", world.scan, 0, output())
+    assert world.scan.holders[0] == "n2"
+
+
+@pytest.mark.parametrize("crash", [None, "killed"])
+def test_only_crashes_are_counted(crash):
+    world = World(nodes=1, slots=1)
+    world.scheduler.demand("query", world.scan, [0])
+    for _ in range(3 * s.MAX_CRASHES):
+        world.decide()
+        for executor in list(world.running):
+            world.scheduler.executor_gone(executor, crash)
+            world.hire("n0")
+    assert len(world.runs) >= 3 * s.MAX_CRASHES if crash is None else len(world.runs) == s.MAX_CRASHES
+    assert [type(error) for error in world.errors] == ([WorkerCrashedError] if crash else [])
+
+
+def test_a_straggler_is_raced_on_another_node_and_then_stopped():
+    world = World(nodes=2, slots=2, width=4)
+    world.scheduler.demand("query", world.scan, range(4))
+    world.decide()
+    slow, *others = world.running
+    world.now += s.SLOW_S / 5
+    for executor in others:
+        world.finish(executor)
+    world.now += s.SLOW_S * 0.9
+    world.scheduler.tick(world.now)
+    world.decide()
+    [second] = world.running.keys() - {slow}
+    assert world.running[second] == world.running[slow]
+    assert world.node_of[second] != world.node_of[slow]
+    world.finish(second)
+    for _ in range(2):
+        world.now += 2 * s.NEEDLESS_S
+        world.scheduler.tick(world.now)
+        world.decide()
+    assert not world.scan.missing and not world.running
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_any_faults_end_with_the_demand_met_and_no_slot_held(seed):
+    chance, world = random.Random(seed), World(width=12)
+    scheduler, wanted = world.scheduler, []
+    for _ in range(400):
+        world.now += chance.random() / 5
+        executor = chance.choice(list(world.node_of) or [None])
+        match chance.choice(["finish"] * 12 + ["hire"] * 3 + list("dlugrtx")):
+            case "finish" if world.running:
+                world.finish(chance.choice(list(world.running)))
+            case "hire" if len(world.node_of) < scheduler.executors_wanted:
+                world.hire(f"n{chance.randrange(4)}")
+            case "d":
+                scheduler.demand("feed", world.last, wanted := chance.sample(range(12), chance.randrange(13)))
+            case "l" if chance.random() < 0.3:
+                scheduler.node_lost(f"n{chance.randrange(4)}")
+            case "u" if executor in world.running:
+                del world.running[executor]
+                scheduler.failed(executor, None, world.now)
+            case "g" if executor:
+                scheduler.executor_gone(executor)
+            case "r" if executor:
+                scheduler.executor_revoked(executor)
+            case "t":
+                scheduler.tick(world.now)
+            case "x":
+                scheduler.release(world.last, chance.randrange(12))
+        world.decide()
+    for _ in range(20):
+        while len(world.node_of) < scheduler.executors_wanted:
+            world.hire("n0")
+        world.settle()
+    assert not world.errors
+    assert world.last.missing.isdisjoint(wanted)
+    scheduler.tick(world.now + 2 * s.IDLE_S)
+    world.decide()
+    assert scheduler.executors_wanted == 0 and not world.node_of
+
+
+def test_a_reader_that_is_cut_off_is_blamed_rather_than_all_its_sources():
+    suspicion = Suspicion()
+    assert suspicion.blame("reader", "a", set(), now=0) is None
+    assert suspicion.blame("reader", "b", set(), now=0) is None
+    assert suspicion.blame("reader", "a", set(), now=3) == "reader"
+
+
+def test_a_source_that_nobody_can_read_is_blamed():
+    suspicion = Suspicion()
+    assert [suspicion.blame(reader, "source", set(), now=0) for reader in "ab"] == [None, None]
+    assert suspicion.blame("a", "source", set(), now=3) == "source"
