@@ -94,5 +94,5 @@ segment, and etcd can drop old ones only behind a snapshot, so it snapshots ever
 `tests/control/test_records_etcd.py` kills, pauses, wipes, garbles and rolls back real members while the leader counts
 upwards, and checks that no term ever loads less than an earlier one acknowledged. With a planted defect, by which a member
 simply restarts from its disk, the rollback test fails that check.
-`RECORDS_FAULT_SEEDS=40` runs that many random schedules, in which faults also strike during recoveries. Clock jumps and
-a real loss of unsynced pages have not been tested.
+`RECORDS_FAULT_SEEDS=40` runs that many random schedules, in which faults also strike during recoveries. All 40 passed.
+Not tested: clock jumps, a real loss of unsynced pages, and damage to etcd's database that still lets it start.

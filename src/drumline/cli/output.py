@@ -32,9 +32,11 @@ def print_table(columns: Sequence[str], rows: Iterable[Sequence[object]], title:
     table = Table(*(Column(name, overflow="fold") for name in columns), box=None, pad_edge=False)
     for row in rows:
         table.add_row(*(Text("-" if cell in (None, "") else printable(str(cell))) for cell in row))
-    if title:
-        console.print(Text(f"\n{printable(title)}", style="bold cyan"))
-    console.print(table)
+    with console.capture() as drawn:
+        if title:
+            console.print(Text(f"\n{printable(title)}", style="bold cyan"))
+        console.print(table)
+    print("\n".join(line.rstrip() for line in drawn.get().splitlines()))
 
 
 def size(count: float) -> str:
