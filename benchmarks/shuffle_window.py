@@ -2,6 +2,7 @@
 
 python benchmarks/shuffle_window.py mixing    # Trains on the real epoch plan; needs no cluster.
 python benchmarks/shuffle_window.py reading   # Times the loader on a local cluster, by the shape of a hand.
+python benchmarks/shuffle_window.py dealing   # The driver's cost of dealing 100,000 blocks; needs no cluster.
 """
 
 import os
@@ -16,14 +17,18 @@ from itertools import product
 from typing import NamedTuple
 from unittest import mock
 
+import msgspec
 import numpy as np
 import polars as pl
 import psutil
 from harness import local_cluster, status
 
 import drumline as dl
+from drumline.data.engine import feed
 from drumline.gang.rows import service
+from drumline.gang.rows.blocks import encode
 from drumline.gang.rows.plan import MB, Deal, EpochPlan, Rules
+from drumline.gang.rows.shares import Dealer
 
 # The plan is told that the rows take 1 GB, in partitions of 4 MB. The model sees 16 features of each.
 ROWS, PARTITIONS, PARTITION_BYTES, FEATURES = 2**20, 256, 4 * MB, 16
@@ -172,9 +177,29 @@ def reading(workers: int) -> None:
             print(f"| {hand_mb} | {runs} | {between_us:.1f} | {cpu_per_gb:.2f} | {rate:.0f} |", flush=True)
 
 
+def dealing(workers: int) -> None:
+    """Tiny blocks for a whole epoch, and blocks of 60 MB for its first three windows."""
+    _, layout = encode(widen(pl.DataFrame({"id": [0]})))
+    print("| Blocks | Rows each | GB dealt | Requests | Ranges | CPU, s |\n" + "|---" * 6 + "|")
+    for count, rows, windows in [(10_000, 100, None), (100_000, 100, None), (100_000, 790_000, 3)]:
+        blocks = [[feed.Block(f"j1/rows/{at}", "store", rows, 76 * rows, "", layout)] for at in range(count)]
+        began, next_rows, requests, ranges = time.process_time(), [0] * workers, 0, 0
+        plan = EpochPlan(Rules(workers, 0, True), 1, count, blocks.__getitem__)
+        plan.extend()
+        dealer = Dealer(plan, blocks.__getitem__)
+        for window, rank in product(plan.windows[:windows], range(workers)):
+            while next_rows[rank] * workers + rank < window.end_seat:
+                msgspec.msgpack.encode(share := dealer.share(rank, next_rows[rank]))
+                next_rows[rank] = share.hands[-1].first_row + share.hands[-1].rows
+                requests += 1
+                ranges += sum(len(segment.ranges) for hand in share.hands for segment in hand.segments)
+        gb, cpu_s = 76 * sum(next_rows) / 1e9, time.process_time() - began
+        print(f"| {count:,} | {rows:,} | {gb:.2f} | {requests:,} | {ranges:,} | {cpu_s:.2f} |")
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("part", choices=["mixing", "reading"])
+    parser.add_argument("part", choices=["mixing", "reading", "dealing"])
     parser.add_argument("--workers", type=int, default=4)
     arguments = parser.parse_args()
-    {"mixing": mixing, "reading": reading}[arguments.part](arguments.workers)
+    {"mixing": mixing, "reading": reading, "dealing": dealing}[arguments.part](arguments.workers)

@@ -3,9 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Callable
-from dataclasses import dataclass
-from functools import cache
-from typing import Any
+from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from drumline.core.session import Session
@@ -14,13 +12,15 @@ from drumline.data.plan import Plan
 from drumline.errors import Error, ResumeError
 from drumline.gang.rows.blocks import encode
 from drumline.gang.rows.messages import AskForRows, RowsAwaited, RowsReached, RowsUnreadable, RowTicket, Share
-from drumline.gang.rows.plan import VERSION, EpochPlan, Rules
+from drumline.gang.rows.plan import VERSION, Rules
 from drumline.gang.rows.shares import Dealer
 from drumline.gang.rows.supply import Position, Supply
+from drumline.gang.rows.waiting import WaitingRoom
+from drumline.wire.nouns import NodeInfo
 from drumline.wire.rpc import Connection, spawn
 
 # Of all stores, for rows that are read once. Members read ahead into the stores too, and rows lie unevenly.
-BUDGET_SHARE = 1 / 3
+BUDGET_SHARE = 1 / 2
 
 _RECORD_HEADER = b"epoch plan %d\n" % VERSION
 _ENDED = "the training call has ended"
@@ -28,13 +28,9 @@ _ENDED = "the training call has ended"
 _services: "WeakValueDictionary[str, RowService]" = WeakValueDictionary()
 
 
-@dataclass
-class _Question:
-    """A rank's request for rows that are not ready."""
-
-    position: Position
-    answer: asyncio.Future[Share]
-    awaited: bool = False
+class _Question(NamedTuple):
+    answer: asyncio.Future[Any]
+    rank: int | None  # None if the driver asks, and wants only to know when the rows are ready.
 
 
 async def open_rows(
@@ -65,9 +61,9 @@ class RowService:
         self._supply: Supply[Block] = Supply(rules, feed.known)
         self._dealers: dict[int, Dealer] = {}
         self._located: dict[int, list[Block]] = {}  # The partitions that are being dealt.
-        self._questions: dict[int, _Question] = {}  # By rank.
-        self._nearing: list[tuple[Position, asyncio.Future[None]]] = []
-        self._ready_until: dict[tuple[int, int], int] = {}  # By epoch and window: how far it was found ready.
+        self._readers: dict[int, Connection] = {}  # By rank.
+        self._waiting: WaitingRoom[_Question] = WaitingRoom(self._supply.plan, feed.ready)
+        self._asked: dict[int, tuple[Position, _Question]] = {}  # Each rank's open question.
         self._starved = False
         self._stopped_by: BaseException | None = None
         self._review: asyncio.Handle | None = None
@@ -91,10 +87,9 @@ class RowService:
         """Put every rank at this position, and return once its rows are ready."""
         position = Position(epoch, step * (batch_size or 0) * self._rules.workers)
         self._supply.restart(position)
-        while self._questions:
-            self._questions.popitem()[1].answer.cancel()
-        ready: asyncio.Future[None] = self._loop.create_future()
-        self._nearing.append((position, ready))
+        for rank in list(self._asked):
+            self._dismiss(rank)
+        self._waiting.add(_Question(ready := self._loop.create_future(), None), position)
         self._review_soon()
         await ready
 
@@ -107,34 +102,46 @@ class RowService:
         self._stop(Error(_ENDED))
         await self._feed.close()
 
-    def handle(self, request: Any) -> asyncio.Future[Share] | None:
+    def handle(self, connection: Connection, request: Any) -> asyncio.Future[Share] | None:
         self._review_soon()
         match request:
             case AskForRows(rank=rank):
+                self._readers[rank] = connection
                 return self._ask(rank, Position(request.epoch, request.row * self._rules.workers + rank))
             case RowsReached(rank=rank):
                 seat = request.row * self._rules.workers + rank
                 self._supply.reached(rank, Position(request.epoch, seat), request.epochs)
-            case RowsAwaited(rank=rank) if rank in self._questions:
-                self._questions[rank].awaited = True
+            case RowsAwaited(rank=rank) if rank in self._asked:
+                self._supply.awaits(rank, self._asked[rank][0])
             case RowsUnreadable():
                 self._feed.unreadable(request.source)
         return None
 
     def _ask(self, rank: int, position: Position) -> asyncio.Future[Share]:
-        if superseded := self._questions.get(rank):
-            superseded.answer.cancel()  # If its asker still lives, it will ask again.
-        self._questions[rank] = question = _Question(position, self._loop.create_future())
+        if rank in self._asked:
+            self._dismiss(rank)
+        question = _Question(self._loop.create_future(), rank)
+        self._asked[rank] = position, question
+        self._waiting.add(question, position)
         return question.answer
+
+    def _dismiss(self, rank: int) -> None:
+        """If the asker still lives, it will ask again."""
+        _, question = self._asked.pop(rank)
+        self._waiting.discard(question)
+        question.answer.cancel()
 
     def _on_change(self, partitions: list[int]) -> None:
         for partition in partitions:
             self._located.pop(partition, None)
             if not self._feed.ready(partition):
-                self._ready_until.clear()
+                self._waiting.look_again()
         self._review_soon()
 
-    def _on_nodes(self, joined: object, died: object) -> None:
+    def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
+        # A reader that is hung up on asks again, sooner than its read from a silent node would time out.
+        while died and self._readers:
+            self._readers.popitem()[1].close()
         self._budget_bytes = self._budget()
         if self._starting is not None:
             self._review_soon()
@@ -166,55 +173,39 @@ class RowService:
                 self._order()
         except Exception as error:
             self._fail(error)
-        starved = any(question.awaited for question in self._questions.values())
-        if starved != self._starved:
-            self._starved = starved
-            self.on_starved(starved)
+        if self._supply.starved != self._starved:
+            self._starved = self._supply.starved
+            self.on_starved(self._starved)
 
     def _answer(self) -> None:
-        is_ready = cache(self._is_ready)
-        for rank, question in list(self._questions.items()):
-            epoch, seat = question.position
-            plan = self._supply.plan(epoch)
-            if is_ready(plan, plan.window_at(seat)):
-                if epoch not in self._dealers:
-                    self._dealers[epoch] = Dealer(plan, self._located_blocks)
-                question.answer.set_result(self._dealers[epoch].share(rank, seat // self._rules.workers))
-                del self._questions[rank]
-        for (epoch, seat), ready in self._nearing:
-            plan = self._supply.plan(epoch)
-            if not ready.done() and is_ready(plan, plan.window_at(seat)):
-                ready.set_result(None)
-        self._nearing = [(position, ready) for position, ready in self._nearing if not ready.done()]
+        for (answer, rank), (epoch, seat) in self._waiting.take_ready():
+            if answer.done():
+                continue
+            if rank is None:
+                answer.set_result(None)
+                continue
+            if epoch not in self._dealers:
+                self._dealers[epoch] = Dealer(self._supply.plan(epoch), self._located_blocks)
+            answer.set_result(self._dealers[epoch].share(rank, seat // self._rules.workers))
+            del self._asked[rank]
+            self._supply.awaits(rank, None)
 
     def _located_blocks(self, partition: int) -> list[Block]:
         if partition not in self._located:
             self._located[partition] = self._feed.known(partition) or []
         return self._located[partition]
 
-    def _is_ready(self, plan: EpochPlan[Block], index: int) -> bool:
-        if index == len(plan.windows):
-            return plan.complete
-        window = plan.windows[index]
-        at = self._ready_until.get((plan.epoch, index), window.start)
-        while at < window.stop and self._feed.ready(plan.order[at]):
-            at += 1
-        self._ready_until[plan.epoch, index] = at
-        return at == window.stop
-
     def _order(self) -> None:
-        awaited = {question.position for question in self._questions.values() if question.awaited}
-        demand, release = self._supply.orders(self._budget_bytes, awaited)
+        demand, release = self._supply.orders(self._budget_bytes)
         if demand is not None or release:
-            self._ready_until.clear()
+            self._waiting.look_again()
             self._located.clear()
         if demand is not None:
             self._feed.demand(demand)
-            self._dealers = {
-                epoch: dealer for epoch, dealer in self._dealers.items() if self._supply.keeps(epoch)
-            }
         if release:
             self._feed.release(release)
+        for epoch in [epoch for epoch in self._dealers if not self._supply.keeps(epoch)]:
+            del self._dealers[epoch]
 
     def _fail(self, error: BaseException) -> None:
         if not self.failed.done():
@@ -223,15 +214,14 @@ class RowService:
 
     def _stop(self, error: BaseException) -> None:
         self._stopped_by = error
-        while self._questions:
-            self._questions.popitem()[1].answer.set_exception(error)
-        while self._nearing:
-            if not (ready := self._nearing.pop()[1]).done():
-                ready.set_exception(error)
+        for answer, _ in self._waiting.take_all():
+            if not answer.done():
+                answer.set_exception(error)
+        self._asked.clear()
 
 
 def _dispatch(connection: Connection, request: Any) -> asyncio.Future[Share] | None:
     """A session has one handler for each type of request, and may have several services."""
     if (service := _services.get(request.service)) is None:
         raise Error(_ENDED)
-    return service.handle(request)
+    return service.handle(connection, request)

@@ -132,7 +132,7 @@ class Stream:
             except ConnectionLostError:
                 pass
             self.close()
-            self._wait(None, pause_s)
+            self._wait([], pause_s)
             pause_s = min(2 * pause_s, LONGEST_RETRY_S)
 
     def close(self) -> None:
@@ -160,7 +160,7 @@ class Stream:
                 self._read_ahead(channel)
             if not self._coming:
                 channel.notify(RowsAwaited(self._member.ticket.service, self._member.rank))
-                self._wait(channel)
+                self._wait([channel])
             elif isinstance(first := self._coming[0], EpochEnd):
                 if self._reads_next(self.epoch):
                     self._report(channel, self.epoch + 1, 0)
@@ -171,7 +171,7 @@ class Stream:
                 return self._finish(channel, first)
             else:
                 self._read_ahead(channel)
-                self._wait(first.gathering)
+                self._wait([first.gathering, channel])
 
     def _finish(self, channel: Channel, read: _Read) -> Rows:
         hand, skipped = read.hand, self.row - read.hand.first_row
@@ -189,7 +189,9 @@ class Stream:
         return Rows(hand.rows - skipped, arrays)
 
     def _read_ahead(self, channel: Channel) -> None:
-        if self._asked is not None and is_readable(channel.sock):
+        if is_readable(channel.sock):
+            if self._asked is None:
+                raise ConnectionLostError("the driver hung up")
             self._receive(channel, self._asked)
         if self._asked is None and self._to_ask is not None and len(self._coming) <= HANDS_KNOWN_AHEAD:
             ticket = self._member.ticket
@@ -219,9 +221,9 @@ class Stream:
     def _report(self, channel: Channel, epoch: int, row: int) -> None:
         channel.notify(RowsReached(self._member.ticket.service, self._member.rank, epoch, row, self.epochs))
 
-    def _wait(self, source: Channel | Gathering | None, timeout_s: float | None = None) -> None:
+    def _wait(self, sources: list[Channel | Gathering | None], timeout_s: float | None = None) -> None:
         poll, watch, began = select.poll(), self._member.watch, time.perf_counter()
-        for waited in (source, watch):
+        for waited in (*sources, watch):
             if waited is not None:
                 poll.register(waited, select.POLLIN)
         events = poll.poll(None if timeout_s is None else timeout_s * 1000)

@@ -1,6 +1,6 @@
 """Which partitions to have ready and which to let go, given where the readers are. It does no I/O."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import Generic, NamedTuple
 
 from drumline.gang.rows.plan import MB, B, EpochPlan, Rules
@@ -29,7 +29,8 @@ class Supply(Generic[B]):
         self._blocks_of = blocks_of
         self._plans: dict[int, EpochPlan[B]] = {}
         self._positions = [Position(0, 0)] * rules.workers
-        self._slowest: Position | None = None  # A cache of the least position.
+        self._awaited: dict[int, Position] = {}  # By rank.
+        self._urgent: tuple[Position, Position] | None = None  # A cache of `_urgent_span`.
         self._told_epochs = False
         self._epochs: int | None = None
         self._demanded = (-1, 0, 0)  # An epoch, and a stretch of its order that may run into the next one's.
@@ -47,19 +48,29 @@ class Supply(Generic[B]):
 
     def restart(self, position: Position) -> None:
         self._positions = [position] * self._rules.workers
-        self._slowest = None
+        self._awaited.clear()
+        self._urgent = None
 
     def reached(self, rank: int, position: Position, epochs: int | None) -> None:
         self._positions[rank] = position
-        self._slowest = None
+        self._urgent = None
         self._told_epochs, self._epochs = True, epochs
 
-    def orders(self, budget_bytes: int, awaited: Iterable[Position]) -> Orders:
+    def awaits(self, rank: int, position: Position | None) -> None:
+        """A rank cannot go on without the rows at this position, or with None, it can again."""
+        if position is not None:
+            self._awaited[rank] = position
+            self._urgent = None
+        elif self._awaited.pop(rank, None):
+            self._urgent = None
+
+    @property
+    def starved(self) -> bool:
+        return bool(self._awaited)
+
+    def orders(self, budget_bytes: int) -> Orders:
         """Whatever the budget, the demand covers the slowest rank's window and each awaited position's."""
-        self._slowest = self._slowest or min(self._positions)
-        # A member of an old generation may have reported for a rank that is really further back.
-        urgent = [self._slowest, *awaited]
-        slowest = min(urgent)
+        self._urgent = slowest, furthest = self._urgent or self._urgent_span()
         self._plans = {epoch: plan for epoch, plan in self._plans.items() if epoch >= slowest.epoch}
         plan = self.plan(slowest.epoch)
         window = plan.window_at(slowest.seat)
@@ -68,11 +79,16 @@ class Supply(Generic[B]):
         read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
         stop = 2 * len(plan.order) if read_again else self._within(budget_bytes, plan, window)
         stop = min(stop, start + MOST_DEMANDED)
-        needed = max(self._needed(position, plan.epoch) for position in urgent)
+        needed = self._needed(furthest, plan.epoch)
         return Orders(
             self._demand(plan, start, max(stop, needed), needed),
             self._release(plan, start, budget_bytes) if self._told_epochs and not read_again else [],
         )
+
+    def _urgent_span(self) -> tuple[Position, Position]:
+        # A member of an old generation may have reported for a rank that is really further back.
+        urgent = [min(self._positions), *self._awaited.values()]
+        return min(urgent), max(urgent)
 
     def _needed(self, position: Position, base_epoch: int) -> int:
         """Where the partitions that a position needs end, counting on from the base epoch's order."""
