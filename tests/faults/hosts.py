@@ -1,0 +1,111 @@
+"""A `Cluster` whose machines are in network namespaces, so that any link can be cut, either way."""
+
+import secrets
+import shutil
+import subprocess
+
+from tests.support.cluster import Cluster
+from tests.support.network import Network
+from tests.support.processes import clean_environment
+from tests.support.waiting import wait_for
+
+PORT = 7450
+CLIENT = "client"  # Where commands and programs run.
+FILTER = """table ip cuts {
+    set senders { type ipv4_addr; }
+    chain input { type filter hook input priority 0; ip saddr @senders drop; }
+}"""
+
+
+def namespaces_work():
+    """Whether this user may make network namespaces, and filter packets in them."""
+    tools = all(map(shutil.which, ("ip", "nft", "unshare")))
+    probe = ["unshare", "--net", "nft", "-f", "-"]
+    return tools and not subprocess.run(probe, input=FILTER, text=True, capture_output=True).returncode
+
+
+class Hosts(Cluster):
+    """Each machine is one `drumline controller` or `drumline node`. Its size is settled at once."""
+
+    def __init__(self, root, *, nodes, slots, memory, controllers=1):
+        super().__init__(root)
+        self.machines = [f"c{i}" for i in range(controllers)] + [f"n{i}" for i in range(nodes)]
+        self._index = {id: index for index, id in enumerate([*self.machines, CLIENT])}
+        self._network = Network(len(self._index))
+        self._size = f"--slots={slots}", f"--memory={memory}"
+        self._controllers = ",".join(f"{address}:{PORT}" for address in self._network.addresses[:controllers])
+        self.env = clean_environment(DRUMLINE_ADDRESS=self._controllers, DRUMLINE_TOKEN=secrets.token_hex(32))
+        self._lives = {id: [] for id in self.machines}
+        self._filtered = set()
+
+    def up(self):
+        self.restart(*self.machines)
+
+        def serving(status):
+            alive = [node for node in status["nodes"] if node["state"] == "alive"]
+            return {each["pid"] for each in alive + status["controllers"]}
+
+        wait_for(lambda: serving(self.status()) >= set(map(self.pid, self.machines)), "every machine")
+        return self
+
+    def restart(self, *ids):
+        """Start those that are down, and do not wait."""
+        for id in ids:
+            if self._lives[id] and self._lives[id][-1].returncode is None:
+                continue
+            if id.startswith("c"):
+                words = "controller", f"--address={self._ip(id)}:{PORT}", f"--peers={self._controllers}"
+            else:
+                words = "node", f"--id={id}", f"--controllers={self._controllers}", *self._size
+            self._lives[id].append(self.start_cli(*words, f"--dir={self.dir / id}", prefix=self._on(id)))
+
+    def down(self):
+        for lives in self._lives.values():
+            for life in lives:
+                life.kill()
+
+    def cut(self, sender, receiver):
+        """Packets vanish in this direction, with no error on either side."""
+        if receiver not in self._filtered:
+            self._filtered.add(receiver)
+            self._nft(receiver, FILTER)
+        self._nft(receiver, f"add element ip cuts senders {{ {self._ip(sender)} }}")
+
+    def mend(self, sender, receiver):
+        element = f"element ip cuts senders {{ {self._ip(sender)} }}"
+        self._nft(receiver, f"add {element}\ndelete {element}")  # It may have been mended already.
+
+    def cut_off(self, id):
+        self._network.cut_off(self._index[id])
+
+    def reconnect(self, id):
+        self._network.heal(self._index[id])
+
+    def pid(self, id):
+        return self._lives[id][-1].pid
+
+    def disk(self, id):
+        return self.dir / id / ("controller" if id.startswith("c") else "node")
+
+    def log(self, id):
+        return "".join(life.output for life in self._lives[id])
+
+    def close(self):
+        for program in self._programs:
+            program.kill()
+        self._network.close()
+        for id in self.machines:
+            print(f"--- {id}", *self.log(id).splitlines()[-30:], sep="\n")
+        shutil.rmtree(self.dir, ignore_errors=True)
+
+    def _ip(self, id):
+        return self._network.addresses[self._index[id]]
+
+    def _on(self, id):
+        return self._network.on(self._index[id])
+
+    def _nft(self, id, rules):
+        subprocess.run([*self._on(id), "nft", "-f", "-"], input=rules, text=True, check=True)
+
+    def _launch(self, command, env):
+        return super()._launch(command if command[0] == "ip" else [*self._on(CLIENT), *command], env)

@@ -1,0 +1,259 @@
+"""Carries out a schedule on a trial, and keeps its faults within what the design tolerates."""
+
+import contextlib
+import heapq
+import itertools
+import os
+import random
+import shutil
+import signal
+import time
+
+import psutil
+
+from tests.faults import outside
+from tests.faults.hosts import CLIENT
+from tests.faults.record import Began, Called, Shown
+from tests.faults.schedule import END, NODES
+from tests.support.processes import is_running, kill_group
+from tests.support.waiting import wait_for
+
+STALL_S = 120  # For the job to get from one fault's point to the next.
+LOSES_DISK = ("wipe", "old disk", "corrupt")
+
+
+class Injector:
+    def __init__(self, trial, schedule):
+        self._trial, self._cluster, self._schedule = trial, trial.cluster, schedule
+        self._controllers = [f"c{index}" for index in range(schedule.controllers)]
+        self._machines = [*self._controllers, *NODES]
+        self._cures, self._serials = [], itertools.count()
+        self._gone = set()  # For good.
+        self._lost = set()  # Machines that have been gone, or lost their disks.
+        self._old_disks = {}
+        self._up = None
+
+    def run(self):
+        """Return once the program has ended, and all that was to be healed has been."""
+        trial, faults = self._trial, self._schedule.faults
+        self._wait(lambda: trial.record.refresh()[Called], "the call of train")
+        for index, fault in enumerate(faults):
+            for later in faults[index : index + 2]:  # So an old disk is one fault old, or as old as the job.
+                if later.kind == "old disk" and later not in self._old_disks:
+                    self._old_disks[later] = self._copy_disk(later)
+            if fault.point is not None:
+                self._wait(lambda: trial.has_reached(fault.point), f"step {fault.point}")  # noqa: B023
+            # Choosing takes a while, and the final commit does not.
+            if fault.point == END:
+                trial.record.refresh()
+                victims = self._victims(fault)
+            if fault.point is not None:
+                trial.release(fault.point)
+            due = time.monotonic() + fault.delay_s
+            self._wait(lambda: time.monotonic() >= due, "the delay")  # noqa: B023
+            self._inject(fault, victims if fault.point == END else self._victims(fault))
+        trial.release(END)
+        self._wait(lambda: not self._cures and trial.program.returncode is not None, "the end")
+
+    def _wait(self, condition, what):
+        deadline = time.monotonic() + STALL_S
+        while not condition():
+            assert time.monotonic() < deadline, f"it hung: {STALL_S} s passed before {what}"
+            while self._cures and self._cures[0][0] <= time.monotonic():
+                heapq.heappop(self._cures)[2]()
+            if not self._cures and self._trial.program.returncode is not None:
+                assert self._trial.program.returncode == 0, f"the program failed before {what}"
+            time.sleep(0.002)
+
+    def _after(self, fault, cure):
+        heapq.heappush(self._cures, (time.monotonic() + fault.duration_s, next(self._serials), cure))
+
+    # Whom it hits.
+
+    def _victims(self, fault):
+        """Machines, or for a single process its machine and its pid."""
+        rng, record = random.Random(fault.pick), self._trial.record
+        if fault.kind == "old disk":
+            return [self._old_disks[fault][0]]
+        if fault.point != END:
+            record.refresh()
+        up = [id for id in self._machines if is_running(self._cluster.pid(id))]
+        processes = {id: outside.descendants(self._cluster.pid(id)) for id in up}
+        driver = record[Called][-1].pid
+        driver_on = next((id for id in up if driver in processes[id]), CLIENT)
+        shown = record[Shown][-1] if record[Shown] else None
+
+        def machines(among, favourites, count=1):
+            weights = {id: 1 + 3 * favourites.count(id) for id in among if id in up}
+            return sorted(weights, key=lambda id: rng.expovariate(weights[id]))[:count]
+
+        match fault.target:
+            case "all":
+                return up
+            case "node" | "two nodes":
+                favourites = [driver_on, *(shown.saved_on[:2] if shown else ())]
+                return machines(NODES, favourites, 1 + (fault.target != "node"))
+            case "controller" | "two controllers":
+                leader = [shown.leader] if shown else []
+                return machines(self._controllers, leader * 2, 1 + (fault.target != "controller"))
+            case "link":
+                others = machines(NODES, []) + rng.choice([[driver_on], machines(self._machines, [])])
+                others = list(dict.fromkeys([*others, *machines(NODES, [], 2)]))[:2]
+                return rng.sample(others, 2) if len(others) == 2 else []
+            case "driver" if fault.kind == "cut off":
+                return [driver_on]
+            case "driver":
+                candidates = [(driver_on, driver)]
+            case "worker":  # Members and executors, which are the children of a node's first child.
+                members = {began.pid for began in record[Began]}
+                nodes = [id for id in up if id in NODES]
+                candidates = [(id, pid) for id in nodes for pid in processes[id][1:] if pid != driver]
+                candidates += [each for each in candidates if each[1] in members]
+            case _:  # A daemon alone, an etcd member, or the parent of a node's workers.
+                candidates = [(id, pid) for id in up for pid in [self._cluster.pid(id), *processes[id][:1]]]
+        candidates = [each for each in candidates if is_running(each[1])]
+        return list(rng.choice(candidates)) if candidates else []
+
+    def _may_lose(self, id):
+        """Whether the design tolerates losing this paused machine's disk, or the machine for good."""
+        if id in self._controllers:
+            return len(self._controllers) > 1 and self._lost.isdisjoint(self._controllers)
+        if self._lost.isdisjoint(NODES):
+            return True  # What was saved has two copies. Whether they have been replaced is the question.
+        disks = {
+            node: outside.copies_on(self._cluster.disk(node)) for node in NODES if node not in self._gone
+        }
+        elsewhere = {copy for node, copies in disks.items() if node != id for copy in copies}
+        noted = {copy for copies in disks.values() for copy in copies if copies[copy]}
+        return all(
+            copy in elsewhere or any(other.owner == copy.owner and other > copy for other in noted)
+            for copy in disks.get(id, ())
+        )
+
+    # What it does.
+
+    def _inject(self, fault, victims):
+        if not victims:
+            return
+        if fault.kind in ("kill process", "stop process"):
+            self._hit_process(fault, *victims)
+        elif fault.kind.startswith("cut"):
+            self._cut(fault, victims)
+        elif fault.kind == "pause":
+            self._signal(victims, signal.SIGSTOP)
+            self._trial.note_fault("pause", victims, target=fault.target)
+            self._after(fault, lambda: self._signal(victims, signal.SIGCONT))
+        else:
+            self._kill(fault, victims)
+
+    def _kill(self, fault, victims):
+        self._signal(victims, signal.SIGSTOP)  # So that none of them sees another die.
+        kind, first = fault.kind, victims[0]
+        tolerated = len(victims) == 1 and self._may_lose(first)
+        if kind in LOSES_DISK and not tolerated:
+            kind = "kill"
+        # `drumline up` restarts all that are down. And a lone controller waits for all nodes but one.
+        for_good = fault.for_good and tolerated and self._schedule.namespaces
+        for_good = for_good and (first in self._controllers or self._gone.isdisjoint(NODES))
+        lost = [first] if kind in LOSES_DISK or for_good else []
+        self._trial.note_fault(kind, victims, lost, fault.target + " for good" * for_good)
+        self._lost.update(lost)
+        for id in victims:
+            kill_group(self._cluster.pid(id))
+        disk = self._cluster.disk(first)
+        if kind in ("wipe", "old disk"):
+            shutil.rmtree(disk, ignore_errors=True)
+        if kind == "old disk":
+            shutil.copytree(self._old_disks[fault][1], disk)
+        if kind == "corrupt":
+            _corrupt(disk, random.Random(fault.pick))
+        if for_good:
+            self._gone.add(first)
+        else:
+            self._after(fault, lambda: self._restart(victims))
+
+    def _hit_process(self, fault, machine, pid):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process = psutil.Process(pid)
+            process.send_signal(signal.SIGKILL if fault.kind == "kill process" else signal.SIGSTOP)
+            self._trial.note_fault(fault.kind, [machine], target=fault.target)
+            if fault.kind == "stop process":
+                if not (fault.for_good and fault.target == "worker"):
+                    self._after(fault, lambda: _wake(process))
+            elif machine == CLIENT:
+                self._trial.program.kill()
+                self._after(fault, self._trial.resume)
+            elif fault.target == "any":  # Its machine may end with it.
+                self._after(fault, lambda: self._restart_once_down(machine))
+
+    def _cut(self, fault, victims):
+        cluster, trial = self._cluster, self._trial
+        links = {"cut off": [], "cut one way": [victims], "cut both ways": [victims, victims[::-1]]}[
+            fault.kind
+        ]
+        trial.note_fault(fault.kind, victims, target=fault.target)
+        for link in links:
+            cluster.cut(*link)
+        if not links:
+            cluster.cut_off(*victims)
+
+        def cure():
+            for link in links:
+                cluster.mend(*link)
+            if not links:
+                cluster.reconnect(*victims)
+            trial.note_healed(victims)
+
+        self._after(fault, cure)
+
+    def _restart_once_down(self, id):
+        due = time.monotonic() + 1
+        heapq.heappush(self._cures, (due, next(self._serials), lambda: self._restart([id])))
+
+    def _restart(self, ids):
+        cluster = self._cluster
+        if self._schedule.namespaces:
+            return cluster.restart(*(id for id in ids if id not in self._gone))
+        if self._up:  # It has started what it would, and may wait long for one that has been killed since.
+            self._up.kill()
+        self._up = up = cluster.start_cli("up")
+
+        def started():
+            with contextlib.suppress(ValueError):  # A pid file is being written.
+                return up.returncode is not None or all(map(is_running, map(cluster.pid, self._machines)))
+
+        wait_for(started, "drumline up to start what is down")
+        assert not up.returncode, up.output
+
+    def _copy_disk(self, fault):
+        among = NODES if fault.target == "node" else self._controllers
+        id = random.Random(fault.pick).choice(among)
+        copy, was = (
+            self._cluster.work / f"disk-{next(self._serials)}",
+            outside.state_of(self._cluster.pid(id)),
+        )
+        copy.mkdir()
+        self._signal([id], signal.SIGSTOP)
+        with contextlib.suppress(FileNotFoundError, shutil.Error):  # Wiped, or a last unlink got through.
+            shutil.copytree(self._cluster.disk(id), copy, dirs_exist_ok=True)
+        if was == "running":
+            self._signal([id], signal.SIGCONT)
+        return id, copy
+
+    def _signal(self, ids, number):
+        for id in ids:
+            pid = self._cluster.pid(id)
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(pid, number)
+
+
+def _wake(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process.resume()
+
+
+def _corrupt(disk, rng):
+    for path in sorted(disk.rglob("*")):
+        if path.is_file() and (data := bytearray(path.read_bytes())):
+            data[rng.randrange(len(data))] ^= 0xFF
+            path.write_bytes(data)

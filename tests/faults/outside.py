@@ -1,0 +1,122 @@
+"""What the kernel and the disks show, read without any of Drumline's code."""
+
+import contextlib
+import json
+import os
+import struct
+from pathlib import Path
+from typing import NamedTuple
+
+import xxhash
+
+from tests.faults.record import Sampled
+
+_HEADER = struct.Struct("<8sII32s")  # As docs/formats-node.md gives it.
+_PACKED_BYTES = 256 * 2**10
+_VANISHED = (FileNotFoundError, ProcessLookupError, PermissionError)
+
+
+class Copy(NamedTuple):
+    owner: str
+    generation: int
+    step: int
+    final: bool
+
+
+def copies_on(disk):
+    """Each intact checkpoint or program on a node's disk, and whether its commit is noted there."""
+    found = {}
+    with contextlib.suppress(FileNotFoundError):
+        names = os.listdir(vault := disk / "vault")
+        noted = {name.partition(".")[0] for name in names if name.endswith(".commit")}
+        for name in names:
+            if name.endswith(".bundle") and (copy := _intact(vault / name)):
+                found[copy] = name.partition(".")[0] in noted
+    return found
+
+
+def _intact(path):
+    with contextlib.suppress(FileNotFoundError, ValueError, KeyError, struct.error), path.open("rb") as file:
+        manifest = json.loads(file.read(_HEADER.unpack(file.read(_HEADER.size))[2]))
+        for digest, size in manifest["sizes"].items():
+            part = file.read(size) if size < _PACKED_BYTES else path.with_name(f"{digest}.part").read_bytes()
+            if xxhash.xxh3_128_hexdigest(part) != digest:
+                return None
+        return Copy(*(manifest["bundle"][name] for name in Copy._fields))
+    return None
+
+
+def steps_on(disks, runs, at_least):
+    """The highest step of these runs on each disk."""
+    steps = {}
+    for _ in range(3):  # The disks are not read at one instant, and a newer copy may replace one meanwhile.
+        for node, disk in disks.items():
+            for copy in copies_on(disk):
+                if copy.owner in runs:
+                    steps[node] = max(copy.step, steps.get(node, 0))
+        if sum(step >= at_least for step in steps.values()) >= 2:
+            break
+    return steps
+
+
+def descendants(pid):
+    """Of every thread, in the order of their pids."""
+    found = []
+    with contextlib.suppress(*_VANISHED):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            for child in map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split()):
+                found += [child, *descendants(child)]
+    return sorted(found)
+
+
+def state_of(pid):
+    """One of "running", "stopped" and "gone"."""
+    with contextlib.suppress(*_VANISHED):
+        letter = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return {"T": "stopped", "Z": "gone", "X": "gone"}.get(letter, "running")
+    return "gone"
+
+
+def is_submitted_driver(pid):
+    with contextlib.suppress(*_VANISHED):
+        return b"DRUMLINE_ATTEMPT=" in Path(f"/proc/{pid}/environ").read_bytes()
+    return False
+
+
+def sample(pids, disks):
+    """`pids` and `disks` are by node."""
+    seen = Sampled({}, [], {}, {}, {})
+    for node, pid in pids.items():
+        states = {each: state_of(each) for each in [pid, *descendants(pid)]}
+        seen.running[node] = [each for each, state in states.items() if state == "running"]
+        seen.stopped += [each for each, state in states.items() if state == "stopped"]
+        seen.shared_bytes[node] = _shared_bytes(pid)
+        seen.private_bytes[node] = sum(_private_bytes(p) for p in states if not is_submitted_driver(p))
+        seen.spilled_bytes[node] = _bytes_under(disks[node] / "store")
+    return seen
+
+
+def _shared_bytes(pid):
+    """The pages that are really in use in the memory files that the process has open."""
+    sizes = {}
+    with contextlib.suppress(*_VANISHED):
+        for link in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(*_VANISHED):
+                if os.readlink(link).startswith(("/memfd:", "/dev/shm/")):
+                    sizes[link.stat().st_ino] = link.stat().st_blocks * 512
+    return sum(sizes.values())
+
+
+def _private_bytes(pid):
+    with contextlib.suppress(*_VANISHED, IndexError):
+        return int(Path(f"/proc/{pid}/smaps_rollup").read_text().partition("Pss_Anon:")[2].split()[0]) * 1024
+    return 0
+
+
+def _bytes_under(folder):
+    total = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                total += os.stat(os.path.join(parent, name)).st_size
+    return total

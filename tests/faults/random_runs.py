@@ -1,0 +1,172 @@
+"""Seeded random-fault runs of the small nightly job: python -m tests.faults.random_runs --seeds 0:200.
+
+A seed settles the cluster and the faults. Real processes keep their own time, so a failure may take some
+repeats to come back: its record and logs are kept.
+"""
+
+import argparse
+import contextlib
+import json
+import multiprocessing
+import shutil
+import sys
+import tempfile
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tests.faults.hosts import Hosts, namespaces_work
+from tests.faults.injector import Injector
+from tests.faults.record import Began, Called, Injected, Sampled, Stepped, Trained
+from tests.faults.schedule import draw
+from tests.faults.trial import SMALL, Trial, generate_logs, prepare
+from tests.support.cluster import Cluster
+
+TOO_LATE = "after train returned"
+
+
+@dataclass
+class Outcome:
+    seed: int
+    problems: dict[str, list[str]] = field(default_factory=dict)
+    faults: list[tuple[str, str]] = field(
+        default_factory=list
+    )  # Those that landed: what, and in which phase.
+    generations: int = 0
+    longest_stall_s: float = 0
+    spilled: bool = False
+    seconds: float = 0
+
+
+def run_seed(seed, job, folder):
+    schedule, outcome, began = draw(seed, job.steps), Outcome(seed), time.monotonic()
+    shape = SMALL | {"memory": schedule.memory, "controllers": schedule.controllers}
+    options = {"submitted": schedule.submitted, "load": schedule.load, "every": schedule.checkpoint_every}
+    print(schedule)
+    with contextlib.closing(Hosts(folder, **shape) if schedule.namespaces else Cluster(folder)) as cluster:
+        cluster.up(**{} if schedule.namespaces else shape)
+        with Trial(cluster, job, holds=schedule.holds, **options) as trial:
+            try:
+                Injector(trial.start(), schedule).run()
+                trial.finish()
+            except Exception:
+                outcome.problems["run"] = [traceback.format_exc()]
+            outcome.problems |= trial.violations()
+            _count(trial.record, job, outcome)
+            if outcome.problems:
+                _tell_story(trial)
+    outcome.seconds = time.monotonic() - began
+    return outcome
+
+
+def _count(record, job, outcome):
+    for fault in record[Injected]:
+        if (phase := _phase(record, job, fault)) != TOO_LATE:
+            outcome.faults.append((f"{fault.kind}: {fault.target}", phase))
+    outcome.generations = len({began.generation for began in record[Began]})
+    outcome.spilled = any(any(sample.spilled_bytes.values()) for sample in record[Sampled])
+    times = [entry.at for entry in record[Called][:1] + record[Stepped] + record[Trained][:1]]
+    outcome.longest_stall_s = max(map(float.__sub__, times[1:], times), default=0)
+
+
+def _phase(record, job, fault):
+    """What the job was doing, by the members' own entries."""
+    before = next((entry for entry in reversed(record[Stepped]) if entry.at < fault.at), None)
+    after = next((entry for entry in record[Stepped] if entry.at > fault.at), None)
+    if record[Trained] and record[Trained][0].at < fault.at:
+        return TOO_LATE
+    if not before:
+        return "gang start" if record[Began] and record[Began][0].at < fault.at else "preprocessing"
+    follows_fault = any(before.at - 0.05 < other.at < fault.at for other in record[Injected])
+    if follows_fault and after and after.generation != before.generation:
+        return "recovery"
+    return "final commit" if before.step + 1 == job.steps else "training"
+
+
+def _tell_story(trial):
+    record = trial.record
+    told = record[Called] + record[Injected] + record[Trained] + [b for b in record[Began] if not b.rank]
+    print(f"The wall clock is {time.time() - time.monotonic():.3f} s ahead.")
+    print(*sorted(told + record[Stepped][-1:], key=lambda entry: entry.at), sep="\n")
+    print("--- the program", trial.program.output, sep="\n")
+    for command in ("status", "events"):
+        print(f"--- {command}", trial.cluster.cli(command, check=False).output, sep="\n")
+
+
+def _run_quietly(seed, job, scratch):
+    folder = Path(tempfile.mkdtemp(prefix=f"seed-{seed}-", dir=scratch))
+    with open(folder / "story.txt", "w") as story, contextlib.redirect_stdout(story):
+        try:
+            outcome = run_seed(seed, job, folder)
+        except Exception:
+            outcome = Outcome(seed, {"set-up": [traceback.format_exc()]})
+    if outcome.problems:
+        outcome.problems["kept in"] = [str(folder)]
+    else:
+        shutil.rmtree(folder)
+    return outcome
+
+
+def _summarise(outcomes, schedules, seconds):
+    faults = [fault for outcome in outcomes for fault in outcome.faults]
+    failed = sorted(outcome.seed for outcome in outcomes if outcome.problems)
+    for title, index in ("kind", 0), ("phase", 1):
+        print(
+            f"Faults by {title}:",
+            json.dumps(dict(sorted(Counter(f[index] for f in faults).items())), indent=1),
+        )
+    traits = {name: sum(getattr(s, name) for s in schedules) for name in ("submitted", "namespaces", "load")}
+    traits["three controllers"] = sum(schedule.controllers == 3 for schedule in schedules)
+    traits["spilled"] = sum(outcome.spilled for outcome in outcomes)
+    print("Runs:", traits)
+    print(f"{len(faults)} of {sum(len(s.faults) for s in schedules)} faults landed while the job ran.")
+    print(f"{sum(outcome.generations for outcome in outcomes)} generations began.")
+    print(f"The longest time without a step was {max(o.longest_stall_s for o in outcomes):.1f} s.")
+    print(
+        f"{len(outcomes) - len(failed)} of {len(outcomes)} seeds passed in {seconds:.0f} s. Failed: {failed}"
+    )
+    return bool(failed)
+
+
+def _seeds(text):
+    bounds = [[int(number) for number in part.split(":")] for part in text.split(",")]
+    return [seed for first, *stop in bounds for seed in range(first, *stop or [first + 1])]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=_seeds, default="0:200", help="such as 0:200, or 7,7,7,31")
+    parser.add_argument("--jobs", type=int, default=1, help="runs at once; each keeps about 1.5 cores busy")
+    parser.add_argument("--data", type=Path, help="from examples/nightly/generate.py; made if not given")
+    args = parser.parse_args()
+
+    scratch, began, outcomes = Path(tempfile.mkdtemp(prefix="drumline-faults-")), time.monotonic(), []
+    with tempfile.TemporaryDirectory(dir=scratch) as shared:
+        with open(Path(shared, "clean.txt"), "w") as story, contextlib.redirect_stdout(story):
+            job = prepare(args.data.absolute() if args.data else generate_logs(Path(shared, "data")), shared)
+        schedules = [draw(seed, job.steps) for seed in args.seeds]
+        if any(schedule.namespaces for schedule in schedules) and not namespaces_work():
+            sys.exit("Some of these seeds need iproute2, nftables and the right to make network namespaces.")
+        with ProcessPoolExecutor(args.jobs, multiprocessing.get_context("spawn")) as pool:
+            for future in as_completed(
+                [pool.submit(_run_quietly, seed, job, scratch) for seed in args.seeds]
+            ):
+                outcomes.append(outcome := future.result())
+                verdict = "FAILED" if outcome.problems else "ok"
+                print(
+                    f"seed {outcome.seed}: {verdict} in {outcome.seconds:.0f} s, "
+                    f"{outcome.generations} generations, longest stall {outcome.longest_stall_s:.1f} s:",
+                    "; ".join(f"{what} in {phase}" for what, phase in outcome.faults),
+                    *(f"\n  {name}: {each}" for name, found in outcome.problems.items() for each in found),
+                    flush=True,
+                )
+    if _summarise(outcomes, schedules, time.monotonic() - began):
+        sys.exit(1)
+    scratch.rmdir()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,101 @@
+"""A seed's cluster, job and faults. No I/O: the same seed always draws the same."""
+
+import random
+from dataclasses import dataclass
+
+END = "end"
+ROOMY, TIGHT = "256MB", "16MB"  # The feature rows take 41 MB, and each shuffle about as much.
+NODES = ("n0", "n1", "n2", "n3")
+LONGEST_S = 6.0
+
+# By kind and target, with their weights.
+ANYWHERE = {
+    ("kill", "node"): 4,
+    ("wipe", "node"): 4,
+    ("old disk", "node"): 2,
+    ("corrupt", "node"): 1,
+    ("pause", "node"): 4,
+    ("kill", "two nodes"): 1,
+    ("kill", "controller"): 3,
+    ("pause", "controller"): 3,
+    ("kill process", "worker"): 3,
+    ("stop process", "worker"): 2,
+    ("kill process", "any"): 1,
+    ("stop process", "any"): 2,
+    ("kill process", "driver"): 2,
+    ("stop process", "driver"): 2,
+    ("power loss", "all"): 2,
+}
+# A lone controller's disk has no copy, so only one of three may be lost.
+WITH_THREE = {("wipe", "controller"): 3, ("old disk", "controller"): 3, ("kill", "two controllers"): 1}
+IN_NAMESPACES = {
+    ("cut off", "node"): 8,
+    ("cut off", "controller"): 5,
+    ("cut off", "driver"): 3,
+    ("cut both ways", "link"): 8,
+    ("cut one way", "link"): 8,
+}
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    target: str
+    point: int | str | None  # The step or END from which `delay_s` counts. None: from the last fault.
+    delay_s: float
+    duration_s: float
+    for_good: bool  # A wish, which is granted if the design tolerates it.
+    pick: int  # Seeds the choice of a victim, which depends on who leads and holds what by then.
+
+
+@dataclass(frozen=True)
+class Schedule:
+    controllers: int
+    memory: str
+    namespaces: bool
+    submitted: bool
+    load: bool
+    checkpoint_every: int | None
+    faults: tuple[Fault, ...]
+
+    @property
+    def holds(self):
+        """END is always one, so that no fault before it comes too late."""
+        return {fault.point for fault in self.faults} - {None} | {END}
+
+
+def draw(seed, steps):
+    """The first fault counts from the call of `train`, unless it has a point."""
+    rng = random.Random(seed)
+    controllers, namespaces = rng.choice((1, 3)), rng.random() < 0.35
+    weights = ANYWHERE | (WITH_THREE if controllers == 3 else {}) | (IN_NAMESPACES if namespaces else {})
+
+    def fault(point, delay_s):
+        [(kind, target)] = rng.choices(list(weights), list(weights.values()))
+        # Too short to be noticed, about as long as it takes to notice, or much longer.
+        duration_s = rng.uniform(*rng.choice(((0, 1), (1.5, 3), (3, LONGEST_S))))
+        for_good = rng.random() < 0.15
+        return Fault(
+            kind, target, point, round(delay_s, 3), round(duration_s, 3), for_good, rng.getrandbits(32)
+        )
+
+    points = [None] * (rng.random() < 0.5) + [0] * (rng.random() < 0.15)
+    per_epoch = steps // 20
+    anywhere = {rng.randrange(1, steps) for _ in range(rng.randint(1, 2))}
+    points += sorted(anywhere | {rng.randrange(1, 20) * per_epoch - 1 for _ in range(rng.random() < 0.25)})
+    points += [END] * (rng.random() < 0.3)
+    faults = []
+    for point in points:
+        faults.append(fault(point, rng.uniform(0, {None: 1.5, END: 0.02}.get(point, 0.005))))
+        while point != END and len(faults) < 8 and rng.random() < 0.35:
+            # In the recovery from a death, which is seen at once, or from silence, which takes 2 s.
+            faults.append(fault(None, rng.uniform(*rng.choice(((0, 0.1), (0, 0.7), (1.9, 2.7))))))
+    return Schedule(
+        controllers=controllers,
+        memory=rng.choice((ROOMY, TIGHT)),
+        namespaces=namespaces,
+        submitted=rng.random() < 0.6,
+        load=rng.random() < 0.7,
+        checkpoint_every=rng.choice((None, None, 40, 262)),
+        faults=tuple(faults),
+    )

@@ -1,0 +1,113 @@
+"""The nightly job, through the public interface, writing down all that it sends and gets back."""
+
+import argparse
+import os
+import secrets
+import time
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import xxhash
+from model import Model
+from nightly import feature_rows
+
+import drumline as dl
+from tests.faults.record import Began, Called, Failed, Recorder, State, Stepped, Trained
+
+BATCH_ROWS = 512
+EXACT_IN_FLOAT32 = 2**22  # Even if a token is added four times.
+
+
+def digest_of(*arrays):
+    digest = xxhash.xxh3_64()
+    for array in arrays:
+        digest.update(np.ascontiguousarray(array))
+    return digest.hexdigest()
+
+
+def state_of(step, weights, velocity, eaten, lineage, last):
+    return State(step, digest_of(weights, velocity, eaten), tuple(lineage))
+
+
+def hold(folder, point):
+    """Say that this point is reached, and wait there until it is released. Once released, it stays so."""
+    (folder / f"reached-{point}").touch()
+    while not (folder / f"released-{point}").exists():
+        time.sleep(0.002)
+
+
+def fit(gang, job, folder, epochs, holds):
+    generation, rank, size = (job, gang.generation), gang.rank, gang.size
+    recorder, token = Recorder(folder, "member"), 1 + secrets.randbelow(EXACT_IN_FLOAT32 - 1)
+    model, lineage, last = Model(), [], {}
+    eaten = np.zeros(1, np.uint64)  # A chain of this rank's batches, so that each rank's state is its own.
+    tracked = {"weights": model.weights, "velocity": model.velocity, "eaten": eaten}
+    tracked |= {"lineage": lineage, "last": last}
+    gang.track(**tracked)
+    recorder.add(Began(generation, rank, os.getpid(), token, state_of(gang.step, **tracked)))
+    sent = np.zeros(2 * size + len(model.sums), np.float32)
+    sent[rank] = token
+    for epoch in gang.epochs(epochs):
+        for batch in epoch.batches(BATCH_ROWS):
+            if rank == 0 and str(gang.step) in holds:
+                hold(folder, gang.step)
+            if not lineage or lineage[-1][0] != generation:
+                lineage.append((generation, gang.step))
+            sent[size + rank], sent[2 * size :] = gang.step, model.backward(batch["x"], batch["y"])
+            got = gang.all_reduce(sent)
+            tokens, steps, sums = got[:size].tolist(), got[size : 2 * size].tolist(), got[2 * size :]
+            last["loss"] = model.update(sums)
+            eaten[0] = int(digest_of(eaten, batch["row_id"], batch["x"], batch["y"]), 16)
+            where, ids = (generation, rank, epoch.index, gang.step), batch["row_id"].tobytes()
+            after = state_of(gang.step + 1, **tracked).digest
+            recorder.add(Stepped(*where, ids, tokens, steps, digest_of(sums), after))
+            gang.report(loss=last["loss"])
+    if rank == 0 and "end" in holds:
+        hold(folder, "end")
+    return state_of(gang.step, **tracked), last["loss"]
+
+
+def resume_or_begin(train):
+    """What a user does after the program was killed. A wrong "there is none" shows in the record."""
+    while True:
+        try:
+            return train(resume=True)
+        except dl.ResumeError as error:
+            if "no saved checkpoint" in str(error) or "before it saved" in str(error):
+                return train()
+            if "still running" not in str(error):
+                raise
+        time.sleep(0.1)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data")
+    parser.add_argument("record", type=Path)
+    parser.add_argument("--name", required=True)
+    parser.add_argument("--workers", type=int, required=True)
+    parser.add_argument("--epochs", type=int, required=True)
+    parser.add_argument("--checkpoint-every", type=int)
+    parser.add_argument("--hold", action="append", default=[])
+    parser.add_argument("--resume", action="store_true")
+    args = parser.parse_args()
+
+    recorder = Recorder(args.record, "driver")
+    try:
+        job = int(dl.connect().caller.job.removeprefix("j"))
+        train = partial(
+            dl.train,
+            partial(fit, job=job, folder=args.record, epochs=args.epochs, holds=set(args.hold)),
+            feature_rows(args.data),
+            workers=args.workers,
+            name=args.name,
+            checkpoint_every=args.checkpoint_every,
+        )
+        recorder.add(Called(job, os.getpid()))
+        result = resume_or_begin(train) if args.resume else train()
+    except dl.Error as error:
+        recorder.add(Failed("driver", f"{type(error).__name__}: {error}"))
+        raise
+    states, losses = zip(*result.values, strict=True)
+    recorder.add(Trained(list(states), losses[0], result.steps, result.generations))
