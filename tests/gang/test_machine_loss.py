@@ -1,6 +1,8 @@
 """Whole machines fail under a running gang."""
 
 import json
+import os
+import signal
 
 import pytest
 
@@ -116,3 +118,67 @@ def test_a_successor_driver_continues_the_run_and_repeats_no_ended_one(cluster, 
     gate.touch()
     assert result_of(program)["values"] == clean["values"]
     assert (cluster.work / "calls").read_text() == "called\n"
+
+
+def test_with_one_node_left_the_gang_trains_on_and_its_end_waits_for_a_second(make_cluster):
+    cluster = make_cluster(nodes=2, slots=2)
+    program = cluster.start(PROGRAM.replace("workers=4", "workers=1"), gate := cluster.work / "go")
+    program.wait_for_output("holding")
+    [other] = {"n0", "n1"} - {held_gang(cluster)["members"][0]["node"]}
+    cluster.wipe(other)
+    gate.touch()
+    cluster.wait_for_status(lambda status: "final checkpoint" in (status["jobs"][0]["waiting_for"] or ""))
+    assert cluster.status()["gangs"][0]["saved_step"] == 20
+    cluster.up()
+    result = result_of(program)
+    assert (result["steps"], result["generations"], result["values"][0][0]) == (240, 1, 2400)
+
+
+def test_a_gang_that_takes_every_slot_gets_its_lost_rows(make_cluster, clean):
+    cluster = make_cluster(nodes=4, slots=1)
+    program = cluster.start(PROGRAM, gate := cluster.work / "go")
+    program.wait_for_output("holding")
+    held_gang(cluster)
+    for node in ("n0", "n1", "n2", "n3"):  # One at a time, so that the checkpoint lives and no row does.
+        cluster.wait_for_status(lambda status: len(status["gangs"][0]["saved_on"]) >= 3)
+        cluster.wipe(node)
+        cluster.wait_for_node(node, "dead")
+        cluster.up()
+    gate.touch()
+    assert result_of(program)["values"] == clean["values"]
+
+
+def test_a_stopped_member_on_a_healthy_node_is_replaced(cluster, clean):
+    program = cluster.start(PROGRAM, gate := cluster.work / "go")
+    program.wait_for_output("holding")
+    os.kill(held_gang(cluster)["members"][2]["pid"], signal.SIGSTOP)
+    gate.touch()
+    assert result_of(program) == clean | {"generations": 2}
+    assert "rank 2" in program.stderr
+
+
+def test_a_damaged_copy_is_never_resumed_from(cluster):
+    source = """
+        import sys
+        import numpy as np
+        import drumline as dl
+        import drumline.gang.checkpoints.reader as reader
+
+        reader.PATIENCE_S = 1
+
+        def fit(gang):
+            gang.track(weights=np.arange(500_000.0))
+
+        dl.train(fit, workers=2, name="run", resume=len(sys.argv) > 1)
+    """
+    cluster.run(source)
+    cluster.wait_for_status(lambda status: len(status["gangs"][0]["saved_on"]) == 3)
+    parts = [path for path in cluster.dir.glob("nodes/**/*") if path.is_file() and path.stat().st_size >= 4e6]
+    assert len(parts) == 3
+    for path in parts:
+        with open(path, "r+b") as file:
+            file.seek(2_000_000)
+            file.write(b"damage")
+    program = cluster.run(source, "resume", check=False)
+    assert program.returncode != 0
+    assert "DataLostError: no copy of the newest saved checkpoint" in program.stderr

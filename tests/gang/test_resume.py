@@ -108,3 +108,20 @@ def test_a_running_run_is_refused_until_its_program_is_interrupted(connected):
     program.interrupt()
     assert program.wait(check=False).returncode != 0
     assert train(order_sensitive(2), "busy", resume=True) == train(order_sensitive(2), "straight")
+
+
+def test_the_validation_rows_may_change():
+    def count(gang):
+        gang.track(marks=["tracked"])
+        return sum(gang.all_gather(sum(len(batch["id"]) for batch in gang.validation(7))))
+
+    assert train(count, "validated", validation=dl.range(10)).values[0] == 10
+    assert train(count, "validated", validation=dl.range(30), resume=True).values[0] == 30
+
+
+def test_a_changed_input_file_is_refused(tmp_path):
+    (path := tmp_path / "rows.csv").write_text("id\n1\n2\n")
+    dl.train(order_sensitive(1), dl.read_csv(path), workers=2, name="edited")
+    path.write_text("id\n1\n2\n3\n")
+    with pytest.raises(dl.ResumeError, match="data"):
+        dl.train(order_sensitive(2), dl.read_csv(path), workers=2, name="edited", resume=True)

@@ -2,6 +2,7 @@
 
 import random
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import numpy as np
@@ -220,3 +221,44 @@ def test_reported_numbers_and_prints_arrive(connected):
     assert sorted(program.stdout.splitlines()) == ["[rank 0] last words", "[rank 1] last words"]
     [gang] = [gang for gang in connected.status()["gangs"] if gang["name"] == "reporting"]
     assert (gang["state"], gang["saved_step"], gang["metrics"]) == ("finished", 4, {"loss": 0.25})
+
+
+def test_a_gang_that_waits_too_long_for_slots_is_refused():
+    @dl.remote
+    class Occupant:
+        def ready(self):
+            return True
+
+    occupant = Occupant.options(slots=1).remote()
+    dl.get(occupant.ready.remote())
+    try:
+        with pytest.raises(dl.GangRefusedError):
+            dl.train(print, workers=6, queue_timeout=0.3)
+    finally:
+        dl.kill(occupant)
+
+
+def test_runs_may_share_a_program_and_start_from_tasks():
+    def run(number):
+        return dl.train(lambda gang: number, workers=2).values
+
+    with ThreadPoolExecutor() as threads:
+        assert list(threads.map(run, range(4))) == [[number] * 2 for number in range(4)]
+    assert dl.get([dl.remote(run).remote(number) for number in (7, 8)]) == [[7, 7], [8, 8]]
+
+
+def test_an_empty_dataset_gives_no_steps():
+    assert dl.train(order_sensitive(2), dl.range(0), workers=2).steps == 0
+
+
+def test_a_run_leaves_nothing_in_the_stores(connected):
+    def fit(gang):
+        gang.track(weights=(weights := np.zeros(100_000)))
+        for epoch in gang.epochs(2):
+            for _ in epoch.batches(10):
+                weights += 1
+
+    dl.train(fit, dl.range(100), workers=3, checkpoint_every=1)
+    connected.wait_for_status(
+        lambda status: not any(n["store_bytes"] or n["slots_used"] for n in status["nodes"])
+    )

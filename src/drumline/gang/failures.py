@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 from drumline import errors
 from drumline.errors import Error, GangFailedError
 
+PAUSE_STEP_S, LONGEST_PAUSE_S = 0.1, 1.0
+
 
 def describe_error(error: Error) -> str:
     """Text that keeps the error's public class, for a message or a run's record."""
@@ -37,8 +39,8 @@ class Restarts:
     def on_saved(self) -> None:
         self.in_a_row = 0
 
-    def on_lost(self, loss: GenerationLostError) -> None:
-        """Raises `GangFailedError` if there is to be no restart."""
+    def on_lost(self, loss: GenerationLostError) -> float:
+        """Return the seconds to wait first. Raises `GangFailedError` if there is to be no restart."""
         if self.in_a_row >= self.limit:
             raise GangFailedError(
                 f"the gang used up its restarts (max_restarts={self.limit}, in a row without a new "
@@ -47,3 +49,5 @@ class Restarts:
         self.in_a_row += 1
         if loss.silent_pair and loss.silent_pair not in self.avoid_pairs:
             self.avoid_pairs.append(loss.silent_pair)
+        # A generation can fail in milliseconds, so without pauses one brief outage could use up the limit.
+        return min(PAUSE_STEP_S * (self.in_a_row - 1), LONGEST_PAUSE_S)

@@ -138,7 +138,7 @@ class Coordinator:
                 loss = error
             if loss.checkpoint_unreadable:
                 await read_patiently(self._session, self._newest_saved, OpenCheckpoint.verify)
-            self._restarts.on_lost(loss)
+            await asyncio.sleep(self._restarts.on_lost(loss))
 
     async def _prepare(self, run: Run) -> None:
         """Leave the gang's slots to batch work until its first rows are near."""
@@ -157,11 +157,15 @@ class Coordinator:
                 f"run {self._order.name!r} cannot be continued: it tracked nothing that ever changed, "
                 "or rebound a tracked array, so its checkpoint does not hold its model"
             )
-        return checkpoint.manifest.position, await checkpoint.records()
+        records = await checkpoint.records()
+        if checkpoint.saved.bundle.owner != self._progress.run:  # A resumed run may validate on other rows.
+            records.pop("validation", None)
+        return checkpoint.manifest.position, records
 
     async def _admit(self, after: int) -> tuple[int, Saved | None, Generation]:
         session, timeout_s = self._session, self._order.queue_timeout_s
-        request = AdmitGang(session.caller, self._progress.run, after, timeout_s, self._restarts.avoid_pairs)
+        avoided = self._restarts.avoid_pairs, sorted(session.workers.unreachable)
+        request = AdmitGang(session.caller, self._progress.run, after, timeout_s, *avoided)
         slots = self._order.workers * self._order.slots_per_worker
         session.progress.waiting_for = f"{slots} slots for the gang"
         try:

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from drumline.core.session import Session
-from drumline.errors import Error, OutOfSpaceError
+from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
 from drumline.gang.checkpoints.collector import Collector, Pace, Snapshot
 from drumline.gang.failures import GenerationLostError
 from drumline.gang.messages import SnapshotTaken
@@ -20,8 +20,8 @@ from drumline.wire.rpc import spawn
 from drumline.wire.store_messages import DeleteObjects
 
 COMMIT_STALL_S = 1.0
-FINAL_PATIENCE_S = 30.0
-RETRY_INTERVAL_S = 0.25
+FINAL_PATIENCE_S = 120.0
+FIRST_RETRY_S, LONGEST_RETRY_S = 0.25, 30.0
 DELETE_TIMEOUT_S = 5.0
 
 
@@ -45,6 +45,7 @@ class Saver:
         self._waiting: asyncio.Queue[Snapshot] = asyncio.Queue()
         self._question: tuple[int, asyncio.Future[float]] | None = None
         self._stalled = False
+        self._retry_at = self._retry_delay_s = 0.0
         self._holders: list[str] = []
 
     def add(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
@@ -81,33 +82,38 @@ class Saver:
             spawn(self._ask_to_delete(node, DeleteObjects(self._session.caller, groups=[self._group])))
 
     async def _try_to_save(self, snapshot: Snapshot) -> None:
+        """Training goes on past a checkpoint that cannot be saved. The last saved one stays."""
+        if time.monotonic() < self._retry_at:
+            return
         try:
             await self._save(snapshot)
+            self._retry_delay_s = 0
         except FencedError:
             raise
         except Error as error:
-            # A node that has just died is the usual cause, and then the restart is the news.
-            await asyncio.sleep(RETRY_INTERVAL_S)
-            self._owner.warn_once(
-                "unsaved", f"could not save step {snapshot.position.step}, but goes on: {error}"
-            )
+            if self._retry_delay_s:  # A single failure is usually a node's death, which is its own news.
+                step = snapshot.position.step
+                self._owner.warn_once("unsaved", f"could not save step {step}, and trains on: {error}")
+            self._retry_delay_s = min(2 * self._retry_delay_s or FIRST_RETRY_S, LONGEST_RETRY_S)
+            self._retry_at = time.monotonic() + self._retry_delay_s
 
     async def _save_final(self, snapshot: Snapshot) -> Bundle:
-        deadline = time.monotonic() + FINAL_PATIENCE_S
-        while True:
-            try:
-                return await self._save(snapshot)
-            except FencedError:
-                raise
-            except Error as error:
-                if any(self._session.nodes.get(node.id) != node for node in self._member_nodes):
-                    raise GenerationLostError(f"a node died before the end was saved: {error}") from None
-                if time.monotonic() < deadline:
-                    await asyncio.sleep(RETRY_INTERVAL_S)
-                elif isinstance(error, OutOfSpaceError):
-                    raise
-                else:
-                    raise GenerationLostError(f"the final checkpoint could not be saved: {error}") from None
+        deadline, progress = time.monotonic() + FINAL_PATIENCE_S, self._session.progress
+        try:
+            while True:
+                try:
+                    return await self._save(snapshot)
+                except (ClusterUnavailableError, OutOfSpaceError) as error:
+                    if time.monotonic() > deadline:
+                        raise type(error)(f"the final checkpoint could not be saved: {error}") from None
+                    progress.waiting_for = f"two machines to hold the final checkpoint: {error}"
+                    await asyncio.sleep(FIRST_RETRY_S)
+        except DataLostError as error:
+            raise GenerationLostError(
+                f"a member's final state was lost before it was saved: {error}"
+            ) from None
+        finally:
+            progress.waiting_for = None
 
     async def _save(self, snapshot: Snapshot) -> Bundle:
         session = self._session
