@@ -31,7 +31,7 @@ from drumline.gang.rows.plan import MB, Deal, EpochPlan, Rules
 from drumline.gang.rows.shares import Dealer
 
 # The plan is told that the rows take 1 GB, in partitions of 4 MB. The model sees 16 features of each.
-ROWS, PARTITIONS, PARTITION_BYTES, FEATURES = 2**20, 256, 4 * MB, 16
+ROWS, PARTITIONS, FEATURES = 2**20, 256, 16
 BATCH, EPOCHS, SEEDS = 128, 2, 5
 
 
@@ -45,6 +45,7 @@ class Design(NamedTuple):
     settings: dict
     partition_order: str = "spread"  # Or "random", or "dataset".
     presorted: bool = True
+    partition_bytes: int = 4 * MB
 
 
 def narrow(width: int, **settings: int) -> dict:
@@ -58,12 +59,16 @@ DESIGNS = [
     *(Design(f"spread, {width}", narrow(width)) for width in (4, 8, 16, 32, 64, 256)),
     *(Design(f"spread, 256; {runs} runs a hand", narrow(256, runs_per_hand=runs)) for runs in (1, 8, 128)),
     Design("default", {}),
+    Design("default, if the rows take 128 MB", {}, partition_bytes=MB // 2),
 ]
 
 
 def epoch_order(design: Design, workers: int, seed: int, epoch: int) -> tuple[np.ndarray, int, int]:
     """Return the rows by step, the largest window's bytes, and the number of ranges read."""
-    rules, block = Rules(workers, seed, True, **design.settings), Block(ROWS // PARTITIONS, PARTITION_BYTES)
+    rules, block = (
+        Rules(workers, seed, True, **design.settings),
+        Block(ROWS // PARTITIONS, design.partition_bytes),
+    )
     plan = EpochPlan(rules, epoch, PARTITIONS, lambda _: [block])
     if design.partition_order == "dataset":
         plan.order.sort()
@@ -123,7 +128,7 @@ def train(case: tuple[Design, str, int, int]) -> list[float]:
 def mixing(workers: int) -> None:
     tasks = ["time", "10 labels", "100 labels"]
     print(f"Loss above that of shuffled input after each epoch; {workers} ranks, mean of {SEEDS} seeds.\n")
-    print("| Design | Window, MB | Ranges a GB |", " | ".join(tasks), "|\n" + "|---" * 6 + "|")
+    print("| Design | Window, MB | Ranges |", " | ".join(tasks), "|\n" + "|---" * 6 + "|")
     with ProcessPoolExecutor(6) as pool:
         losses = list(pool.map(train, product(DESIGNS, tasks, [workers], range(SEEDS))))
     by_design = np.reshape(losses, (len(DESIGNS), len(tasks), SEEDS, EPOCHS)).mean(axis=2)

@@ -7,6 +7,7 @@ from drumline.control.effects import Ticked
 from drumline.control.records import RecordsError
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire import control_messages as messages
+from drumline.wire.control_messages import NotLeaderError
 from drumline.wire.frames import FencedError
 from drumline.wire.nouns import Bundle, Caller, Program
 from tests.control.harness import Bench
@@ -177,6 +178,46 @@ def test_a_disk_copied_while_the_cluster_was_down_is_not_trusted_before_nodes_re
 def test_a_request_too_large_to_record_is_refused():
     with pytest.raises(Error, match="at most 262,144 bytes"):
         Bench().program().open_run(1, name="x" * 2**20)
+
+
+def test_ending_a_job_on_an_old_disk_does_not_cost_its_newer_checkpoint():
+    bench = Bench()
+    program, run, _ = train(bench)
+    old = dict(bench.records)
+    program.commit(run, 1, final=True).result()
+    bench.revision += 1000
+    bench.restart_controller(old, reporting=[])
+    bench.wait(20)  # Its program does not report, so the job fails.
+    with pytest.raises(NotLeaderError, match="holds the saved step 1"):
+        bench.register("n0").result()
+    assert bench.nodes["n0"].copies
+
+
+def test_named_values_outlast_a_leader_and_the_first_stays():
+    bench = Bench()
+    program = bench.program()
+    assert program.call(messages.SetValue(program.caller, "a", b"1")) is None
+    bench.restart_controller()
+    program.reconnect()
+    assert program.call(messages.SetValue(program.caller, "a", b"2")) == b"1"
+    assert program.call(messages.GetValue(program.caller, "a")) == b"1"
+    program.call(messages.SetValue(program.caller, "a", None))
+    assert program.call(messages.GetValue(program.caller, "a")) is None
+
+
+def test_a_program_with_other_versions_is_refused():
+    with pytest.raises(ClusterUnavailableError, match=r"polars is 9\.9 here"):
+        Bench().send(messages.OpenJob("key", "name", {"polars": "9.9"})).result()
+
+
+def test_a_leader_fences_nobody_until_a_write_shows_that_it_still_leads():
+    bench = Bench()
+    bench.disk_is_stuck = True
+    answer = bench.send(messages.Attach(Caller("j7", 0), True))
+    assert not answer.done
+    bench.unstick_disk()
+    with pytest.raises(FencedError):
+        answer.result()
 
 
 def test_an_unknown_record_format_is_refused():

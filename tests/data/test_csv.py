@@ -195,6 +195,7 @@ def test_a_late_surprise_is_named_with_its_line_and_remedy(tmp_path, record, adv
         ("id,price\n1,2.5\nTotal,2.5\n", "line 3: 'Total'"),
         ("id, price\n1, 2.5\n", "line 1: a space follows"),
         (",Details,,Values\nid,name,day,price\n", "line 1: .*skip_rows"),
+        (CLEAN + CLEAN, "line 5: the header comes again"),
         ("", "empty.*schema="),
     ],
 )
@@ -264,7 +265,7 @@ def test_missing_and_extra_columns_need_an_option(tmp_path, sampled):
 
 def test_pushdown_gives_the_same_rows(tmp_path):
     path = write(tmp_path / "a.csv", "id,name,price\n" + numbered(1_000))
-    for predicate in (pl.col("price") > 900, pl.any_horizontal(pl.selectors.numeric() > 900)):
+    for predicate in (pl.col("price") > 900, pl.col("name").str.ends_with("7")):
         expected = pl.read_csv(path).filter(predicate).select("name", "id")
         assert_frame_equal(read(dl.read_csv(path), 4_000, ["name", "id"], predicate), expected)
 

@@ -145,9 +145,9 @@ def test_files_from_reading_to_writing_and_back(tmp_path):
     assert_frame_equal(dl.read_parquet(tmp_path / "out").collect(), ROWS["s", "a"].with_row_index("n"))
 
 
-def test_an_executors_input_error_reaches_the_program(tmp_path):
+def test_an_executors_input_error_reaches_the_program(tmp_path, capsys):
     path = write(tmp_path / "a.csv", "a,b\n" + "1,2\n" * 500 + "x,2\n3\n")
     with pytest.raises(dl.InputError, match=r"a\.csv, line 503"):
         dl.read_csv(path).count()
-    with pytest.warns(UserWarning, match="2 bad records"):
-        assert dl.read_csv(path, ignore_errors=True).collect().height == 501
+    assert dl.read_csv(path, ignore_errors=True).collect().height == 501
+    assert "2 bad records" in capsys.readouterr().err

@@ -22,6 +22,11 @@ def test_seeds_pass(share):
     assert list(filter(None, map(failure_of, seeds))) == []
 
 
+@pytest.mark.parametrize("seed", [55042, 66415, 99822])
+def test_seeds_that_once_failed(seed):
+    simulate(seed)
+
+
 def test_a_seed_replays_exactly(capsys):
     traces = []
     for _ in range(2):

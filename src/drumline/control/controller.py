@@ -157,6 +157,8 @@ class Controller:
             elif type(request) not in self._node_handlers and not isinstance(request, messages.Heartbeat):
                 raise Error(f"a controller does not serve {type(request).__name__}")
             elif member := self._membership.by_peer.get(call.peer):
+                if not member.is_ready:  # Its news must not be undone by its older report.
+                    raise NotYet
                 self._node_handlers[type(request)](member, request)
                 self._outbox.reply(call)
             else:
@@ -245,11 +247,11 @@ class Controller:
         table.outdated[id] = None
         self._unowned += [(member, copy) for copy in self._copies.node_reported(member, report.copies)]
         self._membership.mark_ready(member)
+        self._retry_waiting()
 
     def _unnoted_copies(self, member: Member, request: UnnotedCopies) -> None:
         copies = [Copy(bundle, None) for bundle in request.bundles]
-        if member.is_ready:
-            self._unowned += [(member, copy) for copy in self._copies.found(member, copies)]
+        self._unowned += [(member, copy) for copy in self._copies.found(member, copies)]
 
     def _lease_ended(self, member: Member, request: messages.LeaseEnded) -> None:
         if held := self._allocator.table.leases.get(request.lease):

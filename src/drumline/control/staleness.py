@@ -35,8 +35,8 @@ def newer_knowledge(
             continue
         if gang and gang.record.saved and gang.owns_checkpoint:
             is_newer = bundle.order > gang.record.saved.order
-        else:
-            is_newer = gang.record.state == "open" if gang else runs.is_unissued(bundle.owner)
+        else:  # Even for a run that has ended: this leader may have ended it, on old records.
+            is_newer = not gang.record.deleted if gang else runs.is_unissued(bundle.owner)
         if is_newer or copy.revision > revision:
             return f"it holds the saved step {bundle.step} of {bundle.owner}"
     return None

@@ -134,7 +134,7 @@ class Dataset:
     def group_by(self, *by: Expressions, maintain_order: bool = False, **named_by: IntoExpr) -> "GroupBy":
         """Groups the rows by columns or row-wise expressions. Each group keeps its rows' order."""
         _refuse_maintain_order("group_by", maintain_order)
-        return GroupBy(resolve_keys("group_by", self.plan, *by, **named_by))
+        return GroupBy(resolve_keys("group_by", self.plan, *parse_expressions(*by, **named_by)))
 
     def join(
         self,

@@ -19,9 +19,9 @@ class Keys:
     computed: dict[str, str]  # The added columns, and the name that Polars gives each one's expression.
 
 
-def resolve_keys(operator: str, plan: Plan, *keys: Any, prefix: str = "__key", **named: Any) -> Keys:
+def resolve_keys(operator: str, plan: Plan, *keys: Any, prefix: str = "__key") -> Keys:
     expressions = [
-        single for key in parse_expressions(*keys, **named) for single in _expand(operator, key, plan.schema)
+        single for key in parse_expressions(*keys) for single in _expand(operator, key, plan.schema)
     ]
     if not expressions:
         raise PlanError(f"{operator}: needs at least one key.")

@@ -12,8 +12,8 @@ from types import SimpleNamespace
 import numpy as np
 import polars as pl
 import pytest
-from drumline.data.engine.feed import Block
 
+from drumline.data.engine.feed import Block
 from drumline.errors import InputError, ResumeError
 from drumline.gang.collectives.link import AbortedError
 from drumline.gang.rows import loader

@@ -2,6 +2,7 @@
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import polars as pl
@@ -136,3 +137,40 @@ def test_losing_a_machine_with_rows_leaves_the_batches_unchanged(make_cluster, e
     cluster.wipe(min(busy if holds_a_member else {"n0", "n1", "n2", "n3"} - busy))
     gate.unlink()
     assert json.loads(program.wait(check=True).stdout.splitlines()[-1]) == clean
+
+
+def test_resuming_in_mid_epoch_remakes_only_what_is_left(connected, tmp_path):
+    made, crash = tmp_path / "made", tmp_path / "crash"
+    made.mkdir()
+
+    def note(frame):
+        (made / str(frame["id"][0])).touch()
+        return frame
+
+    def fit(gang):
+        seen = []
+        gang.track(seen=seen)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(50):
+                seen += batch["id"].tolist()
+                while gang.step > 45 and crash.exists():
+                    time.sleep(0.1)
+                    assert "resumable" not in crash.read_text()
+        return seen
+
+    def crash_once_saved():
+        connected.wait_for_status(
+            lambda now: any(g["name"] == "r" and (g["saved_step"] or 0) >= 40 for g in now["gangs"])
+        )
+        crash.write_text("resumable")
+
+    data = dl.range(6400, blocks=64).map_batches(note)
+    clean = dl.train(fit, data, workers=2).values
+    crash.touch()
+    with ThreadPoolExecutor(1) as pool, pytest.raises(dl.TaskError):
+        pool.submit(crash_once_saved)
+        dl.train(fit, data, workers=2, name="r", checkpoint_every=40)
+    for path in [crash, *made.iterdir()]:
+        path.unlink()
+    assert dl.train(fit, data, workers=2, name="r", resume=True).values == clean
+    assert len(list(made.iterdir())) == 40  # The second window of two.

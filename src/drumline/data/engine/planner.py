@@ -215,7 +215,7 @@ class _NodePlanner:
                 steps.Operation(node.operator, partial(steps.aggregate, node.keys, half))
                 for half in (halves.partial, halves.merge)
             )
-            flow = flow.fuse(node.operator, first, estimated_bytes=flow.estimated_bytes // FILTER_GUESS)
+            flow = flow.fuse(node.operator, first)
         return (await self._by_key(flow, node.keys)).fuse(node.operator, last)
 
     async def _sort(self, node: nodes.Sort, flow: Flow) -> Flow:

@@ -25,7 +25,8 @@ _DOUBTFUL_NUMBERS = (
     ),
     (
         None,
-        r"^(?i:n/?a|null|none|\\N|-+|#[A-Z/0]+[!?]?|(sub|grand )?total|\([0-9.]+\)|[0-9.]+-|\x{2212}[0-9.]+)$",
+        r"^(?i:n/?a|null|none|\\N|-+|#[A-Z/0]+[!?]?|(sub|grand )?total|"
+        r"\([0-9.]+\)|[0-9.]+-|\x{2212}[0-9.]+)$",
         r"^-?[0-9]+(\.[0-9]+)?$",
         "is no number, though the other values are. If it marks a missing one, add it to null_values=. "
         "To keep the column as text, say so in schema_overrides=.",
@@ -119,6 +120,12 @@ def on_values(
     values: pl.DataFrame, types: Mapping[str, Any], stated: Collection[str]
 ) -> tuple[int, str] | None:
     """A sampled row whose guessed reading is doubtful, and why."""
+    is_header = pl.select(pl.all_horizontal(column == column.name for column in values)).to_series()
+    if values.width > 1 and is_header.any() and "has_header" not in stated:
+        return is_header.arg_true()[0], (
+            "the header comes again, as when files are joined end to end. Read the files themselves, or pass "
+            "has_header=True and infer_schema=False, and filter these rows out."
+        )
     for column in values:
         dtype, text = types[column.name], column.replace("", None)
         if f"type of {column.name}" in stated or not (dtype == pl.String or dtype.is_temporal()):

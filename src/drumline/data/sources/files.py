@@ -77,6 +77,10 @@ class FileSource:
         if options.hive_partitioning is not False:
             folders = sorted({_folder(file) for file in files})
             hive = partition_schema(folders, None if options.hive_partitioning else roots)
+        if options.schema is not None and options.overrides is not None:
+            raise PlanError(f"{format.operator}: pass schema= or schema_overrides=, not both.")
+        if options.sampled_files < 1:
+            raise PlanError(f"{format.operator}: infer_schema_files must be at least 1.")
         declared = None if options.schema is None else dict(pl.Schema(options.schema))
         found = self._find_columns(files, declared, hive, options)
         self._stored = {name: dtype for name, dtype in found.items() if dtype is not None}
@@ -153,10 +157,10 @@ class FileSource:
     def _read(
         self, pieces: list[Piece], columns: list[str], predicate: pl.Expr | None, tally: Tally
     ) -> Iterator[pl.DataFrame]:
-        used = {*columns, *(() if predicate is None else self._columns_of(predicate))}
+        used = {*columns, *(() if predicate is None else predicate.meta.root_names())}
         needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
         tests = [] if predicate is None or not self._hive else conjuncts(predicate)
-        tests = [test for test in tests if self._columns_of(test) <= self._hive.keys()]
+        tests = [test for test in tests if set(test.meta.root_names()) <= self._hive.keys()]
 
         def origin(piece: Piece) -> tuple[str, str]:
             return _folder(
@@ -173,10 +177,6 @@ class FileSource:
             request = Request(self._storage, self._stored, needed, constants, predicate, columns, tally)
             yield from self._format.read(list(run), request)
 
-    def _columns_of(self, expression: pl.Expr) -> set[str]:
-        has_selector = '{"Selector":' in expression.meta.serialize(format="json")
-        return set(self.schema if has_selector else expression.meta.root_names())
-
 
 def _folder(file: File) -> str:
     return file.path.rpartition("/")[0]
@@ -184,7 +184,7 @@ def _folder(file: File) -> str:
 
 def _spread(files: list[File], count: int) -> Iterator[File]:
     """Files from first to last, since columns drift over time; then the rest, in case some are empty."""
-    files = [file for file in files if file.size or not file.modified_ns]
+    files = [file for file in files if file.size]
     picks = {(len(files) - 1) * step // max(count - 1, 1) for step in range(count)} if files else set()
     yield from (files[index] for index in sorted(picks))
     yield from (file for index, file in enumerate(files) if index not in picks)

@@ -9,6 +9,7 @@ import polars as pl
 import xxhash
 
 from drumline.data.sources.source import FRAME_BYTES, Split, Tally, narrow
+from drumline.errors import ResumeError
 
 
 class FrameSource:
@@ -35,6 +36,8 @@ class FrameSource:
         return self._pinned
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
+        if pinned != self.pin():
+            raise ResumeError(f"{self.label} has other rows than it had when the run began.")
         size, height = int(self._frame.estimated_size()), self._frame.height
         count = max(1, min(height, -(-size // min(target_bytes, FRAME_BYTES))))
         return [Split(size // count, self._frame[start:stop]) for start, stop in _even_ranges(height, count)]

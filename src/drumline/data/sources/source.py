@@ -54,8 +54,8 @@ class Source(Protocol):
         """In an executor: the rows that pass `predicate`, in order, as one or more frames of bounded size.
 
         The frames have exactly `columns` (None for all, never empty), which need not include the
-        predicate's. Where they are cut depends only on the arguments. Raises `InputError`, or
-        `DataLostError` for a file that differs from its pin.
+        predicate's. The predicate names its columns, and has no selector. Where the frames are cut
+        depends only on the arguments. Raises `InputError`, or `DataLostError` for a changed file.
         """
 
 

@@ -71,7 +71,7 @@ class LocalStorage:
                         elif entry.is_file():
                             files.append(_file(entry.path, entry.stat()))
                         elif entry.is_symlink():
-                            files.append(File(entry.path, 0, 0))  # Broken: an error only if it is read.
+                            files.append(File(entry.path, 1, 0))  # Broken: an error only if it is read.
         except OSError as error:
             raise InputError(f"{error.filename}: cannot be listed: {error.strerror}.") from None
         return files, folders

@@ -17,6 +17,7 @@ from drumline.data.engine.operators.steps import Operation, collect
 from drumline.data.expressions import plan_errors
 
 LEFT, RIGHT = 0, 1
+_CELLS = 2**20  # Of a bitmap of key hashes, small enough to stay in a core's cache.
 
 # The kinds in which that side's rows can be joined a frame at a time with the whole other side.
 STREAMS = {LEFT: ("inner", "left", "semi", "anti"), RIGHT: ("inner", "right")}
@@ -104,9 +105,6 @@ class _Held:
         return self._frame[np.flatnonzero(present.take(self._cells))]
 
 
-_CELLS = 2**20
-
-
 @dataclass(frozen=True)
 class BroadcastJoin:
     spec: JoinSpec
@@ -134,12 +132,14 @@ class ShuffleJoin:
     def __call__(self, context: Context, ranges: tuple[BucketRange, BucketRange]) -> Frames:
         shares = [side.share(context, wanted) for side, wanted in zip(self.sides, ranges, strict=True)]
         for pair in subdivide(shares, self.spec.keys, self._is_easy):
-            if (side := self._side_to_hold(pair)) is None:
-                yield from self._join_every_pair(pair)
-            else:
+            if (side := self._side_to_hold(pair)) is not None:
                 held = _Held(self.spec, side, pair[side].whole())
                 for frame in pair[1 - side].frames():
                     yield from held.join(frame)
+            elif (joined := self._join_at_once(pair)) is not None:
+                yield joined
+            else:
+                yield from self._join_every_pair(pair)
 
     def _side_to_hold(self, pair: Sequence[Share]) -> int | None:
         sides = [side for side in (RIGHT, LEFT) if pair[side].fits and self.spec.how in STREAMS[1 - side]]
@@ -147,6 +147,14 @@ class ShuffleJoin:
 
     def _is_easy(self, pair: Sequence[Share]) -> bool:
         return any(share.fits for share in pair)
+
+    def _join_at_once(self, pair: Sequence[Share]) -> pl.DataFrame | None:
+        """A full join, if both sides and the result are small."""
+        if not all(share.fits for share in pair):
+            return None
+        left, right = (share.whole() for share in pair)
+        is_small = len(list(_Held(self.spec, RIGHT, right).pieces(left))) <= 1
+        return self.spec.run(LEFT, left, right) if is_small else None
 
     def _join_every_pair(self, pair: Sequence[Share]) -> Frames:
         """Each frame of one side with each of the other, and then the rows that never matched."""

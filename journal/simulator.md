@@ -1,0 +1,39 @@
+# The seeded simulator, and what it found
+
+## What it is
+
+`python -m tests.simulation --seeds 100000` runs the production controller, the node's lease table and the
+store's budget. `--replay SEED` prints every input and effect. Nodes' disks, drivers and the records are models.
+Each seed has one to five nodes and jobs, and up to 14 faults in 7.5 simulated seconds: kills, power cuts,
+pauses, wiped disks, corrupt copies, cut and stalled links, cancellations, leader restarts, a replaced leader
+that wakes, and an old controller disk. Requests are late and are repeated. Then the faults stop, and every
+job must finish, with three copies of each checkpoint and no lease or older copy left.
+
+Links are ordered and lose messages only by being cut, as TCP does. Dropping single messages would have tested
+a network that Drumline never sees. The checkers read only messages, written records and the model nodes,
+except that a reservation is seen through status. `test_seeds.py` plants 17 defects, and each must be caught
+by the checker named for it.
+
+## What it found
+
+| Seen in | Defect | Fix |
+|---|---|---|
+| 1 of the first 20,000 | A replaced leader that did not know it yet told drivers "no such job", and they exited. Reads of checkpoints were already behind a write; refusals were not | Every refusal waits for a write, which a replaced leader cannot make |
+| Seeds 55042, 66415 | **Data loss.** On an old disk, a job was ended before any node reported. Its run then counted as over with no checkpoint, so a node's newer saved checkpoint was pruned instead of proving the disk old. The revision check missed it, since the old disk's own writes had overtaken it | A noted copy is proof unless its checkpoint was deleted on purpose |
+| Seed 99822 | `CopyLost` arrived between a node's `Register` and the write that completes it. The older report then put the copy back, and it was never replaced | A node's news waits until its report is applied |
+
+Three of these four seeds lay beyond the first 50,000, so the 1,000 in CI are no substitute for the long run.
+
+## Where the simulator itself was wrong
+
+- The planted defect "do not wait for nodes after a restart" went uncaught in 2,000 seeds: an old disk never
+  met nodes that were slow to return. That fault was added, with more jobs and faults for each seed.
+- The model repeated a `Submit` that had been refused, after sending a new one, and so made two jobs of one
+  name. A real client does not, so now only accepted ones are repeated.
+- The model node did not expect `DriverEnded` to be refused after it was declared dead. The real one does.
+
+## Not covered
+
+`resume=True`, deleting checkpoints and removing nodes have only hand-written tests. The budget is driven on
+its own, not by the simulated jobs. A seed loses at most one disk. After an old controller disk, only the
+resume and pruning checkers apply, since the controller may rightly refuse to serve.

@@ -1,0 +1,113 @@
+"""The dashboard of a real cluster, over HTTP and in headless Chromium."""
+
+import re
+import shutil
+import urllib.error
+import urllib.request
+
+import msgspec
+import pytest
+from playwright.sync_api import expect, sync_playwright
+from prometheus_client.parser import text_string_to_metric_families
+
+from tests.support.waiting import wait_for
+
+NAME = '<img src=x onerror="document.title=1">'
+PROGRAM = f"""
+    import time
+    import numpy as np
+    import drumline as dl
+
+    def fit(gang):
+        seen = np.zeros(1)
+        gang.track(seen=seen)
+        for epoch in gang.epochs(10**6):
+            for batch in epoch.batches(10):
+                seen += len(batch["id"])
+                gang.report(**{{"<b>loss</b>": 1 / (1 + gang.step), "broken": float("nan")}})
+                time.sleep(0.01)
+
+    dl.train(fit, dl.range(1000), workers=2, name={NAME!r})
+"""
+QUIET_BROWSER = [
+    "--disable-gpu",
+    "--disable-quic",
+    "--disable-background-networking",
+    "--disable-component-update",
+]
+
+
+@pytest.fixture(scope="module")
+def link(shared_cluster):
+    shared_cluster.start(PROGRAM)
+    shared_cluster.wait_for_status(lambda status: any(gang["saved_step"] for gang in status["gangs"]))
+    server = shared_cluster.start_cli("dashboard", "--port", "0")
+    return wait_for(lambda: re.search(r"(http://\S+?)/\?token=(\w+)\n", server.stdout), "the link")
+
+
+@pytest.fixture
+def page():
+    if not (chromium := shutil.which("chromium")):
+        pytest.skip("needs Chromium")
+    with sync_playwright() as playwright:
+        expect.set_options(timeout=60_000)
+        yield playwright.chromium.launch(executable_path=chromium, args=QUIET_BROWSER).new_page()
+
+
+def get(url, token=None):
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"} if token else {})
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        return response.read().decode()
+
+
+@pytest.mark.parametrize("path", ["/", "/api/status", "/metrics", "/static/page.js", "/?token=%C3%A9"])
+def test_nothing_is_served_without_the_token(link, path):
+    for token in (None, "0" * 64):
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            get(link[1] + path, token)
+
+
+def test_the_link_does_not_give_away_the_cluster(link, shared_cluster):
+    env = {"DRUMLINE_ADDRESS": shared_cluster.address, "DRUMLINE_TOKEN": link[2]}
+    assert "refused the token" in shared_cluster.cli("status", env=env, check=False).stderr
+
+
+def test_prometheus_can_parse_the_metrics(link, shared_cluster):
+    families = text_string_to_metric_families(get(link[1] + "/metrics", shared_cluster.token))
+    samples = {family.name: family.samples for family in families}
+    assert {sample.labels["state"]: sample.value for sample in samples["drumline_nodes"]} == {
+        "alive": 3,
+        "dead": 0,
+    }
+    [saved] = samples["drumline_gang_saved_step"]
+    assert saved.labels["name"] == NAME and saved.value > 0
+    assert len(samples["drumline_rank_seconds"]) == 6
+
+
+def test_the_page_shows_the_run_as_text_and_loads_nothing_from_elsewhere(link, page):
+    requested, errors = [], []
+    page.on("request", lambda request: requested.append(request.url))
+    page.on("pageerror", lambda error: errors.append(error))
+    page.goto(link[0].strip())
+    expect(page.locator("#gangs button")).to_have_text(NAME)
+    expect(page.locator("#plots")).to_contain_text("<b>loss</b>: 0.")
+    expect(page.locator("#timeline circle").first).to_be_attached()
+    expect(page.locator("#timeline rect")).to_have_count(1)
+    expect(page.locator("#nodes tr")).to_have_count(4)
+    expect(page.locator("#problem")).to_be_hidden()
+    assert (page.locator("img").count(), page.title(), errors) == (0, "Drumline", [])
+    assert "token" not in page.url and all(url.startswith(link[1]) for url in requested)
+
+
+def test_a_thousand_nodes_stay_readable(link, page):
+    status = msgspec.json.decode(get(link[1] + "/api/status", link[2]))
+    nodes = [
+        status["nodes"][0] | {"id": f"n{i}", "state": "dead" if i == 700 else "alive"} for i in range(1000)
+    ]
+    page.route("**/api/status", lambda route: route.fulfill(json=status | {"nodes": nodes}))
+    page.goto(link[0].strip())
+    expect(page.locator("#node-map rect")).to_have_count(1000)
+    expect(page.locator("#nodes tr").nth(1)).to_contain_text("n700dead")
+    assert page.locator("#nodes tr").count() <= 51
+    page.fill("#node-filter", "n999")
+    expect(page.locator("#nodes tr")).to_have_count(2)
