@@ -137,7 +137,8 @@ class Store:
             if time.monotonic() > deadline:
                 raise OutOfSpaceError(
                     f"node {self._node.id} has no room for {size:,} bytes: its store is full, and its "
-                    f"disk has refused writes for {FULL_DISK_PATIENCE_S:.0f} s. Free some disk space, or add nodes."
+                    f"disk has refused writes for {FULL_DISK_PATIENCE_S:.0f} s. "
+                    "Free some disk space, or add nodes."
                 )
             time.sleep(FULL_DISK_RETRY_S)
 
