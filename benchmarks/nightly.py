@@ -1,26 +1,28 @@
 """Time the nightly job on a fresh local cluster, check its answer, and print one JSON line for each run.
 
-With a fault, a clean run goes first, and the faulty one must end with the same bits.
+With a fault, a clean run goes first, and the faulty one must end with the same bits. Each gets a cluster of
+its own, since a second run finds the stores' pages already touched.
 """
 
 import argparse
+import contextlib
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
 import sys
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
 from harness import local_cluster, nightly_logs, print_figures, status
+from marks import marks_in, recovery_figures
 
 JOB = Path(__file__).with_name("nightly_job.py")
-MARK = re.compile(r"mark (\d+) (\d+) ([\d.]+)")
 PAUSE_S = 10
 
 
@@ -45,8 +47,8 @@ def strike(fault: str) -> float:
     now = status()
     members = next(gang for gang in now["gangs"] if gang["state"] == "running")["members"]
     node = next(node for node in now["nodes"] if node["id"] == members[len(members) // 2]["node"])
-    os.killpg(node["pid"], signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
     struck = time.time()
+    os.killpg(node["pid"], signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
     if fault == "kill":
         threading.Thread(target=shutil.rmtree, args=(node["dir"], True)).start()
     else:
@@ -55,29 +57,24 @@ def strike(fault: str) -> float:
 
 
 def run_job(arguments: list[str], fault: str | None = None, at_step: int = 0) -> dict:
-    started, first_steps, struck = time.time(), {}, None
+    started, marks, struck = time.time(), [], None
     with subprocess.Popen([sys.executable, JOB, *arguments], stdout=subprocess.PIPE, text=True) as job:
         for line in job.stdout:
-            if mark := MARK.search(line):
-                first_steps.setdefault(int(mark[1]), float(mark[3]))
-                if fault and struck is None and int(mark[2]) >= at_step:
-                    struck = strike(fault)
-            elif line.startswith("{"):
+            marks += marks_in(line)
+            if fault and struck is None and marks and marks[-1].step >= at_step:
+                struck = strike(fault)
+            if line.startswith("{"):
                 figures = json.loads(line)
     if job.returncode:
         sys.exit(f"the job exited with {job.returncode}")
     del figures["started_at"]
     figures = {"total_s": figures.pop("ended_at") - started} | figures
     ready = figures.pop("rows_ready_at", None)
-    if first_steps:
-        figures["first_step_s"] = min(first_steps.values()) - started
-    if first_steps and ready:
-        figures["rows_to_first_step_s"] = min(first_steps.values()) - ready
-    if struck:
-        figures["recovery_gap_s"] = (
-            min((at for at in first_steps.values() if at > struck), default=0) - struck
-        )
-    return figures
+    if marks:
+        figures["first_step_s"] = marks[0].at - started
+    if marks and ready:
+        figures["rows_to_first_step_s"] = marks[0].at - ready
+    return figures | (recovery_figures(marks, struck) if struck else {})
 
 
 def stage_figures() -> dict:
@@ -104,23 +101,29 @@ def main() -> None:
     arguments = [str(logs), f"--workers={size.workers}", f"--epochs={args.epochs}"]
     arguments += ["--materialize"] * args.materialize
 
-    with local_cluster(size.nodes, size.slots, size.memory) as up_s:
-        # As for the peers, the cluster has run something before the clock starts.
-        run_job([str(nightly_logs(args.data, 0.25, args.seed)), "--epochs=0"])
-        clean = run_job(arguments)
+    @contextlib.contextmanager
+    def used_cluster() -> Iterator[float]:
+        with local_cluster(size.nodes, size.slots, size.memory) as up_s:
+            # As for the peers, the cluster has run something before the clock starts.
+            run_job([str(nightly_logs(args.data, 0.25, args.seed)), "--epochs=0"])
+            yield up_s
+
+    with used_cluster() as up_s:
+        clean, runs = run_job(arguments), []
         print_figures({"size": args.size, "up_s": up_s} | clean | stage_figures())
-        if args.size == "rough":
-            with ThreadPoolExecutor(2) as pool:
-                started = time.time()
-                runs = list(pool.map(run_job, [arguments] * 2, ["pause", None], [clean["steps"] // 2] * 2))
+    if args.size == "rough":
+        with used_cluster(), ThreadPoolExecutor(2) as pool:
+            started = time.time()
+            runs = list(pool.map(run_job, [arguments] * 2, ["pause", None], [clean["steps"] // 2] * 2))
             both_s = time.time() - started
-            print_figures({"both_s": both_s, "over_clean": both_s / (2 * clean["total_s"])})
-        elif args.fault:
+        for run in runs:
+            print_figures(run)
+        print_figures({"both_s": both_s, "over_clean": both_s / (2 * clean["total_s"])})
+    elif args.fault:
+        with used_cluster():
             runs = [run_job(arguments, args.fault, clean["steps"] // 2)]
             over_clean = runs[0]["total_s"] / clean["total_s"]
             print_figures({"fault": args.fault, "over_clean": over_clean} | runs[0] | stage_figures())
-        else:
-            runs = []
     if any(run["weights"] != clean["weights"] for run in runs):
         sys.exit("a run with a fault did not end with the clean run's bits")
 

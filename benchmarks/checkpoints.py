@@ -1,0 +1,65 @@
+"""What checkpoints at the default interval cost: training time with them and without, in alternate runs.
+
+`over_none` is the ratio of the medians. Drift between runs can exceed the cost, so `within_run` estimates
+the same share from single runs: steps in the second half of an interval, when saving is over, against all.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+from harness import local_cluster, print_figures
+
+JOB = Path(__file__).with_name("gang_job.py")
+NEVER_S = 10**6
+
+
+def run_job(*arguments: str) -> dict:
+    run = json.loads(subprocess.check_output([sys.executable, JOB, *arguments]).splitlines()[-1])
+    ends, snapshots = np.array(run["ends"]), np.array(run["snapshots"])
+    steps = np.diff(ends)
+    figures = {
+        "training_s": ends[-1] - ends[0],
+        "first_step_s": ends[0] - run["began"],
+        "ending_s": run["ended"] - ends[-1],
+        "median_step_ms": np.median(steps) * 1e3,
+        "p99_step_ms": np.percentile(steps, 99) * 1e3,
+        "checkpoints": len(snapshots),
+        "weights": run["weights"],
+    }
+    if len(snapshots) > 1:
+        # By when a step ends: a snapshot is taken just after the end of the step before.
+        phase = np.interp(ends[1:], snapshots, np.arange(len(snapshots)), left=np.nan, right=np.nan) % 1
+        figures["within_run"] = steps[phase >= 0].mean() / steps[phase >= 0.5].mean()
+    return figures
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to gang_job.py.")
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--slots", type=int, default=4)
+    parser.add_argument("--memory", default="2GB")
+    parser.add_argument("--repeats", type=int, default=5)
+    args, job = parser.parse_known_args()
+    saving, plain = [], []
+    with local_cluster(args.nodes, args.slots, args.memory):
+        for repeat in range(args.repeats):
+            turns = [("default", saving, job), ("none", plain, [*job, f"--every={NEVER_S}"])]
+            for label, runs, arguments in reversed(turns) if repeat % 2 else turns:
+                runs.append(run_job(*arguments))
+                print_figures({"interval": label} | runs[-1])
+    if len({run["weights"] for run in saving + plain}) > 1:
+        sys.exit("the runs ended with different weights")
+
+    def median(runs: list[dict], key: str) -> float:
+        return float(np.median([run.get(key, np.nan) for run in runs]))
+
+    over_none = median(saving, "training_s") / median(plain, "training_s")
+    print_figures({"over_none": over_none, "within_run": median(saving, "within_run")})
+
+
+if __name__ == "__main__":
+    main()
