@@ -1,7 +1,8 @@
 # Sourced by the other scripts: enters the checkout and its virtual environment, making it if needed.
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 [ -x .venv/bin/pip ] || "${PYTHON:-python3}" -m venv .venv
-export PATH="$PWD/.venv/bin:$PATH:$PWD/.tools/bin"
+export PATH="$PWD/.venv/bin:$PATH:$PWD/.tools/bin:/usr/sbin"
+unset PYTHONDONTWRITEBYTECODE  # Or each of a cluster's processes compiles the source again.
 
 # Runs pip only if the request, or what the package is made of, has changed since it last did.
 install_python() {
@@ -28,4 +29,15 @@ install_program() {
     else
         echo "Cannot install $1 here, so the tests that need it will be skipped." >&2
     fi
+}
+
+install_for_tests() {
+    install_python --editable '.[dev]' torch==2.13.0 &
+    local python=$!
+    install_program etcd etcd-server 'etcd=3.4'
+    install_program weed "" seaweedfs
+    install_program chromium chromium ""
+    install_program ip iproute2 ""
+    install_program nft nftables ""
+    wait $python
 }

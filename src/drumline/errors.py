@@ -10,6 +10,7 @@ __all__ = [
     "GetTimeoutError",
     "InputError",
     "OutOfSpaceError",
+    "PicklingError",
     "PlanError",
     "ResumeError",
     "TaskCancelledError",
@@ -36,6 +37,10 @@ class WorkerCrashedError(Error):
 
 class GetTimeoutError(Error, TimeoutError):
     """A value was not ready in time."""
+
+
+class PicklingError(Error, TypeError):
+    """An object cannot be sent to another process."""
 
 
 class InputError(Error):

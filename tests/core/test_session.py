@@ -137,6 +137,28 @@ def test_a_version_mismatch_is_reported_before_any_work(shared_cluster):
     assert "ClusterUnavailableError" in program.stderr and "polars is 0.1" in program.stderr
 
 
+def test_an_optional_library_must_match_once_it_is_imported(shared_cluster):
+    shared_cluster.write("Metadata-Version: 2.1\nName: jax\nVersion: 0.1", "own/jax-0.1.dist-info/METADATA")
+    shared_cluster.write("", "own/jax.py")
+    env = {"PYTHONPATH": str(shared_cluster.work / "own")}
+    shared_cluster.run("import drumline as dl; dl.connect()", env=env)
+    program = shared_cluster.run("import jax, drumline as dl; dl.connect()", check=False, env=env)
+    assert "jax is 0.1 here" in program.stderr
+
+
+def test_what_cannot_be_pickled_is_named_before_anything_connects(shared_cluster):
+    source = """
+        import threading, drumline as dl
+
+        guard = threading.Lock()
+        dl.train(lambda gang: guard, workers=2)
+    """
+    jobs = len(shared_cluster.status()["jobs"])
+    error = shared_cluster.run(source, check=False).stderr
+    assert "PicklingError" in error and "in the variable 'guard'" in error
+    assert error.count("File ") == 1 and len(shared_cluster.status()["jobs"]) == jobs
+
+
 def test_a_cluster_that_is_down_or_refuses_the_token(shared_cluster):
     def error(address):
         env = {"DRUMLINE_ADDRESS": address, "DRUMLINE_TOKEN": "wrong"}

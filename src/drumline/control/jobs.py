@@ -226,7 +226,8 @@ class Jobs:
             theirs = self._membership.records[id].versions
             if differences := [name for name in versions if theirs.get(name) != versions[name]]:
                 listed = (
-                    f"{name} is {versions[name]} here and {theirs.get(name)} there" for name in differences
+                    f"{name} is {versions[name]} here and {theirs.get(name, 'missing')} there"
+                    for name in differences
                 )
                 raise ClusterUnavailableError(
                     f"this program's versions differ from node {id}'s: {'; '.join(listed)}"

@@ -8,7 +8,7 @@ import threading
 from functools import cache
 
 from drumline.core.context import current_worker, in_worker
-from drumline.core.failures import ExitWatch
+from drumline.core.failures import fatal_error, shorten_uncaught_errors
 from drumline.core.session import Session, final_state
 from drumline.errors import Error
 from drumline.launch.discovery import find_cluster
@@ -17,6 +17,8 @@ from drumline.wire.nouns import Caller
 
 sessions: list[Session] = []  # Innermost last.
 _lock = threading.RLock()
+
+shorten_uncaught_errors()  # Already, because building a plan can fail before anything connects.
 
 
 def connect(
@@ -75,11 +77,9 @@ def _start_private(nodes: int | None, slots: int | None, memory: str | int | Non
 
 @cache
 def _watch_exit() -> None:
-    watch = ExitWatch()
-
     def close_sessions() -> None:
         for session in reversed(list(sessions)):
-            session.close(final_state(watch.uncaught))
+            session.close(final_state(fatal_error()))
 
     atexit.register(close_sessions)
     # A forked child has no loop thread, and must not end its parent's job.

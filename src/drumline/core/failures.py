@@ -38,7 +38,7 @@ def _hide_plumbing(report: traceback.TracebackException) -> None:
             _hide_plumbing(other)
 
 
-def print_uncaught(error: Error | KeyboardInterrupt) -> None:
+def _print_uncaught(error: Error | KeyboardInterrupt) -> None:
     """Show where the program called Drumline, and the error, without what lies beneath the call."""
     frames = traceback.extract_tb(error.__traceback__)
     own = [frame.filename.startswith(_PACKAGE) for frame in frames]
@@ -47,17 +47,18 @@ def print_uncaught(error: Error | KeyboardInterrupt) -> None:
     sys.stderr.write("".join([*heading, *shown.format(), *traceback.format_exception_only(error)]))
 
 
-class ExitWatch:
-    """Notes the exception that ends the program, and prints Drumline's own briefly."""
+def shorten_uncaught_errors() -> None:
+    previous = sys.excepthook
 
-    def __init__(self) -> None:
-        self.uncaught: BaseException | None = None
-        self._previous_hook, sys.excepthook = sys.excepthook, self._on_uncaught
-
-    def _on_uncaught(self, kind: type[BaseException], error: BaseException, tb: TracebackType | None) -> None:
-        if not hasattr(sys, "ps1"):  # At a prompt, the program goes on.
-            self.uncaught = error
+    def on_uncaught(kind: type[BaseException], error: BaseException, tb: TracebackType | None) -> None:
         if isinstance(error, Error | KeyboardInterrupt):
-            print_uncaught(error)
+            _print_uncaught(error)
         else:
-            self._previous_hook(kind, error, tb)
+            previous(kind, error, tb)
+
+    sys.excepthook = on_uncaught
+
+
+def fatal_error() -> BaseException | None:
+    """At exit: the exception that ended the program. At a prompt, none does."""
+    return None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)

@@ -30,6 +30,10 @@ class ModuleLibrary:
 
     def __init__(self) -> None:
         self._installed = _installed_folders()
+        # A program that is itself installed, as the demo is, still owns the modules beside it.
+        beside = os.path.join(sys.path[0], "")
+        is_inside = beside.startswith(self._installed) and beside not in self._installed
+        self._installed_program = (beside,) if is_inside else ()
         self._modules: dict[str, Module] = {}
         for name, module in list(sys.modules.items()):
             if (
@@ -49,7 +53,7 @@ class ModuleLibrary:
         return Environment(
             driver,
             working_dir,
-            [entry for entry in import_path if not (entry + os.sep).startswith(self._installed)],
+            [entry for entry in import_path if not self._is_installed(entry + os.sep)],
             [name for name in self._modules if name in sys.stdlib_module_names],
             script,
         )
@@ -62,7 +66,10 @@ class ModuleLibrary:
     def _is_own(self, name: str, path: object) -> bool:
         if name.partition(".")[0] == "drumline" or not isinstance(path, str):
             return False
-        return path.endswith(".py") and not path.startswith(self._installed)
+        return path.endswith(".py") and not self._is_installed(path)
+
+    def _is_installed(self, path: str) -> bool:
+        return path.startswith(self._installed) and not path.startswith(self._installed_program)
 
     def _read(self, name: str) -> Module | None:
         if name in sys.modules:
@@ -76,7 +83,7 @@ class ModuleLibrary:
             return Module(None, b"", []) if has_children else None
         package_path = None if folders is None else [os.path.abspath(folder) for folder in folders]
         if path is None and package_path is not None:
-            installed = any(folder.startswith(self._installed) for folder in package_path)
+            installed = any(map(self._is_installed, package_path))
             return None if installed else Module(None, b"", package_path)
         if path is None or not self._is_own(name, path):
             return None

@@ -1,5 +1,7 @@
 """Pickling of code and values, with errors that say what could not travel."""
 
+import contextlib
+import inspect
 import io
 import pickle
 import struct
@@ -10,16 +12,12 @@ from typing import Any
 
 import cloudpickle
 
-from drumline.errors import Error
+from drumline.errors import PicklingError
 
 ALIGNMENT = 64
 _COUNT = struct.Struct("<cI")
 _WITH_BUFFERS = b"B"  # A plain pickle starts with another byte.
 _PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes})
-
-
-class PicklingError(Error, TypeError):
-    """An object cannot be sent to another process."""
 
 
 def _reduce_code(code: CodeType) -> tuple[Any, ...]:
@@ -42,10 +40,22 @@ def dumps(obj: object, what: str, on_buffer: Callable[[pickle.PickleBuffer], obj
         _Pickler(file, protocol=5, buffer_callback=on_buffer).dump(obj)
     except Exception as error:
         raise PicklingError(
-            f"{what} cannot be pickled, so it cannot be sent to another process: {error}. "
+            f"{what} cannot be pickled, so it cannot be sent to another process: {error}{_culprit(obj)}. "
             "Create such objects inside the code that runs remotely"
         ) from None
     return file.getvalue()
+
+
+def _culprit(function: object) -> str:
+    """Name the outside variable that a function cannot take with it."""
+    with contextlib.suppress(TypeError, ValueError):  # It is no function, or a variable is not yet set.
+        used = inspect.getclosurevars(function)  # type: ignore[arg-type]
+        for name, value in {**used.globals, **used.nonlocals}.items():
+            try:
+                cloudpickle.dumps(value)
+            except Exception:
+                return f", in the variable {name!r}"
+    return ""
 
 
 def loads(data: bytes | bytearray | memoryview) -> Any:

@@ -6,7 +6,7 @@ import os
 import secrets
 import socket
 import sys
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
@@ -94,13 +94,14 @@ class Session:
         self.at_close = contextlib.ExitStack()
         self._worker, self._owns_job = worker, caller is None
         self._opening = OpenJob(
-            secrets.token_hex(16), _program_name(), {} if caller else installed_versions()
+            secrets.token_hex(16), _program_name(), {} if caller else installed_versions(sys.modules)
         )
         self._known_caller = caller
         self._leader_callbacks: list[Callable[[], None]] = []
         self._node_callbacks: list[Callable[[list[NodeInfo], list[NodeInfo]], None]] = []
         # Notices that are read together with the answer to `Attach` come up before that answer does.
         self._overtaking: list[tuple[list[NodeInfo], list[str]]] | None = None
+        self._waits: list[str] = []
         self._lent: dict[str, int] = {}
         self.home = Home(self)
         self._server: Server | None = None
@@ -185,6 +186,17 @@ class Session:
             self._lent[lease_id] = waits
         if waits == int(waiting) and self.leader_connection:
             self.leader_connection.notify(Lend(self.caller, [lease_id], waiting))
+
+    @contextlib.contextmanager
+    def waiting_for(self, what: str) -> Iterator[None]:
+        """Meanwhile, `status` and the progress display say so."""
+        self._waits.append(what)
+        self.progress.waiting_for = what
+        try:
+            yield
+        finally:
+            self._waits.remove(what)
+            self.progress.waiting_for = self._waits[-1] if self._waits else None
 
     def print(self, stream: Literal["stdout", "stderr"], text: str) -> None:
         if self._display:

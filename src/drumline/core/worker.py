@@ -61,7 +61,7 @@ class _Worker:
         except Error as error:
             frame = frames.failure_frame(call_id, error)
         except Exception as error:
-            where = request.method if isinstance(request, Invoke) else "starting a worker"
+            where = "a worker" if isinstance(request, Invoke) else "starting a worker"
             frame = frames.failure_frame(call_id, task_error(error, where))
         self._channel.send_frame(frame)
 

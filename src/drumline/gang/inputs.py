@@ -27,6 +27,7 @@ class Inputs:
         self._open_service = partial(open_rows, session, workers=workers, seed=seed)
         self._services: dict[str, RowService] = {}
         self._starved: set[str] = set()
+        self._session, self._shown_wait = session, contextlib.ExitStack()
         self._lend: Callable[[bool], None] | None = None
 
     async def terms(self) -> dict[str, str]:
@@ -84,9 +85,13 @@ class Inputs:
             _, service = self._services.popitem()
             service.failed.remove_done_callback(self._on_failed)
             await service.close()
+        self._shown_wait.close()
 
     def _on_starved(self, dataset: str, starved: bool) -> None:
         (self._starved.add if starved else self._starved.discard)(dataset)
+        self._shown_wait.close()
+        if self._starved:
+            self._shown_wait.enter_context(self._session.waiting_for("rows that are not made yet"))
         if self._lend:
             self._lend(bool(self._starved))
 

@@ -149,7 +149,8 @@ class Coordinator:
             await self._inputs.open(records)
             self._progress.saved_step = position.step
             self._tell(f"resumes from step {position.step}")
-        await self._inputs.near(position)
+        with self._session.waiting_for("the first rows to train on"):
+            await self._inputs.near(position)
 
     async def _read_beginning(self, checkpoint: OpenCheckpoint) -> tuple[Position, dict[str, bytes]]:
         if not checkpoint.manifest.resumable:
@@ -167,11 +168,8 @@ class Coordinator:
         avoided = self._restarts.avoid_pairs, sorted(session.workers.unreachable)
         request = AdmitGang(session.caller, self._progress.run, after, timeout_s, *avoided)
         slots = self._order.workers * self._order.slots_per_worker
-        session.progress.waiting_for = f"{slots} slots for the gang"
-        try:
+        with session.waiting_for(f"{slots} slots for the gang"):
             placement = await session.leader.call(request)
-        finally:
-            session.progress.waiting_for = None
         return placement.generation, placement.saved, Generation(session, self, placement, self._progress)
 
     async def _open_start(self, number: int, saved: Saved | None) -> OpenCheckpoint | None:

@@ -61,19 +61,16 @@ async def read_patiently(
 ) -> T:
     """Read the checkpoint that `find` names, waiting a while for a holder to return."""
     deadline = time.monotonic() + PATIENCE_S
-    try:
-        while True:
-            saved = await find()
-            try:
-                return await read(await open_checkpoint(session, saved))
-            except DataLostError as error:
-                if time.monotonic() > deadline:
-                    raise DataLostError(
-                        f"no copy of the newest saved checkpoint (step {saved.bundle.step} of run "
-                        f"{saved.bundle.owner}) could be read in {PATIENCE_S:.0f} s: {error}. It can be "
-                        "resumed once a node that holds it is back"
-                    ) from None
-            session.progress.waiting_for = f"a copy of the checkpoint of step {saved.bundle.step}"
+    while True:
+        saved = await find()
+        try:
+            return await read(await open_checkpoint(session, saved))
+        except DataLostError as error:
+            if time.monotonic() > deadline:
+                raise DataLostError(
+                    f"no copy of the newest saved checkpoint (step {saved.bundle.step} of run "
+                    f"{saved.bundle.owner}) could be read in {PATIENCE_S:.0f} s: {error}. It can be "
+                    "resumed once a node that holds it is back"
+                ) from None
+        with session.waiting_for(f"a copy of the checkpoint of step {saved.bundle.step}"):
             await asyncio.sleep(RETRY_INTERVAL_S)
-    finally:
-        session.progress.waiting_for = None

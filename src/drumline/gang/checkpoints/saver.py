@@ -98,7 +98,7 @@ class Saver:
             self._retry_at = time.monotonic() + self._retry_delay_s
 
     async def _save_final(self, snapshot: Snapshot) -> Bundle:
-        deadline, progress = time.monotonic() + FINAL_PATIENCE_S, self._session.progress
+        deadline = time.monotonic() + FINAL_PATIENCE_S
         try:
             while True:
                 try:
@@ -106,14 +106,12 @@ class Saver:
                 except (ClusterUnavailableError, OutOfSpaceError) as error:
                     if time.monotonic() > deadline:
                         raise type(error)(f"the final checkpoint could not be saved: {error}") from None
-                    progress.waiting_for = f"two machines to hold the final checkpoint: {error}"
-                    await asyncio.sleep(FIRST_RETRY_S)
+                    with self._session.waiting_for(f"two machines to hold the final checkpoint: {error}"):
+                        await asyncio.sleep(FIRST_RETRY_S)
         except DataLostError as error:
             raise GenerationLostError(
                 f"a member's final state was lost before it was saved: {error}"
             ) from None
-        finally:
-            progress.waiting_for = None
 
     async def _save(self, snapshot: Snapshot) -> Bundle:
         session = self._session
