@@ -34,6 +34,7 @@ class Job:
     row_ids: np.ndarray
     workers: int = 4
     epochs: int = 20
+    workload: str = "workload"  # A module under tests.faults, whose `main` is the program.
     clean: dict[tuple[int, int], str] | None = None
 
     @property
@@ -94,14 +95,15 @@ class Trial:
         if self._load:
             self._beside.append(self._start("batch_load", folder))
         if self.submitted:
-            self.program = self.cluster.start_cli("submit", self._stub("workload"), "--", *self._arguments)
+            stub = self._stub(self.job.workload)
+            self.program = self.cluster.start_cli("submit", stub, "--", *self._arguments)
         else:
-            self.program = self._start("workload", *self._arguments)
+            self.program = self._start(self.job.workload, *self._arguments)
         return self
 
     def resume(self):
         """Run a program that was not submitted again, with `resume=True`."""
-        self.program = self._start("workload", *self._arguments, "--resume")
+        self.program = self._start(self.job.workload, *self._arguments, "--resume")
 
     def driver_pid(self):
         """Of the newest driver that has called `train`, once one has."""
@@ -156,7 +158,8 @@ class Trial:
         """A program that runs one of this folder's, wherever it is started."""
         paths = [os.fspath(REPOSITORY), os.fspath(NIGHTLY)]
         source = f"import sys; sys.path[:0] = {paths}\nfrom tests.faults.{module} import main\nmain()\n"
-        return self.cluster.write(source, f"{module}/{module}.py")
+        name = module.replace(".", "_")
+        return self.cluster.write(source, f"{name}/{name}.py")
 
     def _sample(self):
         while not self._done.wait(SAMPLE_INTERVAL_S):

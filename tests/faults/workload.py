@@ -81,7 +81,7 @@ def resume_or_begin(train):
         time.sleep(0.1)
 
 
-def main():
+def main(rows=feature_rows, fit=fit):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data")
     parser.add_argument("record", type=Path)
@@ -99,7 +99,7 @@ def main():
         train = partial(
             dl.train,
             partial(fit, job=job, folder=args.record, epochs=args.epochs, holds=set(args.hold)),
-            feature_rows(args.data),
+            rows(args.data),
             workers=args.workers,
             name=args.name,
             checkpoint_every=args.checkpoint_every,
