@@ -4,7 +4,6 @@ import gzip
 import json
 import os
 import pickle
-import socket
 from datetime import date, datetime
 from decimal import Decimal
 
@@ -81,18 +80,6 @@ def test_a_file_that_changes_after_it_was_pinned_is_lost_data(tmp_path, format, 
     else:
         os.utime(save(path, {"n": [2]}), (1, 1))
     with pytest.raises(dl.DataLostError, match=rf"a\.{format}"):
-        list(source.read(splits, None, None, Tally()))
-
-
-def test_another_host_may_read_its_own_copy_but_not_a_newer_file(tmp_path, monkeypatch):
-    path = save(tmp_path / "a.csv", {"n": [1]})
-    source = dl.read_csv(path).plan.source
-    splits = source.splits(source.pin(), 1 << 20)
-    monkeypatch.setattr(socket, "gethostname", lambda: "elsewhere")
-    os.utime(path, (1, 1))
-    assert next(source.read(splits, None, None, Tally())).item() == 1
-    os.utime(path, (2**32, 2**32))
-    with pytest.raises(dl.DataLostError):
         list(source.read(splits, None, None, Tally()))
 
 

@@ -13,6 +13,7 @@ from typing import Any, Literal, Self, TypeVar
 
 from drumline.core.context import WorkerContext
 from drumline.core.display import ProgressDisplay
+from drumline.core.file_copies import DigestFile, digest_file
 from drumline.core.home import Home
 from drumline.core.leased_actor import LeasedActor
 from drumline.core.leases import LeasePool
@@ -225,6 +226,7 @@ class Session:
             library = ModuleLibrary()
             self.environment = library.environment(gate.address)
             self.routes.add(FindModule, lambda _, request: library.find(request.name))
+            self.routes.add(DigestFile, digest_file)
             spawn(self._report_progress())
         self._server, self.address = serve(gate, self.routes), gate.address
         spawn(self._watch_cluster())

@@ -2,12 +2,12 @@
 
 import io
 import os
-import socket
-import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import NamedTuple, Protocol
 
+from drumline.core.context import current_worker, in_worker
+from drumline.core.file_copies import DigestFile, WatchedReads, ask_driver
 from drumline.errors import DataLostError, InputError
 
 BUFFER_BYTES = 64 << 10
@@ -42,16 +42,13 @@ def changed(file: File, now: File | None) -> DataLostError:
     sizes = f" ({file.size:,} bytes then, {now.size:,} now)" if now and now.size != file.size else ""
     return DataLostError(
         f"The input file {file.path} {how} since the job listed it{sizes}. "
-        "Input must stay as it is, and be readable at the same path on every node, while a job runs."
+        "Input must stay as it is, and be readable at the same path on every node, while a job runs. "
+        "Copies on other hosts should keep their times, as with `rsync -a`."
     )
 
 
 class LocalStorage:
     is_local = True
-
-    def __init__(self) -> None:
-        self._host = socket.gethostname()
-        self._made_ns = time.time_ns()  # Compared with files' times, so it is the wall clock.
 
     def find(self, path: str) -> File | None:
         return _file(path, os.stat(path)) if os.path.isfile(path) else None
@@ -86,19 +83,36 @@ class LocalStorage:
             raise InputError(f"{file.path}: cannot be opened: {error.strerror}.") from None
         with raw:
             before = _file(file.path, os.fstat(raw.fileno()))
-            if before != file and not self._is_copy(before, file):
+            is_listed = before.size == file.size and _same_time(before.modified_ns, file.modified_ns)
+            if not is_listed and (before.size != file.size or not in_worker()):
                 raise changed(file, before)
+            # Its own descriptor is not closed with it, since decompressors close what they read.
+            stream = io.FileIO(raw.fileno(), closefd=False)
+            watched = None if is_listed else WatchedReads(stream)
             try:
-                # Its own descriptor is not closed with it, since decompressors close what they read.
-                yield io.BufferedReader(io.FileIO(raw.fileno(), closefd=False), BUFFER_BYTES)
+                yield io.BufferedReader(watched or stream, BUFFER_BYTES)
             finally:
                 if (after := _file(file.path, os.fstat(raw.fileno()))) != before:
                     raise changed(file, after)
+                if watched:
+                    _confirm_copy(file, before, watched)
 
-    def _is_copy(self, here: File, listed: File) -> bool:
-        """Each host may have its own copy of the input, and copies have their own times."""
-        is_settled = here.modified_ns < self._made_ns
-        return here.size == listed.size and is_settled and socket.gethostname() != self._host
+
+def _same_time(one_ns: int, other_ns: int) -> bool:
+    """`tar` and `scp -p` keep only whole seconds."""
+    early, late = sorted((one_ns, other_ns))
+    return early in (late, late - late % 10**9)
+
+
+def _confirm_copy(listed: File, here: File, read: WatchedReads) -> None:
+    """Each host may have its own copy of the input, and copies may have their own times."""
+    if (digest := ask_driver(DigestFile(*listed, read.ranges))) is None:
+        raise changed(listed, here)
+    if digest != read.digest.hexdigest():
+        raise DataLostError(
+            f"The copy of {listed.path} on node {current_worker().node.id} differs from the program's. "
+            "Every host must have the same input: copy it again, with `rsync -a --checksum`."
+        )
 
 
 def _file(path: str, status: os.stat_result) -> File:
