@@ -99,6 +99,17 @@ def test_the_page_shows_the_run_as_text_and_loads_nothing_from_elsewhere(link, p
     assert "token" not in page.url and all(url.startswith(link[1]) for url in requested)
 
 
+def test_a_queued_gang_says_why_and_can_be_chosen(link, page, shared_cluster):
+    program = shared_cluster.start("import drumline as dl; dl.train(print, workers=6, name='wide')")
+    page.goto(link[0].strip())
+    expect(page.locator("#jobs")).to_contain_text("waits for 6 slots for a gang; 4 are available")
+    expect(page.locator("#stages")).to_contain_text("range(1000)")
+    page.get_by_role("button", name="wide").click()
+    expect(page.locator("#run-title")).to_contain_text("Run wide")
+    expect(page.locator("#stages")).to_contain_text("No dataset")
+    program.kill()
+
+
 def test_a_thousand_nodes_stay_readable(link, page):
     status = msgspec.json.decode(get(link[1] + "/api/status", link[2]))
     nodes = [

@@ -137,7 +137,7 @@ class ProgressDisplay:
             if gang.members:
                 lines.append(_gang_line(gang, meter))
         if progress.waiting_for:
-            lines.append(_Line("waiting for", 0, 0, progress.waiting_for))
+            lines.append(_Line("waiting", 0, 0, f"for {progress.waiting_for}"))
         return lines
 
     def _write_plain(self, lines: list[_Line]) -> None:
@@ -169,7 +169,7 @@ def _table(lines: list[_Line]) -> "Table":
     from rich.text import Text
 
     table = Table.grid(padding=(0, 2))
-    table.add_column(max_width=32, no_wrap=True)
+    table.add_column(max_width=44, no_wrap=True)
     for line in lines:
         bar = ProgressBar(line.total, line.done, width=16) if line.total else ""
         table.add_row(Text(line.name, "bold"), bar, Text(line.details))
