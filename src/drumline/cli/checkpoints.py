@@ -40,15 +40,23 @@ def list_checkpoints(json: Json = False, dir: Dir = None) -> None:
         print("No checkpoint is saved.")
 
 
-def delete(name: Name, dir: Dir = None) -> None:
-    """Delete an ended run's checkpoint from every node."""
-    matches = [run.run for run in _saved_runs(dir) if name in (run.run, run.name)]
+def delete(
+    names: Annotated[list[str], Argument(metavar="NAME...", help="Runs' names, or their ids.")], dir: Dir = None
+) -> None:
+    """Delete ended runs' checkpoints from every node."""
+    saved = _saved_runs(dir)
+    for run in dict.fromkeys([_only_match(name, saved) for name in names]):
+        ask(dir, DeleteCheckpoint(run))
+        print(f"Deleted the checkpoint of {run}.")
+
+
+def _only_match(name: str, saved: list[GangStatus]) -> str:
+    matches = [run.run for run in saved if name in (run.run, run.name)]
     if not matches:
         raise Error(f"there is no saved checkpoint named {name!r}: `drumline checkpoints list` shows them")
     if len(matches) > 1:
         raise Error(f"{name!r} could mean any of the runs {', '.join(matches)}: give one of these ids")
-    ask(dir, DeleteCheckpoint(matches[0]))
-    print(f"Deleted the checkpoint of {matches[0]}.")
+    return matches[0]
 
 
 def export(

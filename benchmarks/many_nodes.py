@@ -1,0 +1,155 @@
+"""Start many one-slot nodes on this host, measure them idle, and run the nightly job on them.
+
+Each gang runs once clean and, with --kill, once more while that many nodes die at the same instant halfway
+through: members, and all holders of the checkpoint but one. It exits with an error if a node that was not
+killed is declared dead, or if the bits differ.
+"""
+
+import argparse
+import json
+import os
+import random
+import signal
+import statistics
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import psutil
+from harness import cli, local_cluster, nightly_logs, print_figures, status
+
+JOB = Path(__file__).with_name("nightly_job.py")
+IDLE_S = 5
+
+
+class MemoryGuard(threading.Thread):
+    """Follows the host's memory, and interrupts the benchmark well before it runs out."""
+
+    def __init__(self, floor_gb: float) -> None:
+        super().__init__(daemon=True)
+        self._floor = floor_gb * 1e9
+        self._before = self._least = psutil.virtual_memory().available
+        self.start()
+
+    def run(self) -> None:
+        while (available := psutil.virtual_memory().available) > self._floor:
+            self._least = min(self._least, available)
+            time.sleep(0.1)
+        print("the host is short of memory", file=sys.stderr)
+        os.kill(os.getpid(), signal.SIGINT)
+
+    def take_peak_gb(self) -> float:
+        peak, self._least = self._before - self._least, psutil.virtual_memory().available
+        return peak / 1e9
+
+
+def cpu_s(processes: list[psutil.Process]) -> float:
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+def idle_figures() -> dict:
+    now, answers = status(), []
+    nodes = [psutil.Process(node["pid"]) for node in now["nodes"]]
+    leader = next(psutil.Process(each["pid"]) for each in now["controllers"] if each["leader"])
+    groups = {"controller": [leader, *leader.children()], "all_nodes": nodes}
+    before, started = {name: cpu_s(group) for name, group in groups.items()}, time.monotonic()
+    time.sleep(IDLE_S)
+    figures = {
+        f"idle_{name}_cores": (cpu_s(group) - before[name]) / (time.monotonic() - started)
+        for name, group in groups.items()
+    }
+    for _ in range(3):
+        started = time.monotonic()
+        cli("status")
+        answers.append(time.monotonic() - started)
+    return figures | {
+        "node_resident_mb": max(node.memory_info().rss for node in nodes) / 1e6,
+        "node_proportional_mb": statistics.mean(node.memory_full_info().pss for node in nodes[:50]) / 1e6,
+        "node_children": sum(len(node.children()) for node in nodes[:3]),
+        "controller_mb": leader.memory_info().rss / 1e6,
+        "worst_status_s": max(answers),
+    }
+
+
+def kill_nodes(count: int) -> set[str]:
+    """Holders are stopped first, so that the checkpoint cannot move on between the look and the kill."""
+    while True:
+        now = status()
+        gang = next(gang for gang in now["gangs"] if gang["state"] == "running")
+        if len(gang["saved_on"]) >= 2:
+            break
+    spared, *victims = gang["saved_on"]
+    members = sorted({member["node"] for member in gang["members"]} - set(gang["saved_on"]))
+    victims += random.sample(members, count // 2)
+    others = [node["id"] for node in now["nodes"] if node["id"] not in (spared, *victims)]
+    victims += random.sample(others, count - len(victims))
+    pids = [node["pid"] for node in now["nodes"] if node["id"] in victims]
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for pid in pids:
+            os.killpg(pid, number)
+    return set(victims)
+
+
+def run_job(arguments: list[str], kill: int = 0, at_step: int = 0) -> tuple[dict, set[str]]:
+    started, killed, killed_at, first_steps = time.time(), set(), 0.0, {}
+    with subprocess.Popen([sys.executable, JOB, *arguments], stdout=subprocess.PIPE, text=True) as job:
+        for line in job.stdout:
+            if "mark " in line:
+                generation, step, at = line.split()[-3:]
+                first_steps.setdefault(generation, float(at))
+                if kill and not killed and int(step) >= at_step:
+                    killed, killed_at = kill_nodes(kill), time.time()
+            elif line.startswith("{"):
+                result = json.loads(line)
+    if job.returncode:
+        sys.exit(f"the job exited with {job.returncode}")
+    figures = {"total_s": result["ended_at"] - started, "first_step_s": min(first_steps.values()) - started}
+    if kill:
+        figures["recovery_gap_s"] = min(at for at in first_steps.values() if at > killed_at) - killed_at
+    kept = ("steps", "median_step_ms", "p99_step_ms", "generations", "loss", "weights")
+    return figures | {key: result[key] for key in kept}, killed
+
+
+def deaths(after: float) -> set[str]:
+    events = json.loads(cli("events", "--json"))
+    return {event["subject"] for event in events if event["kind"] == "node died" and event["time"] > after}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("--nodes", type=int, default=1000)
+    parser.add_argument("--controllers", type=int, default=1)
+    parser.add_argument("--gangs", type=int, nargs="*", default=[64, 256])
+    parser.add_argument("--kill", type=int, default=0)
+    parser.add_argument("--gb", type=float, default=8)
+    parser.add_argument("--epochs", type=int, default=20)
+    parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
+    parser.add_argument("--memory-floor-gb", type=float, default=25)
+    args = parser.parse_args()
+    logs = nightly_logs(args.data, args.gb, 0) if args.gangs else None
+    guard = MemoryGuard(args.memory_floor_gb)
+    with local_cluster(args.nodes, 1, "32MB", args.controllers) as up_s:
+        print_figures({"nodes": args.nodes, "up_s": up_s} | idle_figures())
+        checked_until, clean = 0.0, {}
+        for workers in args.gangs:
+            for kill in dict.fromkeys([0, args.kill]):
+                arguments = [str(logs), f"--workers={workers}", f"--epochs={args.epochs}"]
+                figures, killed = run_job(arguments, kill, clean.get("steps", 0) // 2)
+                falsely_dead, checked_until = deaths(checked_until) - killed, time.time()
+                run = {"nodes": args.nodes, "workers": workers, "killed": len(killed)}
+                print_figures(run | figures | {"host_gb": guard.take_peak_gb(), "falsely_dead": len(falsely_dead)})
+                clean = clean if kill else figures
+                if falsely_dead:
+                    sys.exit(f"falsely declared dead: {sorted(falsely_dead)}")
+                if figures["weights"] != clean["weights"]:
+                    sys.exit("the run that lost nodes did not end with the clean run's bits")
+                if killed:
+                    cli("up")
+        if deaths(checked_until):
+            sys.exit("an idle node was declared dead")
+
+
+if __name__ == "__main__":
+    main()
