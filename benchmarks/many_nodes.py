@@ -139,7 +139,9 @@ def main() -> None:
                 figures, killed = run_job(arguments, kill, clean.get("steps", 0) // 2)
                 falsely_dead, checked_until = deaths(checked_until) - killed, time.time()
                 run = {"nodes": args.nodes, "workers": workers, "killed": len(killed)}
-                print_figures(run | figures | {"host_gb": guard.take_peak_gb(), "falsely_dead": len(falsely_dead)})
+                print_figures(
+                    run | figures | {"host_gb": guard.take_peak_gb(), "falsely_dead": len(falsely_dead)}
+                )
                 clean = clean if kill else figures
                 if falsely_dead:
                     sys.exit(f"falsely declared dead: {sorted(falsely_dead)}")

@@ -35,6 +35,7 @@ WORK = [
 ]
 WAYS = ["run"] * 5 + ["submit"] * 4 + ["kill"]
 SPARED_NODES = ("n0", "n1")
+FILE_KINDS = {"etcd/member/snap/db": "etcd_data", "etcd/": "etcd_log", "logs/": "job_logs"}
 STREAMS = 2
 ROUND_S = 60
 JOB_PATIENCE_S = 180
@@ -44,15 +45,16 @@ ALLOWED_GROWTH = {
     "memory_mb": 1,
     "helpers_memory_mb": 1,
     "etcd_memory_mb": 10,
-    "descriptors": 0,
-    "threads": 0,
+    "descriptors": 2,  # Pools of sockets and of threads fill as far as the busiest moment needs.
+    "threads": 2,
     "processes": 0,
     "files": 2,
     "disk_mb": 0.5,
     "etcd_data_mb": 0.5,
-    "etcd_log_mb": 0,
     "log_mb": 0.1,
 }
+# These take longer than an hour to reach their limits: etcd's log is three files of 64 MB at most.
+CEILINGS = {"etcd_log_mb": 200, "job_logs": 202}
 
 
 class Load:
@@ -137,11 +139,9 @@ def measure(daemon: dict) -> dict:
     sizes: dict[str, list[int]] = defaultdict(list)
     for path in folder.rglob("*"):
         with contextlib.suppress(FileNotFoundError):
-            part = path.relative_to(folder).parts
-            kind = "etcd_data" if part == ("etcd", "member", "snap", "db") else "disk"
-            if kind == "disk" and part[0].startswith("etcd"):
-                kind = "etcd_log"
-            sizes["log" if part[0] == "logs" else kind].append(path.stat().st_blocks * 512)
+            name = str(path.relative_to(folder))
+            kind = next((kind for prefix, kind in FILE_KINDS.items() if name.startswith(prefix)), "disk")
+            sizes[kind].append(path.stat().st_blocks * 512)
     sizes["log"].append((folder.parents[1] / "logs" / f"{daemon['id']}.log").stat().st_size)
     return {
         "pid": process.pid,
@@ -151,6 +151,7 @@ def measure(daemon: dict) -> dict:
         "threads": process.num_threads(),
         "processes": 1 + len(children),
         "files": len(sizes["disk"]),
+        "job_logs": len(sizes.pop("job_logs", [])),
     } | {f"{kind}_mb": sum(values) / 1e6 for kind, values in sizes.items()}
 
 
@@ -158,9 +159,12 @@ def leaks(samples: list[dict]) -> list[str]:
     """Prints each figure of each daemon that lived through the second half, and returns those that grew."""
     found, half = [], samples[len(samples) // 2 :]
     for id, last in samples[-1]["daemons"].items():
+        found += [
+            f"{name} of {id} is {last[name]}" for name in CEILINGS if last.get(name, 0) > CEILINGS[name]
+        ]
         series = [sample["daemons"].get(id, {}) for sample in half]
         lasted = all(each.get("pid") == last["pid"] for each in series)
-        for figure in ALLOWED_GROWTH.keys() & last.keys() if lasted else ():
+        for figure in sorted(ALLOWED_GROWTH.keys() & last.keys()) if lasted else ():
             values = [each[figure] for each in series]
             before, after = max(values[: len(values) // 2]), statistics.median(values[len(values) // 2 :])
             print_figures({"daemon": id, "figure": figure, "third_quarter": before, "last_quarter": after})

@@ -41,7 +41,8 @@ def list_checkpoints(json: Json = False, dir: Dir = None) -> None:
 
 
 def delete(
-    names: Annotated[list[str], Argument(metavar="NAME...", help="Runs' names, or their ids.")], dir: Dir = None
+    names: Annotated[list[str], Argument(metavar="NAME...", help="Runs' names, or their ids.")],
+    dir: Dir = None,
 ) -> None:
     """Delete ended runs' checkpoints from every node."""
     saved = _saved_runs(dir)

@@ -12,3 +12,4 @@ class ControllerConfig(Struct):
     host: str = "127.0.0.1"  # To listen on.
     peers: list[Peer] = []  # Empty for a lone controller on SQLite.
     lifeline_fd: int | None = None
+    log_file: str | None = None  # Where its standard error goes, if it is to keep that file short.

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import os
-import resource
 import signal
 
 import uvloop
@@ -11,6 +10,7 @@ import uvloop
 from drumline.control.config import ControllerConfig
 from drumline.control.records import open_records
 from drumline.control.shell import Shell
+from drumline.daemons import allow_many_files, keep_log_short, start_logging
 from drumline.errors import Error
 from drumline.wire.auth import Gate
 from drumline.wire.rpc import Server
@@ -21,11 +21,8 @@ log = logging.getLogger(__name__)
 
 def run(config: ControllerConfig) -> None:
     """Serve until SIGTERM, SIGINT or the end of the lifeline. The token comes from $DRUMLINE_TOKEN."""
-    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.id} %(levelname)s %(message)s")
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(
-        resource.RLIMIT_NOFILE, (most_files, most_files)
-    )  # Each node and program has a socket.
+    start_logging(config.id)
+    allow_many_files()
     try:
         uvloop.run(_serve(config, os.environ["DRUMLINE_TOKEN"]))
     except (Error, OSError) as error:
@@ -48,6 +45,7 @@ async def _serve(config: ControllerConfig, token: str) -> None:
         loop.add_signal_handler(signal_number, work.cancel)
     if config.lifeline_fd is not None:
         loop.add_reader(config.lifeline_fd, lifeline_ended, config.lifeline_fd)
+    keep_log_short(config.log_file)
     await asyncio.wait([work])
     if not work.cancelled():
         work.result()

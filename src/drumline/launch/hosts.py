@@ -14,7 +14,7 @@ from drumline.control.records.interface import find_etcd
 from drumline.launch import sizes
 from drumline.launch.discovery import given_token, parse_addresses
 from drumline.launch.folder import ClusterFolder, write_durably
-from drumline.launch.local import Wishes, allow_many_files, daemon_command, daemon_environment
+from drumline.launch.local import Wishes, daemon_command, daemon_environment
 from drumline.launch.sizes import LaunchError
 from drumline.node.config import NodeConfig
 from drumline.wire.sockets import split_address
@@ -100,7 +100,6 @@ def _become(
         folder.stopped_marker.unlink(missing_ok=True)
         folder.config_file(config.id).write_bytes(msgspec.json.encode(config))
     os.makedirs(config.dir, mode=0o700, exist_ok=True)
-    allow_many_files()
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)
     command = daemon_command(config, str(folder.config_file(config.id)))

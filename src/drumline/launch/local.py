@@ -1,7 +1,6 @@
 """A cluster of logical nodes on this host: start what is down, and stop it all."""
 
 import os
-import resource
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -120,7 +119,6 @@ class LocalCluster:
         return shape
 
     def _start_missing(self, shape: Shape, token: str, running: dict[str, Daemon]) -> dict[str, Daemon]:
-        allow_many_files()
         environment = daemon_environment(token)
         with ports.claim(shape.controllers) as claim:
             fds = [claim.fileno(), *self.inherited_fds]
@@ -139,6 +137,7 @@ class LocalCluster:
                 address=peer.address,
                 peers=peers if len(peers) > 1 else [],
                 lifeline_fd=self.lifeline_fd,
+                log_file=str(self.folder.log_file(peer.id)),
             )
             for peer in peers
         ]
@@ -150,6 +149,7 @@ class LocalCluster:
                 slots=shape.slots,
                 store_capacity=shape.store_capacity,
                 lifeline_fd=self.lifeline_fd,
+                log_file=str(self.folder.log_file(id)),
             )
             for id in shape.node_ids
         ]
@@ -198,9 +198,3 @@ def daemon_environment(token: str) -> dict[str, str]:
     return {name: value for name, value in os.environ.items() if name not in dropped} | {
         "DRUMLINE_TOKEN": token
     }
-
-
-def allow_many_files() -> None:
-    """A controller has a socket for each node, and the usual soft limit is 1,024."""
-    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))

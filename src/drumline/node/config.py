@@ -15,3 +15,4 @@ class NodeConfig(Struct, frozen=True):
     advertise: str | None = None  # How others reach `host`, if not by that name.
     port: int = 0
     lifeline_fd: int | None = None  # A pipe's read end. The node ends when the pipe closes.
+    log_file: str | None = None  # Where its standard error goes, if it is to keep that file short.

@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 
 LOG_CHUNK_BYTES = 2**20
 LOGS_KEPT = 200
+LOG_BYTES_KEPT = 2**30
 FAILED_START_PAUSE_S = 1.0
 _OUTSIDE_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
 
@@ -55,8 +56,13 @@ def _read_log(path: Path, offset: int) -> bytes:
 def _begin_log(path: Path, in_use: set[Path]) -> None:
     path.parent.mkdir(exist_ok=True)
     with contextlib.suppress(FileNotFoundError):  # Another driver's start is trimming them too.
-        for old in sorted(set(path.parent.iterdir()) - in_use, key=lambda p: p.stat().st_mtime)[:-LOGS_KEPT]:
-            old.unlink()
+        ended = sorted(set(path.parent.iterdir()) - in_use, key=lambda p: -p.stat().st_mtime)
+        newer_bytes = 0
+        for count, old in enumerate(ended):
+            if count >= LOGS_KEPT or newer_bytes > LOG_BYTES_KEPT:
+                old.unlink()
+            else:
+                newer_bytes += old.stat().st_size
     path.write_bytes(b"")
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import os
-import resource
 import signal
 from pathlib import Path
 from typing import NoReturn
@@ -11,6 +10,7 @@ from typing import NoReturn
 import msgspec
 import uvloop
 
+from drumline.daemons import allow_many_files, keep_log_short, start_logging
 from drumline.errors import Error
 from drumline.node import linux
 from drumline.node.config import NodeConfig
@@ -49,6 +49,7 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
         loop.add_signal_handler(number, stop.set)
     if (lifeline := config.lifeline_fd) is not None:
         loop.add_reader(lifeline, stop.set)
+    keep_log_short(config.log_file)
     node = Node(config, NodeFolder(Path(config.dir).resolve()), key, versions)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop.set())
@@ -63,11 +64,9 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
 
 def run(config: NodeConfig) -> NoReturn:
     """Be a node until SIGTERM, SIGINT or the lifeline's end. The whole process group ends with it."""
-    name = config.id.replace("%", "%%")
-    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
+    start_logging(config.id)
     linux.end_group_with_this_process()
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    allow_many_files()
     os.environ.setdefault("UV_THREADPOOL_SIZE", "1")  # It only resolves names.
     try:
         if not (token := os.environ.get("DRUMLINE_TOKEN")):

@@ -15,13 +15,11 @@ class IdleSockets:
 
     def take(self, address: str) -> socket.socket | None:
         for entry in [entry for entry in self._idle.copy() if entry[0] == address]:
-            try:
-                self._idle.remove(entry)
-            except (ValueError, IndexError):
-                continue
-            if not is_readable(entry[1]):
-                return entry[1]
-            entry[1].close()  # With no request out, only a hang-up makes it readable.
+            if self._withdraw(entry):
+                if not is_readable(entry[1]):
+                    return entry[1]
+                entry[1].close()  # With no request out, only a hang-up makes it readable.
+        self._close_hung_up()
         return None
 
     def give(self, address: str, sock: socket.socket) -> None:
@@ -32,6 +30,24 @@ class IdleSockets:
     def close(self) -> None:
         while self._idle:
             self._idle.popleft()[1].close()
+
+    def _withdraw(self, entry: tuple[str, socket.socket]) -> bool:
+        """Whether the socket is now this thread's alone."""
+        try:
+            self._idle.remove(entry)
+        except (ValueError, IndexError):
+            return False
+        return True
+
+    def _close_hung_up(self) -> None:
+        """A node that restarts has a new address, so nobody would ask for its old sockets again."""
+        by_fd = {fd: entry for entry in self._idle.copy() if (fd := entry[1].fileno()) >= 0}
+        poller = select.poll()
+        for fd in by_fd:
+            poller.register(fd, select.POLLIN)
+        for fd, _ in poller.poll(0):
+            if self._withdraw(by_fd[fd]):
+                by_fd[fd][1].close()
 
 
 def is_readable(sock: socket.socket) -> bool:

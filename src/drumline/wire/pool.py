@@ -43,6 +43,7 @@ class ConnectionPool:
             return error
         finally:
             del self._opening[address]
+        connection.on_close(lambda: self._forget(address, connection))
         if len(self._open) > MAX_IDLE_CONNECTIONS:
             # Later, because a connection looks idle until its first caller has woken.
             asyncio.get_running_loop().call_later(1, self._trim, connection)
@@ -51,4 +52,7 @@ class ConnectionPool:
     def _trim(self, opened: Connection) -> None:
         if len(self._open) > MAX_IDLE_CONNECTIONS and opened.idle:
             opened.close()
-        self._open = {address: kept for address, kept in self._open.items() if not kept.closed}
+
+    def _forget(self, address: str, closed: Connection) -> None:
+        if self._open.get(address) is closed:
+            del self._open[address]
