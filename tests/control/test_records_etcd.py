@@ -1,6 +1,8 @@
 """Three controllers' records under real faults. Each test ends with a check of the whole history."""
 
+import asyncio
 import contextlib
+import io
 import os
 import random
 import signal
@@ -12,6 +14,7 @@ import pytest
 import requests
 
 from drumline.control.records import Peer
+from drumline.control.records.etcd.client import EtcdClient
 from drumline.control.records.etcd.rejoin import ABSENCE_PATIENCE_S
 from drumline.control.records.etcd.tls import write_credentials
 from tests.support.records_trio import IDS, TOKEN, Trio
@@ -165,6 +168,14 @@ def test_every_etcd_port_refuses_a_client_without_the_token(trio):
             with pytest.raises((requests.ConnectionError, ssl.SSLError)):
                 https(address, "version", ours.authority, cert)
     trio.wait_for_writes()
+
+
+def test_a_member_that_has_not_replayed_its_log_yet_has_no_seats(tmp_path, monkeypatch):
+    answer = requests.Response()
+    answer.raw = io.BytesIO(b"null\n")  # As etcd 3.4 answers for a few milliseconds after it starts.
+    monkeypatch.setattr(requests.Session, "get", lambda *_, **__: answer)
+    client = EtcdClient(Peer("c0", "127.0.0.1:7450"), write_credentials(tmp_path, TOKEN, ["127.0.0.1"]))
+    assert asyncio.run(client.seats()) == {}
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("RECORDS_FAULT_SEEDS", 1))))

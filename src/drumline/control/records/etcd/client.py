@@ -101,7 +101,8 @@ class EtcdClient:
         """This member's own view, by peer URL. From its peer port: the other stays shut without a quorum."""
         url = f"{peer_url(self._peer)}/members"
         members = await self._call(lambda: self._session.get(url, timeout=CALL_TIMEOUT_S).json())
-        return {m["peerURLs"][0]: Seat(m["id"], not m.get("isLearner", False)) for m in members}
+        # A member that has not yet replayed its log answers with null.
+        return {m["peerURLs"][0]: Seat(m["id"], not m.get("isLearner", False)) for m in members or ()}
 
     async def remove_member(self, member_id: int) -> None:
         await self._post("cluster/member/remove", {"ID": str(member_id)})
