@@ -11,18 +11,24 @@ import drumline as dl
 from tests.faults.record import Computed, Failed, Recorder
 
 TASKS = 24
-ROWS = 200_000
+ROWS, KEYS = 200_000, 1000
+NAP_S = 0.25  # The work holds its slots, and so is in flight when a fault comes, at little cost in CPU.
 
 
 @dl.remote
 def square(number):
-    time.sleep(0.05)
+    time.sleep(NAP_S)
     return number * number
 
 
 @dl.remote
 def total(refs):
     return sum(dl.get(refs))
+
+
+def slowly(frame):
+    time.sleep(NAP_S)
+    return frame
 
 
 def main():
@@ -34,9 +40,10 @@ def main():
             numbers = range(turn, turn + TASKS)
             answer = dl.get(total.remote([square.remote(number) for number in numbers]))
             recorder.add(Computed("tasks", answer, sum(number * number for number in numbers)))
-            rows = dl.range(ROWS + turn, blocks=8).with_columns(key=pl.col("id") % 1000)
-            answer = rows.group_by("key").agg(pl.col("id").sum()).collect()["id"].sum()
-            recorder.add(Computed("shuffle", answer, sum(range(ROWS + turn))))
+            rows = dl.range(ROWS + turn, blocks=12).map_batches(slowly).with_columns(key=pl.col("id") % KEYS)
+            sums = rows.group_by("key").agg(pl.col("id").sum()).map_batches(slowly).collect()
+            expected = [(key, sum(range(key, ROWS + turn, KEYS))) for key in range(KEYS)]
+            recorder.add(Computed("shuffle", hash(tuple(sorted(sums.rows()))), hash(tuple(expected))))
     except dl.Error as error:
         recorder.add(Failed("load", f"{type(error).__name__}: {error}"))
         raise

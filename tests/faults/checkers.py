@@ -5,7 +5,7 @@ the disks, and which processes ran.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import islice, pairwise
@@ -163,7 +163,7 @@ def all_or_nothing(evidence):
         members[began.generation].add(began.pid)
     for sample in record[Sampled]:
         # Nobody can take back what a machine holds while it is out of reach.
-        away = _out_of_reach(record, sample.at)
+        away = {*_out_of_reach(record, sample.at), *sample.stopped_nodes}
         running = {pid for node, pids in sample.running.items() if node not in away for pid in pids}
         for generation, pids in members.items():
             if not 0 < (held := len(pids & running)) < evidence.workers:
@@ -183,13 +183,11 @@ def all_or_nothing(evidence):
 
 
 def _out_of_reach(record, at):
-    away = set()
-    for entry in sorted(record[Injected] + record[Healed], key=lambda entry: entry.at):
-        if entry.at < at and isinstance(entry, Healed):
-            away.difference_update(entry.machines)
-        elif entry.at < at and entry.kind.startswith("cut"):
-            away.update(entry.machines)
-    return away
+    def machines(entries):
+        return Counter(machine for entry in entries if entry.at < at for machine in entry.machines)
+
+    cuts = (fault for fault in record[Injected] if fault.kind.startswith("cut"))
+    return machines(cuts) - machines(record[Healed])
 
 
 def bounded_and_whole(evidence):

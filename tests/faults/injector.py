@@ -8,6 +8,7 @@ import random
 import shutil
 import signal
 import time
+from dataclasses import replace
 
 import psutil
 
@@ -19,6 +20,8 @@ from tests.support.processes import is_running, kill_group
 from tests.support.waiting import wait_for
 
 STALL_S = 120  # For the job to get from one fault's point to the next.
+# A program that was not submitted has 10 s to report to a new leader, or its job is ended.
+LONGEST_CLIENT_ABSENCE_S = 6
 LOSES_DISK = ("wipe", "old disk", "corrupt")
 
 
@@ -26,12 +29,13 @@ class Injector:
     def __init__(self, trial, schedule):
         self._trial, self._cluster, self._schedule = trial, trial.cluster, schedule
         self._controllers = [f"c{index}" for index in range(schedule.controllers)]
-        self._machines = [*self._controllers, *NODES]
+        self.machines = [*self._controllers, *NODES]
         self._cures, self._serials = [], itertools.count()
-        self._gone = set()  # For good.
+        self.cured_at = []
+        self._gone = set()  # For good: dead, paused, or at the end of a link that is cut.
+        self._dead = set()  # For good.
         self._lost = set()  # Machines that have been gone, or lost their disks.
         self._old_disks = {}
-        self._up = None
 
     def run(self):
         """Return once the program has ended, and all that was to be healed has been."""
@@ -61,6 +65,7 @@ class Injector:
             assert time.monotonic() < deadline, f"it hung: {STALL_S} s passed before {what}"
             while self._cures and self._cures[0][0] <= time.monotonic():
                 heapq.heappop(self._cures)[2]()
+                self.cured_at.append(time.monotonic())
             if not self._cures and self._trial.program.returncode is not None:
                 assert self._trial.program.returncode == 0, f"the program failed before {what}"
             time.sleep(0.002)
@@ -77,7 +82,7 @@ class Injector:
             return [self._old_disks[fault][0]]
         if fault.point != END:
             record.refresh()
-        up = [id for id in self._machines if is_running(self._cluster.pid(id))]
+        up = [id for id in self.machines if is_running(self._cluster.pid(id))]
         processes = {id: outside.descendants(self._cluster.pid(id)) for id in up}
         driver = record[Called][-1].pid
         driver_on = next((id for id in up if driver in processes[id]), CLIENT)
@@ -97,7 +102,7 @@ class Injector:
                 leader = [shown.leader] if shown else []
                 return machines(self._controllers, leader * 2, 1 + (fault.target != "controller"))
             case "link":
-                others = machines(NODES, []) + rng.choice([[driver_on], machines(self._machines, [])])
+                others = machines(NODES, []) + rng.choice([[driver_on], machines(self.machines, [])])
                 others = list(dict.fromkeys([*others, *machines(NODES, [], 2)]))[:2]
                 return rng.sample(others, 2) if len(others) == 2 else []
             case "driver" if fault.kind == "cut off":
@@ -114,19 +119,28 @@ class Injector:
         candidates = [each for each in candidates if is_running(each[1])]
         return list(rng.choice(candidates)) if candidates else []
 
-    def _may_lose(self, id):
-        """Whether the design tolerates losing this paused machine's disk, or the machine for good."""
-        if id in self._controllers:
+    def _may_go(self, fault, victims):
+        """Those that the fault takes away for good, if it wishes to and the design tolerates that."""
+        ids = [id for id in victims if id in NODES] or victims  # A node that cannot reach the leader is lost.
+        peers = NODES if ids[0] in NODES else self._controllers
+        # A lone controller waits for all nodes but one.
+        allowed = fault.for_good and CLIENT not in ids and self._gone.isdisjoint(peers)
+        return ids if allowed and self._may_lose(*ids) else []
+
+    def _may_lose(self, *ids):
+        """Whether the design tolerates losing these machines' disks. They are paused or cut off."""
+        if ids[0] in self._controllers:
             return len(self._controllers) > 1 and self._lost.isdisjoint(self._controllers)
-        if self._lost.isdisjoint(NODES):
+        if self._lost.isdisjoint(NODES) and len(ids) == 1:
             return True  # What was saved has two copies. Whether they have been replaced is the question.
         disks = {
             node: outside.copies_on(self._cluster.disk(node)) for node in NODES if node not in self._gone
         }
-        elsewhere = {copy for node, copies in disks.items() if node != id for copy in copies}
+        elsewhere = {copy for node, copies in disks.items() if node not in ids for copy in copies}
         noted = {copy for copies in disks.values() for copy in copies if copies[copy]}
         return all(
             copy in elsewhere or any(other.owner == copy.owner and other > copy for other in noted)
+            for id in ids
             for copy in disks.get(id, ())
         )
 
@@ -135,16 +149,26 @@ class Injector:
     def _inject(self, fault, victims):
         if not victims:
             return
+        if CLIENT in victims:
+            fault = replace(fault, duration_s=min(fault.duration_s, LONGEST_CLIENT_ABSENCE_S))
         if fault.kind in ("kill process", "stop process"):
             self._hit_process(fault, *victims)
         elif fault.kind.startswith("cut"):
             self._cut(fault, victims)
         elif fault.kind == "pause":
             self._signal(victims, signal.SIGSTOP)
-            self._trial.note_fault("pause", victims, target=fault.target)
-            self._after(fault, lambda: self._signal(victims, signal.SIGCONT))
+            if not self._note(fault, victims, self._may_go(fault, victims)):
+                self._after(fault, lambda: self._signal(victims, signal.SIGCONT))
         else:
             self._kill(fault, victims)
+
+    def _note(self, fault, victims, gone=()):
+        """Return whether the fault is for good."""
+        lost_disks = victims if fault.kind in LOSES_DISK else []
+        self._trial.note_fault(fault.kind, victims, lost_disks, fault.target + " for good" * bool(gone))
+        self._lost.update(lost_disks, gone)
+        self._gone.update(gone)
+        return bool(gone)
 
     def _kill(self, fault, victims):
         self._signal(victims, signal.SIGSTOP)  # So that none of them sees another die.
@@ -152,12 +176,9 @@ class Injector:
         tolerated = len(victims) == 1 and self._may_lose(first)
         if kind in LOSES_DISK and not tolerated:
             kind = "kill"
-        # `drumline up` restarts all that are down. And a lone controller waits for all nodes but one.
-        for_good = fault.for_good and tolerated and self._schedule.namespaces
-        for_good = for_good and (first in self._controllers or self._gone.isdisjoint(NODES))
-        lost = [first] if kind in LOSES_DISK or for_good else []
-        self._trial.note_fault(kind, victims, lost, fault.target + " for good" * for_good)
-        self._lost.update(lost)
+        # Without namespaces, `drumline up` restarts all that are down.
+        gone = self._may_go(fault, victims) if tolerated and self._schedule.namespaces else []
+        for_good = self._note(replace(fault, kind=kind), victims, gone)
         for id in victims:
             kill_group(self._cluster.pid(id))
         disk = self._cluster.disk(first)
@@ -168,7 +189,7 @@ class Injector:
         if kind == "corrupt":
             _corrupt(disk, random.Random(fault.pick))
         if for_good:
-            self._gone.add(first)
+            self._dead.add(first)
         else:
             self._after(fault, lambda: self._restart(victims))
 
@@ -176,9 +197,10 @@ class Injector:
         with contextlib.suppress(psutil.NoSuchProcess):
             process = psutil.Process(pid)
             process.send_signal(signal.SIGKILL if fault.kind == "kill process" else signal.SIGSTOP)
-            self._trial.note_fault(fault.kind, [machine], target=fault.target)
+            for_good = fault.for_good and (fault.kind, fault.target) == ("stop process", "worker")
+            self._trial.note_fault(fault.kind, [machine], target=fault.target + " for good" * for_good)
             if fault.kind == "stop process":
-                if not (fault.for_good and fault.target == "worker"):
+                if not for_good:
                     self._after(fault, lambda: _wake(process))
             elif machine == CLIENT:
                 self._trial.program.kill()
@@ -188,10 +210,7 @@ class Injector:
 
     def _cut(self, fault, victims):
         cluster, trial = self._cluster, self._trial
-        links = {"cut off": [], "cut one way": [victims], "cut both ways": [victims, victims[::-1]]}[
-            fault.kind
-        ]
-        trial.note_fault(fault.kind, victims, target=fault.target)
+        links = [victims, victims[::-1]][: {"cut off": 0, "cut one way": 1, "cut both ways": 2}[fault.kind]]
         for link in links:
             cluster.cut(*link)
         if not links:
@@ -204,7 +223,8 @@ class Injector:
                 cluster.reconnect(*victims)
             trial.note_healed(victims)
 
-        self._after(fault, cure)
+        if not self._note(fault, victims, self._may_go(fault, victims)):
+            self._after(fault, cure)
 
     def _restart_once_down(self, id):
         due = time.monotonic() + 1
@@ -213,17 +233,16 @@ class Injector:
     def _restart(self, ids):
         cluster = self._cluster
         if self._schedule.namespaces:
-            return cluster.restart(*(id for id in ids if id not in self._gone))
-        if self._up:  # It has started what it would, and may wait long for one that has been killed since.
-            self._up.kill()
-        self._up = up = cluster.start_cli("up")
+            return cluster.restart(*(id for id in ids if id not in self._dead))
+        up = cluster.start_cli("up")
 
         def started():
             with contextlib.suppress(ValueError):  # A pid file is being written.
-                return up.returncode is not None or all(map(is_running, map(cluster.pid, self._machines)))
+                return up.returncode is not None or all(map(is_running, map(cluster.pid, self.machines)))
 
         wait_for(started, "drumline up to start what is down")
         assert not up.returncode, up.output
+        up.kill()  # It would take the next fault for a failure to start, and stop what it had started.
 
     def _copy_disk(self, fault):
         among = NODES if fault.target == "node" else self._controllers

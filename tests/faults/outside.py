@@ -90,6 +90,7 @@ def sample(pids, disks):
         states = {each: state_of(each) for each in [pid, *descendants(pid)]}
         seen.running[node] = [each for each, state in states.items() if state == "running"]
         seen.stopped += [each for each, state in states.items() if state == "stopped"]
+        seen.stopped_nodes += [node] * (states[pid] == "stopped")
         seen.shared_bytes[node] = _shared_bytes(pid)
         seen.private_bytes[node] = sum(_private_bytes(p) for p in states if not is_submitted_driver(p))
         seen.spilled_bytes[node] = _bytes_under(disks[node] / "store")

@@ -16,7 +16,11 @@ import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import dataclass, field
+from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
+
+import msgspec
 
 from tests.faults.hosts import Hosts, namespaces_work
 from tests.faults.injector import Injector
@@ -26,50 +30,61 @@ from tests.faults.trial import SMALL, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 
 TOO_LATE = "after train returned"
+NOTABLE_STALL_S = 15  # No failure, since the host may be busy, but the story is kept.
 
 
 @dataclass
 class Outcome:
     seed: int
     problems: dict[str, list[str]] = field(default_factory=dict)
-    faults: list[tuple[str, str]] = field(
-        default_factory=list
-    )  # Those that landed: what, and in which phase.
+    faults: list[tuple[str, str]] = field(default_factory=list)  # What landed, and in which phase.
     generations: int = 0
-    longest_stall_s: float = 0
+    longest_stall_s: float = 0  # From a step, fault or cure to the next step.
     spilled: bool = False
     seconds: float = 0
 
+    @property
+    def is_notable(self):
+        return bool(self.problems) or self.longest_stall_s > NOTABLE_STALL_S
+
 
 def run_seed(seed, job, folder):
-    schedule, outcome, began = draw(seed, job.steps), Outcome(seed), time.monotonic()
+    schedule, outcome, began = draw(seed, job.steps, job.epochs), Outcome(seed), time.monotonic()
     shape = SMALL | {"memory": schedule.memory, "controllers": schedule.controllers}
     options = {"submitted": schedule.submitted, "load": schedule.load, "every": schedule.checkpoint_every}
     print(schedule)
     with contextlib.closing(Hosts(folder, **shape) if schedule.namespaces else Cluster(folder)) as cluster:
         cluster.up(**{} if schedule.namespaces else shape)
         with Trial(cluster, job, holds=schedule.holds, **options) as trial:
+            injector = Injector(trial.start(), schedule)
             try:
-                Injector(trial.start(), schedule).run()
+                injector.run()
                 trial.finish()
             except Exception:
                 outcome.problems["run"] = [traceback.format_exc()]
             outcome.problems |= trial.violations()
-            _count(trial.record, job, outcome)
-            if outcome.problems:
+            if crashed := [id for id in injector.machines if "Traceback" in cluster.log(id)]:
+                outcome.problems["crash"] = [_first_traceback(cluster.log(id)) for id in crashed]
+            _count(trial.record, injector.cured_at, job, outcome)
+            if outcome.is_notable:
                 _tell_story(trial)
     outcome.seconds = time.monotonic() - began
     return outcome
 
 
-def _count(record, job, outcome):
+def _first_traceback(log):
+    return log[log.index("Traceback") :][:3000]
+
+
+def _count(record, cured_at, job, outcome):
     for fault in record[Injected]:
         if (phase := _phase(record, job, fault)) != TOO_LATE:
             outcome.faults.append((f"{fault.kind}: {fault.target}", phase))
     outcome.generations = len({began.generation for began in record[Began]})
     outcome.spilled = any(any(sample.spilled_bytes.values()) for sample in record[Sampled])
-    times = [entry.at for entry in record[Called][:1] + record[Stepped] + record[Trained][:1]]
-    outcome.longest_stall_s = max(map(float.__sub__, times[1:], times), default=0)
+    steps = {entry.at for entry in record[Stepped] + record[Trained][:1]}
+    times = sorted([*steps, *cured_at, *(entry.at for entry in record[Called][:1] + record[Injected])])
+    outcome.longest_stall_s = max((end - start for start, end in pairwise(times) if end in steps), default=0)
 
 
 def _phase(record, job, fault):
@@ -89,8 +104,11 @@ def _phase(record, job, fault):
 def _tell_story(trial):
     record = trial.record
     told = record[Called] + record[Injected] + record[Trained] + [b for b in record[Began] if not b.rank]
-    print(f"The wall clock is {time.time() - time.monotonic():.3f} s ahead.")
-    print(*sorted(told + record[Stepped][-1:], key=lambda entry: entry.at), sep="\n")
+    ends = {step.generation: step for step in record[Stepped]}.values()
+    beginnings = {step.generation: step for step in reversed(record[Stepped])}.values()
+    told += [msgspec.structs.replace(step, row_ids=b"") for step in [*beginnings, *ends]]
+    for entry in sorted(told, key=lambda entry: entry.at):
+        print(datetime.fromtimestamp(entry.at + time.time() - time.monotonic()).time(), entry)
     print("--- the program", trial.program.output, sep="\n")
     for command in ("status", "events"):
         print(f"--- {command}", trial.cluster.cli(command, check=False).output, sep="\n")
@@ -103,9 +121,7 @@ def _run_quietly(seed, job, scratch):
             outcome = run_seed(seed, job, folder)
         except Exception:
             outcome = Outcome(seed, {"set-up": [traceback.format_exc()]})
-    if outcome.problems:
-        outcome.problems["kept in"] = [str(folder)]
-    else:
+    if not outcome.is_notable:
         shutil.rmtree(folder)
     return outcome
 
@@ -124,11 +140,11 @@ def _summarise(outcomes, schedules, seconds):
     print("Runs:", traits)
     print(f"{len(faults)} of {sum(len(s.faults) for s in schedules)} faults landed while the job ran.")
     print(f"{sum(outcome.generations for outcome in outcomes)} generations began.")
-    print(f"The longest time without a step was {max(o.longest_stall_s for o in outcomes):.1f} s.")
+    print(f"The longest stall was {max(outcome.longest_stall_s for outcome in outcomes):.1f} s.")
     print(
         f"{len(outcomes) - len(failed)} of {len(outcomes)} seeds passed in {seconds:.0f} s. Failed: {failed}"
     )
-    return bool(failed)
+    return 1 if failed else 0
 
 
 def _seeds(text):
@@ -141,13 +157,16 @@ def main():
     parser.add_argument("--seeds", type=_seeds, default="0:200", help="such as 0:200, or 7,7,7,31")
     parser.add_argument("--jobs", type=int, default=1, help="runs at once; each keeps about 1.5 cores busy")
     parser.add_argument("--data", type=Path, help="from examples/nightly/generate.py; made if not given")
+    parser.add_argument("--epochs", type=int, default=20, help="3 meets as many faults for half the CPU")
     args = parser.parse_args()
 
     scratch, began, outcomes = Path(tempfile.mkdtemp(prefix="drumline-faults-")), time.monotonic(), []
+    print(f"Runs that fail or stall are kept in {scratch}", flush=True)
     with tempfile.TemporaryDirectory(dir=scratch) as shared:
         with open(Path(shared, "clean.txt"), "w") as story, contextlib.redirect_stdout(story):
-            job = prepare(args.data.absolute() if args.data else generate_logs(Path(shared, "data")), shared)
-        schedules = [draw(seed, job.steps) for seed in args.seeds]
+            data = args.data.absolute() if args.data else generate_logs(Path(shared, "data"))
+            job = prepare(data, shared, epochs=args.epochs)
+        schedules = [draw(seed, job.steps, job.epochs) for seed in args.seeds]
         if any(schedule.namespaces for schedule in schedules) and not namespaces_work():
             sys.exit("Some of these seeds need iproute2, nftables and the right to make network namespaces.")
         with ProcessPoolExecutor(args.jobs, multiprocessing.get_context("spawn")) as pool:
@@ -163,9 +182,9 @@ def main():
                     *(f"\n  {name}: {each}" for name, found in outcome.problems.items() for each in found),
                     flush=True,
                 )
-    if _summarise(outcomes, schedules, time.monotonic() - began):
-        sys.exit(1)
-    scratch.rmdir()
+    if not any(outcome.is_notable for outcome in outcomes):
+        scratch.rmdir()
+    sys.exit(_summarise(outcomes, schedules, time.monotonic() - began))
 
 
 if __name__ == "__main__":

@@ -116,6 +116,7 @@ class Sampled(Entry):
     shared_bytes: dict[str, int]
     private_bytes: dict[str, int]  # Without a submitted driver's.
     spilled_bytes: dict[str, int]
+    stopped_nodes: list[str] = []  # Those whose own daemon is stopped.
 
 
 class Injected(Entry):

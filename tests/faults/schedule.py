@@ -6,7 +6,9 @@ from dataclasses import dataclass
 END = "end"
 ROOMY, TIGHT = "256MB", "16MB"  # The feature rows take 41 MB, and each shuffle about as much.
 NODES = ("n0", "n1", "n2", "n3")
-LONGEST_S = 6.0
+# With their weights: too short to be noticed, about as long as it takes to notice, longer, and longer than
+# a reservation, a silent link or a leader without a quorum may last.
+DURATIONS_S = {(0, 1): 3, (1.5, 3): 3, (3, 6): 3, (8, 13): 1}
 
 # By kind and target, with their weights.
 ANYWHERE = {
@@ -64,7 +66,7 @@ class Schedule:
         return {fault.point for fault in self.faults} - {None} | {END}
 
 
-def draw(seed, steps):
+def draw(seed, steps, epochs):
     """The first fault counts from the call of `train`, unless it has a point."""
     rng = random.Random(seed)
     controllers, namespaces = rng.choice((1, 3)), rng.random() < 0.35
@@ -72,17 +74,17 @@ def draw(seed, steps):
 
     def fault(point, delay_s):
         [(kind, target)] = rng.choices(list(weights), list(weights.values()))
-        # Too short to be noticed, about as long as it takes to notice, or much longer.
-        duration_s = rng.uniform(*rng.choice(((0, 1), (1.5, 3), (3, LONGEST_S))))
-        for_good = rng.random() < 0.15
+        duration_s = rng.uniform(*rng.choices(list(DURATIONS_S), list(DURATIONS_S.values()))[0])
+        for_good = rng.random() < 0.25
         return Fault(
             kind, target, point, round(delay_s, 3), round(duration_s, 3), for_good, rng.getrandbits(32)
         )
 
     points = [None] * (rng.random() < 0.5) + [0] * (rng.random() < 0.15)
-    per_epoch = steps // 20
     anywhere = {rng.randrange(1, steps) for _ in range(rng.randint(1, 2))}
-    points += sorted(anywhere | {rng.randrange(1, 20) * per_epoch - 1 for _ in range(rng.random() < 0.25)})
+    if rng.random() < 0.25:  # An epoch's last step.
+        anywhere.add(rng.randrange(1, epochs) * (steps // epochs) - 1)
+    points += sorted(anywhere)
     points += [END] * (rng.random() < 0.3)
     faults = []
     for point in points:
