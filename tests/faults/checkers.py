@@ -164,9 +164,10 @@ def all_or_nothing(evidence):
     for sample in record[Sampled]:
         # Nobody can take back what a machine holds while it is out of reach.
         away = {*_out_of_reach(record, sample.at), *sample.stopped_nodes}
-        running = {pid for node, pids in sample.running.items() if node not in away for pid in pids}
+        running = {pid for pids in sample.running.values() for pid in pids}
+        in_reach = running.difference(*(pids for node, pids in sample.running.items() if node in away))
         for generation, pids in members.items():
-            if not 0 < (held := len(pids & running)) < evidence.workers:
+            if not (held := len(pids & in_reach)) or len(pids & running) == evidence.workers:
                 since.pop(generation, None)
             elif sample.at - since.setdefault(generation, sample.at) > PARTIAL_HOLD_S:
                 yield f"{held} members of generation {generation} ran for {PARTIAL_HOLD_S} s without the rest"

@@ -70,7 +70,7 @@ class Trial:
         self.record = Record(tempfile.mkdtemp(prefix="record-", dir=cluster.work))
         self.program = None
         self._recorder = Recorder(self.record.folder, "trial")
-        self._load, self._beside = load, []
+        self._load, self._beside, self._was_violated = load, [], False
         self._arguments = [job.data, self.record.folder, f"--name={name}", f"--workers={job.workers}"]
         self._arguments += [f"--epochs={job.epochs}", *(f"--hold={point}" for point in holds)]
         self._arguments += [f"--checkpoint-every={every}"] if every else []
@@ -85,7 +85,7 @@ class Trial:
     def __exit__(self, *_):
         self._stop_sampling()
         self._recorder.close()
-        for path in self.record.folder.glob("member-*"):  # They take 90 MB.
+        for path in () if self._was_violated else self.record.folder.glob("member-*"):  # They take 90 MB.
             path.unlink()
 
     def start(self):
@@ -146,7 +146,9 @@ class Trial:
     def violations(self):
         job, node = self.job, next(iter(self._nodes.values()))
         sizes = job.workers, job.epochs, node["slots"], node["store_capacity"]
-        return violations(Evidence(self.record.refresh(), *sizes, job.row_ids, job.clean))
+        found = violations(Evidence(self.record.refresh(), *sizes, job.row_ids, job.clean))
+        self._was_violated = bool(found)
+        return found
 
     def check(self):
         assert not (found := self.violations()), json.dumps(found, indent=1)

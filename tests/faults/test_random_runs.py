@@ -1,0 +1,16 @@
+"""A share of the seeded random-fault runs, for 3 epochs. `random_runs` does any number of whole ones."""
+
+import pytest
+
+from tests.faults.hosts import namespaces_work
+from tests.faults.random_runs import run_seed
+from tests.faults.schedule import draw
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_faults_break_no_promise(seed, short_job, tmp_path):
+    if draw(seed, short_job.steps, short_job.epochs).namespaces and not namespaces_work():
+        pytest.skip("needs iproute2, nftables and the right to make network namespaces")
+    outcome = run_seed(seed, short_job, tmp_path)
+    assert outcome.problems == {}
+    assert outcome.faults
