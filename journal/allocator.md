@@ -19,7 +19,9 @@ memory, so a dead leader cannot leave one behind. Nodes are filed by `free`, so 
 | A poorer job or pool | 10 s, doubling each time that job is cut short in a row | With a fixed grace, two long tasks taking turns on one slot would never finish |
 | A task whose `get` has returned | None: it is only asked | The first version gave 10 s, so a long task was killed because its neighbour woke |
 
-A reservation ends within the 1 s, or after 5 s if a chosen node does not answer.
+A reservation ends within the 1 s, or after 5 s if a chosen node does not answer. A gang with rows starts with
+its slots lent, so its members start while the batch work in their way finishes. Waiting for that work first cost
+120 ms before the nightly job's first step, and a restart stopped the executors that were remaking its rows.
 
 ## Order
 

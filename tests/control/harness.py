@@ -80,8 +80,8 @@ class Program:
             messages.OpenRun(self.caller, next(self._runs), name, workers, 1, terms or {}, resume)
         )
 
-    def admit(self, run, after=-1, timeout_s=None, avoid=()):
-        return self.send(messages.AdmitGang(self.caller, run.id, after, timeout_s, list(avoid)))
+    def admit(self, run, after=-1, timeout_s=None, avoid=(), lent=False):
+        return self.send(messages.AdmitGang(self.caller, run.id, after, timeout_s, list(avoid), lent=lent))
 
     def commit(self, run, step, generation=0, final=False, holders=None):
         bundle = Bundle(run.id, generation, step, final, "root")

@@ -184,6 +184,19 @@ def test_a_gang_on_every_slot_gets_its_rows_by_lending():
     assert bench.status().gangs[0].state == "running"
 
 
+def test_a_gang_that_starts_lent_neither_waits_for_batch_work_nor_ends_it():
+    bench = Bench(nodes=2, slots=2)
+    program = bench.program()
+    program.want(4)
+    members = [lease.id for lease in program.admit(program.open_run(3), lent=True).result().leases]
+    rival = program.admit(program.open_run(2))
+    bench.wait(2)
+    assert (len(program.pool().leases), program.pool().revoked, rival.done) == (4, [], False)
+    program.call(Lend(program.caller, members, False))
+    bench.wait(1.2)
+    assert len(program.pool().leases) == 1
+
+
 def test_a_restarting_gang_goes_before_an_older_queued_one():
     bench = Bench(nodes=3, slots=2)
     program = bench.program()

@@ -25,6 +25,7 @@ class Checkers:
         self._over = defaultdict(lambda: -1)  # Each run's newest generation that is known to be over.
         self._placements = {}
         self._assigned, self._lent, self._drivers = set(), set(), set()
+        self._lent_from_start = set()  # Runs.
         self._partial_since = {}
 
     def require(self, condition, checker, detail):
@@ -34,6 +35,8 @@ class Checkers:
     def on_request(self, id, request):
         if type(request) is not messages.Heartbeat:
             self._requests[id] = request, dict(self.acknowledged)
+        if type(request) is messages.AdmitGang and request.lent:
+            self._lent_from_start.add(request.run)
 
     def on_lent(self, leases):
         self._lent.update(leases)
@@ -125,6 +128,7 @@ class Checkers:
             self.require(saved and saved.bundle.step >= newest.step, "resume", f"{saved} is behind {newest}")
 
     def _on_assign(self, node, leases):
+        self.on_lent(lease.id for lease in leases if lease.pool in self._lent_from_start)
         firm = sum(lease.slots for lease in leases if lease.kind != "batch")
         self.require(firm <= node.slots, "slots", f"{node.id} has gangs and actors on {firm} slots")
         if any(lease.id not in self._assigned and lease.slots for lease in leases):

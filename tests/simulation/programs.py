@@ -158,7 +158,7 @@ class Driver(Client):
         run = yield messages.OpenRun(self.caller, 0, workload.name, *shape, {}, False)
         generation, is_over = run.generations - 1, run.state == "finished"
         while not is_over:
-            placement = yield messages.AdmitGang(self.caller, run.id, generation, None)
+            placement = yield messages.AdmitGang(self.caller, run.id, generation, None, lent=workload.lends)
             generation = placement.generation
             try:
                 is_over = yield from self._run_generation(run.id, placement)

@@ -118,7 +118,7 @@ class GangQueue:
             self._choose()
         if not (ticket := self._reserving):
             return None
-        while self._uncleared and self._is_ready(self._uncleared[-1]):
+        while self._uncleared and self._is_ready(ticket, self._uncleared[-1]):
             self._uncleared.pop()
         if self._uncleared:
             return None
@@ -131,8 +131,8 @@ class GangQueue:
         counts = Counter(ticket.machines).items()
         return sum(max(0, count * ticket.slots_per_worker + min(0, m.free)) for m, count in counts)
 
-    def _is_ready(self, machine: Machine) -> bool:
-        return machine.asked_at is None and self._pools.is_clear(machine)
+    def _is_ready(self, ticket: Ticket, machine: Machine) -> bool:
+        return machine.asked_at is None and (ticket.request.lent or self._pools.is_clear(machine))
 
     def _is_unresponsive(self, machine: Machine) -> bool:
         return machine.asked_at is not None and self._outbox.now - machine.asked_at > ANSWER_WAIT_S
@@ -181,7 +181,8 @@ class GangQueue:
         for machine, count in Counter(machines).items():
             self._pools.drop_claims(machine)
             self._table.take(machine, count * ticket.slots_per_worker, firm=True)
-            self._pools.make_room(machine, GANG_GRACE_S)
+            if not ticket.request.lent:
+                self._pools.make_room(machine, GANG_GRACE_S)
             # A driver often learns of a node's death first. Its gang must not be put back there.
             self._table.ask_for_sign_of_life(machine, self._outbox.now)
             self._uncleared.append(machine)

@@ -265,6 +265,7 @@ class Runs:
                 machine, self._outbox.now, *shape, "gang", generation, rank
             )
             gang.members[rank].visible = False
+            self._table.lend(gang.members[rank], ticket.request.lent)
         members = list(gang.members.values())
         step = record.saved.step if record.saved else 0
         where = f"{len(members)} members on {len(set(machines))} nodes"

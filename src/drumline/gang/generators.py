@@ -8,6 +8,7 @@ from types import ModuleType
 from typing import Any
 
 import numpy as np
+import numpy.random  # NumPy would load it on first use, which is in each member and not in the warm parent.
 
 
 def seed_generators(seed: int, rank: int) -> None:

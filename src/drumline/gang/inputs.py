@@ -15,6 +15,8 @@ from drumline.gang.rows.service import RowService, open_rows
 from drumline.wire.control_messages import FILES_TERM
 from drumline.wire.rpc import spawn
 
+_REWINDING = "rewinding"  # Starves like a dataset, before any rank has asked for rows.
+
 
 class Inputs:
     """`failed` gets the first error of either pipeline as its result."""
@@ -28,6 +30,7 @@ class Inputs:
         self._services: dict[str, RowService] = {}
         self._starved: set[str] = set()
         self._session, self._shown_wait = session, contextlib.ExitStack()
+        self._rewinding: asyncio.Task[None] | None = None
         self._lend: Callable[[bool], None] | None = None
 
     async def terms(self) -> dict[str, str]:
@@ -63,18 +66,21 @@ class Inputs:
     def rewind(self, position: Position) -> None:
         """For a restart, which does not wait: lost rows are remade while the members start."""
 
-        async def quietly() -> None:
+        async def lend_until_near() -> None:
             with contextlib.suppress(Error):  # It comes through `failed` too.
                 await self.near(position)
+            self._on_starved(_REWINDING, False)
 
-        spawn(quietly())
+        if self._rewinding:
+            self._rewinding.cancel()
+        self._starved.add(_REWINDING)
+        self._rewinding = spawn(lend_until_near())
 
     @contextlib.contextmanager
     def lending(self, lend: Callable[[bool], None]) -> Iterator[None]:
         """Call back whenever the ranks begin or cease to wait for rows that are not made yet."""
         self._lend = lend
-        if self._starved:
-            lend(True)
+        lend(bool(self._starved))
         try:
             yield
         finally:

@@ -166,7 +166,8 @@ class Coordinator:
     async def _admit(self, after: int) -> tuple[int, Saved | None, Generation]:
         session, timeout_s = self._session, self._order.queue_timeout_s
         avoided = self._restarts.avoid_pairs, sorted(session.workers.unreachable)
-        request = AdmitGang(session.caller, self._progress.run, after, timeout_s, *avoided)
+        lent = bool(self._order.plans)  # Its own rows are being made in those slots.
+        request = AdmitGang(session.caller, self._progress.run, after, timeout_s, *avoided, lent)
         slots = self._order.workers * self._order.slots_per_worker
         with session.waiting_for(f"{slots} slots for the gang"):
             placement = await session.leader.call(request)

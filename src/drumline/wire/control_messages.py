@@ -203,6 +203,7 @@ class AdmitGang(Request[Placement]):
     queue_timeout_s: float | None
     avoid_pairs: list[tuple[str, str]] = []  # Nodes that could not talk to each other.
     avoid: list[str] = []  # Nodes that the driver cannot reach. Both are used only as a last resort.
+    lent: bool = False  # Start with the slots lent, so that batch work in them need not end first.
 
 
 class AbortGeneration(Request[None]):
