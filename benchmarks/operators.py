@@ -26,7 +26,7 @@ def write_inputs(pl, folder: Path, rows: int) -> None:
         text=pl.format("customer-{}", number.hash(4) % 100_000),
     )
     for format in ("parquet", "csv", "ndjson"):
-        (folder / format).mkdir()
+        (folder / format).mkdir(parents=True)
         for at, part in enumerate(table.iter_slices(max(rows // FILES, 10_000))):
             getattr(part, f"write_{format}")(folder / format / f"{at:03}.{format}")
     pl.select(group=pl.int_range(1000), weight=pl.int_range(1000) / 2).write_parquet(folder / "small.parquet")
@@ -74,13 +74,16 @@ def queries(pl, dl, folder: Path) -> dict:
     }
 
 
-def timed(run, repeats: int):
-    seconds = []
+def time_in_turn(query, readers, repeats: int):
+    """For each reader, the seconds of each run and the last result."""
+    seconds, results = [[] for _ in readers], [None for _ in readers]
     for _ in range(repeats):
-        started = time.perf_counter()
-        result = run()
-        seconds.append(time.perf_counter() - started)
-    return statistics.median(seconds), result
+        for at, reader in enumerate(readers):
+            results[at] = None
+            started = time.perf_counter()
+            results[at] = query(reader).collect()
+            seconds[at].append(time.perf_counter() - started)
+    return seconds, results
 
 
 def main() -> None:
@@ -89,7 +92,8 @@ def main() -> None:
     parser.add_argument("--slots", type=int, default=2)
     parser.add_argument("--rows", type=int, nargs="+", default=[1_000, 20_000_000])
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--only", default="", help="part of an operator's name")
+    parser.add_argument("--only", nargs="+", default=[""], help="parts of operators' names")
+    parser.add_argument("--data", type=Path, help="a folder in which to keep the inputs for later runs")
     args = parser.parse_args()
     cores = args.nodes * args.slots
     os.environ["POLARS_MAX_THREADS"] = str(cores)  # Read when Polars is imported.
@@ -107,19 +111,19 @@ def main() -> None:
         hashes = (frame.with_row_index("place") if is_ordered else frame).hash_rows()
         return frame.schema, frame.height, hashes.bitwise_xor()
 
-    with local_cluster(args.nodes, args.slots, "2GB"), dl.connect():
+    with tempfile.TemporaryDirectory() as scratch, local_cluster(args.nodes, args.slots, "2GB"), dl.connect():
         for rows in args.rows:
-            with tempfile.TemporaryDirectory(prefix="drumline-operators-") as folder:
-                write_inputs(pl, Path(folder), rows)
-                for name, query in queries(pl, dl, Path(folder)).items():
-                    if args.only not in name:
-                        continue
-                    ours_s, ours = timed(lambda query=query: query(our_reader).collect(), args.repeats)
-                    theirs_s, theirs = timed(lambda query=query: query(their_reader).collect(), args.repeats)
-                    if digest(ours, name == "sort") != digest(theirs, name == "sort"):
-                        raise SystemExit(f"{name} on {rows} rows differs from Polars")
-                    figures = {"drumline_s": ours_s, "polars_s": theirs_s, "ratio": ours_s / theirs_s}
-                    print_figures({"operator": name, "rows": rows, "cores": cores, **figures})
+            if not (folder := (args.data or Path(scratch)) / str(rows)).exists():
+                write_inputs(pl, folder, rows)
+            for name, query in queries(pl, dl, folder).items():
+                if not any(part in name for part in args.only):
+                    continue
+                seconds, (ours, theirs) = time_in_turn(query, [our_reader, their_reader], args.repeats)
+                if digest(ours, name == "sort") != digest(theirs, name == "sort"):
+                    raise SystemExit(f"{name} on {rows} rows differs from Polars")
+                ours_s, theirs_s = map(statistics.median, seconds)
+                figures = {"drumline_s": ours_s, "worst_s": max(seconds[0]), "polars_s": theirs_s}
+                print_figures({"operator": name, "rows": rows, **figures, "ratio": ours_s / theirs_s})
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 import random
 from dataclasses import dataclass
-from datetime import date, datetime, timedelta
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 
 import polars as pl
@@ -10,10 +10,29 @@ import polars as pl
 import drumline as dl
 
 LEVELS = pl.Enum(["low", "high", "mid"])
+
+
+def odd_float(n):
+    return {0: float("nan"), 1: -0.0, 2: 0.0, 3: -float("nan"), 5: float("inf")}.get(n, n / 2)
+
+
 # Each maps a small number to a value, so that keys repeat. Floats are halves, whose sums are exact.
 VALUES = {
     "int": (pl.Int64, lambda n: n - 2),
-    "float": (pl.Float64, lambda n: {0: float("nan"), 1: -0.0, 2: 0.0}.get(n, n / 2)),
+    "float": (pl.Float64, odd_float),
+    "single": (pl.Float32, odd_float),
+    "huge": (pl.UInt64, lambda n: n if n % 2 else 2**63 + n),
+    "vast": (pl.Int128, lambda n: (n - 2) * 2**64 + n % 2),
+    "nothing": (pl.Null, lambda n: None),
+    "span": (pl.Duration("us"), lambda n: timedelta(seconds=n - 2)),
+    "clock": (pl.Time, lambda n: time(n % 24)),
+    "instant": (pl.Datetime("ns"), lambda n: datetime(1969, 12, 30) + timedelta(days=n)),
+    "floats": (pl.List(pl.Float64), lambda n: [odd_float(n), None][: n % 3]),
+    "words": (pl.Array(pl.String, 2), lambda n: [str(n), None if n % 2 else "b"]),
+    "events": (
+        pl.List(pl.Struct({"level": LEVELS, "price": pl.Decimal(9, 1), "x": pl.Float32})),
+        lambda n: [{"level": "low", "price": Decimal(n), "x": odd_float(n)}, None][: n % 3],
+    ),
     "text": (pl.String, lambda n: ["", "é", "a", "a longer text than is inlined"][n % 4] * (1 + n // 4)),
     "flag": (pl.Boolean, lambda n: n % 2 == 0),
     "day": (pl.Date, lambda n: date(2027, 1, 1) + timedelta(n)),
@@ -27,7 +46,23 @@ VALUES = {
     "pair": (pl.Array(pl.Int32, 2), lambda n: [n, n % 2]),
     "record": (pl.Struct({"a": pl.Int64, "b": pl.String}), lambda n: {"a": n or None, "b": str(n % 2)}),
 }
-KEY_TYPES = [pl.Int8, pl.Int32, pl.Int64, pl.UInt8, pl.UInt32]
+KEY_TYPES = [pl.Int8, pl.Int32, pl.Int64, pl.Int128, pl.UInt8, pl.UInt32, pl.UInt64]
+# Other types for the same values, with which Polars may or may not join them.
+COUSINS = {
+    "int": [pl.Int8, pl.Int128, pl.Float64, pl.Decimal(10, 1)],
+    "float": [pl.Float32],
+    "single": [pl.Float64],
+    "huge": [pl.Int128],
+    "price": [pl.Decimal(20, 4), pl.Float64],
+    "text": [pl.Categorical(), pl.Binary],
+    "level": [pl.String, pl.Categorical()],
+    "day": [pl.Datetime("ms")],
+    "time": [pl.Datetime("us", "Europe/Zurich"), pl.Datetime("ms", "UTC")],
+    "span": [pl.Duration("ms")],
+    "list": [pl.List(pl.Int8)],
+    "pair": [pl.Array(pl.Int64, 2), pl.List(pl.Int32)],
+    "nothing": [pl.Int64, pl.String],
+}
 
 
 @dataclass
@@ -41,7 +76,7 @@ class Twin:
         """Polars goes first: if it refuses the step, nothing is asked of the dataset."""
         try:
             expected = (polars_step or step)(self.expected)
-        except pl.exceptions.PolarsError:
+        except (pl.exceptions.PolarsError, pl.exceptions.PanicException):
             return self
         is_ordered = self.is_ordered if is_ordered is None else is_ordered
         return Twin(step(self.dataset), expected, is_ordered, f"{self.story}\n.{story}")
@@ -57,6 +92,7 @@ def table(rng, names=None):
 
     names = names or rng.sample(sorted(VALUES), 4)
     frame = pl.DataFrame({"key": column(rng.choice(KEY_TYPES), int)} | {n: column(*VALUES[n]) for n in names})
+    frame = frame.cast({n: rng.choice(COUSINS[n]) for n in names if n in COUSINS and rng.random() < 0.25})
     cuts = sorted(rng.randint(0, height) for _ in range(rng.choice([0, 2, 4])))
     parts = [dl.from_polars(frame[a:b]) for a, b in zip([0, *cuts], [*cuts, height], strict=True)]
     return Twin(dl.concat(parts), frame, True, f"table({height} rows cut at {cuts}, {dict(frame.schema)})")
@@ -80,6 +116,7 @@ def filter_rows(rng, twin):
     tests = [column.is_not_null(), column.is_null(), pl.lit(rng.random() < 0.7)]
     if twin.expected.schema[name].is_numeric():
         tests += [column > 1, column.cast(pl.Float64) % 2 == 0]
+    tests += [column.is_not_null() & pl.col(some(rng, twin)[0]).is_not_null()]
     test = rng.choice(tests)
     return twin.then(f"filter({test})", lambda rows: rows.filter(test))
 
@@ -149,16 +186,24 @@ def aggregate(rng, twin):
     for name, dtype in twin.expected.schema.items():
         column = pl.col(name)
         choices += [column.count(), column.null_count(), column.n_unique()]
+        if dtype.is_numeric() or dtype == pl.Duration:
+            choices += [column.sum(), column.max() - column.min()]
         if dtype.is_numeric():
-            choices += [column.sum(), column.filter(column > 1).sum(), column.max() - column.min()]
+            method = rng.choice(["nearest", "lower", "higher", "midpoint", "linear"])
+            choices += [column.filter(column > 1).sum(), column.quantile(rng.choice([0, 0.25, 0.5, 1]), method)]
+        if dtype.is_float():
+            choices += [column.min(), column.nan_max(), column.mean().round(3), column.filter(column > 1).median()]
+        if dtype.is_numeric() or dtype.is_temporal():
+            choices += [column.median()]
         if dtype.is_integer():
-            choices += [column.mean().round(6), column.median(), column.var().round(4), column.sort()]
+            small = column % 100
+            choices += [small.mean().round(6), small.var().round(4), column.sort()]
         if not dtype.is_nested() and not dtype.is_float():
             choices += [column.min(), column.max()]
         if dtype == pl.Boolean:
             choices += [column.any(), column.all(), column.sum(), column.mean().round(6)]
         if twin.is_ordered:
-            choices += [column.first(), column.last(), column]
+            choices += [column.first(), column.last(), column, column.first(ignore_nulls=True)]
     aggregates = [
         choice.alias(f"a{at}_{rng.randrange(99)}") for at, choice in enumerate(rng.sample(choices, 3))
     ]
@@ -170,20 +215,25 @@ def aggregate(rng, twin):
 
 def join(rng, twin):
     shared = [name for name in twin.expected.columns if name in VALUES]
-    other = filter_rows(rng, twin) if rng.random() < 0.2 else table(rng, shared[:2] or None)
+    other = filter_rows(rng, twin) if rng.random() < 0.2 else table(rng, shared[:3] or None)
     common = [name for name in twin.expected.columns if name in other.expected.columns]
     if not common or twin.expected.height * other.expected.height > 100_000:
         return twin
     keys = rng.sample(common, rng.randint(1, min(2, len(common))))
-    options = {
+    on = {"on": keys}
+    if rng.random() < 0.3:
+        renames = {key: f"other_{key}" for key in keys}
+        other = other.then(f"rename({renames})", lambda rows: rows.rename(renames))
+        on = {"left_on": keys, "right_on": list(renames.values())}
+    options = on | {
         "how": rng.choice(["inner", "left", "right", "full", "semi", "anti"]),
         "nulls_equal": rng.random() < 0.3,
         "coalesce": rng.choice([None, None, True, False]),
     }
     return twin.then(
-        f"join({other.story}, on={keys}, **{options})",
-        lambda rows: rows.join(other.dataset, on=keys, **options),
-        lambda rows: rows.join(other.expected, on=keys, **options),
+        f"join({other.story}, **{options})",
+        lambda rows: rows.join(other.dataset, **options),
+        lambda rows: rows.join(other.expected, **options),
         is_ordered=False,
     )
 
