@@ -203,6 +203,10 @@ def aggregate(rng, twin):
         if dtype == pl.Boolean:
             choices += [column.any(), column.all(), column.sum(), column.mean().round(6)]
         if twin.is_ordered:
+            other = pl.col(some(rng, twin)[0])
+            options = {option: rng.random() < 0.5 for option in ("descending", "nulls_last")}
+            ordered = column.sort_by(other, maintain_order=True, **options)
+            choices += [ordered.first(), ordered.last(), column.max_by(column), column.min_by(other)]
             choices += [column.first(), column.last(), column, column.first(ignore_nulls=True)]
     aggregates = [
         choice.alias(f"a{at}_{rng.randrange(99)}") for at, choice in enumerate(rng.sample(choices, 3))

@@ -12,7 +12,7 @@ from polars._typing import ColumnNameOrSelector, IntoExpr, PolarsDataType, Schem
 from drumline.data import plan as nodes
 from drumline.data.engine import api as engine
 from drumline.data.expressions import parse_expressions, plan_errors
-from drumline.data.keys import Keys, resolve_keys, without_computed, without_shadowed
+from drumline.data.keys import Keys, resolve_keys, with_keys_together, without_computed, without_shadowed
 from drumline.data.plan import JoinKind, Keep, Plan
 from drumline.errors import PlanError
 
@@ -118,7 +118,8 @@ class Dataset:
         """
         if not callable(fn):
             raise PlanError(f"map_batches: needs a function or a class, not {type(fn).__name__}.")
-        return Dataset(nodes.MapBatches((self.plan,), fn, None if schema is None else pl.Schema(schema)))
+        declared = None if schema is None else pl.Schema(schema)
+        return Dataset(nodes.MapBatches((with_keys_together(self.plan),), fn, declared))
 
     # Across blocks
 

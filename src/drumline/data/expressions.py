@@ -121,6 +121,17 @@ def depends_on_types(expression: pl.Expr) -> bool:
     return _NEEDS_TYPES.search(expression.meta.serialize(format="json")) is not None
 
 
+def column_names(expressions: Iterable[pl.Expr]) -> frozenset[str] | None:
+    """The columns that they read, or None if a selector chooses some."""
+    names: set[str] = set()
+    for expression in expressions:
+        meta = expression.meta
+        if meta.has_multiple_outputs() or '{"Selector":' in meta.serialize(format="json"):
+            return None
+        names.update(meta.root_names())
+    return frozenset(names)
+
+
 def conjuncts(predicate: pl.Expr) -> list[pl.Expr]:
     """The parts of `a & b & ...`."""
     match predicate.meta.pop() if not predicate.meta.has_multiple_outputs() else []:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import polars as pl
 
@@ -17,20 +18,34 @@ class _IndivisibleError(Exception):
     """The aggregate needs all rows of its group at once."""
 
 
+class DistinctCount(NamedTuple):
+    column: str
+
+
+class Quantile(NamedTuple):
+    values: pl.Expr
+    fraction: float
+    method: str | None  # None for a median.
+
+
 @dataclass(frozen=True)
 class Halves:
     partial: tuple[pl.Expr, ...]
     merge: tuple[pl.Expr, ...]
+    # Further columns that `merge` reads. Each takes several passes over one group's rows.
+    by_passes: dict[str, DistinctCount | Quantile]
 
 
-def split(keys: Sequence[str], aggregates: Sequence[pl.Expr], schema: pl.Schema | None) -> Halves | None:
+def split(
+    keys: Sequence[str], aggregates: Sequence[pl.Expr], schema: pl.Schema | None, may_reread: bool = False
+) -> Halves | None:
     """None if any aggregate cannot be split. Some, such as means, can be only if the schema is known."""
-    splitter = _Splitter(schema)
+    splitter = _Splitter(schema, may_reread)
     try:
         merge = tuple(splitter.merge_of(one) for each in aggregates for one in _expand(each, keys, schema))
     except (_IndivisibleError, RecursionError, pl.exceptions.PolarsError, ValueError):
         return None
-    return Halves(tuple(splitter.partials.values()), merge)
+    return Halves(tuple(splitter.partials.values()), merge, splitter.by_passes)
 
 
 def _substitute(node: Tree, kind: str, replacement: Tree, found: list[Tree]) -> Tree:
@@ -66,9 +81,10 @@ def _expand(aggregate: pl.Expr, keys: Sequence[str], schema: pl.Schema | None) -
 
 
 class _Splitter:
-    def __init__(self, schema: pl.Schema | None) -> None:
+    def __init__(self, schema: pl.Schema | None, may_reread: bool) -> None:
         self.partials: dict[str, pl.Expr] = {}
-        self._schema = schema
+        self.by_passes: dict[str, DistinctCount | Quantile] = {}
+        self._schema, self._may_reread = schema, may_reread
 
     def merge_of(self, aggregate: pl.Expr) -> pl.Expr:
         tree = to_tree(aggregate)
@@ -81,6 +97,11 @@ class _Splitter:
         kind, body = tagged(node)
         if (count := self._count(node)) is not None:
             return to_tree(count.cast(pl.get_index_type()))
+        if self._may_reread and (statistic := self._statistic(node)) is not None:
+            self.by_passes[name := f"__drumline_passes_{len(self.by_passes)}"] = statistic
+            return to_tree(pl.col(name).first())
+        if (choice := self._choice(node)) is not None:
+            return choice
         if kind == "Agg":
             return to_tree(self._aggregate(node))
         if kind == "Literal":
@@ -108,6 +129,40 @@ class _Splitter:
         elif kind != "Len":
             return None
         return self._partial(from_tree(node)).cast(pl.UInt64).sum()
+
+    def _statistic(self, node: Tree) -> DistinctCount | Quantile | None:
+        match node:
+            case {"Agg": {"NUnique": {"Column": name}}}:
+                return DistinctCount(name)
+            case {"Agg": {"Median": values}}:
+                return Quantile(self._values(values), 0.5, None)
+            case {
+                "Function": {
+                    "input": [values, {"Literal": {"Scalar": {"Float64": fraction}}}],
+                    "function": {"Quantile": {"method": method}},
+                }
+            } if method != "Equiprobable" and 0 <= fraction <= 1:
+                return Quantile(self._values(values), fraction, method.lower())
+        return None
+
+    def _choice(self, node: Tree) -> Tree | None:
+        """The first or last row in some order is also the first or last of those that the blocks chose."""
+        match node:
+            case {"Agg": {"First": {"SortBy": sort}} | {"Last": {"SortBy": sort}} as body}:
+                operands, [end] = [sort["expr"], *sort["by"]], body
+
+                def choose(value: Tree, *by: Tree) -> Tree:
+                    return {"Agg": {end: {"SortBy": sort | {"expr": value, "by": by}}}}
+
+            case {"Function": {"input": operands, "function": "MinBy" | "MaxBy" as function}}:
+
+                def choose(value: Tree, *by: Tree) -> Tree:
+                    return {"Function": {"input": [value, *by], "function": function}}
+
+            case _:
+                return None
+        self._check_row_wise(operands)
+        return choose(*(to_tree(self._partial(from_tree(choose(each, *operands[1:])))) for each in operands))
 
     def _aggregate(self, node: Tree) -> pl.Expr:
         name, body = tagged(node["Agg"])
@@ -141,13 +196,16 @@ class _Splitter:
     def _values(self, node: Tree) -> pl.Expr:
         """An aggregate's operand. Each of its values must come from one row."""
         kind, body = tagged(node)
-        operands = [from_tree(part) for part in (body.values() if kind == "Filter" else [node])]
+        self._check_row_wise(list(body.values()) if kind == "Filter" else [node])
+        return from_tree(node)
+
+    def _check_row_wise(self, nodes: Sequence[Tree]) -> None:
+        operands = [from_tree(node) for node in nodes]
         try:
             if len(check_row_wise("group_by", operands, self._schema)) < len(operands):
                 raise _IndivisibleError
         except PlanError:
             raise _IndivisibleError from None
-        return from_tree(node)
 
     def _partial(self, aggregate: pl.Expr) -> pl.Expr:
         key = aggregate.meta.serialize(format="json")

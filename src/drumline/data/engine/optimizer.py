@@ -11,7 +11,7 @@ import polars as pl
 from drumline.data import plan as nodes
 from drumline.data.engine.nodes import DRAW, Draw, Project, Read
 from drumline.data.engine.trees import tagged, to_tree
-from drumline.data.expressions import conjuncts
+from drumline.data.expressions import column_names, conjuncts
 from drumline.data.plan import Plan, walk
 
 # Column names that may be needed, and need not all exist. None is all columns, in their order.
@@ -94,17 +94,6 @@ def _order_depends_on_sizes(plan: Plan) -> bool:
 # Filters.
 
 
-def _roots(expressions: Iterable[pl.Expr]) -> Wanted:
-    names: set[str] = set()
-    for expression in expressions:
-        if expression.meta.has_multiple_outputs() or '{"Selector":' in expression.meta.serialize(
-            format="json"
-        ):
-            return None
-        names.update(expression.meta.root_names())
-    return frozenset(names)
-
-
 def _cannot_fail(predicate: pl.Expr) -> bool:
     """Only such a filter may see rows that an earlier step would have removed."""
 
@@ -127,7 +116,7 @@ def _push_filters(plan: Plan) -> Plan:
     shared: set[Plan] = set()
 
     def push(predicate: pl.Expr, node: Plan, depth: int = 0) -> Plan:
-        names = _roots([predicate])
+        names = column_names([predicate])
         if node in shared or depth > MAX_PUSH_DEPTH or not names:
             return nodes.Filter((node,), predicate)
         if isinstance(node, Read):
@@ -150,7 +139,7 @@ def _push_filters(plan: Plan) -> Plan:
                 isinstance(child, Read)
                 and child not in shared
                 and child.predicate is None
-                and _roots([predicate])
+                and column_names([predicate])
             ):
                 node = replace(child, predicate=predicate)
             elif _cannot_fail(predicate):
@@ -182,7 +171,7 @@ def _sides_that_decide(node: Plan, names: frozenset[str]) -> Sequence[int]:
             assert node.schema is not None
             if node.how not in ("right", "full") and all(left.schema.get(n) == node.schema[n] for n in names):
                 return [0]
-            if node.how == "inner" and names <= right.schema.keys() - left.schema.keys():
+            if node.how == "inner" and names <= right.schema.keys() - {*left.schema, *node.right_on}:
                 return [1]
     return []
 
@@ -190,7 +179,7 @@ def _sides_that_decide(node: Plan, names: frozenset[str]) -> Sequence[int]:
 def _expressions_by_output(node: nodes.Select | nodes.WithColumns | nodes.Aggregate) -> dict[str, pl.Expr]:
     """Empty unless each expression is known to make one column, from columns that it names."""
     expressions = node.aggregates if isinstance(node, nodes.Aggregate) else node.expressions
-    if node.schema is None or _roots(expressions) is None:
+    if node.schema is None or column_names(expressions) is None:
         return {}
     if isinstance(node, nodes.WithColumns):
         names = pl.LazyFrame(schema=node.inputs[0].schema).select(expressions).collect_schema().names()
@@ -248,19 +237,19 @@ def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
         case Read() if wanted is not None:
             return {"columns": tuple(name for name in node.source.schema if name in wanted) or None}, []
         case nodes.Filter():
-            return {}, [_union(wanted, _roots([node.predicate]))]
+            return {}, [_union(wanted, column_names([node.predicate]))]
         case nodes.Select():
             kept = _kept(node, wanted)
             # Constants alone would make a single row.
-            kept = kept if _roots(kept) else node.expressions
-            return {"expressions": kept}, [_roots(kept)]
+            kept = kept if column_names(kept) else node.expressions
+            return {"expressions": kept}, [column_names(kept)]
         case nodes.WithColumns():
             kept = _kept(node, wanted)
             passed = None if wanted is None else wanted - _expressions_by_output(node).keys()
-            return {"expressions": kept}, [_union(passed, _roots(kept))]
+            return {"expressions": kept}, [_union(passed, column_names(kept))]
         case nodes.Aggregate():
             kept = _kept(node, wanted)
-            return {"aggregates": kept}, [_union(node.keys, _roots(kept))]
+            return {"aggregates": kept}, [_union(node.keys, column_names(kept))]
         case nodes.Reshape():
             return {}, [_union(wanted, _named_columns(node.arguments))]
         case nodes.Repartition(by=keys) | nodes.Sort(by=keys):
@@ -287,4 +276,4 @@ def _kept(node: nodes.Select | nodes.WithColumns | nodes.Aggregate, wanted: Want
 
 def _named_columns(arguments: Sequence[Any]) -> Wanted:
     names = [name for a in arguments for name in (a if isinstance(a, list | tuple | Mapping) else [a])]
-    return _roots(map(pl.col, names)) if names and all(isinstance(name, str) for name in names) else None
+    return column_names(map(pl.col, names)) if names and all(isinstance(name, str) for name in names) else None

@@ -11,6 +11,7 @@ from drumline.data.engine.codec import DataType, map_leaves
 Hashes = NDArray[np.uint64]
 
 _GOLDEN = 0x9E3779B97F4A7C15
+_NULL = np.uint64(0x6A09E667F3BCC908)  # Not 0: that is a common key too, and each may be hot.
 
 
 def _widest(dtype: DataType) -> DataType:
@@ -23,14 +24,13 @@ def _widest(dtype: DataType) -> DataType:
 
 def _hash_column(column: pl.Series) -> Hashes:
     if column.null_count() == len(column):
-        return np.zeros(len(column), np.uint64)
+        return np.full(len(column), _NULL)
     if column.dtype.is_decimal():
         column = column.cast(pl.String).str.replace(r"\.0*$|(\.\d*?[1-9])0*$", "$1")
     column = column.cast(map_leaves(column.dtype, _widest), strict=False, wrap_numerical=True)
     hashes = (column.to_physical() if column.dtype == pl.Int64 else column.hash(1)).fill_null(0).to_numpy()
-    if column.has_nulls():
-        hashes = np.where(column.is_null().to_numpy(), 0, hashes)
-    return hashes.view(np.uint64)
+    hashes = hashes.view(np.uint64)
+    return np.where(column.is_null().to_numpy(), _NULL, hashes) if column.has_nulls() else hashes
 
 
 def scramble(values: Hashes, salt: int = 0) -> Hashes:
