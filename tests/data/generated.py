@@ -190,9 +190,17 @@ def aggregate(rng, twin):
             choices += [column.sum(), column.max() - column.min()]
         if dtype.is_numeric():
             method = rng.choice(["nearest", "lower", "higher", "midpoint", "linear"])
-            choices += [column.filter(column > 1).sum(), column.quantile(rng.choice([0, 0.25, 0.5, 1]), method)]
+            choices += [
+                column.filter(column > 1).sum(),
+                column.quantile(rng.choice([0, 0.25, 0.5, 1]), method),
+            ]
         if dtype.is_float():
-            choices += [column.min(), column.nan_max(), column.mean().round(3), column.filter(column > 1).median()]
+            choices += [
+                column.min(),
+                column.nan_max(),
+                column.mean().round(3),
+                column.filter(column > 1).median(),
+            ]
         if dtype.is_numeric() or dtype.is_temporal():
             choices += [column.median()]
         if dtype.is_integer():

@@ -73,7 +73,8 @@ def with_keys_together(plan: Plan) -> Plan:
         if not isinstance(node, nodes.Repartition | nodes.MapBatches | nodes.Aggregate) and node not in seen:
             seen.add(node)
             is_recut |= isinstance(node, nodes.Sort | nodes.Join | nodes.Unique | nodes.Concat)
-            pending += [(child, is_recut) for child in reversed(node.inputs)]
+            inputs = node.inputs[:1] if isinstance(node, nodes.Join) else node.inputs
+            pending += [(child, is_recut) for child in reversed(inputs)]
     return plan
 
 

@@ -97,6 +97,9 @@ SPLIT = [
     c("v", "f").max(),
     c("v").cast(pl.Int8).sum(),
     (c("v") > 3).mean(),
+    c("v").sort_by("f").last(),
+    c("s").sort_by("v", "id", descending=[True, False]).first(),
+    c("s").max_by("f"),
 ]
 WHOLE = [
     c("v").median(),
@@ -136,6 +139,53 @@ def test_whole_group_aggregates_of_a_hot_key():
     )
     aggregate = [c("s").n_unique().alias("n"), c("s").sort().last(), c("id").median()]
     same_rows(got.group_by("k").agg(aggregate).collect(), expected.group_by("k").agg(aggregate))
+
+
+def test_statistics_of_keys_too_large_for_a_frame_are_exact():
+    got, expected = both(
+        3_000_000,
+        12,
+        k=pl.when(c("id") % 20 > 8).then(0).when(c("id") % 20 > 0).then(None).otherwise(c("id") % 999),
+        v=pl.when(c("id") % 7 > 0).then((c("id").hash() % 900_000).cast(pl.Int32)),
+        f=pl.when(c("id") % 11 > 0).then(c("id").sin()).otherwise(float("nan")),
+    )
+    aggregate = {
+        "median": c("v").median(),
+        "spread": c("f").quantile(0.75, "linear") - c("f").quantile(0.1) + c("v").max(),
+        "nan": c("f").quantile(0.99, "higher"),
+        "day": c("v").filter(c("f") > 0).cast(pl.Date).median(),
+        "none": c("v").filter(c("v") < 0).median(),
+        "distinct": c("v").n_unique(),
+        "largest": c("id").top_k(3).sort(),
+    }
+    got, expected = (each.group_by("k").agg(**aggregate) for each in (got, expected))
+    assert_frame_equal(got.collect().sort("k"), expected.sort("k"), check_exact=True)
+
+
+def test_unique_drops_a_key_too_large_for_a_frame():
+    got, expected = both(400_000, 8, k=pl.when(c("id") % 3 == 0).then(0).otherwise("id"), s=wide(c("id")))
+    same_rows(got.unique("k", keep="none").collect(), expected.unique("k", keep="none"))
+
+
+@pytest.mark.parametrize(
+    "between",
+    [
+        lambda rows: rows.sort("id", descending=True),
+        lambda rows: rows.unique("id"),
+        lambda rows: rows.join(dl.range(200_000), on="id"),
+        lambda rows: dl.concat([rows.filter(c("id") % 2 == half) for half in (0, 1)]),
+    ],
+    ids=["sort", "unique", "join", "concat"],
+)
+def test_keys_stay_whole_until_the_next_function(between):
+    got, expected = both(200_000, 5, k=c("id") % 7)
+    got = between(got.repartition(by="k"))
+    same_rows(
+        got.map_batches(lambda frame: frame.group_by("k", maintain_order=True).len()).collect(),
+        summarise(expected),
+    )
+    with pytest.raises(dl.PlanError, match="just before map_batches"):
+        got.drop("k").map_batches(lambda frame: frame)
 
 
 @pytest.mark.parametrize(

@@ -276,4 +276,6 @@ def _kept(node: nodes.Select | nodes.WithColumns | nodes.Aggregate, wanted: Want
 
 def _named_columns(arguments: Sequence[Any]) -> Wanted:
     names = [name for a in arguments for name in (a if isinstance(a, list | tuple | Mapping) else [a])]
-    return column_names(map(pl.col, names)) if names and all(isinstance(name, str) for name in names) else None
+    return (
+        column_names(map(pl.col, names)) if names and all(isinstance(name, str) for name in names) else None
+    )

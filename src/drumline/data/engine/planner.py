@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Awaitable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, TypeVar
@@ -13,7 +13,7 @@ from drumline.data import plan as nodes
 from drumline.data.engine import aggregates, sizes
 from drumline.data.engine.flow import Branch, Flow, Input, Stored, schema_of
 from drumline.data.engine.nodes import DRAW, Draw, Materialized, Project, Read, function_label, operation
-from drumline.data.engine.operators import blocks, exchange, joins, sorting, steps
+from drumline.data.engine.operators import blocks, exchange, groups, joins, sorting, steps
 from drumline.data.engine.operators.context import Reader, Sink
 from drumline.data.engine.operators.exchange import BucketRange, Shuffled
 from drumline.data.engine.operators.joins import LEFT, RIGHT
@@ -119,7 +119,8 @@ class _NodePlanner:
                 [flow] = inputs
                 if node.keep != "none":
                     flow = flow.fuse(None, operation(node))
-                return (await self._by_key(flow, node.subset)).fuse(node.operator, operation(node))
+                flow = await self._by_key(flow, node.subset, groups.ReadCandidates)
+                return flow.fuse(node.operator, operation(node))
             case nodes.Sort():
                 return await self._sort(node, *inputs)
             case nodes.Join():
@@ -179,12 +180,12 @@ class _NodePlanner:
         estimate //= 1 if node.predicate is None else FILTER_GUESS
         return Flow((branch,), (node.operator,), estimate, keep_frames=source.fixed_blocks)
 
-    async def _by_key(self, flow: Flow, keys: exchange.Keys, key_limit_bytes: int | None = None) -> Flow:
+    async def _by_key(self, flow: Flow, keys: exchange.Keys, reader_of: Callable[[Shuffled], Reader]) -> Flow:
         count = sizes.bucket_count(flow.estimated_bytes, flow.partitions, flow.may_grow)
         sink = exchange.WriteBuckets(count, exchange.ByHash(self.node.operator, keys))
         shuffle = await self._shuffle("shuffle", flow, sink)
         runs = sizes.runs(shuffle.bucket_sizes, sizes.partition_bytes(sum(shuffle.bucket_sizes)))
-        return _reduce(shuffle, runs, keys, partial(exchange.ReadKeys, key_limit_bytes=key_limit_bytes))
+        return _reduce(shuffle, runs, keys, reader_of)
 
     async def _repartition(self, node: nodes.Repartition, flow: Flow) -> Flow:
         if not node.by:
@@ -192,7 +193,9 @@ class _NodePlanner:
             count = node.partitions or sizes.ceil_div(stored.size, sizes.partition_bytes(stored.size))
             flow = stored.evenly(count)
         elif node.partitions is None:
-            flow = await self._by_key(flow, node.by, sizes.KEY_BYTES)
+            flow = await self._by_key(
+                flow, node.by, partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES)
+            )
         else:
             count = min(node.partitions, MAX_KEYED_TASKS)
             sink = exchange.WriteBuckets(count, exchange.ByHash(node.operator, node.by, node.partitions))
@@ -209,14 +212,15 @@ class _NodePlanner:
             stored = await self._store_input(0, flow)
             self.check(stored.schema)
             flow, halves = stored.flow(), aggregates.split(node.keys, node.aggregates, stored.schema)
-        last = operation(node)
-        if halves is not None:
-            first, last = (
-                steps.Operation(node.operator, partial(steps.aggregate, node.keys, half))
-                for half in (halves.partial, halves.merge)
-            )
-            flow = flow.fuse(node.operator, first)
-        return (await self._by_key(flow, node.keys)).fuse(node.operator, last)
+        if halves is None:
+            reader = partial(groups.ReadAggregates, expressions=node.aggregates)
+            return replace(await self._by_key(flow, node.keys, reader), labels=(node.operator,))
+        first, last = (
+            steps.Operation(node.operator, partial(steps.aggregate, node.keys, half))
+            for half in (halves.partial, halves.merge)
+        )
+        flow = await self._by_key(flow.fuse(node.operator, first), node.keys, exchange.ReadKeys)
+        return flow.fuse(node.operator, last)
 
     async def _sort(self, node: nodes.Sort, flow: Flow) -> Flow:
         sort = operation(node)

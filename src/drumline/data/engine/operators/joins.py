@@ -17,6 +17,7 @@ from drumline.data.engine.operators.steps import Operation, collect
 from drumline.data.expressions import plan_errors
 
 LEFT, RIGHT = 0, 1
+_STREAMING_ROWS = 10_000
 _CELLS = 2**20  # Of a bitmap of key hashes, small enough to stay in a core's cache.
 
 # The kinds in which that side's rows can be joined a frame at a time with the whole other side.
@@ -33,7 +34,10 @@ class JoinSpec:
 
     def run(self, side: int, frame: pl.DataFrame, other: pl.DataFrame) -> pl.DataFrame:
         left, right = (frame, other) if side == LEFT else (other, frame)
-        return collect(self.operation.apply(left.lazy(), right.lazy()))
+        # Either engine keeps the order that the operation asks for. This one builds large tables faster.
+        streams = min(left.height, right.height) > _STREAMING_ROWS and self.how not in ("semi", "anti")
+        query = self.operation.apply(left.lazy(), right.lazy())
+        return query.collect(engine="streaming") if streams else collect(query)
 
     def matched(self, side: int, frame: pl.DataFrame, other: pl.DataFrame) -> NDArray[np.bool_]:
         """Which rows of that side's frame have a partner in `other`."""
