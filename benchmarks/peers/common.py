@@ -18,8 +18,8 @@ os.environ.update(
     PYTHONDONTWRITEBYTECODE="1",
     OMP_NUM_THREADS="1",
     OPENBLAS_NUM_THREADS="1",
-    # Keep gloo and MPICH's network layer on loopback.
-    GLOO_SOCKET_IFNAME="lo",
+    # Keep gloo and MPICH's network layer on loopback, unless ray_node.py's host names an interface.
+    GLOO_SOCKET_IFNAME=os.environ.get("GLOO_SOCKET_IFNAME", "lo"),
     MPIR_CVAR_CH4_NETMOD="ofi",
     FI_PROVIDER="tcp",
     FI_TCP_IFACE="lo",
