@@ -3,6 +3,7 @@ import os
 import pickle
 import threading
 import time
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -325,3 +326,16 @@ def test_freed_values_leave_the_stores(connected):
 def test_mistakes_are_refused_at_once(mistake, kind, text):
     with pytest.raises(kind, match=text):
         mistake()
+
+
+def test_a_function_is_freed_with_its_last_caller_and_call():
+    def call_a_new_function(data):
+        return dl.remote(lambda extra: len(data) + extra).remote(add.remote(1, 2))
+
+    tracemalloc.start()
+    try:
+        for size in range(2**20, 2**20 + 100):
+            assert dl.get(call_a_new_function(bytes(size))) == size + 3
+        assert tracemalloc.get_traced_memory()[0] < 20 * 2**20
+    finally:
+        tracemalloc.stop()

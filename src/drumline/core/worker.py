@@ -51,7 +51,7 @@ class _Worker:
             if isinstance(request, RunCalls):
                 self._runner.run(request.calls)
             elif isinstance(request, Define):
-                self._runner.define(request.definition)
+                self._runner.define(request.definition, request.unused)
             else:
                 self._answer(call_id, request)
 

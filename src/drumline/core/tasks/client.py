@@ -43,7 +43,6 @@ class Client:
     ) -> None:
         self.driver, self.job = driver, job
         self.home, self.ledger = home, ledger  # Only the driver has these.
-        self.defined: set[str] = set()
         self._thread, self._deliver = thread, deliver
         self._orders: deque[m.Order] = deque()
         self._flushing_soon = False

@@ -11,7 +11,7 @@ from drumline.core.tasks import dispatch
 from drumline.core.tasks.actor_calls import ActorCalls
 from drumline.core.tasks.dispatch import Dispatcher, Fault
 from drumline.core.tasks.ledger import Task
-from drumline.core.tasks.messages import CreateActor, Define, Report, RunCalls, Value, failed
+from drumline.core.tasks.messages import CreateActor, Define, Definition, Report, RunCalls, Value, failed
 from drumline.core.worker_links import WorkerLink
 from drumline.errors import ActorDiedError, TaskError, WorkerCrashedError
 from drumline.wire.nouns import Lease
@@ -30,14 +30,14 @@ class _Hand:
 
     def send(self, tasks: list[Task]) -> None:
         assert self.link.connection
-        calls = [task.call for task in tasks]
-        for call in calls:
-            if call.role != "method" and call.function not in self._knows:
-                self._knows.add(call.function)
-                self.link.connection.notify(Define(self._keeper.definitions[call.function]))
-            if call.inputs:
-                self._keeper.janitor.note_reader(self.link.node.id, call.inputs)
-        self.link.connection.notify(RunCalls(calls))
+        for task in tasks:
+            if task.definition and task.definition.key not in self._knows:
+                unused = self._knows.difference(self._keeper.definitions)
+                self._knows ^= {*unused, task.definition.key}
+                self.link.connection.notify(Define(task.definition, list(unused)))
+            if task.call.inputs:
+                self._keeper.janitor.note_reader(self.link.node.id, task.call.inputs)
+        self.link.connection.notify(RunCalls([task.call for task in tasks]))
 
 
 class TaskCrew:
@@ -122,8 +122,9 @@ class TaskCrew:
 class ActorCrew:
     """One actor's process, and its successors."""
 
-    def __init__(self, keeper: "Keeper", order: CreateActor, class_name: str) -> None:
-        self._keeper, self.order, self.name = keeper, order, class_name
+    def __init__(self, keeper: "Keeper", order: CreateActor, definition: Definition) -> None:
+        self._keeper, self.order, self.name = keeper, order, definition.name
+        self._definition = definition
         self.calls = ActorCalls(order.max_restarts)
         self.death: Value | None = None
         self._lease: Lease | None = None
@@ -183,7 +184,7 @@ class ActorCrew:
             self._keeper.free_name(self)
 
     def _submit_constructor(self) -> Task:
-        task = Task(replace(self.order.constructor), self.name)
+        task = Task(replace(self.order.constructor), self.name, self._definition)
         self._keeper.ledger.submit(task)
         return task
 

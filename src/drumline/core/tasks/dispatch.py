@@ -11,6 +11,7 @@ BATCH_S = 0.002
 MAX_BATCH_CALLS = 1000
 MAX_BATCH_BYTES = 4 * 2**20
 IDLE_S = 0.5
+MAX_TIMED_FUNCTIONS = 10_000
 MAX_MACHINE_LOSSES = 10
 MAX_FAILED_STARTS = 100
 
@@ -120,6 +121,8 @@ class Dispatcher:
         if worker is None or not worker.running:
             return []
         tasks = [worker.running.pop(call) for call in done]
+        if len(self._seconds) > MAX_TIMED_FUNCTIONS:  # A program may make new ones for ever.
+            self._seconds.clear()
         if tasks:
             self._seconds[tasks[0].call.function] = seconds / len(tasks)
         self._requeue([worker.running.pop(call) for call in unstarted])

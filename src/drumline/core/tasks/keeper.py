@@ -5,6 +5,7 @@ With one keeper, a ref or an actor outlives the worker that made it, and countin
 
 import asyncio
 import itertools
+import weakref
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
@@ -43,7 +44,9 @@ class Keeper:
     def __init__(self, session: "Session") -> None:
         self.session = session
         self.ledger, self.janitor = Ledger(), Janitor(session)
-        self.definitions: dict[str, m.Definition] = {}
+        # Each lasts while a process may call it, or a task or an actor may run again.
+        self.definitions = weakref.WeakValueDictionary[str, m.Definition]()
+        self._callable: dict[int, m.Definition] = {}  # By the ref that such a process holds.
         self.crews: dict[str, Crew] = {}  # By lease.
         self.cluster_slots = self._largest_node = self.waiting_workers = 0
         self._task_crews: dict[int, TaskCrew] = {}
@@ -54,7 +57,7 @@ class Keeper:
         self._first_ids = itertools.count(IDS_FOR_EACH_PROCESS, IDS_FOR_EACH_PROCESS)
         self._handlers: dict[type, Callable[[Peer, Any], None]] = {
             m.Call: self._submit,
-            m.Definition: lambda _, definition: self._define(definition),
+            m.Definition: self._define,
             m.Put: self._put,
             m.Hold: self._hold,
             m.Cancel: lambda _, order: self._cancel(order),
@@ -93,7 +96,8 @@ class Keeper:
             while ledger.ready:
                 self._route(ledger.ready.popleft())
             while ledger.unheld:
-                if actor := self._actors.pop(ledger.unheld.pop(), None):
+                self._callable.pop(ref := ledger.unheld.pop(), None)
+                if actor := self._actors.pop(ref, None):
                     actor.end(f"{actor.name} ended, because no handle to it was left", for_good=True)
             while self._stirred and not ledger.ready:
                 self._stirred.popitem()[0].act()
@@ -135,8 +139,10 @@ class Keeper:
         self._stirred |= dict.fromkeys(self._task_crews.values())
         self.act()
 
-    def _define(self, definition: m.Definition) -> None:
-        self.definitions.setdefault(definition.key, definition)
+    def _define(self, peer: Peer, order: m.Definition) -> None:
+        self._callable[order.id] = self.definitions.setdefault(order.key, order)
+        self.ledger.put(order.id, None)
+        self._count_holds(peer, [order.id])
 
     def _count_holds(self, peer: Peer, refs: range | list[int]) -> None:
         if peer.lease:
@@ -155,7 +161,8 @@ class Keeper:
     def _submit(self, peer: Peer, call: m.Call) -> None:
         actor = self._actors.get(call.actor)
         if call.role == "task":
-            task = Task(call, call.name or self.definitions[call.function].name)
+            definition = self.definitions[call.function]
+            task = Task(call, call.name or definition.name, definition)
         else:
             task = Task(call, call.function)
         self.ledger.submit(task)
@@ -228,7 +235,7 @@ class Keeper:
             return peer.answer(m.Answer(order.ticket, [_READY]))
         self.ledger.put(call.actor, None)
         self._count_holds(peer, [call.actor])
-        self._actors[call.actor] = actor = ActorCrew(self, order, self.definitions[call.function].name)
+        self._actors[call.actor] = actor = ActorCrew(self, order, self.definitions[call.function])
         if order.name is not None:
             self._names[order.name] = actor
             self.ledger.hold([call.actor])

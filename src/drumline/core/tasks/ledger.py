@@ -4,7 +4,7 @@ from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from drumline.core.tasks.messages import Call, Stored, Value, failed
+from drumline.core.tasks.messages import Call, Definition, Stored, Value, failed
 from drumline.errors import DataLostError
 
 LINEAGE_BYTES = 128 * 2**20
@@ -19,6 +19,7 @@ _UNKNOWN = failed(DataLostError, "this ref's value has been freed")
 class Task:
     call: Call
     name: str
+    definition: Definition | None = None  # A method has none.
     pending: bool = False  # From its submission or resubmission until its results are in.
     missing: int = 0  # Inputs that it waits for.
     failure: Value | None = None  # An input's, which becomes its own.

@@ -57,7 +57,8 @@ class Call(_Compact, tag=1):
     name: str = ""
 
 
-class Definition(_Compact, tag=2):
+class Definition(_Compact, tag=2, gc=True, weakref=True):
+    id: int  # A ref, which the defining process holds for as long as it may call this.
     key: str
     name: str
     code: bytes
@@ -162,6 +163,7 @@ class Answer(Request[None]):
 
 class Define(Request[None]):
     definition: Definition
+    unused: list[str]  # Keys that the worker may forget.
 
 
 class RunCalls(Request[None]):

@@ -49,16 +49,22 @@ class _Code:
     def __init__(self, target: Callable[..., Any]) -> None:
         self.target, self.key = target, secrets.token_hex(8)
         self.name: str = getattr(target, "__name__", type(target).__name__)
+        self._hold: ObjectRef[None] | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_hold": None}
 
     def define(self, client: Client) -> None:
+        if self._hold and self._hold.client is client:
+            return
         code = dumps(self.target, f"{self.name}, or something that it refers to,")
         if len(code) > MAX_CODE_BYTES:
             raise Error(
                 f"{self.name} refers to {len(code):,} bytes of data, and the limit is {MAX_CODE_BYTES:,}: "
                 "pass large data as an argument"
             )
-        client.post(Definition(self.key, self.name, code))
-        client.defined.add(self.key)
+        client.post(Definition(ref := client.new_ids(1), self.key, self.name, code))
+        self._hold = ObjectRef(client, ref)
 
 
 def _new_call(
@@ -129,8 +135,7 @@ class RemoteFunction:
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """Start a task, and return a ref to its result at once; with `num_returns`, a list of refs."""
         client, code, options = current_client(), self._code, self._options
-        if code.key not in client.defined:
-            code.define(client)
+        code.define(client)
         call, _refs = _new_call(client, code.key, "task", options, args, kwargs)
         call.retry_exceptions, call.name = bool(options.retry_exceptions), options.name or ""
         return _submit(client, call)
@@ -153,8 +158,7 @@ class ActorClass:
     def remote(self, /, *args: Any, **kwargs: Any) -> "ActorHandle":
         """Start an actor and return its handle. Unless it has a name, it ends with its last handle."""
         client, code, options = current_client(), self._code, self._options
-        if code.key not in client.defined:
-            code.define(client)
+        code.define(client)
         call, _refs = _new_call(client, code.key, "constructor", options, args, kwargs)
         call.actor = client.new_ids(1)
         description = pickle.dumps((code.name, _methods(code.target), options.max_retries))

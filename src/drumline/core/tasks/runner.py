@@ -43,7 +43,10 @@ class Runner:
         self._batch_began = 0.0
         self._in_batch: threading.Event | None = None
 
-    def define(self, definition: Definition) -> None:
+    def define(self, definition: Definition, unused: list[str]) -> None:
+        for key in unused:
+            del self._definitions[key]
+            self._functions.pop(key, None)
         self._definitions[definition.key] = definition
 
     def run(self, calls: list[Call]) -> None:
