@@ -9,7 +9,7 @@ from drumline.control.jobs import ENDED_JOBS_KEPT
 from drumline.errors import ClusterUnavailableError, Error, GangRefusedError, ResumeError
 from drumline.wire import control_messages as messages
 from drumline.wire.frames import FencedError
-from drumline.wire.status_messages import GetEvents
+from drumline.wire.status_messages import GetEvents, GetStatus
 from tests.control.harness import Bench
 
 
@@ -115,6 +115,19 @@ def test_resuming():
     assert resumed.saved.bundle.step == 7
     with pytest.raises(Error, match="still going"):
         bench.send(messages.DeleteCheckpoint(run.id)).result()
+
+
+def test_a_resumed_run_shows_its_saved_step_while_its_first_commit_is_written():
+    bench = Bench()
+    program, run = start(bench)
+    program.commit(run, 7, final=True).result()
+    program, run = start(bench, resume=True)
+    bench.disk_is_stuck = True
+    program.commit(run, 9)
+    asking = bench.send(GetStatus())
+    bench.unstick_disk()
+    assert asking.result().gangs[-1].saved_step == 7
+    assert bench.status().gangs[-1].saved_step == 9
 
 
 def test_resume_does_not_reach_back_past_the_newest_run():

@@ -41,6 +41,10 @@ class Gang:
     abort_reason: str = "it was aborted while another controller led"
     progress: GangProgress | None = None
     metrics: MetricHistory = field(default_factory=MetricHistory)
+    resumed: str = field(init=False)  # The run whose checkpoint stands until its own first commit is durable.
+
+    def __post_init__(self) -> None:
+        self.resumed = self.record.saved.owner if self.record.saved else self.record.id
 
     @property
     def owns_checkpoint(self) -> bool:

@@ -101,7 +101,7 @@ class StatusBoard:
             state, members = record.state, list(reported.values())
         else:
             state = "running" if record.live else "reserving" if ticket and ticket.machines else "queued"
-        bundle = self._copies.recorded(record.saved.owner) if record.saved else None
+        bundle = record.saved and (self._copies.recorded(record.id) or self._copies.recorded(gang.resumed))
         return GangStatus(
             run=record.id,
             job=record.job,
