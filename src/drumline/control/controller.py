@@ -46,8 +46,9 @@ NEWCOMERS_WAIT_S = 20.0
 
 
 class Controller:
-    """Begins by rebuilding. Programs wait until every node has reported or been given up on, and on a lone
-    controller, whose disk may be old, whatever touches runs waits until all nodes but one have reported.
+    """Begins by rebuilding. Programs wait until every node has reported or been given up on. If the records
+    may be old, whatever touches runs waits until all nodes but one have reported: so on a lone controller,
+    and when three have lost their quorum and formed it again from their disks.
     """
 
     def __init__(
@@ -58,13 +59,15 @@ class Controller:
         lone: bool,
         nonce: str,
         wall_clock: Callable[[], float],
+        restarts: frozenset[str] = frozenset(),
     ) -> None:
-        self._term = term
+        self._term, self._restarts = term, restarts
         self._outbox = outbox = Outbox(revision)
         self._cluster = cluster = next(iter(schema.load(stored, ClusterRecord)), ClusterRecord(nonce))
         schema.save(outbox, cluster)
         self._events = events = EventLog(outbox, schema.load(stored, EventRecord), wall_clock)
-        self._membership = membership = Membership(outbox, events, schema.load(stored, NodeRecord), lone)
+        in_doubt = lone or not restarts <= cluster.checked_restarts
+        self._membership = membership = Membership(outbox, events, schema.load(stored, NodeRecord), in_doubt)
         self._allocator = allocator = Allocator(outbox, membership, lease_prefix=f"{term}.{nonce[:6]}")
         self._copies = copies = Copies(outbox, membership, term)
         job_records = schema.load(stored, JobRecord), schema.load(stored, ValueRecord)
@@ -321,6 +324,9 @@ class Controller:
         if not self._is_current and self._membership.complete:
             self._is_current = True
             self._membership.stop_awaiting()
+            if not self._restarts <= self._cluster.checked_restarts:
+                self._cluster.checked_restarts = self._restarts
+                schema.save(self._outbox, self._cluster)
             self._copies.start_pruning()
             self._retry_waiting()
         if self._is_current and self._unowned:

@@ -35,8 +35,8 @@ class Member:
 
 
 class Membership:
-    def __init__(self, outbox: Outbox, events: EventLog, records: list[NodeRecord], lone: bool) -> None:
-        self._outbox, self._events, self._lone = outbox, events, lone
+    def __init__(self, outbox: Outbox, events: EventLog, records: list[NodeRecord], in_doubt: bool) -> None:
+        self._outbox, self._events, self._in_doubt = outbox, events, in_doubt
         self.records = {record.id: record for record in records}
         self.live: dict[str, Member] = {}
         self.by_peer: dict[int, Member] = {}
@@ -45,7 +45,7 @@ class Membership:
         self.expected = {record.id: record for record in records if record.state == "alive"}
         self.unheard = {record.id for record in records if record.state == "unheard"}
         # A disk that was copied while the cluster was down believes all nodes dead. They get a short wait.
-        self._absent = {record.id for record in records if record.state == "dead" and lone}
+        self._absent = {record.id for record in records if record.state == "dead" and in_doubt}
         self._removed = {record.id for record in records if record.state == "removed"}
         self._by_last_heard: OrderedDict[str, Member] = OrderedDict()
         self._rotation: OrderedDict[str, Member] = OrderedDict()
@@ -138,7 +138,7 @@ class Membership:
     def declare_dead(self, id: str, cause: str) -> None:
         record = self.records[id]
         record.state = "dead"
-        if self._lone and id in self.expected:
+        if self._in_doubt and id in self.expected:
             record.state = "unheard"
             self.unheard.add(id)
         schema.save(self._outbox, record)

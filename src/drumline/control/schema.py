@@ -23,6 +23,7 @@ class ClusterRecord(Record):
     jobs: int = 0  # How many there have been, which numbers the next.
     runs: int = 0
     stale: str | None = None  # The proof that these records are out of date, once a node has given one.
+    checked_restarts: frozenset[str] = frozenset()  # Since each of these, the nodes have vouched for them.
 
 
 class NodeRecord(Record):
@@ -31,7 +32,7 @@ class NodeRecord(Record):
     pid: int
     dir: str
     versions: dict[str, str]
-    # Unheard: dead, and not seen since a lone controller started. Removed: not expected to return.
+    # Unheard: dead, and not seen since the records came into doubt. Removed: not expected to return.
     state: Literal["alive", "dead", "unheard", "removed"]
 
 

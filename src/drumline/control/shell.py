@@ -108,7 +108,8 @@ class Shell:
 
     async def _lead(self, term: Term) -> None:
         stored, lone = await term.load(), not self._config.peers
-        machine = Controller(term.number, term.revision, stored, lone, secrets.token_hex(8), time.time)
+        nonce = secrets.token_hex(8)
+        machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
         await self._read_roster(machine)
         self._machine, self._writes = machine, asyncio.Queue()
         duties = [self._tick(machine), self._write(term), self._follow_roster(machine), term.lost.wait()]

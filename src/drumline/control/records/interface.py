@@ -51,6 +51,8 @@ class Term(Protocol):
 
     number: int
     revision: int  # Rises with every write, across terms.
+    # Each time that a quorum was formed anew from disks, which may have been old, has an id.
+    restarts: frozenset[str]
     lost: asyncio.Event
 
     async def load(self) -> dict[str, bytes]:

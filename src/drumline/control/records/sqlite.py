@@ -94,6 +94,8 @@ def _begin_term(database: sqlite3.Connection) -> tuple[int, int]:
 
 
 class SqliteTerm:
+    restarts: frozenset[str] = frozenset()  # A lone controller's disk is doubted in every term.
+
     def __init__(self, records: SqliteRecords, number: int, revision: int) -> None:
         self.number, self.revision = number, revision
         self.lost = asyncio.Event()

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -39,6 +40,7 @@ class Member:
         self.head: Entry | None = None  # As read in the last round, if a quorum answered.
         self.leads_raft = False
         self.has_served = False
+        self.restarts: set[str] = set()  # Its own, and those that it has heard of.
         self._me, self._peers = me, {peer.id: peer for peer in peers}
         self._clients = {peer.id: EtcdClient(peer, credentials) for peer in peers}
         self.client = self._clients[me.id]
@@ -96,6 +98,8 @@ class Member:
                 self._process.drop_files()
             case Resume():
                 log.info("no quorum is running, so starting from this disk")
+        if isinstance(move, Resume | Second):
+            self.restarts.add(secrets.token_hex(8))
         self._process.start(members, founding=move == Found())
 
     async def _replace_seat(self, sponsor: EtcdClient) -> list[Peer]:

@@ -36,7 +36,7 @@ class EtcdRecords:
             vacant = seen is not None and self._should_take_over(Head.of(seen))
             vacant_rounds, last = vacant_rounds + 1 if vacant and seen == last else 0, seen
             if seen and vacant_rounds >= VACANT_ROUNDS:
-                if term := await begin_term(self._member.client, self._me.id, seen):
+                if term := await begin_term(self._member.client, self._me.id, seen, self._restarts()):
                     self._term = term
                     spawn(self._guard(term))
                     return term
@@ -81,7 +81,11 @@ class EtcdRecords:
         term = self._term.number if self._term and not self._term.lost.is_set() else None
         # Until its member votes, a controller adds nothing to the cluster's safety, and is not listed.
         announcements = self._announcements if self._member.has_served else {}
-        return Report(self._member.standing, term, self._member.leads_raft, announcements)
+        return Report(self._member.standing, term, self._member.leads_raft, announcements, self._restarts())
+
+    def _restarts(self) -> frozenset[str]:
+        self._member.restarts.update(*(report.restarts for report in self._reports().values()))
+        return frozenset(self._member.restarts)
 
     def _end_term(self) -> None:
         if self._term:

@@ -24,6 +24,7 @@ class Report(Struct, frozen=True):
     term: int | None  # The one that it leads.
     leads_raft: bool
     announcements: dict[str, bytes]
+    restarts: frozenset[str]
 
 
 class GetReport(Request[Report]):

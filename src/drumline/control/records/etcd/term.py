@@ -35,19 +35,21 @@ class Head(Struct, frozen=True):
         return msgspec.json.decode(entry.value, type=Head)
 
 
-async def begin_term(client: EtcdClient, leader: str, seen: Entry) -> "EtcdTerm | None":
+async def begin_term(
+    client: EtcdClient, leader: str, seen: Entry, restarts: frozenset[str]
+) -> "EtcdTerm | None":
     """Take over, unless the records have changed since `seen`."""
     head = Head(leader=leader, term=Head.of(seen).term + 1)
     try:
         now = await client.change_if(HEAD_KEY, seen.revision, {HEAD_KEY: msgspec.json.encode(head)})
     except EtcdError:
         return None
-    return EtcdTerm(client, head, now.revision) if Head.of(now) == head else None
+    return EtcdTerm(client, head, now.revision, restarts) if Head.of(now) == head else None
 
 
 class EtcdTerm:
-    def __init__(self, client: EtcdClient, head: Head, revision: int) -> None:
-        self.number, self.revision = head.term, revision
+    def __init__(self, client: EtcdClient, head: Head, revision: int, restarts: frozenset[str]) -> None:
+        self.number, self.revision, self.restarts = head.term, revision, restarts
         self.lost = asyncio.Event()
         self._client, self._head = client, head
         self._turn = asyncio.Lock()
@@ -67,6 +69,8 @@ class EtcdTerm:
     async def write(self, changes: Mapping[str, bytes | None]) -> int:
         check_size(changes)
         writing = spawn(self._write({RECORD_PREFIX + key: value for key, value in changes.items()}))
+        # A caller that gave up leaves nobody to read the error.
+        writing.add_done_callback(lambda done: done.cancelled() or done.exception())
         return await asyncio.shield(writing)
 
     async def _write(self, changes: dict[str, bytes | None]) -> int:
