@@ -7,6 +7,7 @@ from collections import Counter
 import pytest
 
 from drumline.data.engine import scheduler as s
+from drumline.data.engine.pace import OVERDUE_S
 from drumline.data.engine.stage import Needs, Stage
 from drumline.data.engine.suspicion import Suspicion
 from drumline.data.engine.work import Output, Part
@@ -132,10 +133,10 @@ def test_a_straggler_is_raced_on_another_node_and_then_stopped():
     world.scheduler.demand("query", world.scan, range(4))
     world.decide()
     slow, *others = world.running
-    world.now += s.SLOW_S / 5
+    world.now += OVERDUE_S / 5
     for executor in others:
         world.finish(executor)
-    world.now += s.SLOW_S * 0.9
+    world.now += OVERDUE_S * 0.9
     world.scheduler.tick(world.now)
     world.decide()
     [second] = world.running.keys() - {slow}
@@ -199,3 +200,41 @@ def test_a_source_that_nobody_can_read_is_blamed():
     suspicion = Suspicion()
     assert [suspicion.blame(reader, "source", set(), now=0) for reader in "ab"] == [None, None]
     assert suspicion.blame("a", "source", set(), now=3) == "source"
+
+
+def time_to_finish(seconds_on, width=128):
+    """All stages, on a clock that follows each node's time for a task."""
+    world, due = World(nodes=len(seconds_on), width=width), {}
+    world.scheduler.demand("query", world.last, range(width))
+    while world.last.missing:
+        world.now += 0.01
+        for executor, task in list(world.running.items()):
+            if due.setdefault((executor, task), world.now + seconds_on[world.node_of[executor]]) <= world.now:
+                world.finish(executor)
+        world.scheduler.tick(world.now)
+        for node in seconds_on:
+            while list(world.node_of.values()).count(node) < 2:
+                world.hire(node)
+        world.decide()
+    return world.now - 1, len(world.runs)
+
+
+@pytest.mark.parametrize("slow_s", [0.3, 0.9, 5, 1000])
+def test_a_slow_node_costs_no_more_than_doing_without_it(slow_s):
+    healthy = dict.fromkeys(["n0", "n1", "n2"], 0.1)
+    without, runs = time_to_finish(healthy)
+    assert runs == 4 * 128 + 1, "nothing runs twice among equals"
+    assert time_to_finish(healthy | {"n3": slow_s})[0] <= 1.05 * without
+
+
+def test_an_overdue_task_is_raced_before_less_urgent_ones_start():
+    world = World(nodes=2, slots=1, width=1000)
+    world.scheduler.demand("feed", world.scan, range(1000))
+    world.decide()
+    _, other = world.running
+    for _ in range(15):
+        world.now += OVERDUE_S / 10
+        world.finish(other)
+        world.scheduler.tick(world.now)
+        world.decide()
+    assert 0 not in world.scan.missing and len(world.scan.missing) > 900

@@ -37,6 +37,10 @@ class Agenda:
         self._ready: list[_Entry] = []
         self._ready_near: dict[str | None, list[_Entry]] = defaultdict(list)
 
+    @property
+    def has_ready(self) -> bool:
+        return self._ready_count > 0
+
     def fill(self) -> None:
         """Demands take turns, so that no query starves another."""
         while self._cursors and self._ready_count < self._window:

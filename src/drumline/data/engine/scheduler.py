@@ -1,12 +1,12 @@
 """Decides what runs where, and what to make again. No I/O: events come in, and `decide` gives effects."""
 
-import statistics
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from drumline.data.engine.agenda import Agenda, blockers_of
+from drumline.data.engine.pace import Pace, patience_s
 from drumline.data.engine.stage import NOWHERE, Stage, TaskId
 from drumline.data.engine.work import Output
 from drumline.errors import DataLostError, WorkerCrashedError
@@ -14,10 +14,7 @@ from drumline.errors import DataLostError, WorkerCrashedError
 IDLE_S = 1.0  # An executor waits this long for the next stage or query.
 NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end by itself.
 MAX_CRASHES = 4
-# A task gets a second attempt, on another node, once it is this many times slower than its peers.
-SLOW_FACTOR = 4
-SLOW_S = 1.0
-SLOW_WITHOUT_PEERS_S = 10.0
+RACING_SHARE = 8  # Second attempts go before first ones on one slot in this many.
 MAX_COPIES = 8
 
 
@@ -72,7 +69,8 @@ class Scheduler:
         self._attempts: dict[TaskId, list[str]] = {}
         self._held: dict[str, set[TaskId]] = defaultdict(set)
         self._stages: set[Stage] = set()
-        self._stragglers: list[TaskId] = []
+        self._pace = Pace()
+        self._overdue: list[TaskId] = []
         self._changed: dict[Stage, list[int]] = defaultdict(list)
         self._effects: list[Effect] = []
 
@@ -143,7 +141,7 @@ class Scheduler:
         if (state := self._executors.get(executor)) is None or state.task is None:
             return
         stage, task = state.task
-        stage.durations.append(now - state.since)
+        self._pace.finished(stage, state.node, now - state.since)
         self._end_attempt(executor, now)
         if stage not in self._stages or stage.holders[task] == state.node:
             return
@@ -184,6 +182,7 @@ class Scheduler:
         return list(self._held.get(node, ()))
 
     def node_lost(self, node: str) -> None:
+        self._pace.forget(node)
         for stage in self._stages:
             if node in stage.copies:
                 stage.copies.remove(node)
@@ -212,7 +211,7 @@ class Scheduler:
     def executors_wanted(self) -> int:
         busy = len(self._executors) - len(self._idle)
         waiting = self._agenda.waiting if self._agenda else 0
-        return max(min(busy + waiting + len(self._stragglers), self.slots), len(self._executors))
+        return max(min(busy + waiting + len(self._overdue), self.slots), len(self._executors))
 
     @property
     def has_executors(self) -> bool:
@@ -227,9 +226,10 @@ class Scheduler:
             elif state.task[0] not in self._stages or state.task[1] not in state.task[0].missing:
                 state.needless_since = state.needless_since or now
                 if now - state.needless_since > NEEDLESS_S:
+                    self._pace.observe(state.task[0], state.node, now - state.since)
                     self._stop(executor)
-        patience = {stage: _patience_s(stage) for stage in {stage for stage, _ in self._attempts}}
-        self._stragglers = [
+        patience = {stage: patience_s(stage) for stage in {stage for stage, _ in self._attempts}}
+        self._overdue = [
             task
             for task, [executor, *others] in self._attempts.items()
             if not others and now - self._executors[executor].since > patience[task[0]]
@@ -237,14 +237,21 @@ class Scheduler:
 
     def decide(self, now: float) -> list[Effect]:
         agenda = self._current_agenda()
+        if self._overdue and self._idle:  # A gang may be waiting for one, however much else there is to do.
+            racing = len(self._executors) - len(self._idle) - len(self._attempts)
+            room = max(self.slots // RACING_SHARE + 1 - racing, 0)
+            self._overdue[:room] = self._race(self._overdue[:room], now)
         for may_steal in (False, True):
-            for executor in list(self._idle) if agenda.waiting else ():
+            for executor in self._idle_by_pace() if agenda.has_ready else ():
                 if task := agenda.take(self._executors[executor].node, may_steal):
                     self._start(executor, task, now)
                     agenda.fill()
-                elif may_steal:
+                if not agenda.has_ready:
                     break
-        self._stragglers = [task for task in self._stragglers if not self._duplicate(task, now)]
+        self._overdue = self._race(self._overdue, now)
+        if self._pace.slow and self._idle:
+            slow = (state.task for state in self._executors.values() if state.node in self._pace.slow)
+            self._race([task for task in slow if task], now)
         self._current_agenda()
         effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
         self._changed, self._effects = defaultdict(list), []
@@ -260,18 +267,26 @@ class Scheduler:
                 self._effects.append(Failed(owner, error))
                 self.withdraw(owner)
 
-    def _duplicate(self, task: TaskId, now: float) -> bool:
-        """False if the task still waits for a second attempt."""
-        stage, index = task
-        attempts = self._attempts.get(task, [])
-        if len(attempts) != 1 or index not in stage.missing or stage not in self._stages or blockers_of(task):
-            return True
-        slow_node = self._executors[attempts[0]].node
-        for executor in self._idle:
-            if self._executors[executor].node != slow_node:
-                self._start(executor, task, now)
-                return True
-        return False
+    def _idle_by_pace(self) -> list[str]:
+        return sorted(self._idle, key=lambda executor: self._executors[executor].node in self._pace.slow)
+
+    def _race(self, tasks: list[TaskId], now: float) -> list[TaskId]:
+        """Give each a second attempt on another node. Returns those that still wait for one."""
+        waiting = []
+        for task in tasks:
+            stage, index = task
+            attempts = self._attempts.get(task, [])
+            if len(attempts) != 1 or index not in stage.missing or stage not in self._stages:
+                continue
+            first = self._executors[attempts[0]].node
+            rivals = (executor for executor in self._idle if self._executors[executor].node != first)
+            if first in self._pace.slow:
+                rivals = (rival for rival in rivals if self._executors[rival].node not in self._pace.slow)
+            if (rival := next(rivals, None)) is None:
+                waiting.append(task)
+            elif not blockers_of(task):
+                self._start(rival, task, now)
+        return waiting
 
     def _start(self, executor: str, task: TaskId, now: float) -> None:
         del self._idle[executor]
@@ -312,12 +327,6 @@ class Scheduler:
             self._held[holder].add((stage, task))
         stage.move(task, holder)
         self._changed[stage].append(task)
-
-
-def _patience_s(stage: Stage) -> float:
-    if not stage.durations:
-        return SLOW_WITHOUT_PEERS_S
-    return max(SLOW_S, SLOW_FACTOR * statistics.median(stage.durations))
 
 
 def _came_back_different(stage: Stage, task: int, output: Output) -> DataLostError:
