@@ -56,17 +56,17 @@ def strike(fault: str) -> float:
     return struck
 
 
-def run_job(arguments: list[str], fault: str | None = None, at_step: int = 0) -> dict:
+def run_job(arguments: list[str], fault: str | None = None, at_step: int = 0, job: Path = JOB) -> dict:
     started, marks, struck = time.time(), [], None
-    with subprocess.Popen([sys.executable, JOB, *arguments], stdout=subprocess.PIPE, text=True) as job:
-        for line in job.stdout:
+    with subprocess.Popen([sys.executable, job, *arguments], stdout=subprocess.PIPE, text=True) as program:
+        for line in program.stdout:
             marks += marks_in(line)
             if fault and struck is None and marks and marks[-1].step >= at_step:
                 struck = strike(fault)
             if line.startswith("{"):
                 figures = json.loads(line)
-    if job.returncode:
-        sys.exit(f"the job exited with {job.returncode}")
+    if program.returncode:
+        sys.exit(f"the job exited with {program.returncode}")
     del figures["started_at"]
     figures = {"total_s": figures.pop("ended_at") - started} | figures
     ready = figures.pop("rows_ready_at", None)

@@ -24,6 +24,7 @@ CLICKS_PER_FILE, CLICKS_PER_SESSION, SESSIONS_PER_USER = 1_000_000, 4, 4
 PAGES, PAGES_PER_SESSION, AREAS = 1024, 3, 512
 HOT_SESSION = 0  # Where a logger puts clicks that have none.
 BATCH_SIZE = 4096
+JOB = Path(__file__)
 c = pl.col
 
 
@@ -95,7 +96,10 @@ def run_job(args: argparse.Namespace) -> None:
         rows = rows.materialize()
         figures = {"started_at": started, "ended_at": time.time(), "prep_s": time.time() - started}
         frame = rows.collect()
-        sums, y_sums = [checksums({key.name: key.to_numpy() for key in frame})], [frame["y"].cast(float).sum()]
+        sums, y_sums = (
+            [checksums({key.name: key.to_numpy() for key in frame})],
+            [frame["y"].cast(float).sum()],
+        )
     else:
         result = dl.train(partial(fit, epochs=args.epochs), rows, workers=args.workers)
         figures, first = {"started_at": started, "ended_at": time.time()}, result.values[0]
@@ -106,7 +110,9 @@ def run_job(args: argparse.Namespace) -> None:
         figures["p99_step_ms"] = np.percentile(first["steps_ms"], 99)
         if len({rank["weights"] for rank in result.values}) > 1 or loss > 0.05:
             sys.exit(f"the ranks hold different weights, or the loss of {loss} is too high")
-    if not (np.array(sums) == expected["sums"]).all() or not np.allclose(y_sums, expected["y_sum"], rtol=1e-6):
+    if not (np.array(sums) == expected["sums"]).all() or not np.allclose(
+        y_sums, expected["y_sum"], rtol=1e-6
+    ):
         sys.exit(f"the rows gave {sums} and {y_sums}, not {expected}")
     print(json.dumps(figures), flush=True)
 
@@ -142,11 +148,11 @@ def main() -> None:
     polars_s = write_reference(folder)
     arguments = [f"--job={folder}", f"--workers={args.workers}", f"--epochs={args.epochs}"]
     with local_cluster(args.nodes, args.slots, args.memory):
-        nightly.run_job([*arguments, "--epochs=0"], job=__file__)  # As for the nightly job, the stores are warm.
-        clean = nightly.run_job(arguments, job=__file__)
+        nightly.run_job([*arguments, "--epochs=0"], job=JOB)  # As for the nightly job, the stores are warm.
+        clean = nightly.run_job(arguments, job=JOB)
         print_figures({"polars_s": polars_s} | clean | nightly.stage_figures())
         if args.fault:
-            run = nightly.run_job(arguments, args.fault, clean["steps"] // 2, job=__file__)
+            run = nightly.run_job(arguments, args.fault, clean["steps"] // 2, job=JOB)
             over_clean = run["total_s"] / clean["total_s"]
             print_figures({"fault": args.fault, "over_clean": over_clean} | run | nightly.stage_figures())
             if run["weights"] != clean["weights"]:

@@ -32,7 +32,9 @@ def fit(gang: dl.Gang) -> list[int]:
 
 def spent(process: psutil.Process) -> np.ndarray:
     io = process.io_counters()
-    return np.array([sum(process.cpu_times()[:2]), io.read_count + io.write_count, io.read_chars + io.write_chars])
+    return np.array(
+        [sum(process.cpu_times()[:2]), io.read_count + io.write_count, io.read_chars + io.write_chars]
+    )
 
 
 def run_job(args: argparse.Namespace, share: float) -> None:
