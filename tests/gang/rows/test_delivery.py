@@ -237,7 +237,8 @@ def test_losses_restarts_and_small_stores_leave_the_batches_unchanged(rig, seed)
 
 def test_a_single_epoch_holds_producers_back_and_makes_each_partition_once(rig):
     tight = rig(frames_of([[100]] * 200), small_rules(2), capacity=32_000)
-    assert sum(1 for _ in tight.steps(1, 50)) == 200
+    # A nap after each step, or one rank's plea could overtake the other's word that it has moved on.
+    assert sum(tight.run(asyncio.sleep(0.001, 1)) for _ in tight.steps(1, 50)) == 200
     assert tight.feed.peak_bytes <= 16_000
     assert set(tight.feed.made.values()) == {1}
 
