@@ -1,9 +1,15 @@
+import contextlib
+import importlib.util
+
+import psutil
 import pytest
 
 import drumline as dl
 from drumline.gang.checkpoints.packing import pack, unpack
+from tests.support.waiting import wait_for
 
-torch = pytest.importorskip("torch")
+# Not imported here: every test process collects this file, and its gangs would all wait for PyTorch.
+pytestmark = pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="needs PyTorch")
 
 
 def test_gradients_are_weighted_by_rows_and_empty_batches_count_for_nothing(connected):
@@ -37,30 +43,58 @@ def test_gradients_are_weighted_by_rows_and_empty_batches_count_for_nothing(conn
     assert 0 in sizes and len(sizes) > 2
 
 
-def test_torch_is_seeded_even_if_the_function_imports_it(connected):
-    def draw(gang):
+def test_torch_is_seeded_alike_whether_members_import_it_or_find_it_imported(connected):
+    connected.run("""
+        import sys
+        import drumline as dl
+
+        def draw(gang):
+            found = "torch" in sys.modules
+            import torch
+
+            return found, torch.rand(1).item()
+
+        found_late, late = zip(*dl.train(draw, workers=2).values)
         import torch
 
-        return torch.rand(1).item()
+        found_early, early = zip(*dl.train(draw, workers=2).values)
+        assert (found_late, found_early) == ((False, False), (True, True))
+        assert late == early and late[0] != late[1]
+        assert not dl.get(dl.remote(lambda: "torch" in sys.modules).remote())
+    """)
 
-    late, early = (dl.train(fit, workers=2).values for fit in (draw, lambda gang: torch.rand(1).item()))
-    assert late == early
-    assert late[0] != late[1]
+
+def test_the_process_that_holds_torch_ready_ends_after_its_job(cluster):
+    def parents():
+        nodes = [psutil.Process(node["pid"]) for node in cluster.status()["nodes"]]
+        with contextlib.suppress(psutil.Error):
+            return sum("torch" in child.cmdline() for node in nodes for child in node.children())
+
+    program = cluster.start("""
+        import time, torch, drumline as dl
+        dl.train(lambda gang: None, workers=1)
+        time.sleep(600)
+    """)
+    wait_for(lambda: parents() == 3, "every node to prepare, with a member or without")
+    program.kill()
+    wait_for(lambda: parents() == 0, "their end")
 
 
 @pytest.mark.parametrize(
     "make",
     [
-        lambda: torch.arange(600_000.0).reshape(2, -1),
-        lambda: torch.arange(6).to(torch.bfloat16)[2:],
-        lambda: torch.tensor(True),
-        lambda: torch.nn.Parameter(torch.ones(3)),
+        lambda torch: torch.arange(600_000.0).reshape(2, -1),
+        lambda torch: torch.arange(6).to(torch.bfloat16)[2:],
+        lambda torch: torch.tensor(True),
+        lambda torch: torch.nn.Parameter(torch.ones(3)),
     ],
 )
 def test_equal_tensors_are_stored_once_and_come_back(make):
-    pieces, original = {}, make()
+    import torch
+
+    pieces, original = {}, make(torch)
     packed = pack(original, "a tensor", pieces)
-    assert packed == pack(make(), "another", {})
+    assert packed == pack(make(torch), "another", {})
     copy = unpack(packed, pieces)
     assert torch.equal(copy, original)
     assert (type(copy), copy.dtype, copy.requires_grad) == (

@@ -20,11 +20,17 @@ class LeasedActor:
 
     @classmethod
     async def start(
-        cls, links: WorkerLinks, lease: Lease, actor_class: type, args: tuple[Any, ...], label: str
+        cls,
+        links: WorkerLinks,
+        lease: Lease,
+        actor_class: type,
+        args: tuple[Any, ...],
+        label: str,
+        libraries: tuple[str, ...],
     ) -> "LeasedActor":
         try:
             payload = dumps((actor_class, args), f"an argument of {actor_class.__name__}")
-            actor = cls(links, await links.start(lease, label))
+            actor = cls(links, await links.start(lease, label, libraries))
             await actor._answer(actor._connection.call(Construct(payload)))
         except BaseException:
             links.stop(lease)

@@ -176,9 +176,11 @@ class Session:
         self.lease_pools[pool.id] = pool
         return pool
 
-    async def start_actor(self, lease: Lease, cls: type, *args: Any, label: str = "") -> LeasedActor:
+    async def start_actor(
+        self, lease: Lease, cls: type, *args: Any, label: str = "", libraries: tuple[str, ...] = ()
+    ) -> LeasedActor:
         """Run `cls(*args)` on the lease. If that fails or is cancelled, the lease is ended."""
-        return await LeasedActor.start(self.workers, lease, cls, args, label)
+        return await LeasedActor.start(self.workers, lease, cls, args, label, libraries)
 
     def lend(self, lease_id: str, waiting: bool) -> None:
         """Count the waits of a lease's worker. While it has any, batch work may use its slots."""

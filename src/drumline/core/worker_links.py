@@ -7,7 +7,14 @@ from typing import TYPE_CHECKING, Literal
 from drumline.core.messages import Setup
 from drumline.errors import ActorDiedError, Error
 from drumline.wire.frames import ConnectionLostError, FencedError, R, Request
-from drumline.wire.node_messages import SignalWorker, StartWorker, StopWorker, WorkerEnded, WorkerOutput
+from drumline.wire.node_messages import (
+    SignalWorker,
+    StartWorker,
+    StopWorker,
+    WarmUp,
+    WorkerEnded,
+    WorkerOutput,
+)
 from drumline.wire.nouns import Lease, NodeInfo
 from drumline.wire.rpc import Connection, connect, spawn
 from drumline.wire.store_messages import ListObjects
@@ -63,14 +70,14 @@ class WorkerLinks:
         session.routes.add(WorkerEnded, lambda _, end: self._finish(end))
         session.on_nodes(self._on_nodes)
 
-    async def start(self, lease: Lease, label: str) -> WorkerLink:
+    async def start(self, lease: Lease, label: str, libraries: tuple[str, ...] = ()) -> WorkerLink:
         """Raises `ActorDiedError` if the worker or its lease ends first."""
         node = await self._session.live_node(lease.node)
         if node is None:
             self.stop(lease)
             raise ActorDiedError(f"{label or 'a worker'} could not start: node {lease.node} is dead")
         self._links[lease.id] = link = WorkerLink(lease, node, label)
-        starting, ending = spawn(self._start(link)), spawn(link.wait_for_end())
+        starting, ending = spawn(self._start(link, libraries)), spawn(link.wait_for_end())
         try:
             await asyncio.wait([starting, ending], return_when=asyncio.FIRST_COMPLETED)
             if link.connection is None or link.end:
@@ -96,6 +103,16 @@ class WorkerLinks:
 
         spawn(send())
 
+    def warm_up(self, libraries: tuple[str, ...]) -> None:
+        """Have every node import these now, since a later worker may be placed on any."""
+
+        async def send(node: NodeInfo) -> None:
+            with contextlib.suppress(Error):
+                await self._session.pool.call(node.address, WarmUp(self._session.caller, libraries))
+
+        for node in self._session.nodes.values() if libraries else ():
+            spawn(send(node))
+
     def watch(self, node_id: str) -> None:
         """Keep a connection to the node, and so learn if this program is cut off from it."""
         if node_id not in self._nodes and (node := self._session.nodes.get(node_id)):
@@ -119,10 +136,10 @@ class WorkerLinks:
         for node_id in list(self._nodes):
             self._drop_node(node_id, "the program ended")
 
-    async def _start(self, link: WorkerLink) -> None:
+    async def _start(self, link: WorkerLink, libraries: tuple[str, ...]) -> None:
         session, lease = self._session, link.lease
         try:
-            started = await self._call(lease.node, StartWorker(session.caller, lease.id))
+            started = await self._call(lease.node, StartWorker(session.caller, lease.id, libraries))
         except Error as error:
             return self._finish(WorkerEnded(lease.id, "lease ended", f"it could not start: {error}"))
         link.pid = started.pid

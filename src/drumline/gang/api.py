@@ -1,5 +1,6 @@
 """Training: `train`, its `Result`, and `load_checkpoint`."""
 
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import timedelta
@@ -20,6 +21,9 @@ from drumline.wire.control_messages import FindCheckpoint, Saved
 __all__ = ["Checkpoint", "Epoch", "Gang", "Result", "load_checkpoint", "train"]
 
 T = TypeVar("T")
+
+# Each takes seconds to import and is safe to fork after. Building any optimiser imports the second.
+TORCH_MODULES = ("torch", "torch._dynamo")
 
 
 @dataclass(frozen=True)
@@ -75,6 +79,8 @@ def train(
     steps, seconds = _checkpoint_interval(checkpoint_every)
     order = Order(
         function=dumps(fn, "the training function"),
+        # Settled once, so that every generation's members begin alike.
+        libraries=TORCH_MODULES if "torch" in sys.modules else (),
         plans=_plans(data=data, validation=validation),
         workers=whole_number(workers, "workers", 1),
         slots_per_worker=whole_number(slots_per_worker, "slots_per_worker", 1),

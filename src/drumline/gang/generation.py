@@ -95,7 +95,7 @@ class Generation:
 
     async def _start_and_save(self, recipe: Recipe, start: OpenCheckpoint | None) -> None:
         key, ranks = os.urandom(32), range(len(self._leases))
-        peers = await asyncio.gather(*(self._start_member(rank, key) for rank in ranks))
+        peers = await asyncio.gather(*(self._start_member(rank, key, recipe) for rank in ranks))
         nodes = [self._actors[rank].node for rank in ranks]
         self._saver = Saver(self._session, self._owner, nodes, self._snapshot_group)
         for rank in ranks:
@@ -109,9 +109,11 @@ class Generation:
         if not self._outcome.done():
             self._outcome.set_result(bundle)
 
-    async def _start_member(self, rank: int, key: bytes) -> Peer:
+    async def _start_member(self, rank: int, key: bytes, recipe: Recipe) -> Peer:
         try:
-            actor = await self._session.start_actor(self._leases[rank], Member, key, label=f"rank {rank}")
+            actor = await self._session.start_actor(
+                self._leases[rank], Member, key, label=f"rank {rank}", libraries=recipe.libraries
+            )
             self._actors[rank] = actor
             self._progress.members[rank].pid = actor.pid
             return Peer(await actor.call("address"), actor.node.id, actor.node.host)

@@ -14,6 +14,7 @@ class Recipe(Struct, frozen=True):
     """What every member of every generation is told."""
 
     function: bytes
+    libraries: tuple[str, ...]  # Imported before a member is forked.
     seed: int
     checkpoint_steps: int | None  # None if checkpoints go by the clock.
     first_checkpoint_s: float

@@ -33,6 +33,7 @@ class Order:
     """The checked arguments of `train`."""
 
     function: bytes
+    libraries: tuple[str, ...]
     plans: dict[str, Plan]
     workers: int
     slots_per_worker: int
@@ -126,6 +127,7 @@ class Coordinator:
             session.progress.gangs.remove(self._progress)
 
     async def _train(self, run: Run) -> None:
+        self._session.workers.warm_up(self._order.libraries)
         await self._unless_input_fails(self._prepare(run))
         number, loss = run.generations - 1, None
         while True:
@@ -192,7 +194,12 @@ class Coordinator:
     async def _run_generation(self, generation: Generation, start: OpenCheckpoint | None) -> None:
         order = self._order
         recipe = Recipe(
-            order.function, order.seed, order.checkpoint_steps, self.pace.interval_s, self._inputs.tickets
+            order.function,
+            order.libraries,
+            order.seed,
+            order.checkpoint_steps,
+            self.pace.interval_s,
+            self._inputs.tickets,
         )
         with self._inputs.lending(generation.lend):
             await generation.run(recipe, start)

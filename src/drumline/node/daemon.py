@@ -12,7 +12,7 @@ from drumline.node.attempts import Attempts
 from drumline.node.config import NodeConfig
 from drumline.node.drivers import Drivers
 from drumline.node.folder import NodeFolder
-from drumline.node.forker import Forker
+from drumline.node.forker import Forkers
 from drumline.node.membership import Membership
 from drumline.node.processes import Processes
 from drumline.node.store.service import StoreService
@@ -57,13 +57,16 @@ class Node:
         self._last_assignment = (-1, -1)
         self._membership = membership = Membership(self, folder, config.controllers, key)
         self._processes = Processes()
-        forker = Forker(self._processes, stay_warm=config.store_capacity >= STAY_WARM_STORE_BYTES)
-        forker.expect_work(False)
+        self._forkers = Forkers(self._processes, stay_warm=config.store_capacity >= STAY_WARM_STORE_BYTES)
+        self._forkers.plain.expect_work(False)
         self._store = StoreService(
             folder.store, config.store_capacity, key, config.host, self._advertise, self._check_caller
         )
         self._workers = Workers(
-            forker, self._fork_order, self._check_caller, lambda lease: membership.notify(LeaseEnded(lease))
+            self._forkers,
+            self._fork_order,
+            self._check_caller,
+            lambda lease: membership.notify(LeaseEnded(lease)),
         )
         pool = ConnectionPool(key)
         self._vault = Vault(
@@ -160,6 +163,7 @@ class Node:
     def _drop_ended_jobs(self) -> None:
         self._store.keep_only_jobs(jobs := self._attempts.jobs)
         self._folder.keep_only_jobs(jobs)
+        self._forkers.keep_only_jobs(jobs)
 
     def _check_caller(self, caller: Caller) -> None:
         self._attempts.check(caller, time.monotonic())

@@ -1,9 +1,10 @@
-"""The node's side of the warm parent: starts it when needed, and has it fork workers."""
+"""The node's side of the warm parents: starts them when needed, and has them fork workers."""
 
 import asyncio
 import contextlib
 import socket
 import sys
+from collections.abc import Collection
 
 import msgspec
 
@@ -14,13 +15,22 @@ from drumline.wire.node_messages import WorkerInfo
 
 IDLE_PARENT_S = 10.0
 
+Libraries = tuple[str, ...]
+
 
 class _Parent:
-    def __init__(self, processes: Processes) -> None:
+    def __init__(self, processes: Processes, libraries: Libraries) -> None:
         self.sock, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.sock.setblocking(False)
         with theirs:
-            command = [sys.executable, "-P", "-m", "drumline.node.warm_parent", str(theirs.fileno())]
+            command = [
+                sys.executable,
+                "-P",
+                "-m",
+                "drumline.node.warm_parent",
+                str(theirs.fileno()),
+                *libraries,
+            ]
             self.process = processes.start(command, env=worker_environment(), pass_fds=[theirs.fileno()])
 
     def reap(self, pid: int) -> None:
@@ -41,8 +51,8 @@ class _Parent:
 class Forker:
     """With `stay_warm` the parent always runs. Without, an idle node is spared its memory."""
 
-    def __init__(self, processes: Processes, stay_warm: bool) -> None:
-        self._processes = processes
+    def __init__(self, processes: Processes, stay_warm: bool, libraries: Libraries = ()) -> None:
+        self._processes, self._libraries = processes, libraries
         self._stay_warm = stay_warm
         self._parent: _Parent | None = None
         self._turn = asyncio.Lock()
@@ -76,10 +86,37 @@ class Forker:
 
     def _running_parent(self) -> _Parent:
         if self._parent is None or self._parent.process.ended.done():
-            self._parent = _Parent(self._processes)
+            self._parent = _Parent(self._processes, self._libraries)
         return self._parent
 
     def _retire_parent(self) -> None:
         if self._parent:
             self._parent.process.kill()
         self._parent = None
+
+
+class Forkers:
+    """The plain forker, and one for each set of heavy libraries that a running job has asked for."""
+
+    def __init__(self, processes: Processes, stay_warm: bool) -> None:
+        self.plain = Forker(processes, stay_warm)
+        self._processes, self._stay_warm = processes, stay_warm
+        self._heavy: dict[Libraries, tuple[Forker, set[str]]] = {}  # Each with the jobs that use it.
+
+    def warm_up(self, job: str, libraries: Libraries) -> None:
+        if self._stay_warm:
+            self.with_libraries(job, libraries)
+
+    def with_libraries(self, job: str, libraries: Libraries) -> Forker:
+        if not libraries:
+            return self.plain
+        forker, jobs = self._heavy.setdefault(libraries, (Forker(self._processes, False, libraries), set()))
+        jobs.add(job)
+        forker.expect_work(True)
+        return forker
+
+    def keep_only_jobs(self, running: Collection[str]) -> None:
+        for forker, jobs in self._heavy.values():
+            jobs.intersection_update(running)
+            if not jobs:
+                forker.expect_work(False)

@@ -44,10 +44,10 @@ class Reap(Struct, tag=True):
     pid: int
 
 
-def serve(node: socket.socket, key: bytes) -> None:
+def serve(node: socket.socket, key: bytes, libraries: list[str]) -> None:
     gc.disable()
     main = import_module(WORKER_MODULE).main
-    for name in ACTOR_MODULES:
+    for name in (*ACTOR_MODULES, *libraries):
         with contextlib.suppress(Exception):  # A worker that needs it fails alike, and can tell the user.
             import_module(name)
     decoder = msgspec.msgpack.Decoder(Fork | Reap)
@@ -111,4 +111,4 @@ def _be_worker(main: Callable[[WorkerStart], object], start: WorkerStart, output
 
 
 if __name__ == "__main__":
-    serve(socket.socket(fileno=int(sys.argv[1])), os.environ["DRUMLINE_TOKEN"].encode())
+    serve(socket.socket(fileno=int(sys.argv[1])), os.environ["DRUMLINE_TOKEN"].encode(), sys.argv[2:])

@@ -9,7 +9,7 @@ from functools import partial
 from typing import Literal
 
 from drumline.errors import WorkerCrashedError
-from drumline.node.forker import Forker
+from drumline.node.forker import Forkers, Libraries
 from drumline.node.leases import LeaseTable
 from drumline.node.output import OutputPipe
 from drumline.node.processes import Exit, Process
@@ -19,6 +19,7 @@ from drumline.wire.node_messages import (
     SignalWorker,
     StartWorker,
     StopWorker,
+    WarmUp,
     WorkerEnded,
     WorkerInfo,
     WorkerOutput,
@@ -34,8 +35,8 @@ STREAMS: tuple[Stream, ...] = ("stdout", "stderr")
 
 
 class _Worker:
-    def __init__(self, lease: Lease, listener: Connection) -> None:
-        self.lease = lease
+    def __init__(self, lease: Lease, listener: Connection, libraries: Libraries) -> None:
+        self.lease, self.libraries = lease, libraries
         self.listener = listener
         self.started: asyncio.Future[WorkerInfo] = asyncio.get_running_loop().create_future()
         self.process: Process | None = None
@@ -56,12 +57,12 @@ class _Worker:
 class Workers:
     def __init__(
         self,
-        forker: Forker,
+        forkers: Forkers,
         fork_order: Callable[[Lease], Fork],
         check_caller: Callable[[Caller], None],
         report_ended: Callable[[str], None],
     ) -> None:
-        self._forker, self._fork_order = forker, fork_order
+        self._forkers, self._fork_order = forkers, fork_order
         self._check_caller, self._report_ended = check_caller, report_ended
         self._table = LeaseTable()
         self._running: dict[str, _Worker] = {}
@@ -74,6 +75,7 @@ class Workers:
 
     def add_routes(self, routes: Routes) -> None:
         routes.add(StartWorker, self._start)
+        routes.add(WarmUp, self._warm_up)
         routes.add(StopWorker, self._stop)
         routes.add(SignalWorker, self._signal)
 
@@ -82,13 +84,13 @@ class Workers:
         for lease_id in withdrawn + already_ended:
             self._vacate(lease_id)
         self._assigned.set()
-        self._forker.expect_work(bool(self._table.held))
+        self._forkers.plain.expect_work(bool(self._table.held))
         self._expire_unused()
 
     def end(self, lease_id: str) -> None:
         self._table.end(lease_id)
         self._vacate(lease_id)
-        self._forker.expect_work(bool(self._table.held))
+        self._forkers.plain.expect_work(bool(self._table.held))
 
     def _vacate(self, lease_id: str) -> None:
         """The controller hears of the end only once the process is gone, and its slots are really free."""
@@ -126,11 +128,15 @@ class Workers:
             raise FencedError(f"lease {request.lease} has ended, or never reached its node")
         if lease.id not in self._running:
             self._table.use(lease.id)
-            self._running[lease.id] = _Worker(lease, connection)
+            self._running[lease.id] = _Worker(lease, connection, request.libraries)
             spawn(self._run(self._running[lease.id]))
         worker = self._running[lease.id]
         worker.listener = connection
         return await worker.started
+
+    def _warm_up(self, _: Connection, request: WarmUp) -> None:
+        self._check_caller(request.caller)
+        self._forkers.warm_up(request.caller.job, request.libraries)
 
     def _stop(self, _: Connection, request: StopWorker) -> None:
         self._lease_of(request.caller, request.lease)
@@ -156,7 +162,8 @@ class Workers:
             outputs: list[int] = []
             try:
                 outputs.extend(worker.open_output(stream, cleanup) for stream in STREAMS)
-                info, worker.process = await self._forker.fork(self._fork_order(worker.lease), outputs)
+                forker = self._forkers.with_libraries(worker.lease.caller.job, worker.libraries)
+                info, worker.process = await forker.fork(self._fork_order(worker.lease), outputs)
             finally:
                 for output in outputs:
                     os.close(output)

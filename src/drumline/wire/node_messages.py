@@ -77,6 +77,14 @@ class StartWorker(Request[WorkerInfo]):
 
     caller: Caller
     lease: str
+    libraries: tuple[str, ...] = ()  # Installed modules that the worker is to find imported.
+
+
+class WarmUp(Request[None]):
+    """Prepare to fork workers with these libraries, and stay prepared until the job ends."""
+
+    caller: Caller
+    libraries: tuple[str, ...]
 
 
 class StopWorker(Request[None]):
