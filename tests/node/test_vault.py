@@ -163,11 +163,12 @@ async def test_storing_passes_over_dead_and_paused_nodes(rig):
     infos, (bundle, parts) = [node.info for node in nodes], bundle_of(b"root")
     assert sorted(await store_bundle(rig.pool, infos, CALLER, bundle, parts, ["n0", "n1"])) == ["n2", "n3"]
     assert await read_part(rig.pool, infos, bundle, bundle.root) == b"root"
+    assert infos[0] not in (dead.info, paused.info)  # The next part is not asked of them first.
     with pytest.raises(ClusterUnavailableError):
         await store_bundle(rig.pool, [dead.info, healthy[0].info], CALLER, bundle, parts)
     await healthy[0].assign(attempts={CALLER.job: 2})
     with pytest.raises(FencedError):
-        await store_bundle(rig.pool, infos[2:], CALLER, bundle, parts)
+        await store_bundle(rig.pool, [node.info for node in healthy], CALLER, bundle, parts)
 
 
 @with_rig

@@ -139,8 +139,15 @@ def _no_copy(bundle: Bundle, problems: dict[str, Error]) -> DataLostError:
     return DataLostError(f"no copy of {bundle.owner} at step {bundle.step} can be read ({why})")
 
 
-async def read_part(pool: ConnectionPool, holders: Sequence[NodeInfo], bundle: Bundle, digest: str) -> bytes:
-    """Return the part from the first holder whose bytes match the digest, or raise `DataLostError`."""
+def _demote(holder: NodeInfo, holders: list[NodeInfo]) -> None:
+    holders.sort(key=lambda each: each == holder)
+
+
+async def read_part(pool: ConnectionPool, holders: list[NodeInfo], bundle: Bundle, digest: str) -> bytes:
+    """Return the part from the first holder whose bytes match the digest, or raise `DataLostError`.
+
+    A holder that fails goes to the end of `holders`, so a silent one is not waited for again at each part.
+    """
     problems: dict[str, Error] = {}
     for holder, silence_s in _attempts(holders):
         try:
@@ -149,10 +156,11 @@ async def read_part(pool: ConnectionPool, holders: Sequence[NodeInfo], bundle: B
             )
         except Error as error:
             problems[holder.id] = error
+            _demote(holder, holders)
     raise _no_copy(bundle, problems)
 
 
-def read_part_blocking(key: bytes, holders: Sequence[NodeInfo], bundle: Bundle, digest: str) -> bytes:
+def read_part_blocking(key: bytes, holders: list[NodeInfo], bundle: Bundle, digest: str) -> bytes:
     """`read_part` for a process that keeps no event loop."""
     problems: dict[str, Error] = {}
     for holder, silence_s in _attempts(holders):
@@ -167,4 +175,5 @@ def read_part_blocking(key: bytes, holders: Sequence[NodeInfo], bundle: Bundle, 
             return _checked(chunks, digest)
         except Error as error:
             problems[holder.id] = error
+            _demote(holder, holders)
     raise _no_copy(bundle, problems)
