@@ -6,6 +6,7 @@ import pytest
 from drumline.errors import GangFailedError, ResumeError
 from drumline.gang.checkpoints.collector import Collector, Pace, Snapshot
 from drumline.gang.checkpoints.format import Packed, Position, RankState, decode_manifest
+from drumline.gang.checkpoints.sharing import duties_of
 from drumline.gang.failures import GenerationLostError, Restarts
 from drumline.gang.messages import Sender, SnapshotTaken
 from drumline.wire.node_messages import Part
@@ -14,7 +15,7 @@ from drumline.wire.node_messages import Part
 def taken(rank, serial=1, batch_size=8, cost_s=0.0):
     nothing = Packed([], [])
     state = RankState({"w": Packed(["model"], [])}, nothing, nothing, None)
-    parts = [Part("model", 10**6, objects=[(f"store{rank}", "name")])]
+    parts = [] if rank else [Part("model", 10**6, objects=[("store", "name")])]
     position = Position(0, serial, serial, batch_size)
     return SnapshotTaken(Sender("r1", 0, rank), serial, position, state, parts, True, [], cost_s)
 
@@ -34,10 +35,21 @@ def test_ranks_with_different_batch_sizes_are_named():
 
 def test_equal_models_are_stored_once():
     bundle, [root, model] = Snapshot([taken(0), taken(1)]).to_bundle({"data": [b"pins"]})
-    assert model.objects == [("store0", "name"), ("store1", "name")]
+    assert model.objects == [("store", "name")]
     manifest = decode_manifest(root.inline)
     assert (root.digest, manifest.parts) == (bundle.root, ["model"])
     assert [manifest.inline[digest] for digest in manifest.records["data"]] == [b"pins"]
+
+
+@pytest.mark.parametrize("size", [1, 3, 16])
+def test_each_piece_is_handed_over_once_by_a_rank_that_has_it_and_the_work_is_even(size):
+    model = [f"model{piece}" for piece in range(48)]
+    held = [[*model, f"own{rank}", f"pair{rank // 2}"] for rank in range(size)]
+    duties = [[duty.digest for duty in duties_of(rank, held)] for rank in range(size)]
+    assert sorted(digest for own in duties for digest in own) == sorted(set().union(*held))
+    for own, digests in zip(duties, held, strict=True):
+        assert set(own) <= set(digests)
+        assert len(set(own) & set(model)) == len(model) // size
 
 
 def test_an_unknown_format_is_refused():

@@ -29,7 +29,7 @@ class Member:
         try:
             group = Group(self._listener, rank, launch.peers, launch.sender.generation)
             tracker = self._load_state(launch, link)
-            snapshots = Snapshots(launch, link, self._worker.store, tracker)
+            snapshots = Snapshots(launch, link, group, self._worker.store, tracker)
             gang = Gang(launch, link, group, tracker, snapshots)
         except Error as error:
             link.halt_for(error)

@@ -70,7 +70,7 @@ class SnapshotTaken(Request[float]):
     serial: int
     position: Position
     state: RankState
-    parts: list[Part]
+    parts: list[Part]  # Of a large piece that several ranks have, only one of them sends a part.
     changed: bool  # Whether anything tracked has ever changed.
     rebound: list[str]  # Tracked arrays that the function has let go of.
     cost_s: float

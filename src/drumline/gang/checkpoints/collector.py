@@ -16,7 +16,6 @@ DEFAULT_INTERVAL_S = 0.5
 SNAPSHOT_SHARE = 0.006
 MAX_SAVING_SHARE = 0.25  # Leaves the holders' disks and links mostly to the rows.
 COLD_FACTOR = 3  # The first snapshot also pays for cold pages and connections.
-MAX_SOURCES = 4
 
 
 @dataclass(frozen=True)
@@ -57,10 +56,8 @@ class Snapshot:
         for part in (part for rank in self.ranks for part in rank.parts):
             if part.inline is not None:
                 inline[part.digest] = part.inline
-                continue
-            sources = parts.setdefault(part.digest, Part(part.digest, part.size)).objects
-            if len(sources) < MAX_SOURCES and part.objects[0] not in sources:
-                sources += part.objects
+            else:
+                parts[part.digest] = part
         record_digests = {name: [digest_of(piece) for piece in pieces] for name, pieces in records.items()}
         for name, pieces in records.items():
             for digest, piece in zip(record_digests[name], pieces, strict=True):

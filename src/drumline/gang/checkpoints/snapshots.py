@@ -1,4 +1,4 @@
-"""The member's side: when to ask for a snapshot, and copying one into the node's store."""
+"""The member's side: when to ask for a snapshot, and handing over its share of one."""
 
 import math
 import time
@@ -6,6 +6,8 @@ import time
 from drumline.core.store import Store
 from drumline.errors import Error
 from drumline.gang.checkpoints.format import MAX_INLINE_BYTES, Position
+from drumline.gang.checkpoints.sharing import Duty, duties_of
+from drumline.gang.collectives.group import Group
 from drumline.gang.driver_link import DriverLink
 from drumline.gang.messages import Launch, SnapshotTaken
 from drumline.gang.tracking import NO_VALUE, Tracker
@@ -17,9 +19,11 @@ POLL_INTERVAL_S = 0.02
 
 
 class Snapshots:
-    def __init__(self, launch: Launch, link: DriverLink, store: Store, tracker: Tracker) -> None:
-        self._link, self._store, self._tracker = link, store, tracker
-        self._group = launch.snapshot_group
+    def __init__(
+        self, launch: Launch, link: DriverLink, group: Group, store: Store, tracker: Tracker
+    ) -> None:
+        self._link, self._group, self._store, self._tracker = link, group, store, tracker
+        self._store_group = launch.snapshot_group
         self._paces = launch.sender.rank == 0
         self._serial = 0
         self._unanswered: int | None = None
@@ -75,18 +79,26 @@ class Snapshots:
         began, tracker = time.monotonic(), self._tracker
         self._serial += 1
         state, pieces = tracker.capture(value)
-        parts = [self._place(digest, piece) for digest, piece in pieces.items()]
-        cost_s = time.monotonic() - began
+        waited_s = self._group.waited_s
+        try:
+            parts = [self._place(duty, pieces[duty.digest]) for duty in self._share_out(pieces)]
+        except Error as error:
+            self._link.halt_for(error)
+        # Time spent waiting for a slower rank would have been spent in the next step anyway.
+        cost_s = time.monotonic() - began - (self._group.waited_s - waited_s)
         return SnapshotTaken(
             self._link.sender, self._serial, position, state, parts, tracker.changed, tracker.rebound, cost_s
         )
 
-    def _place(self, digest: str, piece: memoryview) -> Part:
-        if len(piece) <= MAX_INLINE_BYTES:
-            return Part(digest, len(piece), inline=bytes(piece))
-        name = f"{self._group}/{self._serial}-{digest}"
-        try:
-            self._store.put(name, [piece], Keep.VALUE)
-        except Error as error:
-            self._link.halt_for(error)
-        return Part(digest, len(piece), objects=[(self._store.address, name)])
+    def _share_out(self, pieces: dict[str, memoryview]) -> list[Duty]:
+        """Ranks mostly hold one model, so they agree on who hands over each large piece."""
+        large = [digest for digest, piece in pieces.items() if len(piece) > MAX_INLINE_BYTES]
+        small = [Duty(digest, 1) for digest, piece in pieces.items() if len(piece) <= MAX_INLINE_BYTES]
+        return small + duties_of(self._group.rank, self._group.all_gather(large))
+
+    def _place(self, duty: Duty, piece: memoryview) -> Part:
+        if duty.travels_inline(len(piece)):
+            return Part(duty.digest, len(piece), inline=bytes(piece))
+        name = f"{self._store_group}/{self._serial}-{duty.digest}"
+        self._store.put(name, [piece], Keep.VALUE)
+        return Part(duty.digest, len(piece), objects=[(self._store.address, name)])
