@@ -1,7 +1,6 @@
 """The worker process: forked by its node for one lease, it runs what the lease's holder sends."""
 
 import contextlib
-import gc
 import signal
 from typing import Any
 
@@ -27,19 +26,10 @@ _REQUESTS = {frames.code_of(request): request for request in (Setup, Construct, 
 
 
 def main(start: WorkerStart) -> None:
-    _serve_one_caller(start)
-    while start.lease.kind == "gang":  # Unless its node kills it, a member awaits the next generation.
-        with contextlib.suppress(KeyboardInterrupt):
-            gc.collect()  # Closes the last generation's sockets.
-            _serve_one_caller(start)
-
-
-def _serve_one_caller(start: WorkerStart) -> None:
     """Serve the first caller, on this thread, until it hangs up."""
     while not (callers := start.gate.admit(timeout_s=60)):
         pass
-    if start.lease.kind != "gang":
-        start.gate.close()
+    start.gate.close()
     channel = Channel(callers[0])
     signal.signal(signal.SIGINT, signal.default_int_handler)  # How a running task is cancelled.
     with contextlib.suppress(frames.ConnectionLostError, KeyboardInterrupt):

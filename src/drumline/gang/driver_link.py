@@ -1,8 +1,8 @@
 """A member's connection to the driver."""
 
 import contextlib
+import os
 import sys
-import threading
 from typing import NoReturn
 
 from drumline.errors import Error
@@ -43,5 +43,4 @@ class DriverLink:
                 self.channel.notify(last_word)
             while self.channel.sock.recv(4096):
                 pass
-        while True:
-            threading.Event().wait()
+        os._exit(1)

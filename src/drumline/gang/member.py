@@ -38,8 +38,6 @@ class Member:
             seed_generators(launch.recipe.seed, rank)
             value = function(gang)
             final = snapshots.take_final(gang._finish(), value)
-        except KeyboardInterrupt:
-            raise
         except BaseException as error:
             link.halt_for(task_error(error, f"rank {rank} at step {gang.step}"))
         link.halt(final)

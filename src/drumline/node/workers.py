@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import signal
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -29,8 +28,6 @@ from drumline.wire.nouns import Caller, Lease
 from drumline.wire.rpc import Connection, Routes, spawn
 
 LEASE_ARRIVAL_S = 3.0
-PARKED_S = 5.0
-REUSE_MEMBERS = bool(os.environ.get("DRUMLINE_REUSE_MEMBERS"))
 MAX_UNSENT_OUTPUT_BYTES = 2**20
 
 Stream = Literal["stdout", "stderr"]
@@ -69,7 +66,6 @@ class Workers:
         self._check_caller, self._report_ended = check_caller, report_ended
         self._table = LeaseTable()
         self._running: dict[str, _Worker] = {}
-        self._parked: list[_Worker] = []
         self._assigned = asyncio.Event()
         self._expiry_timer: asyncio.TimerHandle | None = None
 
@@ -100,24 +96,8 @@ class Workers:
         """The controller hears of the end only once the process is gone, and its slots are really free."""
         if (worker := self._running.get(lease_id)) is None:
             self._report_ended(lease_id)
-        elif worker.process and REUSE_MEMBERS and worker.lease.kind == "gang":
-            self._park(worker, worker.process)
         elif worker.process:
             worker.process.kill()
-
-    def _park(self, worker: _Worker, process: Process) -> None:
-        """Interrupt a member, and keep its process a while for its run's next generation."""
-        lease = worker.lease
-
-        def kill_if_unused() -> None:
-            if worker.lease is lease:
-                process.kill()
-
-        process.signal(signal.SIGINT)
-        self._parked.append(self._running.pop(lease.id))
-        worker.listener.notify(WorkerEnded(lease.id, "lease ended", "its lease ended"))
-        self._report_ended(lease.id)
-        asyncio.get_running_loop().call_later(PARKED_S, kill_if_unused)
 
     def _expire_unused(self) -> None:
         now = time.monotonic()
@@ -146,11 +126,6 @@ class Workers:
                     await self._assigned.wait()
         if (lease := self._lease_of(request.caller, request.lease)) is None:
             raise FencedError(f"lease {request.lease} has ended, or never reached its node")
-        survivors = [worker for worker in self._parked if worker.lease.pool == lease.pool]
-        if lease.id not in self._running and survivors:
-            self._table.use(lease.id)
-            self._parked.remove(survivors[0])
-            self._running[lease.id], survivors[0].lease = survivors[0], lease
         if lease.id not in self._running:
             self._table.use(lease.id)
             self._running[lease.id] = _Worker(lease, connection, request.libraries)
@@ -179,8 +154,6 @@ class Workers:
         except OSError as error:
             message = f"node {worker.lease.node} could not start a worker: {error}"
             worker.started.set_exception(WorkerCrashedError(message))
-        if worker in self._parked:
-            return self._parked.remove(worker)
         del self._running[worker.lease.id]
         self.end(worker.lease.id)
 
