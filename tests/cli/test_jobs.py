@@ -2,8 +2,9 @@ import io
 import zipfile
 
 import pytest
+import typer
 
-from drumline.cli import archive
+from drumline.cli import archive, jobs
 from drumline.errors import InputError
 from tests.support.processes import is_running
 from tests.support.waiting import wait_for
@@ -119,3 +120,21 @@ def test_a_program_past_the_limit_is_refused(tmp_path):
         file.truncate(archive.MAX_BYTES + 1)
     with pytest.raises(InputError, match="pass the limit of 64 MB"):
         archive.pack(tmp_path / "main.py", [tmp_path / "huge"])
+
+
+def test_a_program_is_stored_again_if_a_holder_dies_before_the_controller_hears(cluster, monkeypatch, capfd):
+    store_bundle, killed = jobs.store_bundle, []
+
+    async def store_and_lose_a_holder(*arguments):
+        holders = await store_bundle(*arguments)
+        if not killed:
+            killed.append(holders[0])
+            cluster.kill(holders[0])
+            cluster.wait_for_node(holders[0], "dead")
+        return holders
+
+    monkeypatch.setattr(jobs, "store_bundle", store_and_lose_a_holder)
+    with pytest.raises(typer.Exit) as ending:
+        jobs.submit(cluster.write("print('it ran')"), dir=cluster.dir)
+    assert ending.value.exit_code == 0
+    assert "it ran" in capfd.readouterr().out

@@ -22,7 +22,7 @@ from drumline.node.bundle_client import digest_of, store_bundle
 from drumline.wire.control_messages import CancelJob, ListNodes, Submit
 from drumline.wire.leader import PATIENCE_S
 from drumline.wire.node_messages import Part
-from drumline.wire.nouns import Bundle, Program
+from drumline.wire.nouns import Bundle, NodeInfo, Program
 from drumline.wire.status_messages import GetEvents, GetStatus, JobStatus
 
 Job = Annotated[str, Argument(metavar="JOB", help="A job's id, such as j1.")]
@@ -51,11 +51,8 @@ def submit(
 
 async def _submit(dir: Path | None, program: Program, packed: bytes, detach: bool) -> int:
     async with connected(dir) as client:
-        if not (nodes := await client.ask(ListNodes())):
-            raise ClusterUnavailableError("no node is alive to run the program")
-        parts = [Part(program.bundle.root, len(packed), packed)]
-        holders = await store_bundle(client.nodes, nodes, None, program.bundle, parts)
-        submitting = asyncio.create_task(client.ask(Submit(program, holders), PATIENCE_S))
+        nodes = await client.ask(ListNodes())
+        submitting = asyncio.create_task(_hand_in(client, nodes, program, packed))
         try:
             id = await asyncio.shield(submitting)
             if detach:
@@ -68,6 +65,21 @@ async def _submit(dir: Path | None, program: Program, packed: bytes, detach: boo
             await client.ask(CancelJob(id))
             note(f"drumline: cancelled job {id}")
             raise
+
+
+async def _hand_in(client: Client, nodes: list[NodeInfo], program: Program, packed: bytes) -> str:
+    """Store the program on two nodes and name them to the controller. If one dies between, try others."""
+    parts = [Part(program.bundle.root, len(packed), packed)]
+    while nodes:
+        holders = await store_bundle(client.nodes, nodes, None, program.bundle, parts)
+        try:
+            return await client.ask(Submit(program, holders), PATIENCE_S)
+        except ClusterUnavailableError:
+            chosen = [node for node in nodes if node.id in holders]
+            nodes = await client.ask(ListNodes())
+            if all(node in nodes for node in chosen):
+                raise
+    raise ClusterUnavailableError("no node is alive to run the program")
 
 
 async def _follow(client: Client, id: str) -> int:
