@@ -96,6 +96,7 @@ class Node:
             host=linux.machine_name(),
             slots=config.slots,
             store_capacity=config.store_capacity,
+            cores=len(os.sched_getaffinity(0)),
         )
 
     async def run(self) -> None:

@@ -13,6 +13,7 @@ class NodeInfo(Struct, frozen=True):
     host: str  # Names the physical machine: logical nodes of one host share it.
     slots: int
     store_capacity: int
+    cores: int = 1  # Of its host, as far as it may use them.
 
 
 class Caller(Struct, frozen=True):

@@ -12,6 +12,7 @@ from drumline.core.leased_actor import LeasedActor
 from drumline.core.session import Session
 from drumline.core.shuffle_reads import BucketReader
 from drumline.data.engine import scheduler as decisions
+from drumline.data.engine.capacity import useful_slots
 from drumline.data.engine.executor import Executor
 from drumline.data.engine.places import Places
 from drumline.data.engine.stage import Stage
@@ -143,7 +144,7 @@ class Runtime:
     # Executors.
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
-        self.scheduler.slots = max(sum(node.slots for node in self.session.nodes.values()), 1)
+        self.scheduler.slots = useful_slots(self.session.nodes.values())
         for node in died:
             self._places.forget_source(node.store_address)
         self.stores.on_nodes(joined, died)

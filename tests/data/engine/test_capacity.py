@@ -1,0 +1,15 @@
+from drumline.data.engine.capacity import useful_slots
+from drumline.wire.nouns import NodeInfo
+
+
+def nodes(count, slots, cores, host=None):
+    return [NodeInfo(f"n{i}", 1, "", "", host or f"h{i}", slots, 2**25, cores) for i in range(count)]
+
+
+def test_machines_of_their_own_keep_every_slot_however_few_their_cores():
+    assert useful_slots(nodes(300, slots=100, cores=2)) == 30_000
+
+
+def test_a_crowded_host_is_held_to_what_its_cores_can_run():
+    assert useful_slots(nodes(8, slots=4, cores=2, host="one")) == 32
+    assert useful_slots(nodes(1000, slots=1, cores=32, host="one") + nodes(2, slots=4, cores=4)) == 72
