@@ -27,6 +27,7 @@ from tests.faults.record import (
 )
 
 PARTIAL_HOLD_S = 10.0
+LEADERLESS_S = 2.0  # The status is asked for ten times a second.
 SLOT_BYTES = 150 * 2**20
 MAX_LOSS = 0.08
 SHOWN_PER_PROMISE = 5
@@ -158,20 +159,39 @@ def saved_for_good(evidence):
 
 def all_or_nothing(evidence):
     """4. No gang holds a part of its slots for long: neither as processes, nor as a reservation."""
-    record, members, since = evidence.record, defaultdict(set), {}
+    yield from _members_without_the_rest(evidence)
+    yield from _lasting_reservations(evidence.record)
+
+
+def _members_without_the_rest(evidence):
+    record, members, partial_s = evidence.record, defaultdict(set), Counter()
     for began in record[Began]:
         members[began.generation].add(began.pid)
-    for sample in record[Sampled]:
+    totals = {trained.steps for trained in record[Trained]}
+    done_at = {entry.generation: entry.at for entry in record[Stepped] if entry.step + 1 in totals}
+    answers = [shown.at for shown in record[Shown]]
+    leaderless = [(start, end) for start, end in pairwise(answers) if end - start > LEADERLESS_S]
+    for before, sample in pairwise(record[Sampled]):
         # Nobody can take back what a machine holds while it is out of reach.
         away = {*_out_of_reach(record, sample.at), *sample.stopped_nodes}
         running = {pid for pids in sample.running.values() for pid in pids}
         in_reach = running.difference(*(pids for node, pids in sample.running.items() if node in away))
+        is_led = not any(start < sample.at < end for start, end in leaderless)
         for generation, pids in members.items():
+            # Only a leader can tell silence from slowness, or settle a final commit. A death needs none.
+            has_died = pids.difference(running, sample.stopped) and sample.at < done_at.get(
+                generation, math.inf
+            )
             if not (held := len(pids & in_reach)) or len(pids & running) == evidence.workers:
-                since.pop(generation, None)
-            elif sample.at - since.setdefault(generation, sample.at) > PARTIAL_HOLD_S:
+                partial_s[generation] = 0
+            elif is_led or has_died:
+                partial_s[generation] += sample.at - before.at
+            if partial_s[generation] > PARTIAL_HOLD_S:
                 yield f"{held} members of generation {generation} ran for {PARTIAL_HOLD_S} s without the rest"
-                del since[generation]
+                partial_s[generation] = 0
+
+
+def _lasting_reservations(record):
     first = None
     for shown in record[Shown]:
         if shown.state == "running" or not shown.slots_held:
