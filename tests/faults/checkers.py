@@ -169,6 +169,9 @@ def _members_without_the_rest(evidence):
         members[began.generation].add(began.pid)
     totals = {trained.steps for trained in record[Trained]}
     done_at = {entry.generation: entry.at for entry in record[Stepped] if entry.step + 1 in totals}
+    # A process may have been forked ahead of time, and holds no slot until its generation is admitted.
+    admitted = record[Began] + [shown for shown in record[Shown] if shown.state == "running"]
+    admitted_at = {entry.generation: entry.at for entry in sorted(admitted, key=lambda entry: -entry.at)}
     answers = [shown.at for shown in record[Shown]]
     leaderless = [(start, end) for start, end in pairwise(answers) if end - start > LEADERLESS_S]
     for before, sample in pairwise(record[Sampled]):
@@ -184,7 +187,7 @@ def _members_without_the_rest(evidence):
             )
             if not (held := len(pids & in_reach)) or len(pids & running) == evidence.workers:
                 partial_s[generation] = 0
-            elif is_led or has_died:
+            elif (is_led or has_died) and sample.at > admitted_at[generation]:
                 partial_s[generation] += sample.at - before.at
             if partial_s[generation] > PARTIAL_HOLD_S:
                 yield f"{held} members of generation {generation} ran for {PARTIAL_HOLD_S} s without the rest"
