@@ -1,0 +1,87 @@
+"""Clusters' disks as this version leaves them, and putting them back.
+
+`python -m tests.formats.kept` writes the archives anew. Do that only when a format's version is raised.
+"""
+
+import asyncio
+import contextlib
+import shutil
+import tarfile
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from drumline.control.records import Peer
+from drumline.control.records.etcd.client import EtcdClient
+from drumline.control.records.etcd.tls import write_credentials
+from tests.support.cluster import Cluster
+
+HERE = Path(__file__).parent
+PROGRAM = HERE / "program.py"
+CONTROLLERS = {"sqlite": 1, "etcd": 3}
+NODES = ["n0", "n1", "n2"]
+SIZE = {"nodes": len(NODES), "slots": 2, "memory": "128MB"}
+PREFIX, HEAD = "drumline/", "drumline/head"
+
+
+class EtcdDump(msgspec.Struct):
+    """etcd's own files hold its members' ports, so its keys are kept instead."""
+
+    revision: int
+    keys: dict[str, bytes]
+
+
+def _etcd_of(cluster):
+    credentials = write_credentials(cluster.work / "tls", cluster.token, ["127.0.0.1"])
+    return contextlib.closing(EtcdClient(Peer("c0", cluster.address.split(",")[0]), credentials))
+
+
+async def _dump_etcd(etcd):
+    keys = await etcd.scan(PREFIX)
+    return EtcdDump((await etcd.get(HEAD)).revision, keys)
+
+
+async def _load_etcd(etcd, dump):
+    """Nodes have noted the kept revisions, so write until this etcd has passed them."""
+    kept = {PREFIX + key: value for key, value in dump.keys.items()}
+    while True:
+        head = await etcd.get(HEAD)
+        others = dict.fromkeys(PREFIX + key for key in await etcd.scan(PREFIX))
+        after = await etcd.change_if(HEAD, head.revision, others | kept)
+        if after.value == kept[HEAD] and after.revision > dump.revision:
+            return
+
+
+def keep(store):
+    with tempfile.TemporaryDirectory() as root, contextlib.closing(Cluster(root)) as cluster:
+        cluster.up(**SIZE, controllers=CONTROLLERS[store])
+        assert "stopped after step 20" in cluster.run(PROGRAM, "fail", check=False).stderr
+        cluster.wait_for_status(lambda status: len(status["gangs"][0]["saved_on"]) == 3)
+        if store == "etcd":
+            with _etcd_of(cluster) as etcd:
+                (cluster.dir / "etcd.json").write_bytes(msgspec.json.encode(asyncio.run(_dump_etcd(etcd))))
+        cluster.down()
+        patterns = "nodes/*/node.json", "nodes/*/vault/*", "controllers/c0/records.sqlite*", "etcd.json"
+        with tarfile.open(HERE / f"{store}.tar.gz", "w:gz") as archive:
+            for path in sorted(path for pattern in patterns for path in cluster.dir.glob(pattern)):
+                archive.add(path, path.relative_to(cluster.dir))
+
+
+def put_back(store, cluster):
+    """Replace all that a running cluster knows, and start it again."""
+    cluster.wipe(*NODES)
+    if store == "sqlite":
+        cluster.wipe("c0")
+    shutil.unpack_archive(HERE / f"{store}.tar.gz", cluster.dir, filter="data")
+    if store == "etcd":
+        dump = msgspec.json.decode((cluster.dir / "etcd.json").read_bytes(), type=EtcdDump)
+        with _etcd_of(cluster) as etcd:
+            asyncio.run(_load_etcd(etcd, dump))
+    cluster.down()
+    cluster.up()
+
+
+if __name__ == "__main__":
+    for store in CONTROLLERS:
+        keep(store)

@@ -1,0 +1,18 @@
+"""Disks that an earlier build wrote still open, and their run resumes."""
+
+import json
+
+import pytest
+
+from tests.formats.kept import CONTROLLERS, PROGRAM, SIZE, put_back
+
+
+@pytest.mark.parametrize("store", CONTROLLERS)
+def test_a_kept_cluster_resumes_with_the_bits_of_a_straight_run(make_cluster, store):
+    cluster = make_cluster(**SIZE, controllers=CONTROLLERS[store])
+    put_back(store, cluster)
+    [listed] = cluster.json("checkpoints", "list")
+    assert (listed["name"], listed["saved_step"]) == ("kept", 20)
+    resumed, straight = (json.loads(cluster.run(PROGRAM, mode).stdout) for mode in ("resume", "straight"))
+    assert [rank[0] for rank in resumed] == [20, 20]
+    assert [rank[1:] for rank in resumed] == [rank[1:] for rank in straight]
