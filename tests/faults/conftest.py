@@ -1,7 +1,10 @@
 import contextlib
+import shutil
+from pathlib import Path
 
 import pytest
 
+import drumline
 from tests.faults.hosts import Hosts, namespaces_work
 from tests.faults.trial import SMALL, generate_logs, prepare
 
@@ -35,3 +38,20 @@ def make_hosts(tmp_path_factory):
             return stack.enter_context(contextlib.closing(hosts)).up()
 
         yield make
+
+
+@pytest.fixture
+def planted(make_cluster, tmp_path):
+    """`planted((file, old, new), ...)` starts a cluster on the source with those replacements."""
+
+    def plant(*edits, **size):
+        source = shutil.copytree(Path(drumline.__file__).parent, tmp_path / "drumline")
+        for file, old, new in edits:
+            text = (source / file).read_text()
+            assert text.count(old) == 1, f"{file} has changed: plant the same defect in its new code"
+            (source / file).write_text(text.replace(old, new))
+        cluster = make_cluster(up=False)
+        cluster.env["PYTHONPATH"] = str(tmp_path)
+        return cluster.up(**SMALL | size)
+
+    return plant

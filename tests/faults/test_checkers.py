@@ -1,146 +1,117 @@
-"""Each checker catches a defect that is planted in a copy of the real system."""
+"""The checkers' finer rules, on written records. The `test_planted` files try them on the real system."""
 
-import os
-import shutil
-import signal
-import time
-from pathlib import Path
+from collections import defaultdict
 
 import pytest
 
-import drumline
-from tests.faults.checkers import PARTIAL_HOLD_S
-from tests.faults.record import Began, Loaded, Sampled, Shown
-from tests.faults.trial import SMALL, Trial
+from tests.faults import checkers
+from tests.faults.record import (
+    Began,
+    Computed,
+    Failed,
+    Healed,
+    Injected,
+    Sampled,
+    Shown,
+    State,
+    Stepped,
+    Trained,
+)
 
-HOLD = 250
-
-
-@pytest.fixture
-def planted(make_cluster, tmp_path):
-    """`planted((file, old, new), ...)` starts a cluster on the source with those replacements."""
-
-    def plant(*edits, **size):
-        source = shutil.copytree(Path(drumline.__file__).parent, tmp_path / "drumline")
-        for file, old, new in edits:
-            text = (source / file).read_text()
-            assert text.count(old) == 1, f"{file} has changed: plant the same defect in its new code"
-            (source / file).write_text(text.replace(old, new))
-        cluster = make_cluster(up=False)
-        cluster.env["PYTHONPATH"] = str(tmp_path)
-        return cluster.up(**SMALL | size)
-
-    return plant
+MB = 2**20
+FIRST = (1, 0)
+FRESH = State(0, "", ())
+GANG = [Began(FIRST, rank, 10 + rank, 1 + rank, FRESH, at=0) for rank in range(2)]
+SECONDS = range(1, 14)
 
 
-def seen(trial, kind, condition):
-    trial.wait_for(lambda: any(map(condition, trial.record.refresh()[kind])), f"an entry {kind.__name__}")
+def found(checker, *entries):
+    record = defaultdict(list)
+    for entry in sorted(entries, key=lambda entry: entry.at):
+        record[type(entry)].append(entry)
+    return list(checker(checkers.Evidence(record, 2, 1, 1, 16 * MB, None, None)))
 
 
-def with_a_restart(cluster, job, saved_step=200, meanwhile=lambda trial: None):
-    """Kill rank 0 at step 250, with a checkpoint every 100 steps, and return the violations."""
-    with Trial(cluster, job, holds=[HOLD], every=100) as trial:
-        trial.start().reach(HOLD)
-        seen(trial, Shown, lambda shown: shown.saved_step == saved_step)
-        os.kill(next(began.pid for began in trial.record[Began] if began.rank == 0), signal.SIGKILL)
-        seen(trial, Began, lambda began: began.generation[1] > 0)
-        meanwhile(trial)
-        trial.release(HOLD)
-        return trial.finish().violations()
+def shown(at, state="running", step=None, on_disk=None, held=2):
+    return Shown(at - 0.1, FIRST, state, step, held, [], "c0", on_disk or {}, at=at)
 
 
-def without_faults(cluster, job):
-    with Trial(cluster, job) as trial:
-        return trial.start().finish().violations()
+def samples(running, stopped=()):
+    return [Sampled(running, list(stopped), {}, {}, {}, at=at) for at in SECONDS]
 
 
-def test_with_no_defect_no_checker_objects(planted, short_job):
-    assert with_a_restart(planted(), short_job) == {}
+def stepped(rank, tokens=(1, 2), steps=(0, 0), sums="a"):
+    return Stepped(FIRST, rank, 0, 0, b"", list(tokens), list(steps), sums, "", at=0.5)
 
 
-def test_1_an_all_reduce_that_counts_a_member_twice(planted, short_job):
-    line = "            if link.peer > self.rank:\n"
-    twice = "            if self.calls == 99 and link.peer == 3:\n                theirs *= 2\n"
-    found = without_faults(planted(("gang/collectives/group.py", line, twice + line)), short_job)
-    assert "the tokens" in found["exact_members"][0]
+@pytest.mark.parametrize(
+    ("entry", "complaint"),
+    [
+        (stepped(1, tokens=(1, 0)), "the tokens"),
+        (stepped(1, steps=(1, 0)), "contributions from the steps"),
+        (stepped(1, sums="b"), "other sums"),
+        (Began(FIRST, 1, 12, 7, FRESH, at=1), "two processes were rank 1"),
+    ],
+)
+def test_an_all_reduce_has_each_member_once_and_one_result(entry, complaint):
+    assert found(checkers.exact_members, *GANG, stepped(0), stepped(1)) == []
+    [only] = found(checkers.exact_members, *GANG, stepped(0), entry)
+    assert complaint in only
 
 
-def test_1_a_late_commit_from_an_aborted_generation(planted, short_job):
-    line = "        timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)\n"
-    late = (
-        "        if (bundle.generation, bundle.step) == (0, 200):\n"
-        "            self._owner.late = bundle, self._holders\n"
-        "            return bundle\n"
-        "        if bundle.step == 200:\n"
-        "            bundle, self._holders = self._owner.late\n"
+def test_a_saved_step_never_falls():
+    disks = {"n0": 80, "n1": 80}
+    [only] = found(
+        checkers.saved_for_good, shown(1, step=80, on_disk=disks), shown(2, step=40, on_disk=disks)
     )
-    unfenced = "control/runs.py", "if not gang.is_live(bundle.generation):", "if False:"
-
-    def until_loaded(trial):
-        seen(trial, Loaded, lambda loaded: loaded.state and loaded.state.step == 200)
-
-    cluster = planted(("gang/checkpoints/saver.py", line, late + line), unfenced)
-    found = with_a_restart(cluster, short_job, saved_step=100, meanwhile=until_loaded)
-    assert list(found) == ["exact_members"]
-    assert "up to step 200, which was aborted" in found["exact_members"][0]
+    assert "step 80 was called saved, and later step 40" in only
 
 
-@pytest.mark.parametrize(("shift", "complaint"), [("+ 1", "lacks 2048 rows"), ("- 1", "repeats 2048")])
-def test_2_a_restart_that_is_off_by_one_batch(planted, short_job, shift, complaint):
-    old = "= start.epoch, start.batch\n"
-    cluster = planted(("gang/handle.py", old, f"= start.epoch, start.batch and start.batch {shift}\n"))
-    [found] = with_a_restart(cluster, short_job)["each_row_once"]
-    assert found.startswith("epoch 0") and complaint in found
+@pytest.mark.parametrize(("wiped_at", "is_excused"), [(0.1, False), (0.7, True)])
+def test_a_wiped_disk_counts_only_for_a_step_that_it_could_have_held(wiped_at, is_excused):
+    wipe = Injected("wipe", "node", ["n1"], ["n1"], at=wiped_at)
+    complaints = found(checkers.saved_for_good, stepped(0), wipe, shown(1, step=1, on_disk={"n0": 1}))
+    assert (not complaints) == is_excused
 
 
-def test_3_a_checkpoint_on_one_disk(planted, short_job):
-    cluster = planted(
-        ("node/bundle_client.py", "COPIES = 2", "COPIES = 1"),
-        ("control/membership.py", "COPIES_REQUIRED = 2", "COPIES_REQUIRED = 1"),
-        ("control/copies.py", "COPIES_WANTED = 3", "COPIES_WANTED = 1"),
-    )
-    found = without_faults(cluster, short_job)
-    assert list(found) == ["saved_for_good"]
-    assert "was called saved while the disks held" in found["saved_for_good"][0]
+def test_a_reservation_may_not_last():
+    waiting = [shown(at, "reserving", held=1) for at in SECONDS]
+    assert found(checkers.all_or_nothing, *waiting[:10]) == []
+    assert "held 1 slots" in found(checkers.all_or_nothing, *waiting)[0]
 
 
-def test_3_a_restart_that_quietly_begins_afresh(planted, short_job):
-    cluster = planted(("gang/run.py", "self._open_start(number, saved)", "self._open_start(number, None)"))
-    assert "began at step 0, after 200 was saved" in with_a_restart(cluster, short_job)["saved_for_good"][0]
+@pytest.mark.parametrize(
+    ("stopped", "is_led", "is_excused"),
+    [([], True, False), ([], False, False), ([11], True, False), ([11], False, True)],
+)
+def test_only_silence_without_a_leader_excuses_a_partial_gang(stopped, is_led, is_excused):
+    answers = map(shown, SECONDS if is_led else (0.5, 14))
+    complaints = found(checkers.all_or_nothing, *GANG, *answers, *samples({"n0": [10]}, stopped))
+    assert (not complaints) == is_excused
 
 
-def test_3_a_rank_that_gets_another_ranks_state(planted, short_job):
-    cluster = planted(("gang/generation.py", "start.resumption(rank)", "start.resumption(0)"))
-    assert "a state that it never had" in with_a_restart(cluster, short_job)["saved_for_good"][0]
+def test_a_machine_that_is_cut_off_is_excused_until_its_last_cut_heals():
+    cut, healed = Injected("cut off", "node", ["n0"], [], at=0), Healed(["n0"], at=0.5)
+    alone = *GANG, *samples({"n0": [10]})
+    assert found(checkers.all_or_nothing, *GANG, *samples({"n0": [10], "n1": [11]}), cut) == []
+    assert found(checkers.all_or_nothing, *alone, cut, cut, healed) == []
+    assert found(checkers.all_or_nothing, *alone, cut, healed)
 
 
-def test_4_survivors_that_are_never_ended(planted, short_job):
-    spared = "elif worker.process and worker.lease.kind != 'gang':"
-
-    def outlast_the_bound(trial):
-        began = time.monotonic()
-        seen(trial, Sampled, lambda sample: sample.at > began)
-        first = trial.record[Sampled][-1].at
-        seen(trial, Sampled, lambda sample: sample.at > first + PARTIAL_HOLD_S)
-
-    cluster = planted(("node/workers.py", "elif worker.process:", spared))
-    found = with_a_restart(cluster, short_job, meanwhile=outlast_the_bound)
-    assert list(found) == ["all_or_nothing"]
-    assert "3 members of generation" in found["all_or_nothing"][0]
+@pytest.mark.parametrize(
+    ("entry", "complaint"),
+    [
+        (Sampled({}, [], {"n0": 16 * MB}, {"n0": 151 * MB}, {}), "bytes in all"),
+        (Computed("shuffle", 41, 42), "gave 41, not 42"),
+    ],
+)
+def test_memory_is_bounded_and_batch_answers_are_right(entry, complaint):
+    [only] = found(checkers.bounded_and_whole, entry)
+    assert complaint in only
 
 
-def test_5_a_store_that_grows_instead_of_spilling(planted, short_job):
-    edit = "node/store/space.py", "Budget(capacity)", "Budget(capacity := capacity * 16)"
-    found = without_faults(planted(edit, memory="16MB"), short_job)
-    assert list(found) == ["bounded_and_whole"]
-    assert "the store of" in found["bounded_and_whole"][0]
-
-
-def test_6_rows_that_go_to_other_ranks_after_a_restart(planted, short_job):
-    # Every epoch is still exact, so only the bits can tell.
-    edit = (
-        "gang/handle.py",
-        "Loader(ticket, self.rank",
-        "Loader(ticket, (self.rank + self.generation) % self.size",
-    )
-    assert list(with_a_restart(planted(edit), short_job)) == ["same_bits"]
+def test_a_loud_failure_is_no_pass():
+    ended_well = Trained([], 0.03, 1, 1)
+    assert found(checkers.ends_well, ended_well) == []
+    assert found(checkers.ends_well, Failed("driver", "DataLostError"))[0] == "train never returned"
+    assert found(checkers.ends_well, ended_well, Failed("load", "Error")) == ["the load got Error"]

@@ -1,0 +1,55 @@
+"""Each checker catches a defect that is planted in a copy of the real system: promises 1, 2 and 6."""
+
+import pytest
+
+from tests.faults.planted import seen, with_a_restart, without_faults
+from tests.faults.record import Loaded
+
+
+def test_with_no_defect_no_checker_objects(planted, short_job):
+    assert with_a_restart(planted(), short_job) == {}
+
+
+def test_1_an_all_reduce_that_counts_a_member_twice(planted, short_job):
+    line = "            if link.peer > self.rank:\n"
+    twice = "            if self.calls == 99 and link.peer == 3:\n                theirs *= 2\n"
+    found = without_faults(planted(("gang/collectives/group.py", line, twice + line)), short_job)
+    assert "the tokens" in found["exact_members"][0]
+
+
+def test_1_a_late_commit_from_an_aborted_generation(planted, short_job):
+    line = "        timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)\n"
+    late = (
+        "        if (bundle.generation, bundle.step) == (0, 200):\n"
+        "            self._owner.late = bundle, self._holders\n"
+        "            return bundle\n"
+        "        if bundle.step == 200:\n"
+        "            bundle, self._holders = self._owner.late\n"
+    )
+    unfenced = "control/runs.py", "if not gang.is_live(bundle.generation):", "if False:"
+
+    def until_loaded(trial):
+        seen(trial, Loaded, lambda loaded: loaded.state and loaded.state.step == 200)
+
+    cluster = planted(("gang/checkpoints/saver.py", line, late + line), unfenced)
+    found = with_a_restart(cluster, short_job, saved_step=100, meanwhile=until_loaded)
+    assert list(found) == ["exact_members"]
+    assert "up to step 200, which was aborted" in found["exact_members"][0]
+
+
+@pytest.mark.parametrize(("shift", "complaint"), [("+ 1", "lacks 2048 rows"), ("- 1", "repeats 2048")])
+def test_2_a_restart_that_is_off_by_one_batch(planted, short_job, shift, complaint):
+    old = "= start.epoch, start.batch\n"
+    cluster = planted(("gang/handle.py", old, f"= start.epoch, start.batch and start.batch {shift}\n"))
+    [found] = with_a_restart(cluster, short_job)["each_row_once"]
+    assert found.startswith("epoch 0") and complaint in found
+
+
+def test_6_rows_that_go_to_other_ranks_after_a_restart(planted, short_job):
+    # Every epoch is still exact, so only the bits can tell.
+    edit = (
+        "gang/handle.py",
+        "Loader(ticket, self.rank",
+        "Loader(ticket, (self.rank + self.generation) % self.size",
+    )
+    assert list(with_a_restart(planted(edit), short_job)) == ["same_bits"]
