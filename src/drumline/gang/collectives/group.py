@@ -51,9 +51,10 @@ class Group:
         self.flags = self.agreed_flags = 0
         self.waited_s = 0.0
         # A member that polls on a crowded host keeps the one it waits for off the core.
-        crowded = sum(peer.host == peers[rank].host for peer in peers) > len(os.sched_getaffinity(0))
+        self.crowded = sum(peer.host == peers[rank].host for peer in peers) > len(os.sched_getaffinity(0))
         addresses, needed = [peer.address for peer in peers], partners(rank, self.size).all
-        self._links = connect(listener, rank, addresses, needed, generation, watch, 0 if crowded else SPIN_S)
+        spin_s = 0 if self.crowded else SPIN_S
+        self._links = connect(listener, rank, addresses, needed, generation, watch, spin_s)
         self._scratch = np.empty(SEGMENT_BYTES, np.uint8)
         self._meeting = schedule(rank, self.size, 0, 0)
         self._describe = lru_cache(256)(self._describe_reduction)
