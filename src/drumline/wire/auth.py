@@ -103,11 +103,16 @@ class Gate:
 
     def __init__(self, key: bytes, host: str, port: int = 0, advertise: str | None = None) -> None:
         self._key = key
-        self._listener = listen(host, port)
-        self.address = f"{advertise or host}:{self._listener.getsockname()[1]}"
+        self._listeners: dict[int, socket.socket] = {}
         self._pending: dict[int, _Pending] = {}
         self._poller = select.epoll()
-        self._poller.register(self._listener, select.EPOLLIN)
+        self.add_listener(listener := listen(host, port))
+        self.address = f"{advertise or host}:{listener.getsockname()[1]}"
+
+    def add_listener(self, listener: socket.socket) -> None:
+        listener.setblocking(False)
+        self._listeners[listener.fileno()] = listener
+        self._poller.register(listener, select.EPOLLIN)
 
     def fileno(self) -> int:
         return self._poller.fileno()
@@ -116,21 +121,22 @@ class Gate:
         """Advance the handshakes, and return the blocking sockets that have finished theirs."""
         ready = [fd for fd, _ in self._poller.poll(timeout_s)]
         admitted = [sock for fd in ready if fd in self._pending and (sock := self._advance(fd))]
-        if self._listener.fileno() in ready:
+        for fd in self._listeners.keys() & ready:
             self._drop_overdue()
-            self._greet_callers()
+            self._greet_callers(self._listeners[fd])
         return admitted
 
     def close(self) -> None:
         for fd in list(self._pending):
             self._forget(fd).close()
-        self._listener.close()
+        for listener in self._listeners.values():
+            listener.close()
         self._poller.close()
 
-    def _greet_callers(self) -> None:
+    def _greet_callers(self, listener: socket.socket) -> None:
         while True:
             try:
-                sock, _ = self._listener.accept()
+                sock, _ = listener.accept()
             except OSError:
                 return
             greeting = MAGIC + os.urandom(NONCE_BYTES)

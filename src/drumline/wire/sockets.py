@@ -1,6 +1,7 @@
 """TCP sockets with Drumline's options, and whole-buffer reads and writes on them."""
 
 import asyncio
+import contextlib
 import socket
 from collections.abc import Callable
 from typing import Any
@@ -16,6 +17,13 @@ def split_address(address: str) -> tuple[str, int]:
 
 
 def tune(sock: socket.socket) -> socket.socket:
+    if sock.family == socket.AF_UNIX:
+        return sock
+    # A host's default may be BBR, which spreads out the short bursts that Drumline's traffic is made of.
+    for algorithm in (b"cubic", b"reno"):  # Linux lets anyone choose the second.
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
+            break
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     # A machine that lost power never closes its connections. A paused process still answers probes.
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -32,7 +40,7 @@ def new_socket() -> socket.socket:
 def listen(host: str, port: int) -> socket.socket:
     listener = socket.create_server((host, port), backlog=socket.SOMAXCONN)
     listener.setblocking(False)
-    return listener
+    return tune(listener)
 
 
 def receive_into(sock: socket.socket, target: memoryview) -> None:

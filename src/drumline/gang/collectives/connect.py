@@ -1,5 +1,6 @@
 """Connects a member to its partners, afresh in each generation."""
 
+import hmac
 import select
 import socket
 import struct
@@ -26,12 +27,21 @@ class Listener:
     def __init__(self, key: bytes, host: str, advertise: str | None) -> None:
         self.key, self.gate = key, Gate(key, host, advertise=advertise)
         self.address = self.gate.address
+        inside = socket.socket(socket.AF_UNIX)
+        inside.bind(_name_inside_node(key, self.address))
+        inside.listen(socket.SOMAXCONN)
+        self.gate.add_listener(inside)
+
+
+def _name_inside_node(key: bytes, address: str) -> bytes:
+    """Members of one node skip TCP. The name is abstract, so it leaves no file, and cannot be guessed."""
+    return b"\0drumline-" + hmac.digest(key, address.encode(), "sha256").hex().encode()
 
 
 def connect(
     listener: Listener,
     rank: int,
-    addresses: Sequence[str],
+    peers: Sequence[Peer],
     partners: Sequence[int],
     generation: int,
     watch: socket.socket | None,
@@ -41,8 +51,9 @@ def connect(
     links: dict[int, Link] = {}
     try:
         for peer in sorted(peer for peer in partners if peer < rank):
-            links[peer] = link = Link(new_socket(), rank, peer, watch, spin_s)
-            _dial(link, addresses[peer], listener.key, generation)
+            sock = socket.socket(socket.AF_UNIX) if peers[peer].node == peers[rank].node else new_socket()
+            links[peer] = link = Link(sock, rank, peer, watch, spin_s)
+            _dial(link, peers[peer].address, listener.key, generation)
         poller = select.poll()
         poller.register(listener.gate, select.POLLIN)
         if watch:
@@ -68,7 +79,7 @@ def connect(
 def _dial(link: Link, address: str, key: bytes, generation: int) -> None:
     try:
         link.sock.settimeout(CONNECT_TIMEOUT_S)
-        link.sock.connect(split_address(address))
+        link.sock.connect(_name_inside_node(key, address) if link.inside_node else split_address(address))
         link.wait(select.POLLIN)  # The peer may still be importing the user's modules.
         introduce(link.sock, address, key)
         link.sock.sendall(HELLO.pack(generation, link.rank))

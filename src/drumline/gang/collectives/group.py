@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from drumline.gang.collectives.connect import Listener, Peer, connect
 from drumline.gang.collectives.link import AbortedError, Link, PeerLostError
-from drumline.gang.collectives.schedule import partners, schedule
+from drumline.gang.collectives.schedule import levels_inside_nodes, partners, schedule
 from drumline.gang.collectives.stamp import DTYPES, POSITION, Call
 
 __all__ = ["AbortedError", "Group", "Listener", "Peer", "PeerLostError"]
@@ -22,8 +22,9 @@ __all__ = ["AbortedError", "Group", "Listener", "Peer", "PeerLostError"]
 SPIN_S = 0.002
 # Below this, a further round costs more than the bytes that it saves.
 HALVE_ABOVE_BYTES = 64 * 2**10
+HALVE_INSIDE_NODES_ABOVE_BYTES = 32 * 2**10  # There a round is cheaper, and spares the network.
 # A longer vector goes a segment at a time, which stays in the cache and bounds the scratch space.
-SEGMENT_BYTES = 2 * 2**20
+SEGMENT_BYTES = 2**20
 COMBINERS = {"sum": np.add, "mean": np.add, "min": np.minimum, "max": np.maximum}
 NOTHING = memoryview(bytearray())
 
@@ -52,10 +53,11 @@ class Group:
         self.waited_s = 0.0
         # A member that polls on a crowded host keeps the one it waits for off the core.
         self.crowded = sum(peer.host == peers[rank].host for peer in peers) > len(os.sched_getaffinity(0))
-        addresses, needed = [peer.address for peer in peers], partners(rank, self.size).all
+        needed = partners(rank, self.size).all
         spin_s = 0 if self.crowded else SPIN_S
-        self._links = connect(listener, rank, addresses, needed, generation, watch, spin_s)
+        self._links = connect(listener, rank, peers, needed, generation, watch, spin_s)
         self._scratch = np.empty(SEGMENT_BYTES, np.uint8)
+        self._levels_inside_nodes = levels_inside_nodes([peer.node for peer in peers])
         self._meeting = schedule(rank, self.size, 0, 0)
         self._describe = lru_cache(256)(self._describe_reduction)
         self._steps = lru_cache(256)(self._plan_steps)
@@ -116,7 +118,11 @@ class Group:
         return Call(f"all_reduce(op={op!r})", dtype.name, shape).pack(int(np.prod(shape)))
 
     def _plan_steps(self, dtype: np.dtype[Any], count: int) -> list[_Step]:
-        halvings = (max(count * dtype.itemsize - 1, 0) // HALVE_ABOVE_BYTES).bit_length()
+        size = max(count * dtype.itemsize - 1, 0)
+        halvings = max(
+            (size // HALVE_ABOVE_BYTES).bit_length(),
+            min((size // HALVE_INSIDE_NODES_ABOVE_BYTES).bit_length(), self._levels_inside_nodes),
+        )
         scratch, steps = self._scratch.view(dtype), []
         for peer, send, receive, combine in schedule(self.rank, self.size, count, halvings):
             room = scratch[: receive.stop - receive.start] if receive and combine else None

@@ -12,6 +12,7 @@ from drumline.gang.collectives.stamp import HEADER_BYTES, STAMP_BYTES, mismatch
 
 SILENT_LINK_S = 2.5
 HEALTH_CHECK_MS = 250
+INSIDE_BUFFER_BYTES = 2**20
 # From `struct tcp_info`: retransmissions, unanswered probes, and milliseconds since the last ACK.
 TCP_HEALTH = struct.Struct("2xBB52xI")
 
@@ -47,10 +48,14 @@ class Link:
         self, sock: socket.socket, rank: int, peer: int, watch: socket.socket | None, spin_s: float
     ) -> None:
         self.sock, self.rank, self.peer, self._spin_s = sock, rank, peer, spin_s
-        # The peer's kernel answers probes, so a member that is only slow never looks silent.
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 30)
+        self.inside_node = sock.family == socket.AF_UNIX
+        if self.inside_node:
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, INSIDE_BUFFER_BYTES)
+        else:
+            # The peer's kernel answers probes, so a member that is only slow never looks silent.
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 30)
         sock.setblocking(False)
         self._header = bytearray(HEADER_BYTES)
         self._watch_fd = watch.fileno() if watch else -1
@@ -103,7 +108,8 @@ class Link:
             while not (ready := poll(0)) and perf_counter() < deadline:
                 os.sched_yield()
             while not (ready or (ready := poll(HEALTH_CHECK_MS))):
-                self._check_health()
+                if not self.inside_node:
+                    self._check_health()
         if len(ready) > 1 or ready[0][0] == self._watch_fd:
             raise AbortedError("the generation was aborted")
         return ready[0][1]

@@ -5,6 +5,7 @@ two is folded into neighbours, and the rest is a balanced tree over rank order. 
 may follow size and placement without changing a bit of the result.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 
@@ -34,6 +35,16 @@ def partners(rank: int, size: int) -> Partners:
     position = rank // 2 if paired else rank - surplus
     others = (position ^ (1 << level) for level in range(depth))
     return Partners(None, rank + 1 if paired else None, [other + min(other, surplus) for other in others])
+
+
+def levels_inside_nodes(nodes: Sequence[str]) -> int:
+    """On how many of the first levels every pair of partners shares a node."""
+    size, depth = len(nodes), len(nodes).bit_length() - 1
+    for rank in range(size):
+        for level, peer in enumerate(partners(rank, size).levels):
+            if nodes[peer] != nodes[rank]:
+                depth = min(depth, level)
+    return depth
 
 
 def schedule(rank: int, size: int, count: int, halvings: int) -> list[Exchange]:
