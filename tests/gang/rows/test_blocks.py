@@ -8,7 +8,8 @@ import polars as pl
 import pytest
 
 from drumline.errors import PlanError
-from drumline.gang.rows.blocks import arrange, encode, layout_of, widen
+from drumline.gang.rows.arrays import arrange
+from drumline.gang.rows.blocks import encode, layout_of, widen
 
 DAY = dt.datetime(2020, 1, 2, 3, 4, 5)
 COLUMNS = [

@@ -7,7 +7,7 @@ their place and lengths. So any run of rows is one byte range of records, and at
 
 import math
 import pickle
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from itertools import chain
 from typing import Any, Literal
@@ -22,7 +22,6 @@ from drumline.errors import PlanError
 Arrays = dict[str, NDArray[Any]]
 
 _NULL_LENGTH = -1
-_ALIGNMENT = 64
 
 
 class Column(msgspec.Struct, array_like=True, frozen=True):
@@ -104,7 +103,7 @@ def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
     note = msgspec.msgpack.encode(columns)
     records = np.zeros(frame.height, layout_of(note).record)
     for name, values in fields.items():
-        _whole_rows(records[name])[:] = _whole_rows(values)
+        whole_rows(records[name])[:] = whole_rows(values)
     if not heaps:
         return [records.view(np.uint8).data], note
     for at, heap in enumerate(heaps):
@@ -137,7 +136,7 @@ def _pickled(values: NDArray[np.object_]) -> Iterator[bytes]:
     return (pickle.dumps(row, protocol=4) for row in rows)
 
 
-def _whole_rows(array: NDArray[Any]) -> NDArray[Any]:
+def whole_rows(array: NDArray[Any]) -> NDArray[Any]:
     """View each row's value as one item, which NumPy copies several times faster than its parts."""
     if array.ndim == 1 or array.dtype == object or not array.size:
         return array
@@ -163,37 +162,3 @@ def widen(known: Columns | None, more: Columns) -> Columns:
 
 def _names(columns: Columns) -> str:
     return ", ".join(f"{column.name}{list(column.shape) or ''}" for column in columns)
-
-
-def allocate(rows: int, dtype: np.dtype[Any], shape: tuple[int, ...]) -> NDArray[Any]:
-    """Make an array at a fixed alignment: some BLAS libraries round differently at different ones."""
-    if dtype.hasobject:
-        return np.empty((rows, *shape), dtype)
-    memory = np.empty(rows * math.prod(shape) * dtype.itemsize + _ALIGNMENT, np.uint8)
-    return np.ndarray((rows, *shape), dtype, memory.data, -memory.ctypes.data % _ALIGNMENT)
-
-
-def no_rows(columns: Columns) -> Arrays:
-    return {column.name: np.empty((0, *column.shape), column.dtype) for column in columns}
-
-
-def join(parts: Sequence[Arrays]) -> Arrays:
-    """Concatenate rows. The last part has the widest types."""
-    joined = {}
-    for name, last in parts[-1].items():
-        arrays = [part[name] for part in parts]
-        joined[name] = np.concatenate(arrays, out=allocate(sum(map(len, arrays)), last.dtype, last.shape[1:]))
-    return joined
-
-
-def arrange(parts: Sequence[Arrays], columns: Columns, order: NDArray[np.intp]) -> Arrays:
-    """Copy decoded rows into new arrays of the given types, in the given order."""
-    arranged = {}
-    for column in columns:
-        dtype = np.dtype(column.dtype)
-        values = parts[0][column.name]
-        if len(parts) > 1 or values.dtype != dtype:
-            values = np.concatenate([part[column.name] for part in parts], dtype=dtype)
-        arranged[column.name] = out = allocate(len(order), dtype, column.shape)
-        _whole_rows(values).take(order, axis=0, out=_whole_rows(out), mode="clip")
-    return arranged

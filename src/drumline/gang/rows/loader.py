@@ -4,13 +4,15 @@ import socket
 from collections.abc import Iterator
 
 from drumline.core.context import current_worker
-from drumline.gang.rows.blocks import Arrays, join, no_rows
+from drumline.gang.rows.arrays import join, no_rows
+from drumline.gang.rows.blocks import Arrays
 from drumline.gang.rows.messages import RowTicket
 from drumline.gang.rows.plan import Rules
 from drumline.gang.rows.stream import EpochEnd, Member, Stream
 
 HANDS_AHEAD = 4
 BATCHES_AHEAD = 2
+FEWEST_ROWS_COPIED = 256  # At a time: each copy has a fixed cost for every column.
 READ_AHEAD_SHARE = 1 / 4  # The most of a store that its members' reading ahead may fill.
 
 
@@ -27,6 +29,7 @@ class Batches:
         self._start_step = start_step
         self._most_ahead_bytes = most_ahead_bytes
         stream.waited_s = 0.0
+        stream.piece_rows = size * -(-FEWEST_ROWS_COPIED // size)
         self._read_ahead_of(0)
 
     @property
@@ -39,9 +42,13 @@ class Batches:
         begun_rows = 0
         while not isinstance(taken := self._stream.take(), EpochEnd):
             length, arrays = taken
+            self.rows = size
+            if length == size and not begun:
+                step += 1
+                yield arrays
+                continue
             columns, at = list(arrays.items()), 0
             self._read_ahead_of(sum(values.nbytes for values in arrays.values()) * size // length)
-            self.rows = size
             if begun:
                 at = min(length, size - begun_rows)
                 begun.append({name: values[:at] for name, values in columns})

@@ -4,6 +4,7 @@ import select
 import socket
 import time
 from collections import deque
+from collections.abc import Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -12,7 +13,8 @@ from numpy.typing import NDArray
 
 from drumline.core.store import Gathering, Store
 from drumline.gang.collectives.link import AbortedError
-from drumline.gang.rows.blocks import Arrays, Columns, arrange, layout_of
+from drumline.gang.rows.arrays import Picker, arrange
+from drumline.gang.rows.blocks import Arrays, Columns, Layout, layout_of
 from drumline.gang.rows.messages import (
     AskForRows,
     LocatedHand,
@@ -75,6 +77,14 @@ class _Read:
     def done(self) -> bool:
         return not self._needs_heap and self.gathering is not None and self.gathering.done()
 
+    def plain_records(self) -> tuple[Layout, NDArray[np.void]] | None:
+        """If the records hold all values, in the types that are wanted."""
+        assert self.gathering is not None
+        layout = self._layouts[0]
+        if len(self._layouts) > 1 or layout.heap_columns or layout.columns != self.columns:
+            return None
+        return layout, np.frombuffer(self.gathering.result(), layout.record)
+
     def decode(self) -> list[Arrays]:
         assert self.gathering is not None
         data = self.gathering.result()
@@ -111,6 +121,7 @@ class Stream:
     def __init__(self, member: Member, epoch: int, row: int, epochs: int | None) -> None:
         self.epoch, self.row, self.epochs = epoch, row, epochs
         self.ahead_bytes = 0
+        self.piece_rows = 1
         self.waited_s = 0.0
         self._member = member
         self._channel: Channel | None = None
@@ -118,15 +129,19 @@ class Stream:
         self._coming: deque[_Read | EpochEnd] = deque()
         self._to_ask: tuple[int, int] | None = None  # An epoch and a row, or None after the last epoch.
         self._asked: int | None = None  # The id of the call for `_to_ask`.
+        self._pieces: Iterator[Rows] = iter(())  # The rest of the current hand.
+        self._picker = lru_cache(maxsize=4)(Picker)
         # An epoch's hands have few lengths, and drawing an order costs more than applying it.
         self._hand_order = lru_cache(maxsize=4)(member.ticket.rules.hand_order)
 
     def take(self) -> Rows | EpochEnd:
         """Waits for as long as it takes: the driver ends the gang if rows cannot be had."""
         pause_s = FIRST_RETRY_S
-        while True:
+        while not (rows := next(self._pieces, None)):
             try:
-                return self._take(self._channel or self._connect())
+                if end := self._take_hand(self._channel or self._connect()):
+                    return end
+                continue
             except UnreadableError as error:
                 self._unreadable = error.source
             except ConnectionLostError:
@@ -134,8 +149,11 @@ class Stream:
             self.close()
             self._wait([], pause_s)
             pause_s = min(2 * pause_s, LONGEST_RETRY_S)
+        self.row += rows.length
+        return rows
 
     def close(self) -> None:
+        self._pieces = iter(())
         while self._coming:
             read = self._coming.pop()
             if isinstance(read, _Read) and read.gathering is not None:
@@ -154,7 +172,7 @@ class Stream:
         self._report(channel, self.epoch, self.row)
         return channel
 
-    def _take(self, channel: Channel) -> Rows | EpochEnd:
+    def _take_hand(self, channel: Channel) -> EpochEnd | None:
         while True:
             if not self._coming:
                 self._read_ahead(channel)
@@ -168,25 +186,42 @@ class Stream:
                 self._coming.popleft()
                 return first
             elif first.done:
-                return self._finish(channel, first)
+                self._begin_hand(channel, first)
+                return None
             else:
                 self._read_ahead(channel)
                 self._wait([first.gathering, channel])
 
-    def _finish(self, channel: Channel, read: _Read) -> Rows:
-        hand, skipped = read.hand, self.row - read.hand.first_row
-        arrays = arrange(
-            read.decode(), read.columns, self._hand_order(self.epoch, self._member.rank, hand.rows)
-        )
-        if skipped:  # Sliced afterwards, so that a resumed run's batches are aligned like a clean one's.
-            arrays = {name: values[skipped:] for name, values in arrays.items()}
-        read.gathering = None  # Unpins it.
+    def _begin_hand(self, channel: Channel, read: _Read) -> None:
+        hand = read.hand
+        order = self._hand_order(self.epoch, self._member.rank, hand.rows)
+        if plain := read.plain_records():
+            self._pieces = self._pick(*plain, order, hand.first_row)
+        else:
+            self._pieces = iter(
+                [self._unread(arrange(read.decode(), read.columns, order), hand.first_row, hand.rows)]
+            )
+        read.gathering = None  # The hand is unpinned once its last piece is copied.
         if read.ends_share:
             self._report(channel, self.epoch, hand.first_row + hand.rows)
         self._coming.popleft()
         self._read_ahead(channel)
-        self.row = hand.first_row + hand.rows
-        return Rows(hand.rows - skipped, arrays)
+
+    def _pick(
+        self, layout: Layout, records: NDArray[np.void], order: NDArray[np.intp], first_row: int
+    ) -> Iterator[Rows]:
+        """A piece at a time, so that each is still in the cache when it is used, and no step is long."""
+        while (read := self.row - first_row) < len(order):
+            start = read - self.row % self.piece_rows
+            piece = order[max(0, start) : start + self.piece_rows]
+            arrays = self._picker(layout, len(piece)).pick(records, piece)
+            yield self._unread(arrays, first_row + max(0, start), len(piece))
+
+    def _unread(self, arrays: Arrays, first_row: int, rows: int) -> Rows:
+        """Sliced only after copying, so that a resumed run's batches are aligned like a clean one's."""
+        if skipped := self.row - first_row:
+            arrays = {name: values[skipped:] for name, values in arrays.items()}
+        return Rows(rows - skipped, arrays)
 
     def _read_ahead(self, channel: Channel) -> None:
         if is_readable(channel.sock):

@@ -1,0 +1,74 @@
+"""Copies stored rows, in a hand's order, into the arrays that a member may keep."""
+
+import ctypes
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from drumline.gang.rows.blocks import Arrays, Columns, Layout, whole_rows
+
+_ALIGNMENT = 64  # Some BLAS libraries round differently at different ones.
+
+
+def _aligned_memory(size: int) -> tuple[NDArray[np.uint8], int]:
+    memory = np.empty(size + _ALIGNMENT, np.uint8)
+    # Several times faster than `memory.ctypes`, and this runs for every batch.
+    return memory, -ctypes.addressof(ctypes.c_char.from_buffer(memory.data)) % _ALIGNMENT
+
+
+def allocate(rows: int, dtype: np.dtype[Any], shape: tuple[int, ...]) -> NDArray[Any]:
+    if dtype.hasobject:
+        return np.empty((rows, *shape), dtype)
+    return np.ndarray((rows, *shape), dtype, *_aligned_memory(rows * math.prod(shape) * dtype.itemsize))
+
+
+def no_rows(columns: Columns) -> Arrays:
+    return {column.name: np.empty((0, *column.shape), column.dtype) for column in columns}
+
+
+def join(parts: Sequence[Arrays]) -> Arrays:
+    """Concatenate rows. The last part has the widest types."""
+    joined = {}
+    for name, last in parts[-1].items():
+        arrays = [part[name] for part in parts]
+        joined[name] = np.concatenate(arrays, out=allocate(sum(map(len, arrays)), last.dtype, last.shape[1:]))
+    return joined
+
+
+def arrange(parts: Sequence[Arrays], columns: Columns, order: NDArray[np.intp]) -> Arrays:
+    """Copy decoded rows into new arrays of the given types, in the given order."""
+    arranged = {}
+    for column in columns:
+        dtype = np.dtype(column.dtype)
+        values = parts[0][column.name]
+        if len(parts) > 1 or values.dtype != dtype:
+            values = np.concatenate([part[column.name] for part in parts], dtype=dtype)
+        arranged[column.name] = out = allocate(len(order), dtype, column.shape)
+        whole_rows(values).take(order, axis=0, out=whole_rows(out), mode="clip")
+    return arranged
+
+
+class Picker:
+    """`arrange` for a fixed number of records that have no heap, cheap enough to run in every step."""
+
+    def __init__(self, layout: Layout, rows: int) -> None:
+        picked = np.empty(rows, layout.record)
+        self._picked, self._size = picked.view(f"V{picked.itemsize}"), 0
+        self._columns = []
+        for name, values in layout.decode(picked, memoryview(b""))[0].items():
+            self._columns.append((name, self._size, values.shape, values.dtype, whole_rows(values)))
+            self._size += -(-values.nbytes // _ALIGNMENT) * _ALIGNMENT
+
+    def pick(self, records: NDArray[np.void], order: NDArray[np.intp]) -> Arrays:
+        records.view(self._picked.dtype).take(order, out=self._picked, mode="clip")
+        memory, start = _aligned_memory(self._size)
+        arrays = {}
+        for name, offset, shape, dtype, values in self._columns:
+            arrays[name] = out = np.ndarray(shape, dtype, memory, start + offset)
+            if values.ndim < out.ndim:
+                out = np.ndarray(len(values), values.dtype, memory, start + offset)
+            out[:] = values
+        return arrays
