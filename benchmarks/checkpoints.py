@@ -1,7 +1,8 @@
 """What checkpoints at the default interval cost: training time with them and without, in alternate runs.
 
-`over_none` is the ratio of the medians. Drift between runs can exceed the cost, so `within_run` estimates
-the same share from single runs: steps in the second half of an interval, when saving is over, against all.
+`over_none` is the ratio of the medians. Drift between runs can exceed the cost, so two more figures estimate
+the same ratio. `projected` takes the cost of one checkpoint from runs that save many, where it stands out.
+`within_run` compares all steps with those in the second half of an interval, when saving is over.
 """
 
 import argparse
@@ -43,22 +44,29 @@ def main() -> None:
     parser.add_argument("--slots", type=int, default=4)
     parser.add_argument("--memory", default="2GB")
     parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--often", default="0.04", help="seconds between checkpoints in the runs with many")
     args, job = parser.parse_known_args()
-    saving, plain = [], []
+    options = {"default": [], "none": [f"--every={NEVER_S}"], "often": [f"--every={args.often}"]}
+    runs = {interval: [] for interval in options}
     with local_cluster(args.nodes, args.slots, args.memory):
         for repeat in range(args.repeats):
-            turns = [("default", saving, job), ("none", plain, [*job, f"--every={NEVER_S}"])]
-            for label, runs, arguments in reversed(turns) if repeat % 2 else turns:
-                runs.append(run_job(*arguments))
-                print_figures({"interval": label} | runs[-1])
-    if len({run["weights"] for run in saving + plain}) > 1:
+            for interval in reversed(options) if repeat % 2 else options:
+                runs[interval].append(run_job(*job, *options[interval]))
+                print_figures({"interval": interval} | runs[interval][-1])
+    if len({run["weights"] for each in runs.values() for run in each}) > 1:
         sys.exit("the runs ended with different weights")
 
-    def median(runs: list[dict], key: str) -> float:
-        return float(np.median([run.get(key, np.nan) for run in runs]))
+    def median(interval: str, key: str) -> float:
+        return float(np.median([run.get(key, np.nan) for run in runs[interval]]))
 
-    over_none = median(saving, "training_s") / median(plain, "training_s")
-    print_figures({"over_none": over_none, "within_run": median(saving, "within_run")})
+    none_s = median("none", "training_s")
+    each_s = (median("often", "training_s") - none_s) / median("often", "checkpoints")
+    figures = {
+        "over_none": median("default", "training_s") / none_s,
+        "projected": 1 + each_s * median("default", "checkpoints") / none_s,
+        "within_run": median("default", "within_run"),
+    }
+    print_figures(figures | {"each_checkpoint_ms": each_s * 1e3})
 
 
 if __name__ == "__main__":
