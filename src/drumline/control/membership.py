@@ -13,7 +13,7 @@ from drumline.control.schema import NodeRecord
 from drumline.wire.control_messages import Heartbeat, Register
 from drumline.wire.nouns import NodeInfo
 
-SILENCE_S = 1.0
+SILENCE_S = 2.0
 # Logical nodes compete for their host's cores, so that a crowded one is slow to be heard.
 SILENCE_PER_NEIGHBOUR_S = 0.01
 MAX_SILENCE_S = 30.0
@@ -125,7 +125,7 @@ class Membership:
     def silent(self, elapsed_s: float) -> list[str]:
         """The nodes to declare dead. Late heartbeats from live nodes make the limit longer for a while."""
         self._longest_gap_s *= 0.5 ** (elapsed_s / LATENESS_HALF_LIFE_S)
-        limit_s = SILENCE_S
+        limit_s = min(max(SILENCE_S, 2 * self._longest_gap_s), MAX_SILENCE_S)
         overdue = list(self.expected) if self._outbox.now > self._report_by else []
         for id, member in self._by_last_heard.items():
             excess_s = self._outbox.now - member.heard_at - limit_s
