@@ -119,7 +119,7 @@ class Store:
         self._cancelled: list[Gathering] = []
         self._buckets = BucketReader(key)
 
-    def put(self, name: str, buffers: Sequence[Buffer], keep: Keep, note: bytes = b"") -> ObjectInfo:
+    def put(self, name: str, buffers: Sequence[Buffer], keep: Keep) -> ObjectInfo:
         """Store the buffers back to back. If the name is taken, that object stays and is returned."""
         views, pins = [view for view in map(_as_bytes, buffers) if view], self._pins
         size, deadline = sum(map(len, views)), time.monotonic() + FULL_DISK_PATIENCE_S
@@ -129,7 +129,7 @@ class Store:
                     continue
                 try:
                     if self._write(place, views):
-                        return self._call(m.Seal(pins.client, place.handle, name, note))
+                        return self._call(m.Seal(pins.client, place.handle, name))
                 except BaseException:
                     pins.release(place.handle)
                     raise
@@ -142,9 +142,7 @@ class Store:
                 )
             time.sleep(FULL_DISK_RETRY_S)
 
-    def put_buckets(
-        self, name: str, buckets: Sequence[Sequence[Buffer]], keep: Keep, note: bytes = b""
-    ) -> ObjectInfo:
+    def put_buckets(self, name: str, buckets: Sequence[Sequence[Buffer]], keep: Keep) -> ObjectInfo:
         """Store an indexed object, whose buckets `read_buckets` can read by range."""
         views = [[_as_bytes(buffer) for buffer in bucket] for bucket in buckets]
         sizes = [sum(map(len, bucket)) for bucket in views]
@@ -154,11 +152,16 @@ class Store:
             buffers += bucket
             if size % 8:
                 buffers.append(PADDING[: -size % 8])
-        return self.put(name, buffers, keep, note)
+        return self.put(name, buffers, keep)
 
-    def get(self, name: str, sources: Sequence[str] = ()) -> memoryview:
+    def annotate(self, name: str, note: bytes) -> None:
+        """Leave a note on an object, for whoever lists it. Does not wait."""
+        with self._using(channel := self._channel()):
+            channel.notify(m.Annotate(name, note))
+
+    def get(self, name: str, sources: Sequence[str] = (), keep: Keep = Keep.CACHED) -> memoryview:
         """Read in place, pinned until the view is collected. The node fetches a remote object once."""
-        return self._view(self._call(m.Pin(self._pins.client, name, list(sources))))
+        return self._view(self._call(m.Pin(self._pins.client, name, list(sources), keep)))
 
     def read_buckets(
         self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int

@@ -47,7 +47,7 @@ class Range(Struct, array_like=True, frozen=True):
 
 
 class ListObjects(Request[list[ObjectInfo]]):
-    """The objects that were made on this node, in every group whose `job/group` starts with `prefix`."""
+    """This node's own objects, in every group whose `job/group` starts with `prefix`."""
 
     prefix: str
 
@@ -106,13 +106,22 @@ class Seal(Request[ObjectInfo]):
     client: int
     handle: int
     name: str
+
+
+class Annotate(Request[None]):
+    """Replace an object's note, if the object is here."""
+
+    name: str
     note: bytes
 
 
 class Pin(Request[Place]):
+    """An object that has to be fetched is kept as `keep` says. Unless cached, it is then this node's own."""
+
     client: int
     name: str
     sources: list[str]
+    keep: Keep
 
 
 class Gather(Request[Place]):

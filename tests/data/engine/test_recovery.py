@@ -1,6 +1,8 @@
 """Machines and processes are lost under real queries."""
 
+import os
 import textwrap
+from pathlib import Path
 
 import pytest
 
@@ -80,6 +82,49 @@ def test_a_fault_in_mid_query_and_another_cluster_size_change_no_bit(make_cluste
     wait_for(lambda: scans(cluster) > 50, "more scans")
     cluster.pause("n2")
     assert program.wait().stdout == clean
+
+
+def test_a_lone_node_remakes_spill_files_that_are_gone_or_cut_short(make_cluster):
+    cluster = make_cluster(nodes=1, slots=2, memory="16MB")
+    program = start(
+        cluster,
+        """
+        rows = dl.range(6_000_000, 12).materialize()
+        wait_for_fault()
+        assert rows.collect()["id"].to_list() == list(range(6_000_000))
+        """,
+    )
+    program.wait_for_output("ready")
+    gone, short, *_ = Path(cluster.status()["nodes"][0]["dir"]).glob("**/spill/*")
+    gone.unlink()
+    os.truncate(short, 1000)
+    go(cluster)
+    program.wait()
+
+
+def test_a_broadcast_side_outlives_its_maker(make_cluster):
+    cluster = make_cluster(nodes=3, slots=1)
+    program = start(
+        cluster,
+        """
+        def slowly(frame):
+            time.sleep(0.1)
+            return frame
+
+        side = dl.range(1000, 1).map_batches(scanned)
+        rows = dl.range(1000, 30).map_batches(slowly).join(side, on="id").materialize()
+        [side_stage] = [stage for stage in rows.plan.keeper.query.stages.values() if stage.is_broadcast]
+        (HERE / "maker").write_text(side_stage.holders[0])
+        time.sleep(6)  # Longer than a node caches what it fetched.
+        wait_for_fault()
+        assert rows.collect().height == 1000
+        assert not any(s.redone_tasks for s in session.progress.stages if s.name.endswith("broadcast"))
+        """,
+    )
+    program.wait_for_output("ready")
+    cluster.wipe((cluster.work / "maker").read_text())
+    go(cluster)
+    program.wait()
 
 
 def test_a_random_function_is_caught_in_a_map_output(cluster):

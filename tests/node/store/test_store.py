@@ -21,7 +21,7 @@ from drumline.wire.auth import Gate
 from drumline.wire.channel import Channel
 from drumline.wire.nouns import Caller, NodeInfo
 from drumline.wire.rpc import Routes, serve
-from drumline.wire.store_messages import Keep, Range, SumBuckets, UnreadableError
+from drumline.wire.store_messages import Keep, ListObjects, Range, SumBuckets, UnreadableError
 
 KEY, CALLER, MB = b"key", Caller("j1", 0), 2**20
 
@@ -108,11 +108,25 @@ def test_a_view_outlives_deletion_and_its_closed_store(start_node):
     eventually(lambda: node.service.stored_bytes == 0)
 
 
+def listed(node):
+    return {info.name: info.note for info in Channel.open(node.info.address, KEY).call(ListObjects("j1/"))}
+
+
 def test_the_first_object_keeps_its_name(start_node):
-    store = start_node("a").store
-    store.put("j1/g/x", [b"first"], Keep.ROWS, b"1")
-    assert store.put("j1/g/x", [b"second"], Keep.ROWS, b"2").note == b"1"
-    assert store.get("j1/g/x") == b"first"
+    node = start_node("a")
+    node.store.put("j1/g/x", [b"first"], Keep.ROWS)
+    node.store.annotate("j1/g/x", b"1")
+    assert node.store.put("j1/g/x", [b"second"], Keep.ROWS).note == b"1"
+    assert node.store.get("j1/g/x") == b"first"
+    assert listed(node) == {"j1/g/x": b"1"}
+
+
+def test_a_fetched_object_is_the_nodes_own_only_on_request(start_node):
+    a, b = start_node("a"), start_node("b")
+    for name, keep in (("j1/g/cached", Keep.CACHED), ("j1/g/kept", Keep.RECOVERY)):
+        a.store.put(name, [b"x"], Keep.VALUE)
+        assert b.store.get(name, [a.store.address], keep) == b"x"
+    assert list(listed(b)) == ["j1/g/kept"]
 
 
 def test_an_unreadable_source_is_named(start_node):

@@ -1,6 +1,7 @@
 """The actor that runs tasks. Nodes import this module before they fork workers."""
 
 from importlib import import_module
+from itertools import islice
 from typing import Any
 
 import msgspec
@@ -11,7 +12,7 @@ from drumline.core.failures import task_error
 from drumline.core.serialization import loads
 from drumline.data.engine import codec
 from drumline.data.engine.operators.context import Context, Frames, Program
-from drumline.data.engine.work import MissingInputError, Output, Part, Receipt, Task, receipt_key
+from drumline.data.engine.work import MissingInputError, Output, Part, Receipt, Task
 from drumline.errors import Error
 from drumline.wire.store_messages import Keep, UnreadableError
 
@@ -56,9 +57,8 @@ class Executor:
         except (Exception, pl.exceptions.PanicException) as error:
             raise task_error(error, f"the stage {loaded.name}") from None
         output = Output(tuple(context.parts), context.tally.bad_records)
-        if output.size:
-            note = msgspec.msgpack.encode(Receipt(task.index, output))
-            self._store.put(f"{task.group}/{receipt_key(task.index)}", [], Keep.ROWS, note)
+        for key, _ in islice(output.objects(task.index), 1):
+            self._store.annotate(f"{task.group}/{key}", msgspec.msgpack.encode(Receipt(task.index, output)))
         return output
 
 

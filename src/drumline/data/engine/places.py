@@ -42,7 +42,6 @@ class Places:
         if table is None or table.version != stage.version or (table.place.done() and not _is_stored(table)):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
             place = Place(name, (reader.node.store_address,))
-            stage.visited.add(reader.node.id)
             storing = spawn(_store(reader, place, self._encode(stage)))
             table = self._tables[stage] = _Published(stage.version, reader.node.store_address, storing)
         return table.place

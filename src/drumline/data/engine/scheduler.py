@@ -186,8 +186,7 @@ class Scheduler:
         for stage in self._stages:
             if node in stage.copies:
                 stage.copies.remove(node)
-        for stage, task in self.held_by(node):
-            self._move(stage, task, stage.copies[0] if stage.copies else None)
+        self.outputs_lost(node, self.held_by(node))
         for executor in [name for name, state in self._executors.items() if state.node == node]:
             self._stop(executor)
         self._agenda = None
@@ -195,8 +194,8 @@ class Scheduler:
     def outputs_lost(self, node: str, tasks: Iterable[TaskId]) -> None:
         for stage, task in tasks:
             if stage.holders[task] == node and stage in self._stages:
-                stage.copies.clear()
-                self._move(stage, task, None)
+                stage.copies = [other for other in stage.copies if other != node]
+                self._move(stage, task, stage.copies[0] if stage.copies else None)
                 self._agenda = None
 
     def found(self, node: str, stage: Stage, task: int, output: Output) -> None:
@@ -293,7 +292,8 @@ class Scheduler:
         state = self._executors[executor]
         state.task, state.since = task, now
         self._attempts.setdefault(task, []).append(executor)
-        task[0].visited.add(state.node)
+        for stage in (task[0], *task[0].needs[task[1]].whole):
+            stage.visited.add(state.node)
         self._effects.append(Run(executor, *task))
 
     def _end_attempt(self, executor: str, now: float) -> None:

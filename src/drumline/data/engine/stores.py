@@ -13,7 +13,7 @@ from drumline.core.session import Session
 from drumline.data.engine.scheduler import Scheduler
 from drumline.data.engine.stage import Stage
 from drumline.data.engine.suspicion import Suspicion
-from drumline.data.engine.work import Output, Receipt, receipt_key
+from drumline.data.engine.work import Output, Receipt
 from drumline.errors import Error
 from drumline.wire.frames import ConnectionLostError, R, Request
 from drumline.wire.nouns import NodeInfo
@@ -147,8 +147,8 @@ class Stores:
 
 
 def _is_all_there(group: str, task: int, output: Output, names: Collection[str]) -> bool:
-    return all(f"{group}/{key}" in names for key, _ in output.objects(task))
+    return all(name in names for name in object_names(group, task, output))
 
 
 def object_names(group: str, task: int, output: Output) -> list[str]:
-    return [f"{group}/{key}" for key in [receipt_key(task), *(key for key, _ in output.objects(task))]]
+    return [f"{group}/{key}" for key, _ in output.objects(task)]

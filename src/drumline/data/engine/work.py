@@ -42,12 +42,9 @@ def part_key(task: int, position: int, part: Part) -> str:
     return f"{task}.{position}.{part.digest}"
 
 
-def receipt_key(task: int) -> str:
-    """The object that is stored last, with a `Receipt` as its note, for whoever finds the output later."""
-    return f"{task}.done"
-
-
 class Receipt(Struct, frozen=True, array_like=True):
+    """The note on a finished task's first object, for whoever finds the output later."""
+
     task: int
     output: Output
 

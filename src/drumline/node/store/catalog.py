@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Collection, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -60,9 +61,23 @@ class Catalog:
             for extent in extents:
                 self.space.unpin(extent)
 
-    def list(self, prefix: str) -> list[ObjectInfo]:
-        groups = (objects for group, objects in self._groups.items() if group.startswith(prefix))
-        return [stored.info for objects in groups for stored in objects.values()]
+    async def list(self, prefix: str) -> list[ObjectInfo]:
+        """Forgets objects whose spill files are gone or cut short, so that they can be made again."""
+
+        def matching() -> Iterator[Stored]:
+            groups = (objects for group, objects in self._groups.items() if group.startswith(prefix))
+            return (stored for objects in groups for stored in objects.values())
+
+        spilled = {extent: info.name for info, extent in matching() if extent.offset is None}
+        for extent in await self.space.off_loop(spilled, partial(self.space.damaged, spilled)):
+            if self.find(spilled[extent]) is extent:
+                self.delete(spilled[extent])
+        return [stored.info for stored in matching()]
+
+    def annotate(self, name: str, note: bytes) -> None:
+        group, _, key = name.rpartition("/")
+        if stored := self._groups.get(group, {}).get(key):
+            self._groups[group][key] = Stored(ObjectInfo(name, stored.info.size, note), stored.extent)
 
     def demote(self, group: str) -> None:
         for stored in self._groups.get(group, {}).values():

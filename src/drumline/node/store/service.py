@@ -68,6 +68,7 @@ class StoreService:
         routes.add(m.SumBuckets, self._sum_buckets)
         routes.add(m.DeleteObjects, self._delete)
         routes.add(m.ListObjects, lambda _, request: self._catalog.list(request.prefix))
+        routes.add(m.Annotate, lambda _, request: self._catalog.annotate(request.name, request.note))
         routes.add(m.DemoteGroup, lambda _, request: self._catalog.demote(request.group))
 
     def keep_only_jobs(self, jobs: Collection[str]) -> None:
@@ -110,7 +111,7 @@ class StoreService:
         extent = client.pinned.pop(request.handle)
         try:
             self._check_caller(client.caller)
-            return self._catalog.add(m.ObjectInfo(request.name, extent.size, request.note), extent)
+            return self._catalog.add(m.ObjectInfo(request.name, extent.size, b""), extent)
         finally:
             self._space.unpin(extent)
 
@@ -125,7 +126,7 @@ class StoreService:
                 self._arriving[name] = asyncio.Event()
                 try:
                     return self._hand_over(
-                        connection, request.client, await self._copy(name, request.sources)
+                        connection, request.client, await self._copy(name, request.sources, request.keep)
                     )
                 finally:
                     self._arriving.pop(name).set()
@@ -133,20 +134,23 @@ class StoreService:
         self._space.budget.pin(extent)
         return self._hand_over(connection, request.client, extent)
 
-    async def _copy(self, name: str, sources: list[str]) -> Extent:
+    async def _copy(self, name: str, sources: list[str], keep: m.Keep) -> Extent:
         failure = m.UnreadableError(f"{self.address} does not hold {name}")
         for source in (source for source in sources if source != self.address):
             extent = None
             try:
                 async with self._fetcher.stream(source, [m.Range(source, name, 0, -1)]) as (sock, [size]):
-                    extent, target = await self._space.reserve_to_fill(size, m.Keep.CACHED)
+                    extent, target = await self._space.reserve_to_fill(size, keep)
                     await receive_into_async(sock, target, m.SILENT_SOURCE_S)
             except m.UnreadableError as error:
                 failure = error
                 if extent:
                     self._space.unpin(extent)
             else:
-                self._catalog.add_copy(name, extent)
+                if keep is m.Keep.CACHED:
+                    self._catalog.add_copy(name, extent)
+                else:
+                    self._catalog.add(m.ObjectInfo(name, size, b""), extent)
                 return extent
         raise failure
 

@@ -95,6 +95,17 @@ class Space:
         with open(self.file_of(extent), "ab") as file:
             file.write(data)
 
+    def damaged(self, spilled: Iterable[Extent]) -> list[Extent]:
+        """May wait for the disk."""
+
+        def is_whole(extent: Extent) -> bool:
+            try:
+                return os.stat(self.file_of(extent)).st_size >= extent.size
+            except OSError:
+                return False
+
+        return [extent for extent in spilled if not is_whole(extent)]
+
     async def off_loop(self, extents: Iterable[Extent], work: Callable[[], T]) -> T:
         """Run `work`, on a thread if it touches the disk: a slow disk must not delay heartbeats."""
         if all(extent.offset is not None for extent in extents):

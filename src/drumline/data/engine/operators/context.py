@@ -49,8 +49,9 @@ class Context:
 
     def _fetch(self, place: Place) -> memoryview:
         try:
-            # A copy, because a pin that outlives the task could block a small store for good.
-            return memoryview(bytes(self.store.get(place.name, place.sources)))
+            # The node keeps its own, which stands in if the maker is lost.
+            # This is a copy, because a pin that outlives the task could block a small store for good.
+            return memoryview(bytes(self.store.get(place.name, place.sources, Keep.RECOVERY)))
         except UnreadableError:
             raise UnreadableError(f"{place.sources[-1]} cannot give {place.name}") from None
 
