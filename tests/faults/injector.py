@@ -14,12 +14,12 @@ import psutil
 
 from tests.faults import outside
 from tests.faults.hosts import CLIENT
-from tests.faults.record import Began, Called, Shown
+from tests.faults.record import Began, Called, Shown, Stepped
 from tests.faults.schedule import END, NODES
 from tests.support.processes import is_running, kill_group
 from tests.support.waiting import wait_for
 
-STALL_S = 120  # For the job to get from one fault's point to the next.
+STALL_S = 120  # Without a step that no member has taken before.
 # A program that was not submitted has 10 s to report to a new leader, or its job is ended.
 LONGEST_CLIENT_ABSENCE_S = 6
 LOSES_DISK = ("wipe", "old disk", "corrupt")
@@ -62,7 +62,10 @@ class Injector:
     def _wait(self, condition, what):
         deadline = time.monotonic() + STALL_S
         while not condition():
-            assert time.monotonic() < deadline, f"it hung: {STALL_S} s passed before {what}"
+            if time.monotonic() > deadline:
+                steps = self._trial.record.refresh()[Stepped]
+                deadline = max(steps, key=lambda entry: entry.step).at + STALL_S if steps else 0
+                assert time.monotonic() < deadline, f"it hung for {STALL_S} s before {what}"
             while self._cures and self._cures[0][0] <= time.monotonic():
                 heapq.heappop(self._cures)[2]()
                 self.cured_at.append(time.monotonic())
@@ -125,7 +128,13 @@ class Injector:
         peers = NODES if ids[0] in NODES else self._controllers
         # A lone controller waits for all nodes but one.
         allowed = fault.for_good and CLIENT not in ids and self._gone.isdisjoint(peers)
+        if peers is self._controllers:  # A learner has no vote, so the two others are needed for a quorum.
+            allowed = allowed and not any(map(self._is_rejoining, peers))
         return ids if allowed and self._may_lose(*ids) else []
+
+    def _is_rejoining(self, controller):
+        log = self._cluster.log(controller)
+        return log.rfind("rejoining as a learner") > log.rfind("etcd has caught up")
 
     def _may_lose(self, *ids):
         """Whether the design tolerates losing these machines' disks. They are paused or cut off."""
@@ -133,15 +142,13 @@ class Injector:
             return len(self._controllers) > 1 and self._lost.isdisjoint(self._controllers)
         if self._lost.isdisjoint(NODES) and len(ids) == 1:
             return True  # What was saved has two copies. Whether they have been replaced is the question.
-        disks = {
-            node: outside.copies_on(self._cluster.disk(node)) for node in NODES if node not in self._gone
-        }
-        elsewhere = {copy for node, copies in disks.items() if node not in ids for copy in copies}
+        disks = {node: outside.copies_on(self._cluster.disk(node)) for node in NODES}
+        elsewhere = {copy for node in disks.keys() - self._gone - set(ids) for copy in disks[node]}
         noted = {copy for copies in disks.values() for copy in copies if copies[copy]}
         return all(
             copy in elsewhere or any(other.owner == copy.owner and other > copy for other in noted)
             for id in ids
-            for copy in disks.get(id, ())
+            for copy in disks[id]
         )
 
     # What it does.
