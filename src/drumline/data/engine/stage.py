@@ -26,6 +26,7 @@ class Stage:
         self.holders: list[str | None] = [None] * len(needs)
         self.missing = set(range(len(needs)))  # The tasks that have no holder.
         self.copies: list[str] = []  # Nodes that have fetched a broadcast side.
+        self.spares: dict[int, str] = {}  # By task: a node with a second copy.
         self.visited: set[str] = set()  # Nodes that may hold objects of the group.
         self.version = 0  # Rises whenever a holder changes.
         self.failure: BaseException | None = None
