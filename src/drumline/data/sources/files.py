@@ -94,7 +94,7 @@ class FileSource:
             raise PlanError(f"{format.operator}: there is already a column {self._path_column!r}.")
         self.schema = pl.Schema(columns | ({self._path_column: pl.String} if self._path_column else {}))
         more = f" and {len(listing.named) - 1} more" if len(listing.named) > 1 else ""
-        self.label = f"{format.operator}({listing.named[0]}{more})"
+        self.label = f"{format.operator}({_tail(listing.named[0])}{more})"
         self.identity = xxhash.xxh3_128_hexdigest(f"{format} {self.schema} {self._hive}".encode())
 
     def _find_columns(
@@ -203,3 +203,9 @@ def _coalesce(frames: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
             held, size = [], 0
     if held:
         yield pl.concat(held, rechunk=len(held) > 1)
+
+
+def _tail(path: str) -> str:
+    """Enough of a path to tell a program's inputs apart, in a narrow column."""
+    parts = path.rstrip("/").split("/")
+    return path if len(parts) <= 4 else "/".join(["...", *parts[-2:]])
