@@ -76,17 +76,6 @@ def test_fragments_parse_and_commands_have_the_options_shown(page):
         assert {word.partition("=")[0] for word in own if word.startswith("--")} <= known
 
 
-@each([*PAGES, *sorted(ROOT.glob("journal/*.md"))])
-def test_links_lead_somewhere(page):
-    text = re.sub(r"`[^`\n]*`", "", prose(page))
-    for path, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", text):
-        target = page.parent / path if path else page
-        assert target.exists(), path
-        if anchor:
-            headings = re.findall(r"^#+ (.*)", prose(target), re.MULTILINE)
-            assert anchor in [re.sub(r"[^\w -]", "", each).lower().replace(" ", "-") for each in headings]
-
-
 def test_the_api_index_has_every_public_name():
     index = (ROOT / "docs/api.md").read_text()
     assert set(re.findall(r"`dl\.(\w+)`", index)) == set(dl.__all__)

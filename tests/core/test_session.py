@@ -58,6 +58,9 @@ def test_an_uncaught_error_appears_once_in_the_users_frames(shared_cluster):
     """
     program = shared_cluster.run(source, check=False)
     assert program.returncode == 1 and program.stderr.count("division by zero") == 1
+    assert (
+        last_job(shared_cluster)["error"] == "TaskError: divide failed: ZeroDivisionError: division by zero"
+    )
     assert "dl.get(divide.remote(0))" in program.stderr and "return 1 / n" in program.stderr
     assert "drumline/core" not in program.stderr
     assert_ended(shared_cluster, "failed")

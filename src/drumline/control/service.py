@@ -89,7 +89,7 @@ class ProgramService:
         job = self._jobs.running.get(request.caller.job)
         if job and not job.record.program:  # A submitted job ends with its program's exit code.
             self._jobs.detach_driver(job)
-            self._jobs.end(job, request.state, f"its program closed it as {request.state}")
+            self._jobs.end(job, request.state, request.why or f"its program closed it as {request.state}")
 
     def _cancel_job(self, request: messages.CancelJob) -> None:
         if request.job not in self._jobs.all:

@@ -9,7 +9,7 @@ from functools import cache
 
 from drumline.core.context import current_worker, in_worker
 from drumline.core.failures import fatal_error, shorten_uncaught_errors
-from drumline.core.session import Session, final_state
+from drumline.core.session import Session
 from drumline.errors import Error
 from drumline.launch.discovery import find_cluster
 from drumline.launch.private import PrivateCluster
@@ -79,7 +79,7 @@ def _start_private(nodes: int | None, slots: int | None, memory: str | int | Non
 def _watch_exit() -> None:
     def close_sessions() -> None:
         for session in reversed(list(sessions)):
-            session.close(final_state(fatal_error()))
+            session.close(fatal_error())
 
     atexit.register(close_sessions)
     # A forked child has no loop thread, and must not end its parent's job.

@@ -8,6 +8,7 @@ from types import TracebackType
 import drumline
 from drumline.errors import Error, TaskError
 
+MAX_SUMMARY_CHARACTERS = 200
 _PACKAGE = os.path.dirname(drumline.__file__) + os.sep
 _PLUMBING = (_PACKAGE, "<frozen importlib.")
 
@@ -24,6 +25,13 @@ def user_traceback(error: BaseException) -> str:
     _hide_plumbing(report)
     # A file name that is not valid text leaves characters that no message can carry.
     return "".join(report.format()).rstrip().encode(errors="backslashreplace").decode()
+
+
+def in_one_line(error: BaseException) -> str:
+    """For a table. Of a remote traceback, this keeps where it was raised and what."""
+    lines = "".join(traceback.format_exception_only(error)).strip().splitlines()
+    ends = [lines[0].removeprefix("drumline.errors."), *lines[1:][-1:]]
+    return " ".join(ends).encode(errors="backslashreplace").decode()[:MAX_SUMMARY_CHARACTERS]
 
 
 def passed_through_user_code(error: BaseException) -> bool:

@@ -13,6 +13,7 @@ from typing import Any, Literal, Self, TypeVar
 
 from drumline.core.context import WorkerContext
 from drumline.core.display import ProgressDisplay
+from drumline.core.failures import in_one_line
 from drumline.core.file_copies import DigestFile, digest_file
 from drumline.core.home import Home
 from drumline.core.leased_actor import LeasedActor
@@ -47,7 +48,6 @@ from drumline.wire.status_messages import Progress, ReportProgress
 from drumline.wire.versions import installed_versions
 
 T = TypeVar("T")
-JobState = Literal["finished", "failed", "cancelled"]
 
 CONNECT_PATIENCE_S = 15.0  # Long enough for an election. Refused connections fail sooner.
 REFUSED_PATIENCE_S = 1.0
@@ -63,10 +63,12 @@ def current_session() -> "Session":
     return sessions[-1] if sessions else connect()
 
 
-def final_state(error: BaseException | None) -> JobState:
+def _farewell(caller: Caller, error: BaseException | None) -> CloseJob:
     if error is None or (isinstance(error, SystemExit) and not error.code):
-        return "finished"
-    return "cancelled" if isinstance(error, KeyboardInterrupt) else "failed"
+        return CloseJob(caller, "finished")
+    return CloseJob(
+        caller, "cancelled" if isinstance(error, KeyboardInterrupt) else "failed", in_one_line(error)
+    )
 
 
 class Session:
@@ -112,7 +114,7 @@ class Session:
         try:
             self.thread.run(self._open(addresses))
         except BaseException as error:
-            self.close(final_state(error))
+            self.close(error)
             raise
 
     def __enter__(self) -> Self:
@@ -120,18 +122,18 @@ class Session:
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         if not self._worker:
-            self.close(final_state(error))
+            self.close(error)
 
     def __repr__(self) -> str:
         return f"<drumline session of job {self.caller.job}, {len(self.nodes)} nodes>"
 
-    def close(self, state: JobState = "finished") -> None:
-        """End the job, with its workers and objects, and a private cluster too."""
+    def close(self, error: BaseException | None = None) -> None:
+        """End the job, with its workers and objects, and a private cluster too. An error is why it ends."""
         if self.closed:
             return
         self.closed = True
         with self.at_close:
-            self.thread.run(self._close(state), despite_failure=True)
+            self.thread.run(self._close(error), despite_failure=True)
             self.thread.stop()
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
@@ -304,7 +306,7 @@ class Session:
                 self.leader_connection.notify(ReportProgress(self.caller, self.progress))
             self._display.refresh()
 
-    async def _close(self, state: JobState) -> None:
+    async def _close(self, error: BaseException | None) -> None:
         ended_outside = self.thread.failure is not None
         self.thread.fail(ClusterUnavailableError("the connection to the cluster was closed"))
         for pool in list(self.lease_pools.values()):
@@ -315,7 +317,7 @@ class Session:
             # A submitted job ends by its driver's exit code.
             if self._owns_job:
                 with contextlib.suppress(Error, TimeoutError):
-                    await asyncio.wait_for(self.leader.call(CloseJob(self.caller, state)), CLOSE_PATIENCE_S)
+                    await asyncio.wait_for(self.leader.call(_farewell(self.caller, error)), CLOSE_PATIENCE_S)
         self.leader.close()
         self.pool.close()
         self.home.close()

@@ -94,6 +94,7 @@ class Attach(Request[list[NodeInfo]]):
 class CloseJob(Request[None]):
     caller: Caller
     state: Literal["finished", "failed", "cancelled"]
+    why: str = ""
 
 
 class NodesChanged(Request[None]):
