@@ -162,6 +162,19 @@ def test_what_cannot_be_pickled_is_named_before_anything_connects(shared_cluster
     assert error.count("File ") == 1 and len(shared_cluster.status()["jobs"]) == jobs
 
 
+def test_only_the_block_that_opened_the_session_closes_it(shared_cluster):
+    shared_cluster.run("""
+        import drumline as dl
+
+        with dl.connect() as outer:
+            ref = dl.put(1)
+            with dl.connect():
+                pass
+            assert dl.get(ref) == 1
+        assert outer.closed
+    """)
+
+
 def test_a_cluster_that_is_down_or_refuses_the_token(shared_cluster):
     def error(address):
         env = {"DRUMLINE_ADDRESS": address, "DRUMLINE_TOKEN": "wrong"}

@@ -25,6 +25,11 @@ def test_quick_work_shows_nothing(capsys):
     assert capsys.readouterr() == ("", "")
 
 
+def test_a_query_that_stopped_early_shows_nothing(capsys):
+    play(Progress(stages=[StageProgress("head", 100, done=1, ended=True)]), seconds=60)
+    assert capsys.readouterr() == ("", "")
+
+
 def test_plain_lines_are_sparse(capsys):
     gang = training("nightly")
 

@@ -35,6 +35,7 @@ def connect(
         if sessions and sessions[-1].thread.failure:  # Its job was ended from outside.
             sessions[-1].close()
         if sessions and not private:
+            sessions[-1].is_shared = True
             return sessions[-1]
         if in_worker():
             if private:

@@ -128,7 +128,7 @@ class ProgressDisplay:
         for stage in progress.stages:
             meter = self._meters[id(stage)]
             meter.observe(now, stage.rows, (stage.done, stage.redone_tasks))
-            if stage.done < stage.tasks or now - meter.moved_at < STAGE_LINGER_S:
+            if not stage.ended and (stage.done < stage.tasks or now - meter.moved_at < STAGE_LINGER_S):
                 lines.append(_stage_line(stage, meter))
         del lines[:-MAX_STAGES_SHOWN]
         for gang in progress.gangs:

@@ -94,6 +94,8 @@ class Session:
         self.pool = ConnectionPool(key)
         self.dir: Path | None = None  # A private cluster's folder.
         self.closed = False
+        self.is_shared = worker is not None  # If so, a `with` block did not open it, and leaves it open.
+        self._blocks_that_close: list[bool] = []
         self.at_close = contextlib.ExitStack()
         self._worker, self._owns_job = worker, caller is None
         self._opening = OpenJob(
@@ -118,10 +120,11 @@ class Session:
             raise
 
     def __enter__(self) -> Self:
+        self._blocks_that_close.append(not self.is_shared)
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        if not self._worker:
+        if self._blocks_that_close.pop():
             self.close(error)
 
     def __repr__(self) -> str:

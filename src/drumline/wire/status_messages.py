@@ -17,6 +17,7 @@ class StageProgress(Struct):
     redone_tasks: int = 0
     redone_input_bytes: int = 0
     seconds: float = 0
+    ended: bool = False  # Its query has, perhaps without needing every task.
 
 
 class MemberStatus(Struct):

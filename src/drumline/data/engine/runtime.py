@@ -94,14 +94,14 @@ class Runtime:
         shown = self.session.progress.stages
         shown.append(work.progress)
         if len(shown) > STAGES_SHOWN:
-            live = {id(work.progress) for work in self._work.values()}
-            shown[:-STAGES_SHOWN] = [stage for stage in shown[:-STAGES_SHOWN] if id(stage) in live]
+            shown[:-STAGES_SHOWN] = [stage for stage in shown[:-STAGES_SHOWN] if not stage.ended]
 
     def close(self, stages: Sequence[Stage]) -> None:
         for stage in stages:
             self.scheduler.close(stage)
             self._places.forget_stage(stage)
-            del self._work[stage.group], self._stages[stage.group]
+            self._work.pop(stage.group).progress.ended = True
+            del self._stages[stage.group]
         self._delete_groups(set().union(*(stage.visited for stage in stages)), stages)
         self.wake()
 
