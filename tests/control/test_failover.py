@@ -66,6 +66,19 @@ def test_a_slow_write_does_not_count_against_a_joining_node():
     assert dead(bench) == []
 
 
+def test_a_node_that_was_told_to_rest_may_do_so_though_its_neighbours_have_gone():
+    bench = Bench(nodes=2000, slots=1)
+    rest_s = bench.send(messages.Heartbeat(0, 0), bench.nodes["n0"].peer).result()
+    assert rest_s == pytest.approx(2, abs=0.01)
+    bench.nodes["n0"].is_silent = True
+    for index in range(1, 2000):
+        bench.kill(f"n{index}")
+    bench.wait(rest_s + 1.8)
+    assert "n0" not in dead(bench)
+    bench.wait(0.5)
+    assert "n0" in dead(bench)
+
+
 def test_a_crowded_host_gets_longer_and_separate_hosts_do_not():
     for hosts, expected in (1, []), (1000, ["n1"]):
         bench = Bench(nodes=1000, slots=1, hosts=hosts)

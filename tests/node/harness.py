@@ -149,6 +149,8 @@ class Node:
         if self.declared_dead and isinstance(request, control.Heartbeat):
             raise FencedError("declared dead")
         self.heard.append(request)
+        if isinstance(request, control.Heartbeat):
+            return 0.0
         return asyncio.Event().wait() if self.deaf and isinstance(request, control.DriverEnded) else None
 
     def hears(self, request):

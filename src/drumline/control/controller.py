@@ -137,8 +137,7 @@ class Controller:
     def _answer_quickly(self, call: Call, request: object) -> Reply | None:
         """Pings and heartbeats are most of the traffic, and lead to nothing else."""
         if isinstance(request, messages.Heartbeat) and (member := self._membership.by_peer.get(call.peer)):
-            self._membership.hear(member, request)
-            return Reply(call, None)
+            return Reply(call, self._membership.hear(member, request))
         if isinstance(request, messages.FindLeader) and self._is_announced:
             return Reply(call, Leader(self._cluster.id, self._term))
         return None

@@ -16,6 +16,7 @@ from drumline.wire.nouns import NodeInfo
 SILENCE_S = 2.0
 # Logical nodes compete for their host's cores, so that a crowded one is slow to be heard.
 SILENCE_PER_NEIGHBOUR_S = 0.01
+REST_PER_NEIGHBOUR_S = 0.001  # So it may as well speak less often, and spare the host and the leader.
 MAX_SILENCE_S = 30.0
 LATENESS_HALF_LIFE_S = 10.0
 REPORT_WAIT_S = 3.0
@@ -30,6 +31,7 @@ class Member:
     peer: int
     heard_at: float
     is_ready: bool = False  # Its `Register` has been answered, so it can take orders.
+    rest_s: float = 0  # Added to the wait for its next heartbeat.
     store_bytes: int = 0
     spilled_bytes: int = 0
 
@@ -115,12 +117,15 @@ class Membership:
         member.is_ready, member.heard_at = True, self._outbox.now
         self._by_last_heard[member.info.id] = member
 
-    def hear(self, member: Member, beat: Heartbeat) -> None:
+    def hear(self, member: Member, beat: Heartbeat) -> float:
+        """Returns how long the node may rest."""
         member.store_bytes, member.spilled_bytes = beat.store_bytes, beat.spilled_bytes
         if member.is_ready:
-            self._longest_gap_s = max(self._longest_gap_s, self._outbox.now - member.heard_at)
+            self._longest_gap_s = max(self._longest_gap_s, self._outbox.now - member.heard_at - member.rest_s)
             member.heard_at = self._outbox.now
             self._by_last_heard.move_to_end(member.info.id)
+        member.rest_s = REST_PER_NEIGHBOUR_S * (self.hosts[member.info.host] - 1)
+        return member.rest_s
 
     def silent(self, elapsed_s: float) -> list[str]:
         """The nodes to declare dead. Late heartbeats from live nodes make the limit longer for a while."""
@@ -131,7 +136,7 @@ class Membership:
             excess_s = self._outbox.now - member.heard_at - limit_s
             if excess_s <= 0:
                 break
-            if excess_s > SILENCE_PER_NEIGHBOUR_S * (self.hosts[member.info.host] - 1):
+            if excess_s > max(member.rest_s, SILENCE_PER_NEIGHBOUR_S * (self.hosts[member.info.host] - 1)):
                 overdue.append(id)
         return overdue
 

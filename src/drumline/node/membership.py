@@ -28,10 +28,10 @@ class Member(Protocol):
 class _HeartbeatLink(LeaderLink):
     """The heartbeat doubles as the link's ping, which halves the idle load on the leader."""
 
-    beat: Callable[[Connection], Awaitable[None]]
+    beat: Callable[[Connection], Awaitable[float]]
 
-    async def _ping(self, connection: Connection) -> None:
-        await self.beat(connection)
+    async def _ping(self, connection: Connection) -> float:
+        return await self.beat(connection)
 
 
 class Membership:
@@ -112,15 +112,16 @@ class Membership:
         self._has_joined, self._last_refusal = True, ""
         self._member.on_registered(request, incarnation)
 
-    async def _beat(self, connection: Connection) -> None:
+    async def _beat(self, connection: Connection) -> float:
         try:
-            await connection.call(self._member.heartbeat())
+            rest_s = await connection.call(self._member.heartbeat())
         except (ConnectionLostError, NotLeaderError):
             raise
         except Error as error:
             log.warning("registering again: %s", error)
             raise ConnectionLostError(str(error)) from None
         self._member.on_heartbeat_answered()
+        return rest_s
 
     async def _wait_out(self, refusal: str) -> None:
         if refusal != self._last_refusal:

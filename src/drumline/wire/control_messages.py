@@ -48,8 +48,11 @@ class Register(Request[int]):
     copies: list[Copy]
 
 
-class Heartbeat(Request[None]):
-    """Raises `FencedError` if the node has been declared dead: it then registers again."""
+class Heartbeat(Request[float]):
+    """Returns the seconds to add to the usual wait before the next one.
+
+    Raises `FencedError` if the node has been declared dead: it then registers again.
+    """
 
     store_bytes: int
     spilled_bytes: int

@@ -29,10 +29,8 @@ class LeaderLink:
         key: bytes,
         routes: Routes | None = None,
         greet: Callable[[Connection, Leader], Awaitable[None]] | None = None,
-        ping_interval_s: float = PING_INTERVAL_S,
     ) -> None:
         self._addresses, self._key, self._routes, self._greet = addresses, key, routes, greet
-        self._ping_interval_s = ping_interval_s
         self.connection: Connection | None = None
         self._ready = asyncio.Event()
         self._problem = "no controller answered"
@@ -104,15 +102,15 @@ class LeaderLink:
         """Use the connection until it closes, or until a successor answers, which is returned."""
         closed = asyncio.Event()
         connection.on_close(closed.set)
-        exchange: asyncio.Future[object] = spawn(self._introduce(connection, leader))
+        exchange: asyncio.Future[float | None] = spawn(self._introduce(connection, leader))
         try:
             while not closed.is_set():
                 while not (await asyncio.wait([exchange], timeout=PING_TIMEOUT_S))[0]:
                     if successor := await self._search(above_term=leader.term):
                         return successor
-                exchange.result()
+                rest_s = exchange.result() or 0
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(closed.wait(), self._ping_interval_s)
+                    await asyncio.wait_for(closed.wait(), PING_INTERVAL_S + rest_s)
                 exchange = spawn(self._ping(connection))
         finally:
             exchange.cancel()
@@ -124,8 +122,10 @@ class LeaderLink:
         self.connection = connection
         self._ready.set()
 
-    async def _ping(self, connection: Connection) -> None:
+    async def _ping(self, connection: Connection) -> float:
+        """Returns the seconds to add to the usual wait before the next."""
         await connection.call(FindLeader())
+        return 0
 
     async def _search(self, above_term: int) -> tuple[Connection, Leader] | None:
         """Ask all controllers at once, so that a paused one costs no time."""
