@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from drumline.control.records.etcd.client import Entry, EtcdClient, EtcdError, Seat, peer_url
@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 # Reports lag, and a member that has just started shows old member lists as it replays its log.
 STEADY_ROUNDS = 5
 FAILED_STARTS_FOR_DAMAGE = 3
+CALM_INTERVAL_S = 1.0  # A round is two HTTPS calls: ten a second take a sixth of a core.
 
 
 class Member:
@@ -47,7 +48,7 @@ class Member:
         self._process = EtcdProcess(me, dir, host, credentials)
         self._failed_starts = 0
 
-    async def keep_running(self, contacts: Mapping[str, Contact]) -> None:
+    async def keep_running(self, contacts: Mapping[str, Contact], is_calm: Callable[[], bool]) -> None:
         try:
             while True:
                 move = await self._await_move(contacts)
@@ -56,7 +57,7 @@ class Member:
                 except EtcdError as error:
                     log.warning("could not rejoin yet: %s", error)
                     continue
-                served = await self._watch(contacts)
+                served = await self._watch(contacts, is_calm)
                 self._failed_starts = self._failed_starts + 1 if move == Resume() and not served else 0
                 log.warning("etcd has ended")
         finally:
@@ -72,7 +73,7 @@ class Member:
         rounds = 0
         while True:
             await asyncio.sleep(INTERVAL_S)
-            heard = {self._me.id: mine} | _current_standings(contacts)
+            heard = {self._me.id: mine} | current_standings(contacts)
             absent_s = min((c.silent_s for id, c in contacts.items() if id not in heard), default=0)
             move = choose_move(self._me.id, list(self._peers), heard, absent_s)
             rounds, last = rounds + 1 if move == last else 1, move
@@ -112,7 +113,7 @@ class Member:
         await sponsor.add_learner(self._me)
         return [self._me, *(self._peers[id] for id in seats)]
 
-    async def _watch(self, contacts: Mapping[str, Contact]) -> bool:
+    async def _watch(self, contacts: Mapping[str, Contact], is_calm: Callable[[], bool]) -> bool:
         """Follow the member until it ends, and say whether it ever served."""
         served = False
         while self._process.running:
@@ -135,10 +136,12 @@ class Member:
                     log.info("etcd has caught up, and votes")
                 served = self.has_served = True
             await asyncio.sleep(max(0, began + INTERVAL_S - time.monotonic()))
+            while self._process.running and is_calm() and time.monotonic() < began + CALM_INTERVAL_S:
+                await asyncio.sleep(INTERVAL_S)
         return served
 
     async def _seek_promotion(self, member_id: int, contacts: Mapping[str, Contact]) -> None:
-        if sponsors := [id for id, standing in _current_standings(contacts).items() if standing.serving]:
+        if sponsors := [id for id, standing in current_standings(contacts).items() if standing.serving]:
             await self._clients[sponsors[0]].promote(member_id)
 
     async def _inspect(self) -> Standing:
@@ -158,7 +161,7 @@ class Member:
         return {id: seats[peer_url(peer)] for id, peer in self._peers.items() if peer_url(peer) in seats}
 
 
-def _current_standings(contacts: Mapping[str, Contact]) -> dict[str, Standing]:
+def current_standings(contacts: Mapping[str, Contact]) -> dict[str, Standing]:
     return {
         id: contact.report.standing
         for id, contact in contacts.items()

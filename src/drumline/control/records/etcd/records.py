@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
-from drumline.control.records.etcd.member import Member
+from drumline.control.records.etcd.member import Member, current_standings
 from drumline.control.records.etcd.survey import INTERVAL_S, Report, Survey
 from drumline.control.records.etcd.term import PATIENCE_S, EtcdTerm, Head, begin_term
 from drumline.control.records.etcd.tls import write_credentials
@@ -23,7 +23,7 @@ class EtcdRecords:
         self._term: EtcdTerm | None = None
         self._announcements: dict[str, bytes] = {}
         self._survey = Survey(self._me, peers, host, token.encode(), self._report)
-        self._keeper = spawn(self._member.keep_running(self._survey.contacts))
+        self._keeper = spawn(self._member.keep_running(self._survey.contacts, self._is_calm))
 
     async def campaign(self) -> EtcdTerm:
         self._end_term()
@@ -56,6 +56,13 @@ class EtcdRecords:
         self._survey.close()
         self._keeper.cancel()
         await asyncio.wait([self._keeper])
+
+    def _is_calm(self) -> bool:
+        """Whether every member serves and the head's leader is in office, so that no decision is near."""
+        contacts, seen = self._survey.contacts, self._member.head
+        serving = sum(standing.serving for standing in current_standings(contacts).values())
+        terms = {report.term for report in [self._report(), *self._reports().values()]} - {None}
+        return seen is not None and serving == len(contacts) and terms == {Head.of(seen).term}
 
     def _should_take_over(self, head: Head) -> bool:
         reports = self._reports()
