@@ -49,6 +49,10 @@ def cpu_s(processes: list[psutil.Process]) -> float:
     return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
+def resident_mb(daemon: psutil.Process) -> float:
+    return sum(each.memory_info().rss for each in [daemon, *daemon.children(recursive=True)]) / 1e6
+
+
 def idle_figures() -> dict:
     now, answers = status(), []
     nodes = [psutil.Process(node["pid"]) for node in now["nodes"]]
@@ -65,12 +69,19 @@ def idle_figures() -> dict:
         cli("status")
         answers.append(time.monotonic() - started)
     return figures | {
-        "node_resident_mb": max(node.memory_info().rss for node in nodes) / 1e6,
+        "node_resident_mb": max(map(resident_mb, nodes)),
         "node_proportional_mb": statistics.mean(node.memory_full_info().pss for node in nodes[:50]) / 1e6,
-        "node_children": sum(len(node.children()) for node in nodes[:3]),
-        "controller_mb": leader.memory_info().rss / 1e6,
+        "controller_mb": resident_mb(leader),
         "worst_status_s": max(answers),
     }
+
+
+def failover_s() -> float:
+    """From the leader's death until its successor has heard from every node."""
+    os.killpg(next(each["pid"] for each in status()["controllers"] if each["leader"]), signal.SIGKILL)
+    started = time.monotonic()
+    status()
+    return time.monotonic() - started
 
 
 def kill_nodes(count: int) -> set[str]:
@@ -132,6 +143,9 @@ def main() -> None:
     guard = MemoryGuard(args.memory_floor_gb)
     with local_cluster(args.nodes, 1, "32MB", args.controllers) as up_s:
         print_figures({"nodes": args.nodes, "up_s": up_s} | idle_figures())
+        if args.controllers > 1:
+            print_figures({"failover_s": failover_s()})
+            cli("up")
         checked_until, clean = 0.0, {}
         for workers in args.gangs:
             for kill in dict.fromkeys([0, args.kill]):
