@@ -81,6 +81,9 @@ class Hosts(Cluster):
     def reconnect(self, id):
         self._network.heal(self._index[id])
 
+    def delay(self, seconds):
+        self._network.delay(seconds)
+
     def pid(self, id):
         return self._lives[id][-1].pid
 

@@ -3,6 +3,8 @@
 import secrets
 import shutil
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -14,7 +16,7 @@ class Network:
         self._switch = f"{self._prefix}-switch"
         if not shutil.which("ip") or subprocess.run(["ip", "netns", "add", self._switch]).returncode:
             pytest.skip("needs iproute2, and the right to make network namespaces")
-        self._made = [self._switch]
+        self._made, self._slow_switch = [self._switch], None
         try:
             _ip(f"-n {self._switch} link add name br0 up type bridge")
             for host, address in enumerate(self.addresses):
@@ -41,7 +43,21 @@ class Network:
     def heal(self, host):
         _ip(f"-n {self._switch} link set port{host} master br0")
 
+    def delay(self, seconds):
+        """From now on every packet takes this much longer, and no host can be cut off."""
+        ports = [f"port{host}" for host in range(len(self.addresses))]
+        command = [sys.executable, "-P", Path(__file__).with_name("slow_switch.py"), str(seconds), *ports]
+        self._slow_switch = subprocess.Popen(
+            ["ip", "netns", "exec", self._switch, *command], stdout=subprocess.PIPE
+        )
+        assert self._slow_switch.stdout.readline()
+        for host in range(len(self.addresses)):
+            self.cut_off(host)
+
     def close(self):
+        if self._slow_switch:
+            self._slow_switch.kill()
+            self._slow_switch.communicate()
         for name in self._made:
             _ip(f"netns delete {name}")
 
