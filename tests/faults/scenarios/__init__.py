@@ -1,0 +1,1 @@
+"""Faults aimed at one moment each."""

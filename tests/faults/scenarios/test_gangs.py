@@ -1,0 +1,62 @@
+"""Partial-gang deadlock: gangs that cannot run together, under a flood of batch tasks."""
+
+import time
+from dataclasses import replace
+
+import pytest
+
+from tests.faults.checkers import PARTIAL_HOLD_S
+from tests.faults.record import Began, Computed, Shown, Trained
+from tests.faults.scenarios import moves
+from tests.faults.trial import SMALL, Trial, prepare
+
+
+def start_flood(trial):
+    flood = trial.cluster.start(moves.program("flood"), trial.record.folder)
+    trial.cluster.wait_for_status(
+        lambda status: all(node["slots_used"] == node["slots"] for node in status["nodes"]), "a full cluster"
+    )
+    return flood
+
+
+@pytest.mark.parametrize("controllers", [1, 3])
+def test_two_gangs_of_64_on_80_slots_and_a_controller_that_dies_in_mid_reservation(
+    make_cluster, short_job, controllers
+):
+    cluster = make_cluster(nodes=10, slots=8, memory="256MB", controllers=controllers)
+    job = replace(short_job, workers=64, epochs=20, clean=None)
+    with Trial(cluster, job, name="a") as a, Trial(cluster, job, name="b") as b:
+        flood = start_flood(a)
+        a.start(), b.start()
+
+        def reserving():
+            shown = [each for trial in (a, b) for each in trial.record.refresh()[Shown][-1:]]
+            return next((each for each in shown if each.state == "reserving"), None)
+
+        cluster.kill(a.wait_for(reserving, "a reservation", 240).leader)
+        if controllers == 1:
+            time.sleep(PARTIAL_HOLD_S + 2)  # Whatever the nodes hold, they must give up by themselves.
+            cluster.up()
+        b.finish(), a.finish()
+        flood.wait()
+        a.check(), b.check()
+
+        [(ended_a, result_a), (ended_b, result_b)] = [(t.at, t) for x in (a, b) for t in x.record[Trained]]
+        assert [state.digest for state in result_a.states] == [state.digest for state in result_b.states]
+        began, ended = min(trial.record[Began][0].at for trial in (a, b)), max(ended_a, ended_b)
+        assert any(began < task.at < ended for task in a.record[Computed]), "batch work was shut out"
+
+
+def test_a_gang_on_every_slot_gets_its_rows_and_its_lost_rows_under_a_flood(
+    make_cluster, small_logs, tmp_path
+):
+    job = prepare(small_logs, tmp_path, workers=SMALL["nodes"] * SMALL["slots"], epochs=4)
+    with Trial(make_cluster(**SMALL), job, holds=[250], every=100) as trial:
+        flood = start_flood(trial)
+        trial.start().reach(250)
+        moves.wipe(trial, moves.holders(trial, 200)[0])
+        trial.cluster.up()
+        trial.release(250)
+        trial.finish()
+        flood.wait()
+        trial.check()

@@ -1,0 +1,66 @@
+"""Links that stay cut, one way or both, while every machine lives on."""
+
+import time
+
+import pytest
+
+from tests.faults.hosts import CLIENT
+from tests.faults.scenarios import moves
+from tests.faults.scenarios.gates import Gates
+from tests.faults.trial import Trial
+
+# Packets from the first to the second vanish. A number stands for a node: in training, that rank's.
+CUTS = {
+    "two members": [(0, 1), (1, 0)],
+    "member to member": [(1, 0)],
+    "node to controller": [(1, "c0")],
+    "controller to node": [("c0", 1)],
+    "node to program": [(1, CLIENT)],
+    "program to node": [(CLIENT, 1)],
+}
+
+
+def cut(trial, links, nodes):
+    for link in links:
+        sender, receiver = (nodes[end] if isinstance(end, int) else end for end in link)
+        trial.note_fault("cut one way", [sender, receiver])
+        trial.cluster.cut(sender, receiver)
+
+
+@pytest.mark.parametrize("links", CUTS.values(), ids=CUTS)
+def test_a_cut_in_training(make_hosts, gated_job, links):
+    with Trial(make_hosts(), gated_job, holds=[250], every=100) as trial:
+        trial.start().reach(250)
+        cut(trial, links, [moves.node_of(trial, pid) for pid in moves.members(trial)])
+        trial.release(250)
+        trial.finish().check()
+
+
+@pytest.mark.parametrize("name", ["two members", "member to member", "program to node"])
+def test_a_cut_in_a_shuffle(make_hosts, gated_job, name):
+    with Trial(make_hosts(), gated_job) as trial:
+        gates = Gates(trial.record.folder)
+        gates.shut("first shuffle")
+        trial.start().wait_for(lambda: gates.waiting("first shuffle"), "the shuffle")
+        cut(trial, CUTS[name], list(trial.disks))
+        gates.open("first shuffle")
+        trial.finish().check()
+
+
+@pytest.mark.parametrize("is_mended", [True, False])
+def test_a_gang_that_needs_both_ends_of_a_cut_link(make_hosts, gated_job, is_mended):
+    hosts = make_hosts(slots=1)
+    with Trial(hosts, gated_job, holds=[250], every=100) as trial:
+        trial.start().reach(250)
+        nodes = [moves.node_of(trial, pid) for pid in moves.members(trial)]
+        cut(trial, CUTS["two members"], nodes)
+        trial.release(250)
+        if is_mended:
+            trial.program.wait_for_output("could not talk")
+            time.sleep(10)
+            hosts.mend(nodes[0], nodes[1]), hosts.mend(nodes[1], nodes[0])
+            trial.note_healed(nodes[:2])
+            trial.finish().check()
+        else:
+            error = trial.finish(check=False).program.stderr.splitlines()[-1]
+            assert "GangFailedError" in error and nodes[0] in error and nodes[1] in error
