@@ -174,7 +174,8 @@ def _members_without_the_rest(evidence):
     admitted_at = {entry.generation: entry.at for entry in sorted(admitted, key=lambda entry: -entry.at)}
     answers = [shown.at for shown in record[Shown]]
     leaderless = [(start, end) for start, end in pairwise(answers) if end - start > LEADERLESS_S]
-    for before, sample in pairwise(record[Sampled]):
+    seen_at = {}  # When each generation was last seen partial. On a crowded host a sample takes seconds.
+    for sample in record[Sampled]:
         # Nobody can take back what a machine holds while it is out of reach.
         away = {*_out_of_reach(record, sample.at), *sample.stopped_nodes}
         running = {pid for pids in sample.running.values() for pid in pids}
@@ -187,8 +188,11 @@ def _members_without_the_rest(evidence):
             )
             if not (held := len(pids & in_reach)) or len(pids & running) == evidence.workers:
                 partial_s[generation] = 0
-            elif (is_led or has_died) and sample.at > admitted_at[generation]:
-                partial_s[generation] += sample.at - before.at
+                seen_at.pop(generation, None)
+            elif sample.at > admitted_at[generation]:
+                if is_led or has_died:
+                    partial_s[generation] += sample.at - seen_at.get(generation, sample.at)
+                seen_at[generation] = sample.at
             if partial_s[generation] > PARTIAL_HOLD_S:
                 yield f"{held} members of generation {generation} ran for {PARTIAL_HOLD_S} s without the rest"
                 partial_s[generation] = 0

@@ -186,6 +186,7 @@ class Injector:
         # Without namespaces, `drumline up` restarts all that are down.
         gone = self._may_go(fault, victims) if tolerated and self._schedule.namespaces else []
         for_good = self._note(replace(fault, kind=kind), victims, gone)
+        self._signal(victims, signal.SIGKILL)
         for id in victims:
             kill_group(self._cluster.pid(id))
         disk = self._cluster.disk(first)

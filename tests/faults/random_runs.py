@@ -8,7 +8,9 @@ import argparse
 import contextlib
 import json
 import multiprocessing
+import os
 import shutil
+import signal
 import sys
 import tempfile
 import time
@@ -147,6 +149,19 @@ def _summarise(outcomes, schedules, seconds):
     return 1 if failed else 0
 
 
+@contextlib.contextmanager
+def _pool(size):
+    # Linux shares the CPU between sessions, and each daemon has one. In a shared session, injectors starve.
+    with ProcessPoolExecutor(size, multiprocessing.get_context("spawn"), os.setsid) as pool:
+        try:
+            yield pool
+        except KeyboardInterrupt:
+            for child in multiprocessing.active_children():
+                os.kill(child.pid, signal.SIGINT)
+            pool.shutdown(cancel_futures=True)
+            raise
+
+
 def _seeds(text):
     bounds = [[int(number) for number in part.split(":")] for part in text.split(",")]
     return [seed for first, *stop in bounds for seed in range(first, *stop or [first + 1])]
@@ -169,7 +184,7 @@ def main():
         schedules = [draw(seed, job.steps, job.epochs) for seed in args.seeds]
         if any(schedule.namespaces for schedule in schedules) and not namespaces_work():
             sys.exit("Some of these seeds need iproute2, nftables and the right to make network namespaces.")
-        with ProcessPoolExecutor(args.jobs, multiprocessing.get_context("spawn")) as pool:
+        with _pool(args.jobs) as pool:
             for future in as_completed(
                 [pool.submit(_run_quietly, seed, job, scratch) for seed in args.seeds]
             ):

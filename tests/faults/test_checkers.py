@@ -90,6 +90,12 @@ def test_only_silence_without_a_leader_excuses_a_partial_gang(stopped, is_led, i
     assert (not complaints) == is_excused
 
 
+def test_one_late_sample_of_a_starting_gang_shows_no_lasting_hold():
+    seen = [({}, 1), ({"n0": [10]}, 12), ({"n0": [10], "n1": [11]}, 24)]
+    slow = [Sampled(running, [], {}, {}, {}, at=at) for running, at in seen]
+    assert found(checkers.all_or_nothing, *GANG, *slow) == []
+
+
 def test_a_machine_that_is_cut_off_is_excused_until_its_last_cut_heals():
     cut, healed = Injected("cut off", "node", ["n0"], [], at=0), Healed(["n0"], at=0.5)
     alone = *GANG, *samples({"n0": [10]})
