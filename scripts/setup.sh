@@ -18,14 +18,20 @@ install_python() {
 install_program() {
     command -v "$1" >/dev/null && return
     echo "Installing $1" >&2
-    if [ -n "$3" ] && command -v micromamba >/dev/null; then
+    local debian="" conda="" as_root=(env DEBIAN_FRONTEND=noninteractive)
+    command -v apt-get >/dev/null && debian=$2
+    command -v micromamba >/dev/null && conda=$3
+    if [ "$(id -u)" != 0 ]; then
+        as_root=(sudo "${as_root[@]}")
+        [ -z "$conda" ] || debian=""  # It needs no password.
+    fi
+    if [ -n "$debian" ]; then
+        [ -n "${apt_is_updated:-}" ] || "${as_root[@]}" apt-get update -qq
+        apt_is_updated=yes
+        "${as_root[@]}" apt-get install -qq --yes --no-install-recommends "$debian" >/dev/null
+    elif [ -n "$conda" ]; then
         micromamba "$([ -d .tools/conda-meta ] && echo install || echo create)" \
-            --yes --quiet --prefix "$PWD/.tools" --override-channels --channel conda-forge "$3"
-    elif [ -n "$2" ] && command -v apt-get >/dev/null; then
-        local as_root=(env DEBIAN_FRONTEND=noninteractive)
-        [ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
-        "${as_root[@]}" apt-get update -qq
-        "${as_root[@]}" apt-get install -qq --yes --no-install-recommends "$2" >/dev/null
+            --yes --quiet --prefix "$PWD/.tools" --override-channels --channel conda-forge "$conda"
     else
         echo "Cannot install $1 here, so the tests that need it will be skipped." >&2
     fi
