@@ -96,6 +96,7 @@ def main() -> None:
     parser.add_argument("--data", type=Path, help="a folder in which to keep the inputs for later runs")
     args = parser.parse_args()
     cores = args.nodes * args.slots
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cores])  # The cluster inherits it.
     os.environ["POLARS_MAX_THREADS"] = str(cores)  # Read when Polars is imported.
     import polars as pl
 

@@ -161,6 +161,25 @@ def test_a_late_json_surprise_is_named_with_its_line(tmp_path, line, advice, spl
         read(dl.read_ndjson(path), split_bytes)
 
 
+@pytest.mark.parametrize("shape", ['{"tags": %s}', '{"at": {"tags": [%s]}}'])
+def test_late_items_of_lists_that_began_empty_are_not_lost(tmp_path, shape):
+    path = write(tmp_path / "a.jsonl", f"{shape % '[]'}\n" * 300 + shape % "[null]")
+    assert read(dl.read_ndjson(path)).height == 301
+    write(path, f"{shape % '[]'}\n" * 300 + shape % "[7]")
+    with pytest.raises(dl.InputError, match="line 301: .*has items.*infer_schema_length"):
+        read(dl.read_ndjson(path))
+    assert "[7]" in str(read(dl.read_ndjson(path, infer_schema_length=None)).row(-1))
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [('{"x": NaN}', "no NaN"), ('[{"x": 1}]', "one JSON array"), ('{"x": 1}\r{"x": 2}', "carriage return")],
+)
+def test_what_only_looks_like_json_lines_is_explained(tmp_path, content, cause):
+    with pytest.raises(dl.InputError, match=f"line 1: .*{cause}"):
+        dl.read_ndjson(write(tmp_path / "a.jsonl", content))
+
+
 def test_the_remedies_for_late_json_work(tmp_path):
     path = write(tmp_path / "a.jsonl", '{"id": 1}\n' * 300 + '{"id": 1.5, "new": "x"}\n')
     assert read(dl.read_ndjson(path, infer_schema_length=None)).row(-1) == (1.5, "x")

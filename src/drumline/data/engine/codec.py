@@ -104,7 +104,9 @@ def _values_or_hashes(column: pl.Series) -> NDArray[Any]:
 
 
 def size_of(frame: pl.DataFrame) -> int:
-    return max(int(frame.estimated_size()), frame.height)
+    # Polars leaves out the 16 bytes that locate each text, which for short ones are nearly all.
+    texts = sum(isinstance(dtype, pl.String | pl.Binary) for dtype in frame.dtypes)
+    return max(int(frame.estimated_size()) + 16 * texts * frame.height, frame.height)
 
 
 def slices(frame: pl.DataFrame, limit_bytes: int) -> Iterator[pl.DataFrame]:

@@ -1,5 +1,6 @@
 """Reads files with one JSON object on each line."""
 
+import re
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
@@ -110,13 +111,22 @@ class NdjsonFormat:
                         offset,
                         f"this is not one whole JSON object ({error}): "
                         f"{line[:80].decode(errors='replace').strip()!r}. "
-                        "Each object must be on a line of its own. To skip such lines, "
-                        "pass ignore_errors=True.",
+                        f"{_likely_cause(line)} To skip such lines, pass ignore_errors=True.",
                     ) from None
                 tally.bad_records += 1
                 kept.append(b"\n".rjust(len(line)))
             offset += len(line)
         return b"".join(kept)
+
+
+def _likely_cause(line: bytes) -> str:
+    if re.search(rb"[:,\[]\s*(NaN|-?Infinity)\s*[,}\]]", line):
+        return "JSON has no NaN or Infinity, so write null for them."
+    if line.lstrip().startswith(b"["):
+        return "If the file is one JSON array, write its items one to a line, as `jq -c '.[]'` does."
+    if b"\r" in line.rstrip():
+        return "A carriage return alone does not end a line."
+    return "Each object must be on a line of its own."
 
 
 def _lines(data: bytes) -> list[bytes]:
@@ -128,7 +138,22 @@ def _polars(data: bytes, schema: Mapping[str, Any], lenient: bool = False) -> pl
         return pl.DataFrame(schema=schema)
     # A leading blank keeps Polars from taking a bad line for the start of a compressed file.
     data = data if data.startswith(b"{") else b" " + data
-    return pl.scan_ndjson(data, schema=schema, ignore_errors=lenient).collect(engine="in-memory")
+    frame = pl.scan_ndjson(data, schema=schema, ignore_errors=lenient).collect(engine="in-memory")
+    # Polars reads the items of a List(Null), which is the guess for empty lists, as nulls whatever they are.
+    as_text = {name: text for name, dtype in schema.items() if (text := _items_as_text(dtype)) != dtype}
+    if as_text and not lenient:
+        for column in _polars(data, as_text):
+            if _count_values(column, with_items=True) != _count_values(frame[column.name], with_items=True):
+                raise pl.exceptions.ComputeError("a list has items, and the sampled lists had none")
+    return frame
+
+
+def _items_as_text(dtype: Any) -> Any:
+    if isinstance(dtype, pl.Struct):
+        return pl.Struct({field.name: _items_as_text(field.dtype) for field in dtype.fields})
+    if isinstance(dtype, pl.List):
+        return pl.List(pl.String if dtype.inner == pl.Null else _items_as_text(dtype.inner))
+    return dtype
 
 
 def _guess(rows: bytes) -> Mapping[str, Any]:
@@ -156,12 +181,12 @@ def _holds_every_value(frame: pl.DataFrame, data: bytes) -> bool:
     return keys == sum(map(_count_values, frame))
 
 
-def _count_values(column: pl.Series, is_keyed: bool = True) -> int:
-    count = column.count() if is_keyed else 0
+def _count_values(column: pl.Series, with_items: bool = False, is_item: bool = False) -> int:
+    count = column.count() if with_items or not is_item else 0
     if isinstance(column.dtype, pl.Struct):
-        return count + sum(map(_count_values, column.drop_nulls().struct.unnest()))
+        return count + sum(_count_values(field, with_items) for field in column.drop_nulls().struct.unnest())
     if isinstance(column.dtype, pl.List):
-        return count + _count_values(column.explode(), is_keyed=False)
+        return count + _count_values(column.explode(), with_items, is_item=True)
     return count
 
 

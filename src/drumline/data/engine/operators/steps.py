@@ -17,7 +17,8 @@ from drumline.data.expressions import plan_errors
 from drumline.errors import PlanError, TaskError
 
 # A function's first frame is this small, in case it returns a thousand times as much.
-TRIAL_BYTES = 32 * 2**10
+TRIAL_BYTES = 8 * 2**10
+TRIAL_STEP = 64  # Each further frame is at most this much larger, since a small one may show too little.
 
 
 def collect(query: pl.LazyFrame) -> pl.DataFrame:
@@ -75,7 +76,7 @@ class CallFunction:
     keep_frames: bool
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        allowed_bytes = TRIAL_BYTES
+        allowed_bytes, growth = TRIAL_BYTES, 1.0
         if self.declared is not None:
             yield pl.DataFrame(schema=self.declared)
         for frame in frames:
@@ -90,8 +91,8 @@ class CallFunction:
                     largest = max(largest, codec.size_of(result))
                     yield result
                 start += rows
-                growth = max(largest / (given.height * row_bytes), 1)
-                allowed_bytes = int(sizes.FRAME_BYTES / growth)
+                growth = max(largest / (given.height * row_bytes), growth)
+                allowed_bytes = min(int(sizes.FRAME_BYTES / growth), TRIAL_STEP * max(allowed_bytes, 1))
 
     @cached_property
     def _callable(self) -> Callable[..., Any]:
