@@ -1,0 +1,152 @@
+"""Hot keys, one huge file, 100,000 tiny files and a thousandfold expansion, on small stores.
+
+    python benchmarks/awkward_inputs.py [--rows 30000000] [--only hot] [--data FOLDER]
+
+Checks each answer, and prints its time and the peak memory of the largest node and of this program. A node's
+memory is the proportional set size of its process group, store included, sampled from outside.
+"""
+
+import argparse
+import contextlib
+import os
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+import polars as pl
+import psutil
+from harness import local_cluster, print_figures, status
+
+import drumline as dl
+
+TINY_FILES = 100_000
+c = pl.col
+
+
+def table(numbers):
+    """A third of the rows have the key -1, and the others a key of their own."""
+    key = pl.when(c("id") % 3 == 0).then(-1).otherwise("id")
+    return numbers.with_columns(key=key, text=c("id").cast(pl.String).str.pad_start(24, "x"))
+
+
+def write_inputs(folder: Path, rows: int) -> None:
+    folder.mkdir(parents=True)
+    whole = table(pl.select(id=pl.int_range(rows)).lazy())
+    whole.sink_csv(folder / "huge.csv")
+    whole.sink_ndjson(folder / "huge.ndjson")
+    whole.sink_parquet(folder / "huge.parquet")
+    whole.sink_parquet(folder / "one_group.parquet", row_group_size=rows)
+    for format in ("csv", "parquet"):
+        (folder / format).mkdir()
+        for at in range(TINY_FILES):
+            getattr(pl.DataFrame({"id": [at]}), f"write_{format}")(folder / format / f"{at:06}.{format}")
+
+
+def cases(folder: Path, rows: int) -> dict:
+    """For each case, a function and what it must return."""
+    data, hot_rows = table(dl.range(rows)), len(range(0, rows, 3))
+
+    def total(dataset):
+        """Reads every column."""
+        sums = dataset.group_by(pl.lit(0)).agg(c("id").sum(), pl.exclude("id").null_count())
+        return sums.collect()["id"].item()
+
+    def of_hot_key(aggregate):
+        groups = data.group_by("key").agg(value=aggregate).with_row_index()  # Which keeps the filter here.
+        return groups.filter(key=-1).collect()["value"].item()
+
+    def is_sorted():
+        last, count = (-2, 0), 0
+        for frame in data.sort("key").iter_batches():
+            if not (frame["key"].is_sorted() and last < frame["key", "id"].row(0)):
+                return False
+            last, count = frame["key", "id"].row(-1), count + frame.height
+        return count == rows
+
+    def refusal():
+        try:
+            return data.repartition(by="key").map_batches(lambda frame: frame.head(1)).count()
+        except dl.OutOfSpaceError as error:
+            return "'key': -1" in str(error)
+
+    def expand(frame):
+        return table(frame.select(id=pl.int_ranges(c("id") * 1000, c("id") * 1000 + 1000)).explode("id"))
+
+    others = dl.range(rows + 1).select(key=c("id") - 1, other=c("id"))
+    ids, expanded = sum(range(rows)), rows // 1000 * 1000
+    return {
+        "hot join": (lambda: total(data.join(others, on="key")), ids),
+        "hot full join": (lambda: total(data.join(others, on="key", how="full")), ids),
+        "hot sum": (lambda: of_hot_key(c("id").sum()), sum(range(0, rows, 3))),
+        "hot median": (lambda: of_hot_key(c("id").median()), (hot_rows - 1) * 1.5),
+        "hot n_unique": (lambda: of_hot_key(c("text").n_unique()), hot_rows),
+        "hot top_k": (lambda: of_hot_key(c("id").top_k(2).min()), (hot_rows - 2) * 3),
+        "hot sort": (is_sorted, True),
+        "hot unique": (lambda: total(data.unique("key")), ids - sum(range(0, rows, 3))),
+        "hot unique none": (lambda: total(data.unique("key", keep="none")), ids - sum(range(0, rows, 3))),
+        "hot repartition": (refusal, True),
+        "huge csv": (lambda: total(dl.read_csv(folder / "huge.csv")), ids),
+        "huge ndjson": (lambda: total(dl.read_ndjson(folder / "huge.ndjson")), ids),
+        "huge parquet": (lambda: total(dl.read_parquet(folder / "huge.parquet")), ids),
+        "huge row group": (lambda: total(dl.read_parquet(folder / "one_group.parquet")), ids),
+        "tiny csv": (lambda: total(dl.read_csv(folder / "csv")), sum(range(TINY_FILES))),
+        "tiny parquet": (lambda: total(dl.read_parquet(folder / "parquet")), sum(range(TINY_FILES))),
+        "expand": (
+            lambda: total(dl.range(rows // 1000).map_batches(expand).repartition(by="id")),
+            sum(range(expanded)),
+        ),
+    }
+
+
+@contextlib.contextmanager
+def peak_memory(leaders: list[int]):
+    """Yields a dict that holds, afterwards, the most that any one of these process trees held."""
+    peaks, done = {"node_mb": 0, "program_mb": 0}, threading.Event()
+
+    def megabytes(processes) -> int:
+        total = 0
+        for process in processes:
+            with contextlib.suppress(psutil.Error):
+                total += process.memory_full_info().pss
+        return total >> 20
+
+    def sample() -> None:
+        while not done.wait(0.05):
+            for leader in map(psutil.Process, leaders):
+                held = megabytes([leader, *leader.children(recursive=True)])
+                peaks["node_mb"] = max(peaks["node_mb"], held)
+            peaks["program_mb"] = max(peaks["program_mb"], megabytes([psutil.Process(os.getpid())]))
+
+    (sampler := threading.Thread(target=sample)).start()
+    try:
+        yield peaks
+    finally:
+        done.set()
+        sampler.join()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", type=int, default=30_000_000)
+    parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--memory", default="64MB")
+    parser.add_argument("--only", nargs="+", default=[""], help="parts of cases' names")
+    parser.add_argument("--data", type=Path, help="a folder in which to keep the inputs for later runs")
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as scratch, local_cluster(args.nodes, 1, args.memory), dl.connect():
+        if not (folder := (args.data or Path(scratch)) / str(args.rows)).exists():
+            write_inputs(folder, args.rows)
+        leaders = [node["pid"] for node in status()["nodes"]]
+        for name, (run, expected) in cases(folder, args.rows).items():
+            if any(part in name for part in args.only):
+                with peak_memory(leaders) as peaks:
+                    started = time.perf_counter()
+                    if (result := run()) != expected:
+                        raise SystemExit(f"{name} gave {result}, not {expected}")
+                    seconds = time.perf_counter() - started
+                print_figures({"case": name, "seconds": seconds, **peaks})
+
+
+if __name__ == "__main__":
+    main()
