@@ -166,7 +166,7 @@ def test_late_items_of_lists_that_began_empty_are_not_lost(tmp_path, shape):
     path = write(tmp_path / "a.jsonl", f"{shape % '[]'}\n" * 300 + shape % "[null]")
     assert read(dl.read_ndjson(path)).height == 301
     write(path, f"{shape % '[]'}\n" * 300 + shape % "[7]")
-    with pytest.raises(dl.InputError, match="line 301: .*has items.*infer_schema_length"):
+    with pytest.raises(dl.InputError, match=r"line 301: .*has items.*infer_schema_length"):
         read(dl.read_ndjson(path))
     assert "[7]" in str(read(dl.read_ndjson(path, infer_schema_length=None)).row(-1))
 
@@ -257,3 +257,12 @@ def test_a_damaged_parquet_file_is_named(tmp_path, damage):
     path = save(tmp_path / "a.parquet", {"a": range(1_000)})
     with pytest.raises(dl.InputError, match=r"a\.parquet"):
         read(dl.read_parquet(write(path, damage(path.read_bytes()))))
+
+
+def test_the_damaged_one_of_many_tiny_parquet_files_is_named(tmp_path):
+    for at in range(30):
+        pl.select(id=pl.int_range(100)).write_parquet(tmp_path / f"{at:02}.parquet")
+    data = (tmp_path / "17.parquet").read_bytes()
+    write(tmp_path / "17.parquet", data[:4] + b"\xff" * 40 + data[44:])
+    with pytest.raises(dl.InputError, match=r"17\.parquet: it is damaged"):
+        read(dl.read_parquet(tmp_path))

@@ -261,6 +261,8 @@ class _NodePlanner:
                 break
             if side == RIGHT and node.how == "inner" and _is_much_smaller(flows[LEFT], flows[RIGHT]):
                 continue
+            if flows[side].estimated_bytes > 2 * sizes.BROADCAST_BYTES and _keeps_all_rows(node.inputs[side]):
+                continue
             stored = await self._store_input(side, flows[side])
             flows[side] = stored.flow()
             if stored.size <= sizes.BROADCAST_BYTES:
@@ -342,6 +344,16 @@ def _share_out(how: str, ranges: list[BucketRange]) -> Iterator[tuple[BucketRang
 
 def _is_much_smaller(flow: Flow, other: Flow) -> bool:
     return not flow.may_grow and flow.estimated_bytes <= sizes.BROADCAST_BYTES < other.estimated_bytes // 4
+
+
+def _keeps_all_rows(plan: Plan) -> bool:
+    """Then it cannot be far smaller than its estimate."""
+    return all(
+        node.predicate is None
+        if isinstance(node, Read)
+        else isinstance(node, nodes.Select | nodes.WithColumns | nodes.Concat | Project)
+        for node in walk(plan)
+    )
 
 
 def _require_schema(schema: pl.Schema | None) -> pl.Schema:

@@ -1,10 +1,13 @@
 """Reads Parquet files, by row group."""
 
 import io
-from collections.abc import Iterator, Mapping, Sequence
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
+from functools import cached_property, partial
+from itertools import accumulate, groupby, pairwise
+from typing import Any, BinaryIO
 
 import polars as pl
 import polars.selectors as cs
@@ -15,6 +18,8 @@ from drumline.data.sources.listing import Piece
 from drumline.data.sources.source import FRAME_BYTES
 from drumline.data.sources.storage import File, Storage
 from drumline.errors import InputError
+
+Schema = Mapping[str, Any]
 
 _SMALL_FILE_BYTES = 256 << 10  # Read whole, without a look at its row groups.
 _GROUP_BYTES = 4 * FRAME_BYTES  # Polars decodes a row group at once, so Arrow streams the larger ones.
@@ -28,32 +33,73 @@ class ParquetFormat:
     unknown_type = pl.Null()
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
-        with _open(storage, file) as stream:
-            return dict(pl.read_parquet_schema(_footer(stream, file)))
+        with _blamed(file), storage.open(file) as stream:
+            return _schema(stream, file)
 
     def read(self, pieces: Sequence[Piece], request: Request) -> Iterator[pl.DataFrame]:
-        for piece in pieces:
-            if piece.file.size:
-                with _open(request.storage, piece.file) as stream:
-                    yield from self._read(stream, piece, request)
+        for is_small, run in groupby((piece for piece in pieces if piece.file.size), _is_small):
+            if is_small:
+                for own, files in _alike((piece.file for piece in run), request.storage):
+                    yield from self._read_small(own, files, request)
+                continue
+            for piece in run:
+                with _blamed(piece.file), request.storage.open(piece.file) as stream:
+                    groups = _row_groups(piece.file, stream)
+                    present = self._present(groups.schema, piece.file, request)
+                    for rows in groups.read(stream, piece, present, request.storage.is_local):
+                        yield _finish(rows, groups.schema, piece.file, request)
 
-    def _read(self, stream: io.BufferedReader, piece: Piece, request: Request) -> Iterator[pl.DataFrame]:
-        file = piece.file
-        source: bytes | str = file.path
-        if is_small := piece.stop - piece.start == file.size <= _SMALL_FILE_BYTES:
-            source = stream.read()
-            stream = io.BufferedReader(io.BytesIO(source))
-        own = pl.read_parquet_schema(_footer(stream, file))
+    def _read_small(
+        self, own: Schema, files: list[tuple[File, bytes]], request: Request
+    ) -> Iterator[pl.DataFrame]:
+        """Together, since each call into Polars costs as much as twenty tiny files."""
+        first = files[0][0]
+        present = self._present(own, first, request)
+        try:
+            with _blamed(first):
+                scan = _scan([data for _, data in files]).select(cs.by_name(present))
+                step = max(1, FRAME_BYTES // (16 * len(present)))
+                for start in range(0, scan.select(pl.len()).collect().item(), step):
+                    yield _finish(scan.slice(start, step), own, first, request)
+        except InputError:
+            for file in files if len(files) > 1 else ():  # To name the right one.
+                deque(self._read_small(own, [file], request), maxlen=0)
+            raise
+
+    def _present(self, own: Schema, file: File, request: Request) -> list[str]:
         if complaint := self.rules.complaint(own, request.schema):
             raise InputError(f"{file.path}: {complaint}")
-        present = [name for name in request.needed if name in own] or list(own)[:1]
-        scan = pl.scan_parquet(source, glob=False, hive_partitioning=False).select(cs.by_name(present))
-        parts = _whole(scan, present) if is_small else _by_row_group(scan, stream, piece, request, present)
-        is_alike = all(own.get(name) == request.schema[name] for name in request.needed)
-        for rows in parts:
-            if not is_alike:
-                rows = _conform(rows.collect(), file, request).lazy()
-            yield _collect(request.finish(rows), rows)
+        return [name for name in request.needed if name in own] or list(own)[:1]
+
+
+def _is_small(piece: Piece) -> bool:
+    return piece.stop - piece.start == piece.file.size <= _SMALL_FILE_BYTES
+
+
+def _alike(files: Iterable[File], storage: Storage) -> Iterator[tuple[Schema, list[tuple[File, bytes]]]]:
+    """Runs of files that have one schema, with their bytes."""
+    run: list[tuple[File, bytes]] = []
+    run_bytes, schema = 0, dict[str, Any]()
+    for file in files:
+        with _blamed(file), storage.open(file) as stream:
+            data = stream.read()
+            own = _schema(io.BytesIO(data), file)
+        if run and (list(own.items()) != list(schema.items()) or run_bytes > FRAME_BYTES // 8):
+            yield schema, run
+            run, run_bytes = [], 0
+        run.append((file, data))
+        run_bytes, schema = run_bytes + len(data), own
+    yield schema, run
+
+
+def _scan(source: str | list[bytes]) -> pl.LazyFrame:
+    return pl.scan_parquet(source, glob=False, hive_partitioning=False)
+
+
+def _finish(rows: pl.LazyFrame, own: Schema, file: File, request: Request) -> pl.DataFrame:
+    if any(own.get(name) != request.schema[name] for name in request.needed):
+        rows = _conform(rows.collect(), file, request).lazy()
+    return _collect(request.finish(rows), rows)
 
 
 def _collect(query: pl.LazyFrame, rows: pl.LazyFrame) -> pl.DataFrame:
@@ -69,40 +115,67 @@ class _PredicateError(Exception):
     pass
 
 
-def _whole(scan: pl.LazyFrame, columns: list[str]) -> Iterator[pl.LazyFrame]:
-    step = max(1, FRAME_BYTES // (16 * len(columns)))
-    for start in range(0, scan.select(pl.len()).collect().item(), step):
-        yield scan.slice(start, step)
+class _RowGroups:
+    """What a large file's footer says."""
+
+    def __init__(self, file: File, stream: io.BufferedReader) -> None:
+        from pyarrow import parquet  # Tens of megabytes that a job on text files never needs.
+
+        self.schema = _schema(stream, file)
+        self._metadata = parquet.read_metadata(stream)
+        self._open_reader = partial(
+            parquet.ParquetFile, metadata=self._metadata, buffer_size=1 << 20, pre_buffer=False
+        )
+        rows = (self._metadata.row_group(at).num_rows for at in range(self._metadata.num_row_groups))
+        self._first_rows = list(accumulate(rows, initial=0))
+        self._path = file.path
+
+    @cached_property
+    def _scan(self) -> pl.LazyFrame:
+        return _scan(self._path)  # It keeps the footer once it has read it.
+
+    def read(
+        self, stream: io.BufferedReader, piece: Piece, columns: list[str], is_local: bool
+    ) -> Iterator[pl.LazyFrame]:
+        """Rows are taken to lie evenly along the file. A group belongs to the piece that has its first."""
+
+        def run() -> pl.LazyFrame:
+            return self._scan.select(cs.by_name(columns)).slice(run_start, run_rows)
+
+        run_start = run_rows = run_bytes = 0
+        for index, (start, stop) in enumerate(pairwise(self._first_rows)):
+            if (
+                start == stop
+                or not piece.start <= start * piece.file.size // self._first_rows[-1] < piece.stop
+            ):
+                continue
+            size = _decoded_bytes(self._metadata.row_group(index), columns)
+            is_streamed = size > _GROUP_BYTES or not is_local
+            if run_rows and (is_streamed or run_bytes + size > FRAME_BYTES):
+                yield run()
+                run_rows = run_bytes = 0
+            if is_streamed:
+                step = max(1, (stop - start) * FRAME_BYTES // max(size, FRAME_BYTES))
+                for batch in self._open_reader(stream).iter_batches(
+                    step, [index], columns, use_threads=False
+                ):
+                    yield pl.DataFrame(batch).lazy()
+            else:
+                run_start = run_start if run_rows else start
+                run_rows, run_bytes = run_rows + stop - start, run_bytes + size
+        if run_rows:
+            yield run()
 
 
-def _by_row_group(
-    scan: pl.LazyFrame, stream: io.BufferedReader, piece: Piece, request: Request, columns: list[str]
-) -> Iterator[pl.LazyFrame]:
-    """Rows are taken to lie evenly along the file, and a group belongs to the piece that has its first."""
-    from pyarrow import parquet  # Tens of megabytes that a job on text files never needs.
+_last_read: dict[File, _RowGroups] = {}
 
-    reader = parquet.ParquetFile(stream, buffer_size=1 << 20, pre_buffer=False)
-    groups = [reader.metadata.row_group(index) for index in range(reader.num_row_groups)]
-    total_rows, first_row = reader.metadata.num_rows, 0
-    run_start = run_rows = run_bytes = 0
-    for index, group in enumerate(groups):
-        start, first_row = first_row, first_row + group.num_rows
-        if not group.num_rows or not piece.start <= start * piece.file.size // total_rows < piece.stop:
-            continue
-        size = _decoded_bytes(group, columns)
-        is_streamed = size > _GROUP_BYTES or not request.storage.is_local
-        if run_rows and (is_streamed or run_bytes + size > FRAME_BYTES):
-            yield scan.slice(run_start, run_rows)
-            run_rows = run_bytes = 0
-        if is_streamed:
-            step = max(1, group.num_rows * FRAME_BYTES // max(size, FRAME_BYTES))
-            for batch in reader.iter_batches(step, [index], columns, use_threads=False):
-                yield pl.DataFrame(batch).lazy()
-        else:
-            run_start = run_start if run_rows else start
-            run_rows, run_bytes = run_rows + group.num_rows, run_bytes + size
-    if run_rows:
-        yield scan.slice(run_start, run_rows)
+
+def _row_groups(file: File, stream: io.BufferedReader) -> _RowGroups:
+    """The last file's are kept, or each split of a huge file would parse its whole footer again."""
+    if (groups := _last_read.get(file)) is None:
+        _last_read.clear()
+        groups = _last_read[file] = _RowGroups(file, stream)
+    return groups
 
 
 def _decoded_bytes(group: Any, columns: list[str]) -> int:
@@ -133,22 +206,21 @@ def _conform(frame: pl.DataFrame, file: File, request: Request) -> pl.DataFrame:
     return pl.DataFrame(columns)
 
 
-def _footer(stream: io.BufferedReader, file: File) -> bytes:
-    """The file without its rows, which is enough for its schema."""
+def _schema(stream: BinaryIO, file: File) -> dict[str, Any]:
+    """From the footer alone."""
     stream.seek(max(0, file.size - 8))
     tail = stream.read()
     length = int.from_bytes(tail[:4], "little")
     if tail[4:] != b"PAR1" or length + 12 > file.size:
         raise InputError(f"{file.path}: it is not a Parquet file, or it is truncated.")
     stream.seek(file.size - 8 - length)
-    return b"PAR1" + stream.read(length + 8)
+    return dict(pl.read_parquet_schema(b"PAR1" + stream.read(length + 8)))
 
 
 @contextmanager
-def _open(storage: Storage, file: File) -> Iterator[io.BufferedReader]:
+def _blamed(file: File) -> Iterator[None]:
     try:
-        with storage.open(file) as stream:
-            yield stream
+        yield
     except _PredicateError as error:
         assert error.__cause__ is not None
         raise error.__cause__ from None

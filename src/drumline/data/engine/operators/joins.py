@@ -1,8 +1,9 @@
 """Joins in bounded memory, whatever the skew. Polars joins the frames; this chooses which frames."""
 
+import operator
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, reduce
 
 import numpy as np
 import polars as pl
@@ -13,6 +14,7 @@ from drumline.data.engine.operators.blocks import Broadcast
 from drumline.data.engine.operators.context import Context, Frames
 from drumline.data.engine.operators.exchange import BucketRange, Share, Shuffled, subdivide
 from drumline.data.engine.operators.keys import Hashes, hash_keys, spread
+from drumline.data.engine.operators.lookup import KeyIndex
 from drumline.data.engine.operators.steps import Operation, collect
 from drumline.data.expressions import plan_errors
 
@@ -81,10 +83,13 @@ class _Held:
     def _repeats_keys(self) -> bool:
         return bool((self._sorted_hashes[1:] == self._sorted_hashes[:-1]).any())
 
+    def rows_at_once(self, passing: pl.DataFrame) -> int:
+        row_bytes = self._row_bytes + codec.size_of(passing) / max(passing.height, 1)
+        return max(int(2 * sizes.FRAME_BYTES / max(row_bytes, 1)), 1)
+
     def pieces(self, passing: pl.DataFrame) -> Frames:
         """Cut so that no piece's result is much over a frame."""
-        row_bytes = self._row_bytes + codec.size_of(passing) / max(passing.height, 1)
-        allowed_rows = max(int(2 * sizes.FRAME_BYTES / max(row_bytes, 1)), 1)
+        allowed_rows = self.rows_at_once(passing)
         if self._spec.how in ("semi", "anti") or passing.height * self._frame.height <= allowed_rows:
             yield passing
         elif not self._repeats_keys:
@@ -109,6 +114,51 @@ class _Held:
         return self._frame[np.flatnonzero(present.take(self._cells))]
 
 
+class _Indexed:
+    """A held side that many frames will pass. If its keys do not repeat, they are indexed once."""
+
+    def __init__(self, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
+        if spec.how in ("semi", "anti"):
+            frame = frame.unique(spec.keys[side], maintain_order=True)
+        self._spec, self._side, self._frame = spec, side, frame.rechunk()
+        self._held = _Held(spec, side, self._frame)
+        self._index = KeyIndex.of(frame, spec.keys[side], spec.nulls_equal)
+
+    def join(self, passing: pl.DataFrame) -> Frames:
+        empty = self._spec.run(self._side, self._frame.clear(), passing.clear())
+        ours, theirs = self._keys(self._side, self._frame), self._keys(1 - self._side, passing)
+        if self._index is None or [key.dtype for key in ours] != [key.dtype for key in theirs]:
+            yield from self._held.join(passing)
+            return
+        for piece in passing.iter_slices(self._held.rows_at_once(passing)) if passing.height else ():
+            yield self._look_up(self._index, piece, empty.columns)
+        if not passing.height:
+            yield empty
+
+    def _keys(self, side: int, frame: pl.DataFrame) -> list[pl.Series]:
+        return [frame[name] for name in self._spec.keys[side]]
+
+    def _look_up(self, index: KeyIndex, passing: pl.DataFrame, names: list[str]) -> pl.DataFrame:
+        spec, side = self._spec, self._side
+        rows = pl.Series(index.candidates(hash_keys(passing, spec.keys[1 - side])))
+        partners = self._frame[rows]
+        pairs = zip(self._keys(side, partners), self._keys(1 - side, passing), strict=True)
+        is_equal = (a.eq_missing(b) if spec.nulls_equal else (a == b).fill_null(False) for a, b in pairs)
+        matched = reduce(operator.and_, is_equal)
+        if spec.how in ("semi", "anti"):
+            return passing.filter(matched if spec.how == "semi" else ~matched)
+        if not matched.all() and spec.how == "inner":
+            passing, partners = passing.filter(matched), partners.filter(matched)
+        elif not matched.all():
+            partners = self._frame.select(pl.all().gather(rows.set(~matched, None)))
+        sides = [partners, passing] if side == LEFT else [passing, partners]
+        # Polars has said what the columns are called. If some are missing, it merged the keys.
+        merged = LEFT if spec.how == "right" else RIGHT
+        dropped = spec.keys[merged] if len(names) < passing.width + partners.width else ()
+        columns = [c for at in (LEFT, RIGHT) for c in sides[at] if at != merged or c.name not in dropped]
+        return pl.DataFrame(dict(zip(names, columns, strict=True)))
+
+
 @dataclass(frozen=True)
 class BroadcastJoin:
     spec: JoinSpec
@@ -117,10 +167,11 @@ class BroadcastJoin:
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
         small = self.rows.frame(context)
-        held = context.cache.setdefault(f"join {id(self)}", _Held(self.spec, self.side, small))
         for frame in frames:
             try:
-                yield from held.join(frame)
+                if (key := f"join {id(self)}") not in context.cache:
+                    context.cache[key] = _Indexed(self.spec, self.side, small)
+                yield from context.cache[key].join(frame)
             except pl.exceptions.PolarsError:
                 if frame.height:
                     with plan_errors("join"):
