@@ -158,6 +158,23 @@ def test_a_cluster_reads_folders_and_globs(s3, connected):
     assert_frame_equal(dl.read_parquet("s3://logs/*.parquet", storage_options=s3.options()).collect(), ROWS)
 
 
+def test_rows_are_written_once_though_executors_die(s3, connected, tmp_path):
+    def dies_once(frame):
+        if frame["id"][0] % 300 == 0 and not (died := tmp_path / str(frame["id"][0])).exists():
+            died.touch()
+            yield frame.head(1)
+            os._exit(1)
+        yield frame
+
+    folder, options = "s3://logs/written", {"storage_options": s3.options()}
+    dl.range(1000, 20).map_batches(dies_once).write_parquet(folder, **options)
+    assert dl.read_parquet(folder, **options).collect()["id"].to_list() == list(range(1000))
+    with pytest.raises(dl.PlanError, match="overwrite=True"):
+        dl.range(5).write_parquet(folder, **options)
+    dl.range(5).write_parquet(folder, overwrite=True, **options)
+    assert dl.read_parquet(folder, **options).count() == 5
+
+
 def test_the_drivers_variables_reach_executors(s3, connected, monkeypatch):
     for name, value in s3.options().items():
         monkeypatch.setenv(name.upper(), value)

@@ -247,9 +247,15 @@ class Dataset:
         """Runs the plan now, and keeps its rows in the cluster for the datasets built on the result."""
         return Dataset(engine.materialize(self.plan))
 
-    def write_parquet(self, folder: str | os.PathLike[str], *, overwrite: bool = False) -> None:
+    def write_parquet(
+        self,
+        folder: str | os.PathLike[str],
+        *,
+        overwrite: bool = False,
+        storage_options: Mapping[str, Any] | None = None,
+    ) -> None:
         """Writes each row once. Refuses a folder that has files, unless `overwrite`."""
-        engine.write_parquet(self.plan, os.fspath(folder), overwrite)
+        engine.write_parquet(self.plan, os.fspath(folder), overwrite, storage_options or {})
 
     def explain(self) -> str:
         """The stages that would run, after optimisation."""

@@ -162,6 +162,27 @@ def test_statistics_of_keys_too_large_for_a_frame_are_exact():
     assert_frame_equal(got.collect().sort("k"), expected.sort("k"), check_exact=True)
 
 
+def test_rows_are_not_grouped_before_the_shuffle_if_keys_hardly_repeat():
+    got, expected = both(
+        120_000,
+        3,
+        k=c("id").hash() % 1_000_000,
+        v=pl.when(c("id") % 5 > 0).then(c("id") * 7 % 100),
+        f=c("id").sin() + 1e3,
+        s=c("id").cast(pl.String),
+    )
+    aggregate = [each.name.prefix(f"{at} ") for at, each in enumerate(SPLIT)]
+    got, expected = (each.group_by("k").agg(aggregate) for each in (got, expected))
+    assert_frame_equal(got.collect().sort("k"), expected.sort("k"))
+
+
+@pytest.mark.parametrize("blocks", [3, 2500])
+def test_rows_of_a_columnar_source_are_numbered_without_being_stored(blocks):
+    got = dl.range(5000, blocks).filter(c("id") % 3 > 0).with_row_index(offset=2).collect()
+    assert got.rows() == list(enumerate((id for id in range(5000) if id % 3), 2))
+    assert not any("store" in name for name in stage_names())
+
+
 def test_unique_drops_a_key_too_large_for_a_frame():
     got, expected = both(400_000, 8, k=pl.when(c("id") % 3 == 0).then(0).otherwise("id"), s=wide(c("id")))
     same_rows(got.unique("k", keep="none").collect(), expected.unique("k", keep="none"))

@@ -2,9 +2,9 @@
 
 import contextlib
 import weakref
-from collections.abc import Awaitable, Callable, Generator
+from collections.abc import Awaitable, Callable, Generator, Mapping
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import polars as pl
 
@@ -103,8 +103,8 @@ def materialize(plan: Plan) -> Plan:
     return Materialized((), keeper.stored.schema or pl.Schema(), version_of(keeper.stored.stage), keeper)
 
 
-def write_parquet(plan: Plan, folder: str, overwrite: bool) -> None:
-    _run(plan, lambda query: publish.write_parquet(query, folder, overwrite))
+def write_parquet(plan: Plan, folder: str, overwrite: bool, storage_options: Mapping[str, Any]) -> None:
+    _run(plan, lambda query: publish.write_parquet(query, folder, overwrite, storage_options))
 
 
 def _concat(frames: list[pl.DataFrame], schema: pl.Schema) -> pl.DataFrame:

@@ -106,11 +106,7 @@ class _NodePlanner:
                     flow, branches=tuple(branches), labels=(*flow.labels, node.operator), stored=None
                 )
             case nodes.WithRowIndex():
-                stored = await self._store_input(0, *inputs)
-                self.check(stored.schema)
-                if node.offset + stored.rows > 2**32 and pl.get_index_type() == pl.UInt32:
-                    raise PlanError(f"with_row_index: {node.offset + stored.rows:,} rows overflow a UInt32")
-                return _numbered(stored, node.operator, node.name, node.offset, pl.get_index_type())
+                return await self._with_row_index(node, *inputs)
             case nodes.Repartition():
                 return await self._repartition(node, *inputs)
             case nodes.Aggregate():
@@ -118,7 +114,8 @@ class _NodePlanner:
             case nodes.Unique():
                 [flow] = inputs
                 if node.keep != "none":
-                    flow = flow.fuse(None, operation(node))
+                    shrink = steps.Fused((operation(node),))
+                    flow = flow.then(None, groups.Combine(node.subset, shrink, steps.Fused(())))
                 flow = await self._by_key(flow, node.subset, groups.ReadCandidates)
                 return flow.fuse(node.operator, operation(node))
             case nodes.Sort():
@@ -180,6 +177,24 @@ class _NodePlanner:
         estimate //= 1 if node.predicate is None else FILTER_GUESS
         return Flow((branch,), (node.operator,), estimate, keep_frames=source.fixed_blocks)
 
+    async def _with_row_index(self, node: nodes.WithRowIndex, flow: Flow) -> Flow:
+        read = node.inputs[0]
+        if isinstance(read, Read) and read.source.is_columnar and flow.stored is None:
+            # Reading one column twice costs less than storing them all.
+            [branch], first = flow.branches, (next(iter(flow.schema or ())),)
+            narrow = replace(branch, reader=blocks.ReadSplit(read.source, first, read.predicate))
+            counting = replace(flow, branches=(narrow,)).then(None, steps.note_rows)
+            stage = await self._run("count", counting, blocks.count_rows, "count")
+            rows = [part.rows for output in stage.outputs if output for part in output.parts[:-1]]
+        else:
+            stored = await self._store_input(0, flow)
+            self.check(stored.schema)
+            flow, rows = stored.flow(), _rows_by_partition(stored.flow())
+        if node.offset + sum(rows) > 2**32 and pl.get_index_type() == pl.UInt32:
+            raise PlanError(f"with_row_index: {node.offset + sum(rows):,} rows overflow a UInt32")
+        offsets = list(itertools.accumulate(rows, initial=node.offset))
+        return flow.then(node.operator, steps.AddRowIndex(node.name, offsets, pl.get_index_type()))
+
     async def _by_key(self, flow: Flow, keys: exchange.Keys, reader_of: Callable[[Shuffled], Reader]) -> Flow:
         count = sizes.bucket_count(flow.estimated_bytes, flow.partitions, flow.may_grow)
         sink = exchange.WriteBuckets(count, exchange.ByHash(self.node.operator, keys))
@@ -212,15 +227,16 @@ class _NodePlanner:
             stored = await self._store_input(0, flow)
             self.check(stored.schema)
             flow, halves = stored.flow(), aggregates.split(node.keys, node.aggregates, stored.schema)
-        if halves is None:
-            reader = partial(groups.ReadAggregates, expressions=node.aggregates)
-            return replace(await self._by_key(flow, node.keys, reader), labels=(node.operator,))
-        first, last = (
-            steps.Operation(node.operator, partial(steps.aggregate, node.keys, half))
-            for half in (halves.partial, halves.merge)
+        if halves is not None:
+            shrink, otherwise = (
+                steps.Fused((steps.Operation(node.operator, partial(function, node.keys, halves.partial)),))
+                for function in (steps.aggregate, groups.aggregate_each_row)
+            )
+            flow = flow.then(node.operator, groups.Combine(node.keys, shrink, otherwise))
+        reader = partial(
+            groups.ReadAggregates, expressions=node.aggregates if halves is None else halves.merge
         )
-        flow = await self._by_key(flow.fuse(node.operator, first), node.keys, exchange.ReadKeys)
-        return flow.fuse(node.operator, last)
+        return replace(await self._by_key(flow, node.keys, reader), labels=(node.operator,))
 
     async def _sort(self, node: nodes.Sort, flow: Flow) -> Flow:
         sort = operation(node)
@@ -234,7 +250,8 @@ class _NodePlanner:
             return stored.as_one().then(None, sorting.merge_all).fuse(node.operator, sort)
         order = sorting.Order(node.by, node.descending, node.nulls_last)
         count = sizes.ceil_div(stored.size, max(sizes.partition_bytes(stored.size), sizes.BLOCK_BYTES // 2))
-        flow = _numbered(stored, node.operator, sorting.ROW_NUMBER, 0, pl.Int64)
+        offsets = list(itertools.accumulate(_rows_by_partition(flow := stored.flow()), initial=0))
+        flow = flow.then(node.operator, steps.AddRowIndex(sorting.ROW_NUMBER, offsets, pl.Int64))
         sample = sorting.Sample(order, max(stored.rows // (count * sorting.SAMPLES_PER_BUCKET), 1))
         samples = await self.store(
             "samples", replace(flow.then("sample", sample), keep_frames=False, schema=None)
@@ -311,10 +328,8 @@ def _by_row(node: Plan, flow: Flow, after: pl.Schema | None) -> Flow:
     )
 
 
-def _numbered(stored: Stored, label: str, name: str, offset: int, dtype: Any) -> Flow:
-    flow = stored.flow()
-    rows = (sum(ref.part.rows for ref in each.value) for each in flow.branches[0].inputs)
-    return flow.then(label, steps.AddRowIndex(name, list(itertools.accumulate(rows, initial=offset)), dtype))
+def _rows_by_partition(stored: Flow) -> list[int]:
+    return [sum(ref.part.rows for ref in each.value) for each in stored.branches[0].inputs]
 
 
 def _bucket_range(shuffle: _Shuffle, run: range) -> BucketRange:

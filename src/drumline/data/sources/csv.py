@@ -45,6 +45,7 @@ class CsvFormat:
     stated: Names  # The options that the user set, and that are therefore not questioned.
 
     operator = "read_csv"
+    is_columnar = False
     unknown_type = pl.String()
 
     def _header(self, text: Text, declared: Mapping[str, Any] | None) -> tuple[int, Names]:

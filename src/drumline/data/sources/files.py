@@ -44,6 +44,9 @@ class Format(Protocol):
     def operator(self) -> str: ...
 
     @property
+    def is_columnar(self) -> bool: ...
+
+    @property
     def rules(self) -> ColumnRules: ...
 
     @property
@@ -71,7 +74,7 @@ class FileSource:
 
     def __init__(self, listing: Listing, format: Format, options: SchemaOptions) -> None:
         self._listing, self._storage, self._format = listing, listing.storage, format
-        self._path_column = options.path_column
+        self._path_column, self.is_columnar = options.path_column, format.is_columnar
         files, roots = listing.files()
         hive: dict[str, Any] = {}
         if options.hive_partitioning is not False:

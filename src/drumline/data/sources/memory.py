@@ -16,6 +16,7 @@ class FrameSource:
     """The frame stays in the driver. Each split holds a slice, which is copied only when it is sent."""
 
     fixed_blocks = False
+    is_columnar = False  # Each read sends whole slices from the driver.
 
     def __init__(self, frame: pl.DataFrame, label: str) -> None:
         self.schema = frame.schema
@@ -51,6 +52,7 @@ class FrameSource:
 
 class RangeSource:
     schema = pl.Schema({"id": pl.Int64})
+    is_columnar = True
 
     def __init__(self, rows: int, blocks: int | None) -> None:
         self.label = f"range({rows})"

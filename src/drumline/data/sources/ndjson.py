@@ -28,6 +28,7 @@ class NdjsonFormat:
     is_guessed: bool  # Then a key that the sample lacked is an error, and is not left out silently.
 
     operator = "read_ndjson"
+    is_columnar = False
     rules = ColumnRules(missing="insert", extra="raise")
     unknown_type = pl.Null()
 

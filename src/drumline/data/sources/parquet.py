@@ -30,6 +30,7 @@ class ParquetFormat:
     rules: ColumnRules
 
     operator = "read_parquet"
+    is_columnar = True
     unknown_type = pl.Null()
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:

@@ -39,6 +39,10 @@ class Source(Protocol):
     def fixed_blocks(self) -> bool:
         """Whether the user chose the splits, so that each must stay a partition of its own."""
 
+    @property
+    def is_columnar(self) -> bool:
+        """Whether one column can be read for much less than all."""
+
     def pin(self) -> bytes:
         """In the driver, blocking: the input as it is now (files, sizes, versions), in a versioned format."""
 

@@ -1,7 +1,7 @@
-"""`group_by` and `unique` after their shuffle. A key too large to hold is read in passes."""
+"""`group_by` and `unique` on each side of their shuffle. A key too large to hold is read in passes."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, cast
 
@@ -11,10 +11,43 @@ import polars as pl
 from drumline.data.engine import aggregates, codec, sizes
 from drumline.data.engine.operators.context import Context, Frames
 from drumline.data.engine.operators.exchange import BucketRange, Keys, Share, Shuffled, subdivide
-from drumline.data.engine.operators.steps import aggregate, collect
+from drumline.data.engine.operators.keys import hash_keys
+from drumline.data.engine.operators.steps import Fused, aggregate, collect
 from drumline.data.expressions import column_names
 
 PIVOTS = 1024
+SAMPLED_RUNS, RUN_ROWS = 32, 64  # Runs, because equal keys are often neighbours.
+
+
+@dataclass(frozen=True)
+class Combine:
+    """Shrinks each frame before the shuffle, unless its keys hardly repeat."""
+
+    keys: Keys
+    shrink: Fused
+    otherwise: Fused
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        for frame in frames:
+            yield from (self.otherwise if self._is_futile(frame) else self.shrink)(context, iter([frame]))
+
+    def _is_futile(self, frame: pl.DataFrame) -> bool:
+        sampled = SAMPLED_RUNS * RUN_ROWS
+        if frame.height < 8 * sampled or not set(self.keys or ()) <= set(frame.columns):
+            return False
+        starts = np.arange(SAMPLED_RUNS) * (frame.height // SAMPLED_RUNS)
+        sample = frame[list(self.keys or frame.columns)][(starts[:, None] + np.arange(RUN_ROWS)).ravel()]
+        repeats = sampled - pl.Series(hash_keys(sample, self.keys)).n_unique()
+        # Each repeat among the sample's pairs of rows stands for this many in the frame's.
+        return repeats * (frame.height / sampled) ** 2 < frame.height / 8
+
+
+def aggregate_each_row(
+    keys: Sequence[str], expressions: Sequence[pl.Expr], rows: pl.LazyFrame
+) -> pl.LazyFrame:
+    """What `aggregate` gives if no key repeats, without hashing any."""
+    groups = rows.with_row_index("__drumline_group").group_by("__drumline_group", maintain_order=True)
+    return groups.agg(pl.selectors.by_name(keys).first(), *expressions).drop("__drumline_group")
 
 
 def _parts(share: Share, keys: Keys) -> Iterator[Share]:
@@ -41,7 +74,7 @@ class ReadCandidates:
 
 @dataclass(frozen=True)
 class ReadAggregates:
-    """The result of aggregates that could not be begun before the shuffle."""
+    """One row for each key."""
 
     shuffled: Shuffled
     expressions: tuple[pl.Expr, ...]

@@ -13,6 +13,7 @@ from drumline.core.failures import task_error
 from drumline.data.engine import codec, sizes
 from drumline.data.engine.operators.context import Context, Frames
 from drumline.data.engine.operators.keys import scramble
+from drumline.data.engine.work import Part
 from drumline.data.expressions import plan_errors
 from drumline.errors import PlanError, TaskError
 
@@ -135,16 +136,22 @@ class Limit:
                 return
 
 
+def note_rows(context: Context, frames: Frames) -> Frames:
+    """Records a part with each partition's row count, ahead of the sink's own, and passes nothing on."""
+    context.parts.append(Part(sum(map(len, frames)), 0, "", b""))
+    return iter(())
+
+
 @dataclass(frozen=True)
 class AddRowIndex:
     name: str
     offsets: Sequence[int]  # By partition.
-    dtype: type[pl.DataType]
+    dtype: codec.DataType
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
         start = self.offsets[context.position]
         for frame in frames:
-            index = pl.Series(self.name, np.arange(start, start + frame.height)).cast(self.dtype)
+            index = pl.Series(self.name, np.arange(start, start + frame.height), self.dtype)
             yield index.to_frame().hstack(frame)
             start += frame.height
 

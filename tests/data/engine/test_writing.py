@@ -1,0 +1,81 @@
+"""`write_parquet` gives each row once, or a folder that readers refuse, whatever is killed."""
+
+import polars as pl
+import pytest
+
+import drumline as dl
+from tests.support.waiting import wait_for
+
+SLOW_WRITE = """
+import pathlib, sys, time
+import polars as pl
+import drumline as dl
+
+HERE = pathlib.Path(sys.argv[1])
+
+def held_back(frame):
+    yield frame.head(5)
+    while frame["id"].min() > 3 and not (HERE / "go").exists():
+        time.sleep(0.02)
+    yield frame.slice(5)
+
+dl.connect()
+dl.range(6000, 9).repartition(24, by="id").map_batches(held_back).write_parquet(HERE / "out")
+"""
+
+KILLED_WHILE_PUBLISHING = """
+import os, pathlib, signal, sys
+import drumline as dl
+from drumline.data.engine import publish
+
+HERE = pathlib.Path(sys.argv[1])
+sync = publish.sync
+
+def dies_once_new_files_are_in(filesystem, path):
+    if len(list((HERE / "out").glob("part-*"))) > 1 and not (HERE / "died").exists():
+        (HERE / "died").touch()
+        os.killpg(0, signal.SIGKILL) if "--machine" in sys.argv else os._exit(9)
+    sync(filesystem, path)
+
+publish.sync = dies_once_new_files_are_in
+dl.connect()
+dl.range(100, 4).write_parquet(HERE / "out", overwrite=True)
+"""
+
+
+def ids_in(folder):
+    assert all(path.name.startswith("part-") for path in folder.iterdir())
+    return sorted(pl.read_parquet(folder)["id"])
+
+
+def write_old_rows(cluster):
+    (cluster.work / "out").mkdir()
+    pl.DataFrame({"id": [-1]}).write_parquet(cluster.work / "out" / "part-old.parquet")
+
+
+def test_machines_are_lost_with_files_half_written(make_cluster):
+    cluster = make_cluster(nodes=4, slots=1)
+    program = cluster.start(SLOW_WRITE, cluster.work)
+    wait_for(lambda: len(list(cluster.work.glob("out/.*/*"))) >= 4, "some staged files")
+    cluster.wipe("n1", "n2")
+    (cluster.work / "go").touch()
+    program.wait()
+    assert ids_in(cluster.work / "out") == list(range(6000))
+
+
+def test_a_folder_left_half_replaced_cannot_be_read(cluster):
+    write_old_rows(cluster)
+    cluster.run(KILLED_WHILE_PUBLISHING, cluster.work, check=False)
+    with pytest.raises(dl.InputError, match="unfinished-write"):
+        dl.read_parquet(cluster.work / "out")
+    with pytest.raises(pl.exceptions.PolarsError):
+        pl.read_parquet(cluster.work / "out" / "*.parquet")
+    cluster.run(KILLED_WHILE_PUBLISHING, cluster.work)
+    assert ids_in(cluster.work / "out") == list(range(100))
+
+
+def test_a_submitted_program_finishes_the_write_on_another_machine(cluster):
+    write_old_rows(cluster)
+    cluster.cli("submit", cluster.write(KILLED_WHILE_PUBLISHING), "--", cluster.work, "--machine")
+    assert (cluster.work / "died").exists()
+    assert ids_in(cluster.work / "out") == list(range(100))
