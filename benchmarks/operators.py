@@ -2,7 +2,8 @@
 
     python benchmarks/operators.py [--nodes 4] [--slots 2] [--rows 1000 20000000] [--only sort]
 
-Both read the same files and bring the result into this process. One JSON line for each operator and size.
+Both read the same files. Drumline's result is either collected into this process, as Polars' is, or kept in
+the cluster. One JSON line for each operator and size.
 """
 
 import argparse
@@ -74,16 +75,21 @@ def queries(pl, dl, folder: Path) -> dict:
     }
 
 
-def time_in_turn(query, readers, repeats: int):
-    """For each reader, the seconds of each run and the last result."""
-    seconds, results = [[] for _ in readers], [None for _ in readers]
+def time_in_turn(query, ours, theirs, repeats: int):
+    """The seconds of each run of each kind, and the last results."""
+    runs = {
+        "collected": lambda: query(ours).collect(),
+        "polars": lambda: query(theirs).collect(),
+        "kept": lambda: query(ours).materialize(),
+    }
+    seconds, results = {kind: [] for kind in runs}, {}
     for _ in range(repeats):
-        for at, reader in enumerate(readers):
-            results[at] = None
+        results.clear()
+        for kind, run in runs.items():
             started = time.perf_counter()
-            results[at] = query(reader).collect()
-            seconds[at].append(time.perf_counter() - started)
-    return seconds, results
+            results[kind] = run()
+            seconds[kind].append(time.perf_counter() - started)
+    return seconds, results["collected"], results["polars"]
 
 
 def main() -> None:
@@ -119,12 +125,13 @@ def main() -> None:
             for name, query in queries(pl, dl, folder).items():
                 if not any(part in name for part in args.only):
                     continue
-                seconds, (ours, theirs) = time_in_turn(query, [our_reader, their_reader], args.repeats)
+                seconds, ours, theirs = time_in_turn(query, our_reader, their_reader, args.repeats)
                 if digest(ours, name == "sort") != digest(theirs, name == "sort"):
                     raise SystemExit(f"{name} on {rows} rows differs from Polars")
-                ours_s, theirs_s = map(statistics.median, seconds)
-                figures = {"drumline_s": ours_s, "worst_s": max(seconds[0]), "polars_s": theirs_s}
-                print_figures({"operator": name, "rows": rows, **figures, "ratio": ours_s / theirs_s})
+                medians = {f"{kind}_s": statistics.median(each) for kind, each in seconds.items()}
+                print_figures(
+                    {"operator": name, "rows": rows, **medians, "worst_s": max(seconds["collected"])}
+                )
 
 
 if __name__ == "__main__":

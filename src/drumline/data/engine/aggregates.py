@@ -162,6 +162,8 @@ class _Splitter:
             case _:
                 return None
         self._check_row_wise(operands)
+        if any(self._type_of(from_tree(key)).is_nested() for key in operands[1:]):
+            raise _IndivisibleError  # Within groups, Polars' order of these is not a stable one.
         return choose(*(to_tree(self._partial(from_tree(choose(each, *operands[1:])))) for each in operands))
 
     def _aggregate(self, node: Tree) -> pl.Expr:
@@ -174,12 +176,9 @@ class _Splitter:
         if name in _SELF_MERGING and not (name in ("First", "Last") and "Filter" in operand):
             partial = to_tree(self._partial(from_tree(node)))
             return from_tree({"Agg": {name: body | {"input": partial} if "input" in body else partial}})
-        if name not in ("Mean", "Var", "Std") or self._schema is None:
+        if name not in ("Mean", "Var", "Std"):
             raise _IndivisibleError
-        [given, result] = (
-            pl.LazyFrame(schema=self._schema).select(each).collect_schema().dtypes()[0]
-            for each in (values, from_tree(node))
-        )
+        given, result = self._type_of(values), self._type_of(from_tree(node))
         if not (given.is_integer() or given.is_float() or given == pl.Boolean):
             raise _IndivisibleError
         values = values.cast(pl.Float64)
@@ -192,6 +191,11 @@ class _Splitter:
         squares = (self._partial(values.var(ddof=0)) * counts).sum() + between.sum()
         variance = pl.when(total > body[1]).then(squares / (total - body[1]))
         return (variance.sqrt() if name == "Std" else variance).cast(result)
+
+    def _type_of(self, expression: pl.Expr) -> pl.DataType:
+        if self._schema is None:
+            raise _IndivisibleError
+        return pl.LazyFrame(schema=self._schema).select(expression).collect_schema().dtypes()[0]
 
     def _values(self, node: Tree) -> pl.Expr:
         """An aggregate's operand. Each of its values must come from one row."""
