@@ -1,6 +1,8 @@
 """Generated plans on a running cluster. PLAN_SEEDS=5000 runs more of them."""
 
 import os
+import re
+from pathlib import Path
 
 import pytest
 
@@ -18,7 +20,7 @@ def block_sizes(request, monkeypatch):
 
 def comparable(frame, is_ordered):
     """As text, in which NaN equals NaN. Which zero stands for a group of zeros is left open."""
-    rows = [repr(row).replace("-0.0,", "0.0,").replace("-0.0)", "0.0)") for row in frame.iter_rows()]
+    rows = [re.sub(r"-0\.0\b", "0.0", repr(row)) for row in frame.iter_rows()]
     return list(frame.schema.items()), rows if is_ordered else sorted(rows)
 
 
@@ -31,3 +33,23 @@ def test_a_generated_plan_equals_polars(connected, block_sizes, seed):
     assert twin.dataset.schema == rows.schema
     assert twin.dataset.count() == rows.height
     assert comparable(twin.dataset.head(9), True) == comparable(rows.head(9), True)
+
+
+def test_row_order_is_the_same_in_other_processes_on_another_cluster(shared_cluster, make_cluster):
+    program = f"""
+        import sys
+        sys.path.insert(0, {str(Path(__file__).parent)!r})
+        import drumline as dl
+        from drumline.data.engine import sizes
+        from generated import generate
+
+        sizes.MIB, sizes.BLOCK_BYTES, sizes.BROADCAST_BYTES, sizes.PIECE_BYTES = 200, 600, 0, 1
+        dl.connect()
+        for seed in range(1000, 1025):
+            rows = generate(seed).dataset
+            print(ascii([rows.collect().rows(), rows.random_split([0.5, 0.5])[0].collect().rows()]))
+    """
+    runs = [cluster.start(program) for cluster in (shared_cluster, make_cluster(nodes=1, slots=1))]
+    one, other = (run.wait().stdout.splitlines() for run in runs)
+    assert len(one) == 25
+    assert one == other

@@ -113,8 +113,8 @@ class CsvSyntax(Lines):
             ahead += self.eol
         elif self.quote not in ahead:
             ahead = ahead[:BUFFER_BYTES]
-        outside = self._makes_sense(self.records(ahead).fields, width)
-        fields = self.records(self.quote + ahead).fields
+        outside = self._makes_sense(self._fields(ahead), width)
+        fields = self._fields(self.quote + ahead)
         inside = len(fields) > 0 and fields[0] >= 0 and self._makes_sense(fields[1:], width)
         if inside == outside:
             inside = self._count_quotes(text, body, start) % 2 == 1
@@ -122,6 +122,11 @@ class CsvSyntax(Lines):
             inside = self._count_quotes(text, start, end) % 2 == 0
             start = end
         return start
+
+    def _fields(self, data: bytes) -> NDArray[np.intp]:
+        """One stray quote rules a reading out, and a wrong reading has thousands, which are slow to check."""
+        fields = self.records(data[:4096]).fields
+        return fields if (fields < 0).any() else self.records(data).fields
 
     def _count_quotes(self, text: Text, start: int, stop: int) -> int:
         assert self.quote is not None
