@@ -73,6 +73,15 @@ def test_the_pace_stretches_only_for_a_lasting_cost(fixed_s, costs_s, least_s, m
     assert least_s <= pace.interval_s <= most_s
 
 
+def test_the_pace_stretches_for_the_bytes_that_changed():
+    pace, intervals_s = Pace(None), []
+    for head in ("first", "second"):
+        parts = [Part("frozen", 800 * 10**6), Part(head, 80 * 10**6)]
+        pace.on_saved(Snapshot([msgspec.structs.replace(taken(0), parts=parts)]), saving_s=0.01)
+        intervals_s.append(pace.interval_s)
+    assert intervals_s == [110, 10]
+
+
 def test_a_pair_that_could_not_talk_is_remembered_once():
     restarts = Restarts(limit=5)
     for pair in [("n0", "n1"), None, ("n0", "n1")]:

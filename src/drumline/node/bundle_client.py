@@ -16,7 +16,7 @@ from drumline.wire.pool import ConnectionPool
 from drumline.wire.rpc import spawn
 
 COPIES = 2
-CHUNK_BYTES = 4 * 2**20
+CHUNK_BYTES = 2**20  # Larger buffers come in fresh pages, which cost more than the copying.
 READ_SILENCE_S = 3.0
 HOLD_PATIENCE_S, HOLD_PATIENCE_BYTES_PER_S = 1.5, 50e6
 HOLD_LIMIT_S, HOLD_LIMIT_BYTES_PER_S = 60.0, 1e6

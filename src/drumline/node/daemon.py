@@ -70,7 +70,7 @@ class Node:
         )
         pool = ConnectionPool(key)
         self._vault = Vault(
-            folder.vault, self._store.fetch, pool, lambda bundle: membership.notify(CopyLost(bundle))
+            folder.vault, self._store.read_into, pool, lambda bundle: membership.notify(CopyLost(bundle))
         )
         self._drivers = Drivers(config, folder, self._processes, pool, membership.call)
 

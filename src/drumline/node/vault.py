@@ -19,13 +19,14 @@ import xxhash
 
 from drumline.errors import DataLostError, Error, OutOfSpaceError
 from drumline.node import vault_files as files
-from drumline.node.bundle_client import ask_holder, stream_part
+from drumline.node.bundle_client import CHUNK_BYTES, ask_holder, stream_part
 from drumline.node.disk import off_loop
 from drumline.node.vault_files import Extent, Layout, Manifest
 from drumline.wire.control_messages import Copy
 from drumline.wire.node_messages import ListParts, Part
 from drumline.wire.nouns import Bundle, NodeInfo
 from drumline.wire.pool import ConnectionPool
+from drumline.wire.store_messages import Range
 
 log = logging.getLogger(__name__)
 
@@ -34,7 +35,8 @@ SCRUB_BYTES_PER_S = 5e6
 COPY_SILENCE_S = 10.0
 SMALL_PARTS_AT_ONCE = 16
 
-Source = Callable[[], AsyncIterator[bytes]]  # Yields a part's bytes, unchecked.
+# Yields a part's bytes, unchecked. Each chunk lasts until the next is asked for.
+Source = Callable[[], AsyncIterator[bytes | memoryview]]
 
 
 @dataclass(eq=False)
@@ -47,16 +49,12 @@ class Vault:
     def __init__(
         self,
         folder: Path,
-        fetch_object: Callable[[str, str], Awaitable[bytes]],
+        read_object: Callable[[Range, memoryview], Awaitable[None]],
         pool: ConnectionPool,
         report_lost: Callable[[Bundle], None],
     ) -> None:
-        self._folder, self._fetch_object, self._pool, self._report_lost = (
-            folder,
-            fetch_object,
-            pool,
-            report_lost,
-        )
+        self._folder, self._pool = folder, pool
+        self._read_object, self._report_lost = read_object, report_lost
         self._held: dict[Bundle, _Held] = {}
         self._users: Counter[Path] = Counter()  # Of each file: held bundles, and those being written.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
@@ -67,9 +65,8 @@ class Vault:
         return [Copy(bundle, held.revision) for bundle, held in self._held.items()]
 
     def load(self) -> None:
-        found, leftovers = files.scan(
-            self._folder
-        )  # Nothing else runs yet, and an idle node needs no thread.
+        # On the loop: nothing else runs yet, and an idle node needs no thread.
+        found, leftovers = files.scan(self._folder)
         if leftovers:
             log.warning("removing %d unfinished or damaged files from %s", len(leftovers), self._folder)
             files.remove(leftovers)
@@ -86,7 +83,7 @@ class Vault:
         for part in parts:
             if part.inline is not None:
                 sources[part.digest].append(partial(_given, part.inline))
-            sources[part.digest] += [partial(self._from_store, *where) for where in part.objects]
+            sources[part.digest] += [partial(self._from_store, *where, part.size) for where in part.objects]
         await self._store(Manifest(bundle, {part.digest: part.size for part in parts}), sources)
 
     async def copy(self, bundle: Bundle, revision: int, holders: Sequence[NodeInfo]) -> None:
@@ -248,8 +245,12 @@ class Vault:
         extents = (layout.parts[digest] for layout in layouts if digest in layout.parts)
         return [partial(_from_disk, extent) for extent in extents if extent.size < files.PACKED_PART_BYTES]
 
-    async def _from_store(self, address: str, name: str) -> AsyncIterator[bytes]:
-        yield await self._fetch_object(address, name)
+    async def _from_store(self, address: str, name: str, size: int) -> AsyncIterator[memoryview]:
+        buffer = memoryview(bytearray(min(size, CHUNK_BYTES)))
+        for offset in range(0, size, CHUNK_BYTES):
+            chunk = buffer[: size - offset]
+            await self._read_object(Range(address, name, offset, len(chunk)), chunk)
+            yield chunk
 
     @contextlib.contextmanager
     def _disk_errors(self) -> Iterator[None]:
@@ -295,6 +296,6 @@ async def _write_checked(target: Extent, digest: str, sources: Sequence[Source])
     raise DataLostError(f"part {digest} cannot be stored: {problem}")
 
 
-def _hash_and_write(hasher: xxhash.xxh3_128, path: Path, offset: int, chunk: bytes) -> None:
+def _hash_and_write(hasher: xxhash.xxh3_128, path: Path, offset: int, chunk: bytes | memoryview) -> None:
     hasher.update(chunk)
     files.write(path, offset, chunk)

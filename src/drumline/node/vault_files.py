@@ -78,7 +78,7 @@ def read(extent: Extent, offset: int, length: int) -> bytes:
         return file.read(max(0, min(length, extent.size - offset)))
 
 
-def write(path: Path, offset: int, data: bytes) -> None:
+def write(path: Path, offset: int, data: bytes | memoryview) -> None:
     with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
         file.seek(offset)
         file.write(data)

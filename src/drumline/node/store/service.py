@@ -75,8 +75,8 @@ class StoreService:
     def keep_only_jobs(self, jobs: Collection[str]) -> None:
         self._catalog.keep_only_jobs(jobs)
 
-    async def fetch(self, source: str, name: str) -> bytes:
-        return await self._fetcher.whole(source, name)
+    async def read_into(self, wanted: m.Range, target: memoryview) -> None:
+        await self._fetcher.gather([wanted], target)
 
     def close(self) -> None:
         self._server.close()
