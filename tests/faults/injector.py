@@ -3,6 +3,7 @@
 import contextlib
 import heapq
 import itertools
+import math
 import os
 import random
 import shutil
@@ -19,6 +20,7 @@ from tests.faults.schedule import END, NODES
 from tests.support.processes import is_running, kill_group
 from tests.support.waiting import wait_for
 
+POLL_S = 0.02
 STALL_S = 120  # Without a step that no member has taken before.
 # A program that was not submitted has 10 s to report to a new leader, or its job is ended.
 LONGEST_CLIENT_ABSENCE_S = 6
@@ -54,12 +56,12 @@ class Injector:
             if fault.point is not None:
                 trial.release(fault.point)
             due = time.monotonic() + fault.delay_s
-            self._wait(lambda: time.monotonic() >= due, "the delay")  # noqa: B023
+            self._wait(lambda: time.monotonic() >= due, "the delay", due)  # noqa: B023
             self._inject(fault, victims if fault.point == END else self._victims(fault))
         trial.release(END)
         self._wait(lambda: not self._cures and trial.program.returncode is not None, "the end")
 
-    def _wait(self, condition, what):
+    def _wait(self, condition, what, due=math.inf):
         deadline = time.monotonic() + STALL_S
         while not condition():
             if time.monotonic() > deadline:
@@ -71,7 +73,7 @@ class Injector:
                 self.cured_at.append(time.monotonic())
             if not self._cures and self._trial.program.returncode is not None:
                 assert self._trial.program.returncode == 0, f"the program failed before {what}"
-            time.sleep(0.002)
+            time.sleep(max(0, min(POLL_S, due - time.monotonic())))
 
     def _after(self, fault, cure):
         heapq.heappush(self._cures, (time.monotonic() + fault.duration_s, next(self._serials), cure))

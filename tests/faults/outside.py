@@ -83,8 +83,8 @@ def is_submitted_driver(pid):
     return False
 
 
-def sample(pids, disks):
-    """`pids` and `disks` are by node."""
+def sample(pids, disks, exact_above=0):
+    """`pids` and `disks` are by node. Private bytes up to `exact_above` may be overstated."""
     seen = Sampled({}, [], {}, {}, {})
     for node, pid in pids.items():
         states = {each: state_of(each) for each in [pid, *descendants(pid)]}
@@ -92,7 +92,11 @@ def sample(pids, disks):
         seen.stopped += [each for each, state in states.items() if state == "stopped"]
         seen.stopped_nodes += [node] * (states[pid] == "stopped")
         seen.shared_bytes[node] = _shared_bytes(pid)
-        seen.private_bytes[node] = sum(_private_bytes(p) for p in states if not is_submitted_driver(p))
+        own = [each for each in states if not is_submitted_driver(each)]
+        # The first counts shared pages once for each fork. The second is slow: it walks the page tables.
+        if (private := sum(_field_bytes(each, "status", "RssAnon:") for each in own)) > exact_above:
+            private = sum(_field_bytes(each, "smaps_rollup", "Pss_Anon:") for each in own)
+        seen.private_bytes[node] = private
         seen.spilled_bytes[node] = _bytes_under(disks[node] / "store")
     return seen
 
@@ -108,9 +112,9 @@ def _shared_bytes(pid):
     return sum(sizes.values())
 
 
-def _private_bytes(pid):
+def _field_bytes(pid, file, field):
     with contextlib.suppress(*_VANISHED, IndexError):
-        return int(Path(f"/proc/{pid}/smaps_rollup").read_text().partition("Pss_Anon:")[2].split()[0]) * 1024
+        return int(Path(f"/proc/{pid}/{file}").read_text().partition(field)[2].split()[0]) * 1024
     return 0
 
 

@@ -28,7 +28,7 @@ from tests.faults.hosts import Hosts, namespaces_work
 from tests.faults.injector import Injector
 from tests.faults.record import Began, Called, Injected, Sampled, Stepped, Trained
 from tests.faults.schedule import draw
-from tests.faults.trial import SMALL, Trial, generate_logs, prepare
+from tests.faults.trial import SMALL, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 
 TOO_LATE = "after train returned"
@@ -149,10 +149,20 @@ def _summarise(outcomes, schedules, seconds):
     return 1 if failed else 0
 
 
+def _settle(jobs, settled):
+    os.setsid()  # Linux shares the CPU between sessions, and each daemon has one, so injectors would starve.
+    cores = sorted(os.sched_getaffinity(0))
+    if jobs * Job.workers > len(cores):
+        # A gang polls only if it sees a core for each member, and it cannot see the other runs.
+        with settled.get_lock():
+            first, settled.value = settled.value, settled.value + Job.workers - 1
+        os.sched_setaffinity(0, {cores[(first + index) % len(cores)] for index in range(Job.workers - 1)})
+
+
 @contextlib.contextmanager
 def _pool(size):
-    # Linux shares the CPU between sessions, and each daemon has one. In a shared session, injectors starve.
-    with ProcessPoolExecutor(size, multiprocessing.get_context("spawn"), os.setsid) as pool:
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(size, context, _settle, (size, context.Value("i"))) as pool:
         try:
             yield pool
         except KeyboardInterrupt:

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from tests.faults import outside
-from tests.faults.checkers import Evidence, violations
+from tests.faults.checkers import SLOT_BYTES, Evidence, violations
 from tests.faults.record import Called, Healed, Injected, Record, Recorder, Stepped
 from tests.support.cluster import Cluster
 from tests.support.waiting import PATIENCE_S, wait_for
@@ -164,10 +164,11 @@ class Trial:
         return self.cluster.write(source, f"{name}/{name}.py")
 
     def _sample(self):
+        allowed_bytes = SLOT_BYTES * min(node["slots"] for node in self._nodes.values())
         while not self._done.wait(SAMPLE_INTERVAL_S):
             with contextlib.suppress(FileNotFoundError, ValueError):  # A pid file is being written.
                 pids = {id: self.cluster.pid(id) for id in self._nodes}
-                self._recorder.add(outside.sample(pids, self.disks))
+                self._recorder.add(outside.sample(pids, self.disks, allowed_bytes))
 
     def _stop_sampling(self):
         self._done.set()
