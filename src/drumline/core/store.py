@@ -8,6 +8,7 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
+from itertools import islice
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -20,6 +21,7 @@ from drumline.wire.channel import Channel
 from drumline.wire.frames import ConnectionLostError, R, Request
 from drumline.wire.idle import is_readable
 from drumline.wire.nouns import Caller, NodeInfo
+from drumline.wire.sockets import MAX_WRITE_BUFFERS, drop_written
 from drumline.wire.store_messages import Keep, ObjectInfo, Range
 
 # Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
@@ -29,7 +31,6 @@ OPEN_TIMEOUT_S = 15.0  # `close` cannot interrupt a connection that is still bei
 FULL_DISK_PATIENCE_S = 20.0
 FULL_DISK_RETRY_S = 0.25
 REMOTE_CHUNK_BYTES = 4 * 2**20
-MAX_WRITE_BUFFERS = 1024
 MAX_READS_IN_PLACE = 4  # Each costs a call to the node, so many small pieces are cheaper as one copy.
 PADDING = bytes(8)
 
@@ -41,15 +42,10 @@ def _as_bytes(buffer: Buffer) -> memoryview:
 
 def _write_all(fd: int, offset: int, views: list[memoryview]) -> None:
     """A system call fills fresh pages without a fault for each, and reports a full disk."""
-    for first in range(0, len(views), MAX_WRITE_BUFFERS):
-        rest = deque(views[first : first + MAX_WRITE_BUFFERS])
-        while rest:
-            written = os.pwritev(fd, list(rest), offset)
-            offset += written
-            while rest and written >= len(rest[0]):
-                written -= len(rest.popleft())
-            if written:
-                rest[0] = rest[0][written:]
+    rest: deque[bytes | memoryview] = deque(views)
+    while rest:
+        drop_written(rest, written := os.pwritev(fd, list(islice(rest, MAX_WRITE_BUFFERS)), offset))
+        offset += written
 
 
 class _Pins:

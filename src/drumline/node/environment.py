@@ -17,6 +17,7 @@ _ALLOCATORS = {
     "MALLOC_TRIM_THRESHOLD_": str(64 * 2**20),
     # Polars' and Arrow's jemalloc. A background thread would not survive the fork anyway.
     "_RJEM_MALLOC_CONF": "background_thread:false,narenas:1,oversize_threshold:0",
+    "ARROW_DEFAULT_MEMORY_POOL": "system",  # Its own mimalloc gives pages back between two tasks.
     "JE_ARROW_MALLOC_CONF": "background_thread:false",
 }
 

@@ -3,11 +3,14 @@
 import asyncio
 import contextlib
 import socket
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Sequence
+from itertools import islice
 from typing import Any
 
 from drumline.wire.frames import HEADER, ConnectionLostError, Header, parse_header
 
+MAX_WRITE_BUFFERS = 1024  # In one system call.
 LOOPBACK = "127.0.0.1"
 
 
@@ -82,14 +85,23 @@ async def receive_into_async(sock: socket.socket, target: memoryview, silence_s:
         target = target[count:]
 
 
-async def send_async(sock: socket.socket, data: bytes | memoryview, silence_s: float | None = None) -> None:
-    """Copy `data` into a non-blocking socket, so that its memory may be reused on return."""
-    loop, rest = asyncio.get_running_loop(), memoryview(data)
+async def send_async(
+    sock: socket.socket, buffers: Sequence[bytes | memoryview], silence_s: float | None = None
+) -> None:
+    """Copy the buffers into a non-blocking socket, so that their memory may be reused on return."""
+    loop, rest = asyncio.get_running_loop(), deque(buffers)
     while rest:
         try:
-            rest = rest[sock.send(rest) :]
+            drop_written(rest, sock.sendmsg(islice(rest, MAX_WRITE_BUFFERS)))
         except BlockingIOError:
             await _until_ready(sock, loop.add_writer, loop.remove_writer, silence_s)
+
+
+def drop_written(buffers: deque[bytes | memoryview], count: int) -> None:
+    while buffers and count >= len(buffers[0]):
+        count -= len(buffers.popleft())
+    if count:
+        buffers[0] = memoryview(buffers[0])[count:]
 
 
 async def receive_frame_async(

@@ -51,7 +51,7 @@ class Fetcher:
         ranges = [Range(source, name, 0, -1)]
         if source == self._catalog.address:
             with self._catalog.reading([name]) as extents:
-                return bytes(await read_pieces(self._catalog, pieces_of(self._catalog, ranges, extents)))
+                return b"".join(await read_pieces(self._catalog, pieces_of(self._catalog, ranges, extents)))
         async with self.stream(source, ranges) as (sock, [size]):
             await receive_into_async(sock, memoryview(data := bytearray(size)), SILENT_SOURCE_S)
         return bytes(data)
@@ -64,7 +64,7 @@ class Fetcher:
         sock = None
         try:
             sock = self._idle.take(source) or await dial_async(source, self._key, SILENT_SOURCE_S)
-            await send_async(sock, frames.request_frame(ReadRanges(ranges), 1), SILENT_SOURCE_S)
+            await send_async(sock, [frames.request_frame(ReadRanges(ranges), 1)], SILENT_SOURCE_S)
             header, body = await receive_frame_async(sock, SILENT_SOURCE_S)
             if header.kind == frames.Kind.FAILURE:
                 raise frames.decode_failure(body)

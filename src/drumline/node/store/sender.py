@@ -12,7 +12,6 @@ from drumline.wire.sockets import receive_frame_async, send_async
 from drumline.wire.store_messages import Range, ReadBuckets, ReadRanges, UnreadableError
 
 STAGING_BYTES = 2**20
-DIRECT_BYTES = 2**15
 # A paused reader must not keep its pins for ever.
 STALLED_READER_S = 60.0
 
@@ -45,50 +44,41 @@ def copy_pieces(catalog: Catalog, pieces: Sequence[Piece], targets: Sequence[mem
             raise UnreadableError(f"{catalog.address} cannot read a spill file: {error}") from None
 
 
-def _joined(catalog: Catalog, pieces: Sequence[Piece]) -> memoryview:
-    joined, targets, at = memoryview(bytearray(sum(piece.length for piece in pieces))), [], 0
-    for piece in pieces:
-        targets.append(joined[at : (at := at + piece.length)])
-    copy_pieces(catalog, pieces, targets)
-    return joined
-
-
-async def read_pieces(catalog: Catalog, pieces: Sequence[Piece]) -> memoryview:
-    return await catalog.space.off_loop((piece.extent for piece in pieces), partial(_joined, catalog, pieces))
+async def read_pieces(catalog: Catalog, pieces: Sequence[Piece]) -> list[memoryview]:
+    """In place, but for those on disk."""
+    spilled = [piece for piece in pieces if piece.extent.offset is None]
+    copies = [memoryview(bytearray(piece.length)) for piece in spilled]
+    await catalog.space.off_loop((p.extent for p in spilled), partial(copy_pieces, catalog, spilled, copies))
+    copy, in_arena = iter(copies), catalog.space.in_arena
+    return [next(copy) if piece.extent.offset is None else in_arena(*piece) for piece in pieces]
 
 
 def _sends(pieces: Sequence[Piece]) -> Iterator[list[Piece]]:
-    """Large pieces in the arena go alone and in place. The rest is staged, a bounded amount at a time."""
-    staged: list[Piece] = []
+    """Groups that each take a bounded amount from disk. There is at least one."""
+    group: list[Piece] = []
     room = STAGING_BYTES
-    for extent, offset, length in pieces:
-        if extent.offset is not None and length >= DIRECT_BYTES:
-            yield from filter(None, [staged, [Piece(extent, offset, length)]])
-            staged, room = [], STAGING_BYTES
-            continue
-        while length:
-            taken = min(length, room)
-            staged.append(Piece(extent, offset, taken))
-            offset, length, room = offset + taken, length - taken, room - taken
-            if not room:
-                yield staged
-                staged, room = [], STAGING_BYTES
-    if staged:
-        yield staged
+    for piece in pieces:
+        if piece.extent.offset is None:
+            while piece.length > room:
+                yield [*group, piece._replace(length=room)]
+                piece = Piece(piece.extent, piece.offset + room, piece.length - room)
+                group, room = [], STAGING_BYTES
+            room -= piece.length
+        group.append(piece)
+    yield group
 
 
 async def _send(catalog: Catalog, sock: socket.socket, reply: bytes, pieces: Sequence[Piece]) -> None:
-    await send_async(sock, reply, STALLED_READER_S)
     for group in _sends(pieces):
-        if len(group) == 1 and group[0].extent.offset is not None:
-            data = catalog.space.in_arena(*group[0])
-        else:
-            try:
-                data = await read_pieces(catalog, group)
-            except UnreadableError as error:
-                # Too late for an error reply: hanging up is all that the reader can understand.
-                raise frames.ConnectionLostError(str(error)) from None
-        await send_async(sock, data, STALLED_READER_S)
+        try:
+            views = await read_pieces(catalog, group)
+        except UnreadableError as error:
+            if reply:
+                raise
+            # Too late for an error reply: hanging up is all that the reader can understand.
+            raise frames.ConnectionLostError(str(error)) from None
+        await send_async(sock, [reply, *views], STALLED_READER_S)
+        reply = b""
 
 
 async def _answer(catalog: Catalog, sock: socket.socket, header: frames.Header, body: bytearray) -> None:
@@ -101,10 +91,8 @@ async def _answer(catalog: Catalog, sock: socket.socket, header: frames.Header, 
         request = frames.decode(ReadBuckets, body)
         with catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
             offset, length = buckets.index_range(request.start, request.stop)
-            joined = await read_pieces(
-                catalog, _checked(catalog, [Piece(e, offset, length) for e in extents])
-            )
-            entries = [bytes(joined[at : at + length]) for at in range(0, len(joined), length)]
+            indexes = _checked(catalog, [Piece(e, offset, length) for e in extents])
+            entries = list(map(bytes, await read_pieces(catalog, indexes)))
             pieces = [Piece(e, *buckets.data_range(own)) for e, own in zip(extents, entries, strict=True)]
             pieces = [] if request.index_only else _checked(catalog, pieces)
             await _send(catalog, sock, frames.reply_frame(header.call_id, entries), pieces)
@@ -121,6 +109,6 @@ async def serve_reader(catalog: Catalog, sock: socket.socket) -> None:
                 try:
                     await _answer(catalog, sock, header, body)
                 except UnreadableError as error:
-                    await send_async(sock, frames.failure_frame(header.call_id, error), STALLED_READER_S)
+                    await send_async(sock, [frames.failure_frame(header.call_id, error)], STALLED_READER_S)
         except OSError:
             return

@@ -79,10 +79,15 @@ class Space:
         if extent.offset is not None:
             target[:] = self.in_arena(extent, offset, len(target))
             return
-        with open(self.file_of(extent), "rb") as file:
-            file.seek(offset)
-            if file.readinto(target) != len(target):
-                raise OSError(f"{file.name} is cut short")
+        # A file object would cost more than reading a shuffle's piece does.
+        fd = os.open(self.file_of(extent), os.O_RDONLY)
+        try:
+            while target:
+                if not (count := os.preadv(fd, [target], offset)):
+                    raise OSError(f"{self.file_of(extent)} is cut short")
+                target, offset = target[count:], offset + count
+        finally:
+            os.close(fd)
 
     def read(self, extent: Extent, offset: int, length: int) -> bytes:
         self.read_into(extent, offset, memoryview(data := bytearray(length)))
