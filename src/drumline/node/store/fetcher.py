@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Sequence
 from functools import partial
 
 from drumline.node.store.catalog import Catalog
-from drumline.node.store.sender import copy_pieces, pieces_of, read_pieces
+from drumline.node.store.sender import copy_pieces, pieces_of
 from drumline.wire import frames
 from drumline.wire.auth import dial_async
 from drumline.wire.idle import IdleSockets
@@ -46,15 +46,6 @@ class Fetcher:
         await asyncio.gather(*(work_through_sources() for _ in range(min(SOURCES_AT_ONCE, len(by_source)))))
         if failures:
             raise failures[0]
-
-    async def whole(self, source: str, name: str) -> bytes:
-        ranges = [Range(source, name, 0, -1)]
-        if source == self._catalog.address:
-            with self._catalog.reading([name]) as extents:
-                return b"".join(await read_pieces(self._catalog, pieces_of(self._catalog, ranges, extents)))
-        async with self.stream(source, ranges) as (sock, [size]):
-            await receive_into_async(sock, memoryview(data := bytearray(size)), SILENT_SOURCE_S)
-        return bytes(data)
 
     @contextlib.asynccontextmanager
     async def stream(
