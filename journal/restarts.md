@@ -43,7 +43,7 @@ Reuse also has to unwind `fn` with an exception, which user code can catch, and 
 - **Generation 0 uses that parent too.** Learning what members import, and preparing only for restarts, would need no
   list of libraries. But a module that sets `OMP_NUM_THREADS` before it imports PyTorch would then get another thread
   count after a restart, and other bits. So the driver decides once, by whether it has imported `torch` itself.
-- **Only PyTorch.** Its import starts no thread and opens no file (checked on 2.13), so a fork is safe. That is not
+- **Only PyTorch.** Its import starts no thread and leaves no file open (checked on 2.13), so a fork is safe. That is not
   true of libraries in general, nor of user modules, which may run a Polars query. A function that imports anything
   else slow still pays for it in each generation.
 

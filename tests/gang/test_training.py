@@ -98,6 +98,18 @@ def test_a_rank_that_leaves_alone_is_named(leave):
         dl.train(fit, dl.range(100), workers=2)
 
 
+def test_a_rank_that_leaves_just_as_a_checkpoint_begins_is_named():
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                gang.barrier()
+                if gang.rank == 1:
+                    return
+
+    with pytest.raises(dl.GangFailedError, match=r"rank 0 .* began a checkpoint .* rank 1 returned"):
+        dl.train(fit, dl.range(100), workers=2, checkpoint_every=1)
+
+
 def test_user_code_cannot_swallow_a_mismatch():
     def fit(gang):
         try:

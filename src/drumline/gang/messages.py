@@ -72,7 +72,7 @@ class SnapshotTaken(Request[float]):
     state: RankState
     parts: list[Part]  # Of a large piece that several ranks have, only one of them sends a part.
     changed: bool  # Whether anything tracked has ever changed.
-    rebound: list[str]  # Tracked arrays that the function has let go of.
+    rebound: list[str]  # Tracked objects that the function has let go of.
     cost_s: float
 
 

@@ -158,7 +158,7 @@ class Coordinator:
         if not checkpoint.manifest.resumable:
             raise ResumeError(
                 f"run {self._order.name!r} cannot be continued: it tracked nothing that ever changed, "
-                "or rebound a tracked array, so its checkpoint does not hold its model"
+                "or rebound a tracked object, so its checkpoint does not hold its model"
             )
         records = await checkpoint.records()
         if checkpoint.saved.bundle.owner != self._progress.run:  # A resumed run may validate on other rows.

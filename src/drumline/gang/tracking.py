@@ -24,7 +24,8 @@ class Tracker:
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._first_seen: dict[str, Packed] = {}
         self._in_loop = False
-        self._in_use: set[str] = set()  # Arrays that the function held when its loop began.
+        self._in_use: set[str] = set()  # What the function held when one of its loops began.
+        self._let_go: set[str] = set()
         self._generators_at_loop_end: dict[str, Any] | None = None
         self._saved, self._pieces = saved, pieces or {}
         self._owed = dict(saved.tracked) if saved else {}  # Names that have yet to be restored for good.
@@ -63,22 +64,23 @@ class Tracker:
             self._owed = {name: packed for name, packed in self._owed.items() if name not in self.objects}
             if not self._owed:
                 self._pieces = {}
+        self._in_use.update(filter(self._is_held, self.objects))
         if point == "batches":
             self._in_loop = True
-            self._in_use.update(filter(self._is_held_array, self.objects))
             self._note_first_sight()
 
     def leave_epochs(self) -> None:
         """Code below the loop must not move the generators for a run that is later given more epochs."""
         self._generators_at_loop_end = generator_states()
-        self._find_rebound()
+        self._find_let_go()
 
     def capture(self, value: object = NO_VALUE) -> tuple[RankState, dict[str, memoryview]]:
         if value is NO_VALUE:  # After its return, the function holds nothing.
-            self._find_rebound()
+            self._find_let_go()
         pieces: dict[str, memoryview] = {}
         tracked = {name: self._pack(name, pieces) for name in self.objects}
         self.changed |= any(packed != self._first_seen.get(name) for name, packed in tracked.items())
+        self.rebound = sorted(name for name in self._let_go if self._is_stale(name, tracked[name]))
         kept = {key: in_place.find_kept(self.objects[key[0]], found) for key, found in self._anchors.items()}
         state = RankState(
             tracked,
@@ -92,13 +94,17 @@ class Tracker:
         obj = self.objects[name]
         return pack(obj.state_dict() if in_place.has_state_dict(obj) else obj, f"tracked {name!r}", pieces)
 
-    def _is_held_array(self, name: str) -> bool:
-        """Say whether it is an array with references beyond the tracker's own and this call's."""
-        owns_memory = isinstance(self.objects[name], np.ndarray) and self.objects[name].base is None
-        return owns_memory and sys.getrefcount(self.objects[name]) > 2
+    def _is_held(self, name: str) -> bool:
+        """Say whether it has references beyond the tracker's own and this call's."""
+        return sys.getrefcount(self.objects[name]) > 2
 
-    def _find_rebound(self) -> None:
-        self.rebound = sorted(name for name in self._in_use if not self._is_held_array(name))
+    def _find_let_go(self) -> None:
+        self._let_go = {name for name in self._in_use if not self._is_held(name)}
+
+    def _is_stale(self, name: str, packed: Packed) -> bool:
+        """Of an object that the function has let go of. A container or view may show what is still in use."""
+        obj = self.objects[name]
+        return (isinstance(obj, np.ndarray) and obj.base is None) or packed == self._first_seen.get(name)
 
     def _note_first_sight(self) -> None:
         if not self.changed:

@@ -49,7 +49,7 @@ class Manifest(Struct, frozen=True):
 
     version: int
     position: Position
-    resumable: bool  # False if nothing tracked ever changed, or a tracked array was rebound.
+    resumable: bool  # False if nothing tracked ever changed, or a tracked object was rebound.
     ranks: list[RankState]
     records: dict[str, list[str]]  # By dataset: the pieces of its pins, counts and digests.
     inline: dict[str, bytes]

@@ -141,7 +141,7 @@ class Saver:
         if snapshot.resumable or not snapshot.tracked_names or not snapshot.position.step:
             return
         if snapshot.rebound_names:
-            problem = f"no longer uses the arrays that it tracked as {', '.join(snapshot.rebound_names)}"
+            problem = f"no longer uses the objects that it tracked as {', '.join(snapshot.rebound_names)}"
         else:
             problem = f"has changed nothing that it tracks ({', '.join(snapshot.tracked_names)})"
         self._owner.warn_once(

@@ -94,7 +94,7 @@ class Snapshots:
         """Ranks mostly hold one model, so they agree on who hands over each large piece."""
         large = [digest for digest, piece in pieces.items() if len(piece) > MAX_INLINE_BYTES]
         small = [Duty(digest, 1) for digest, piece in pieces.items() if len(piece) <= MAX_INLINE_BYTES]
-        return small + duties_of(self._group.rank, self._group.all_gather(large))
+        return small + duties_of(self._group.rank, self._group.all_gather(large, "snapshot"))
 
     def _place(self, duty: Duty, piece: memoryview) -> Part:
         if duty.travels_inline(len(piece)):

@@ -92,8 +92,8 @@ class Group:
         pickles = self._share(Call("broadcast", root=root), offered)
         return obj if self.rank == root else pickle.loads(pickles[root])
 
-    def all_gather(self, obj: Any) -> list[Any]:
-        pickles = self._share(Call("all_gather"), {self.rank: cloudpickle.dumps(obj)})
+    def all_gather(self, obj: Any, what: Literal["all_gather", "snapshot"] = "all_gather") -> list[Any]:
+        pickles = self._share(Call(what), {self.rank: cloudpickle.dumps(obj)})
         return [pickle.loads(pickles[rank]) for rank in range(self.size)]
 
     def barrier(self) -> None:

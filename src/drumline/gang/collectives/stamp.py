@@ -17,11 +17,13 @@ OPERATIONS = (
     "step",
     "epoch end",
     "return",
+    "snapshot",
 )
 MARKS = {
     "step": "finished a step with no collective call",
     "epoch end": "left the epoch's batches",
     "return": "returned from the training function",
+    "snapshot": "finished a step and began a checkpoint",
 }
 DTYPES = ("", "float32", "float64", "int64")
 SHOWN_DIMENSIONS = 3
