@@ -30,7 +30,8 @@ again when the first rows come, if the plan had no schema.
 top-level functions, on 13 columns with 53 sets of arguments. Polars could evaluate 3,806 of the calls. The check
 accepted 1,919, and each gave the whole frame's answer on blocks of one row and of four. Among the refusals,
 `reduce`, `cum_reduce`, `arr.to_struct`, `lower_bound` and `upper_bound` look needless. Run in one process, the
-script cannot see what depends on the process.
+script cannot see what depends on the process. Comparing two processes found one such case: `hash()` goes by a
+category's text, but by its code inside a list. That is refused too.
 
 **Risk.** The JSON form of expressions is not a stable interface. `tests/data/test_expressions.py` holds both
 lists, accepted and refused, so an upgrade that changes the form fails there.

@@ -41,7 +41,7 @@ _TAKE_COLLECTIONS = {
     "ReplaceStrict": 2,
 }
 _READS_ROWS = re.compile(r'\{"(?:Column|Selector|Field)":|"Len"')
-_NEEDS_TYPES = re.compile(f'"(?:Selector|(?:To)?Physical|{"|".join(_TAKE_COLLECTIONS)})"')
+_NEEDS_TYPES = re.compile(f'"(?:Selector|Hash|(?:To)?Physical|{"|".join(_TAKE_COLLECTIONS)})"')
 _IS_RANDOM = re.compile(r'\{"(?:Random|Sample)":|"method":"Random"')
 
 _BY_KEY = (
@@ -226,9 +226,20 @@ def _function_varies(call: _Node, schema: pl.Schema | None) -> bool:
             raise _RefusedError(
                 "it looks values up in the whole of another column. Use join(), with how='semi' for is_in."
             )
-    if name in ("ToPhysical", "Physical") and pl.Categorical in _types(inputs[0], schema):
+    if name in ("ToPhysical", "Physical", "Hash") and any(
+        _shows_category_codes(dtype, is_by_text=name == "Hash") for dtype in _types(inputs[0], schema)
+    ):
         raise _RefusedError("each process numbers categories in its own way. Cast to a pl.Enum first.")
     return _any_varies(inputs, schema)
+
+
+def _shows_category_codes(dtype: Any, is_by_text: bool) -> bool:
+    """Polars hashes categories by their text, except in lists."""
+    if isinstance(dtype, pl.List | pl.Array):
+        return _shows_category_codes(dtype.inner, is_by_text=False)
+    if isinstance(dtype, pl.Struct):
+        return any(_shows_category_codes(field.dtype, is_by_text) for field in dtype.fields)
+    return dtype == pl.Categorical and not is_by_text
 
 
 def _types(node: _Node, schema: pl.Schema | None) -> list[pl.DataType]:

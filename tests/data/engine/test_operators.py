@@ -311,6 +311,23 @@ def test_blocks_of_different_types_are_refused_and_null_columns_widened():
         mixed.collect()
 
 
+@pytest.mark.parametrize(
+    ("key", "other"), [({"stop": None, "line": 1}, {"stop": "a", "line": 1}), ([None], [2])], ids=str
+)
+def test_a_nested_key_is_one_key_though_its_null_part_has_no_type_in_some_blocks(key, other):
+    def make(frame):
+        return pl.DataFrame({"k": [key] if frame["id"][0] % 2 else [key, other]})
+
+    groups = dl.range(6, 6).map_batches(make).group_by("k").len().collect()
+    assert groups.sort("len").rows() == [(other, 3), (key, 6)]
+
+
+def test_rows_outlive_a_drop_of_the_only_columns_that_are_named():
+    rows = dl.range(9, 3).map_batches(lambda frame: frame.with_columns(x=1)).drop("id")
+    assert rows.count() == 9
+    assert rows.with_columns(y=2).select("y").collect().height == 9
+
+
 def test_streaming_makes_little_more_than_is_taken(tmp_path):
     def note(frame):
         (tmp_path / str(frame["id"][0])).touch()

@@ -250,6 +250,8 @@ def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
         case nodes.Aggregate():
             kept = _kept(node, wanted)
             return {"aggregates": kept}, [_union(node.keys, column_names(kept))]
+        case nodes.Reshape(method="drop") if node.schema is None:
+            pass  # The wanted names may be made later, and without a column there would be no rows.
         case nodes.Reshape():
             return {}, [_union(wanted, _named_columns(node.arguments))]
         case nodes.Repartition(by=keys) | nodes.Sort(by=keys):

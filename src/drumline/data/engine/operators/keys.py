@@ -6,7 +6,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from drumline.data.engine.codec import DataType, map_leaves
+from drumline.data.engine.codec import DataType
 
 Hashes = NDArray[np.uint64]
 
@@ -22,14 +22,35 @@ def _widest(dtype: DataType) -> DataType:
     return pl.String if dtype in (pl.Categorical, pl.Enum) else dtype
 
 
-def _hash_column(column: pl.Series) -> Hashes:
-    if column.null_count() == len(column):
-        return np.full(len(column), _NULL)
+def _hash_values(column: pl.Series) -> Hashes:
     if column.dtype.is_decimal():
         column = column.cast(pl.String).str.replace(r"\.0*$|(\.\d*?[1-9])0*$", "$1")
-    column = column.cast(map_leaves(column.dtype, _widest), strict=False, wrap_numerical=True)
-    hashes = (column.to_physical() if column.dtype == pl.Int64 else column.hash(1)).fill_null(0).to_numpy()
-    hashes = hashes.view(np.uint64)
+    column = column.cast(_widest(column.dtype), strict=False, wrap_numerical=True)
+    return (column if column.dtype == pl.Int64 else column.hash(1)).fill_null(0).to_numpy().view(np.uint64)
+
+
+def _hash_lists(column: pl.Series) -> Hashes:
+    lengths = column.list.len().fill_null(0).to_numpy().astype(np.int64)
+    items, ends = column.explode(empty_as_null=False, keep_nulls=False), np.cumsum(lengths)
+    places = (np.arange(len(items)) - np.repeat(ends - lengths, lengths)).view(np.uint64)
+    sums = np.zeros(len(items) + 1, np.uint64)
+    np.cumsum(scramble(_hash_column(items) + scramble(places)), out=sums[1:])
+    hashes: Hashes = sums.take(ends) - sums.take(ends - lengths)
+    return hashes
+
+
+def _hash_column(column: pl.Series) -> Hashes:
+    """Nested values go part by part, since a part that is all null in one block has another type there."""
+    if column.null_count() == len(column):
+        return np.full(len(column), _NULL)
+    if isinstance(column.dtype, pl.Struct):
+        hashes = np.zeros(len(column), np.uint64)
+        for field in column.struct.unnest():
+            hashes = scramble(hashes + _hash_column(field))
+    elif isinstance(column.dtype, pl.List | pl.Array):
+        hashes = _hash_lists(column.cast(pl.List(column.dtype.inner)))
+    else:
+        hashes = _hash_values(column)
     return np.where(column.is_null().to_numpy(), _NULL, hashes) if column.has_nulls() else hashes
 
 
