@@ -42,8 +42,27 @@ all 2-second rounds, and the ratio of the medians.
 | Actor calls, one at a time | 3,214–3,885 | 479–547 | 6 |
 | Actor calls, 2,000 at a time | 42,928–63,956 | 4,554–4,839 | 10 |
 
-The closest case is one actor call at a time, where neither batches nor kept leases help. On an idle 32-core host
-Ray has made 970 to 1,106 of those a second, which would leave a ratio of little over 3.
+Later, with those other cores overloaded about ten times, the medians were 1,518, 36,321, 1,324 and 37,675 against
+Ray's 152, 3,683, 435 and 3,952: ratios of 10, 10, 3.0 and 10. The closest case is one actor call at a time, where
+neither batches nor kept leases help. On an idle 32-core host Ray has made 970 to 1,106 of those a second, which
+would also leave a ratio of little over 3.
+
+**What batches are worth,** on the overloaded host, with `MAX_BATCH_CALLS` changed. Without them, an actor would be
+less than twice as fast as Ray's.
+
+| Most calls in a batch | Tasks a second | Actor calls a second |
+|---|---|---|
+| 1 | 15,075–22,269 | 5,704–7,516 |
+| 16 | 43,505–44,322 | 24,509–32,821 |
+| 1,000 | 45,717–47,200 | 39,235–43,905 |
+
+**What the one keeper costs,** in the same run. With actors calling actors, four pairs make less than twice the
+calls of one pair, so a job's ceiling is about 60,000 calls a second however large its cluster.
+
+| Pairs of actors | One at a time | 2,000 at a time |
+|---|---|---|
+| 1 | 1,942–2,132 | 31,982–32,617 |
+| 4 | 6,040–6,954 | 55,652–59,266 |
 
 ## A driver that runs for long
 
