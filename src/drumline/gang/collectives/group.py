@@ -24,7 +24,7 @@ SPIN_S = 0.002
 HALVE_ABOVE_BYTES = 64 * 2**10
 HALVE_INSIDE_NODES_ABOVE_BYTES = 32 * 2**10  # There a round is cheaper, and spares the network.
 # A longer vector goes a segment at a time, which stays in the cache and bounds the scratch space.
-SEGMENT_BYTES = 4 * 2**20
+SEGMENT_BYTES = 2**20
 COMBINERS = {"sum": np.add, "mean": np.add, "min": np.minimum, "max": np.maximum}
 NOTHING = memoryview(bytearray())
 
@@ -53,8 +53,7 @@ class Group:
         self.waited_s = 0.0
         # A member that polls on a crowded host keeps the one it waits for off the core.
         self.crowded = sum(peer.host == peers[rank].host for peer in peers) > len(os.sched_getaffinity(0))
-        ring = {(rank + 1) % self.size, (rank - 1) % self.size} - {rank}
-        needed = sorted(ring.union(partners(rank, self.size).all))
+        needed = partners(rank, self.size).all
         spin_s = 0 if self.crowded else SPIN_S
         self._links = connect(listener, rank, peers, needed, generation, watch, spin_s)
         self._scratch = np.empty(SEGMENT_BYTES, np.uint8)
@@ -131,19 +130,19 @@ class Group:
         return steps
 
     def _reduce(self, stamp: bytes, combine: np.ufunc, source: NDArray[Any], target: NDArray[Any]) -> None:
-        """A ring. A chunk fits in the socket's buffer, so sending first cannot deadlock."""
-        rank, size, flags = self.rank, self.size, self.agreed_flags
-        after, before = self._links[(rank + 1) % size], self._links[(rank - 1) % size]
-        chunks = [slice(len(source) * at // size, len(source) * (at + 1) // size) for at in range(size)]
-        scratch = self._scratch.view(source.dtype)
-        for turn in range(2 * size - 2):
-            given, taken = chunks[(rank - turn) % size], chunks[(rank - turn - 1) % size]
-            after.exchange(stamp, flags, (target if turn else source)[given], None)
-            if turn < size - 1:
-                flags = before.exchange(stamp, flags, None, theirs := scratch[: taken.stop - taken.start])
-                combine(theirs, source[taken], out=target[taken])
+        flags = self.agreed_flags
+        for link, send, receive, theirs in self._steps(source.dtype, len(source)):
+            outgoing = source[send] if send else None
+            if theirs is None:
+                flags = link.exchange(stamp, flags, outgoing, target[receive] if receive else None)
+                continue
+            flags = link.exchange(stamp, flags, outgoing, theirs)
+            # The lower rank's value goes first on both sides, which settles NaN payloads and signed zeros.
+            if link.peer > self.rank:
+                combine(source[receive], theirs, out=target[receive])
             else:
-                flags = before.exchange(stamp, flags, None, target[taken])
+                combine(theirs, source[receive], out=target[receive])
+            source = target
         self.agreed_flags = flags
 
     def _meet(self, call: Call) -> None:
