@@ -238,3 +238,34 @@ def test_an_overdue_task_is_raced_before_less_urgent_ones_start():
         world.scheduler.tick(world.now)
         world.decide()
     assert 0 not in world.scan.missing and len(world.scan.missing) > 900
+
+
+def test_a_confined_stage_waits_for_a_node_with_room_but_not_for_ever():
+    world = World(nodes=1, slots=1)
+    world.scheduler.slots, limits = 4, {"n0": 2 * 8, "n1": 3 * 8, "n2": 99}
+    world.scheduler.demand("gang", world.scan, range(8))
+    world.scheduler.confine(world.scan, limits, is_awaited=False)
+
+    def idle_for(seconds):
+        for _ in range(seconds):
+            world.now += 1
+            world.scheduler.tick(world.now)
+            world.settle()
+        return Counter(filter(None, world.scan.holders))
+
+    assert idle_for(60) == {"n0": 2}
+    assert world.scheduler.executors_wanted > 1
+    world.hire("n1")
+    assert idle_for(60) == {"n0": 2, "n1": 3}
+    world.scheduler.confine(world.scan, limits, is_awaited=True)  # And no slot ever comes free on n2.
+    assert idle_for(10).total() == 8
+
+
+def test_a_confined_stage_holds_up_no_other_demand():
+    world = World(nodes=1, slots=1)
+    world.scheduler.demand("gang", world.scan, range(8))
+    world.scheduler.confine(world.scan, {"n0": 8, "n1": 99}, is_awaited=False)
+    world.settle()
+    world.scheduler.demand("query", other := world.stage("other", [Needs()] * 3), range(3))
+    world.settle()
+    assert not other.missing

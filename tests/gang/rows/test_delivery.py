@@ -55,6 +55,9 @@ class MemoryFeed:
         self.wanted = partitions
         self.loop.call_soon(self.make)
 
+    def confine(self, limits, is_awaited):
+        pass
+
     def release(self, partitions):
         self.live -= set(partitions)
         self.lose(partitions)

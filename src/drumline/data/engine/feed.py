@@ -1,7 +1,7 @@
 """A plan's rows as stored blocks, made on demand for a consumer that reads them straight from the nodes."""
 
 import asyncio
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cached_property, partial
 
 from msgspec import Struct
@@ -77,6 +77,11 @@ class Feed:
         self._demanded = partitions = list(partitions)
         if self._stage is not None:
             self._query.demand(self._stage, partitions)
+
+    def confine(self, limits: Mapping[str, int], is_awaited: bool) -> None:
+        """Keep to these bytes on each node, as long as another has room and a slot can be had there."""
+        if self._stage is not None:
+            self._query.runtime.scheduler.confine(self._stage, limits, is_awaited)
 
     def ready(self, partition: int) -> bool:
         return self._stage is not None and partition not in self._stage.missing

@@ -1,12 +1,13 @@
 """Decides what runs where, and what to make again. No I/O: events come in, and `decide` gives effects."""
 
-from collections import defaultdict
-from collections.abc import Hashable, Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from drumline.data.engine.agenda import Agenda, blockers_of
 from drumline.data.engine.pace import Pace, patience_s
+from drumline.data.engine.room import Room
 from drumline.data.engine.stage import NOWHERE, Stage, TaskId
 from drumline.data.engine.work import Output
 from drumline.errors import DataLostError, WorkerCrashedError
@@ -70,6 +71,9 @@ class Scheduler:
         self._held: dict[str, set[TaskId]] = defaultdict(set)
         self._stages: set[Stage] = set()
         self._pace = Pace()
+        self._rooms: dict[Stage, Room] = {}
+        self._running: Counter[str] = Counter()  # Attempts, by node.
+        self._held_back = 0  # Idle executors whose nodes have no room.
         self._overdue: list[TaskId] = []
         self._changed: dict[Stage, list[int]] = defaultdict(list)
         self._effects: list[Effect] = []
@@ -82,6 +86,7 @@ class Scheduler:
     def close(self, stage: Stage) -> None:
         """Its demands must be withdrawn, and the caller deletes its objects."""
         self._stages.discard(stage)
+        self._rooms.pop(stage, None)
         for task, holder in enumerate(stage.holders):
             if holder:
                 self._held[holder].discard((stage, task))
@@ -90,6 +95,12 @@ class Scheduler:
         """Keep these outputs in being, the first most urgently, until the owner's next demand."""
         self._demands[owner] = stage, tasks
         self._agenda = None
+
+    def confine(self, stage: Stage, limits: Mapping[str, int], is_awaited: bool) -> None:
+        """Let tasks wait for an executor on another node, rather than put more bytes than this on one."""
+        if stage in self._stages:
+            room = self._rooms.setdefault(stage, Room(stage))
+            room.limits, room.is_awaited = limits, is_awaited
 
     def withdraw(self, owner: Hashable) -> None:
         if self._demands.pop(owner, None):
@@ -209,7 +220,7 @@ class Scheduler:
 
     @property
     def executors_wanted(self) -> int:
-        busy = len(self._executors) - len(self._idle)
+        busy = len(self._executors) - len(self._idle) + self._held_back
         waiting = self._agenda.waiting if self._agenda else 0
         return max(min(busy + waiting + len(self._overdue), self.slots), len(self._executors))
 
@@ -221,13 +232,15 @@ class Scheduler:
         """Call several times a second while there are executors."""
         for executor, state in list(self._executors.items()):
             if state.task is None:
-                if now - state.since > IDLE_S:
+                if now - state.since > IDLE_S and not self._held_back:
                     self._stop(executor)
             elif state.task[0] not in self._stages or state.task[1] not in state.task[0].missing:
                 state.needless_since = state.needless_since or now
                 if now - state.needless_since > NEEDLESS_S:
                     self._pace.observe(state.task[0], state.node, now - state.since)
                     self._stop(executor)
+        for room in self._rooms.values():
+            room.tick(self._held_back > 0 and not self._attempts, now)
         patience = {stage: patience_s(stage) for stage in {stage for stage, _ in self._attempts}}
         self._overdue = [
             task
@@ -239,11 +252,15 @@ class Scheduler:
         agenda = self._current_agenda()
         if self._overdue and self._idle:  # A gang may be waiting for one, however much else there is to do.
             racing = len(self._executors) - len(self._idle) - len(self._attempts)
-            room = max(self.slots // RACING_SHARE + 1 - racing, 0)
-            self._overdue[:room] = self._race(self._overdue[:room], now)
+            more = max(self.slots // RACING_SHARE + 1 - racing, 0)
+            self._overdue[:more] = self._race(self._overdue[:more], now)
+        room = self._room_in_force() if agenda.has_ready and self._idle else None
         for may_steal in (False, True):
+            self._held_back = 0
             for executor in self._idle_by_pace() if agenda.has_ready else ():
-                if task := agenda.take(self._executors[executor].node, may_steal):
+                if room and self._lacks_room(executor, room):
+                    self._held_back += 1
+                elif task := agenda.take(self._executors[executor].node, may_steal):
                     self._start(executor, task, now)
                     agenda.fill()
                 if not agenda.has_ready:
@@ -267,6 +284,18 @@ class Scheduler:
                 self._effects.append(Failed(owner, error))
                 self.withdraw(owner)
 
+    def _room_in_force(self) -> Room | None:
+        """An executor that is held back does nothing at all, so none is while other demands are unmet."""
+        for room in self._rooms.values():
+            others = [demand for demand in self._demands.values() if demand[0] is not room.stage]
+            if room.limits and all(stage.missing.isdisjoint(tasks) for stage, tasks in others):
+                return room
+        return None
+
+    def _lacks_room(self, executor: str, room: Room) -> bool:
+        node = self._executors[executor].node
+        return room.is_better_elsewhere(node, self._running[node])
+
     def _idle_by_pace(self) -> list[str]:
         return sorted(self._idle, key=lambda executor: self._executors[executor].node in self._pace.slow)
 
@@ -282,6 +311,8 @@ class Scheduler:
             rivals = (executor for executor in self._idle if self._executors[executor].node != first)
             if first in self._pace.slow:
                 rivals = (rival for rival in rivals if self._executors[rival].node not in self._pace.slow)
+            if room := self._rooms.get(stage):
+                rivals = (rival for rival in rivals if not self._lacks_room(rival, room))
             if (rival := next(rivals, None)) is None:
                 waiting.append(task)
             elif not blockers_of(task):
@@ -293,6 +324,7 @@ class Scheduler:
         state = self._executors[executor]
         state.task, state.since = task, now
         self._attempts.setdefault(task, []).append(executor)
+        self._running[state.node] += 1
         for stage in (task[0], *task[0].needs[task[1]].whole):
             stage.visited.add(state.node)
         self._effects.append(Run(executor, *task))
@@ -309,6 +341,7 @@ class Scheduler:
         state = self._executors[executor]
         assert state.task is not None
         self._attempts[state.task].remove(executor)
+        self._running[state.node] -= 1
         if not self._attempts[state.task]:
             del self._attempts[state.task]
         state.task = None

@@ -1,6 +1,6 @@
 """What the driver knows of a stage: what each task needs, what it made, and where that is now."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -25,6 +25,8 @@ class Stage:
         self.unknown = len(needs)  # How many of them are None.
         self.holders: list[str | None] = [None] * len(needs)
         self.missing = set(range(len(needs)))  # The tasks that have no holder.
+        self.bytes_on: Counter[str] = Counter()  # By holder.
+        self._recorded_bytes = 0
         self.copies: list[str] = []  # Nodes that have fetched a broadcast side.
         self.spares: dict[int, str] = {}  # By task: a node with a second copy.
         self.visited: set[str] = set()  # Nodes that may hold objects of the group.
@@ -34,11 +36,16 @@ class Stage:
         self.crashes: dict[int, int] = {}
         self._texts: dict[bytes, bytes] = {}
 
+    @property
+    def usual_bytes(self) -> int:
+        return self._recorded_bytes // max(len(self.needs) - self.unknown, 1)
+
     def record(self, task: int, output: Output) -> bool:
         """Whether the output is the task's first, or equal to its first."""
         if self.outputs[task] is None:
             self.outputs[task] = output = Output(tuple(map(self._share, output.parts)), output.bad_records)
             self.unknown -= 1
+            self._recorded_bytes += output.size
         return self.outputs[task] == output
 
     def _share(self, part: Part) -> Part:
@@ -47,6 +54,9 @@ class Stage:
         return Part(part.rows, part.size, part.digest, schema, part.blocks, layout)
 
     def move(self, task: int, holder: str | None) -> None:
+        if output := self.outputs[task]:
+            self.bytes_on[self.holders[task] or NOWHERE] -= output.size
+            self.bytes_on[holder or NOWHERE] += output.size
         self.holders[task] = holder
         self.version += 1
         if holder is None:

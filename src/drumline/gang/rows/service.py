@@ -21,6 +21,7 @@ from drumline.wire.rpc import Connection, spawn
 
 # Of all stores, for rows that are read once. Members read ahead into the stores too, and rows lie unevenly.
 BUDGET_SHARE = 1 / 2
+NODE_SHARE = 2 / 3  # Of one store. The free slots may all be on a few nodes.
 
 _RECORD_HEADER = b"epoch plan %d\n" % VERSION
 _ENDED = "the training call has ended"
@@ -67,7 +68,7 @@ class RowService:
         self._starved = False
         self._stopped_by: BaseException | None = None
         self._review: asyncio.Handle | None = None
-        self._budget_bytes = self._budget()
+        self._measure_stores()
 
         feed.failed.add_done_callback(lambda done: None if done.cancelled() else self._fail(done.result()))
         self._subscriptions = [self._feed.on_change(self._on_change), session.on_nodes(self._on_nodes)]
@@ -142,12 +143,14 @@ class RowService:
         # A reader that is hung up on asks again, sooner than its read from a silent node would time out.
         while died and self._readers:
             self._readers.popitem()[1].close()
-        self._budget_bytes = self._budget()
+        self._measure_stores()
         if self._starting is not None:
             self._review_soon()
 
-    def _budget(self) -> int:
-        return int(sum(node.store_capacity for node in self._session.nodes.values()) * BUDGET_SHARE)
+    def _measure_stores(self) -> None:
+        capacities = {id: node.store_capacity for id, node in self._session.nodes.items()}
+        self._budget_bytes = int(sum(capacities.values()) * BUDGET_SHARE)
+        self._node_limits = {id: int(capacity * NODE_SHARE) for id, capacity in capacities.items()}
 
     def _review_soon(self) -> None:
         if self._starting is None and self._stopped_by is None:
@@ -173,6 +176,8 @@ class RowService:
                 self._order()
         except Exception as error:
             self._fail(error)
+        once = self._supply.is_read_once  # Until that is known, the gang waits for its first rows.
+        self._feed.confine({} if once is False else self._node_limits, self._supply.starved or once is None)
         if self._supply.starved != self._starved:
             self._starved = self._supply.starved
             self.on_starved(self._starved)

@@ -68,6 +68,11 @@ class Supply(Generic[B]):
     def starved(self) -> bool:
         return bool(self._awaited)
 
+    @property
+    def is_read_once(self) -> bool | None:
+        """None until a rank has said."""
+        return self._epochs == 1 if self._told_epochs else None
+
     def orders(self, budget_bytes: int) -> Orders:
         """Whatever the budget, the demand covers the slowest rank's window and each awaited position's."""
         self._urgent = slowest, furthest = self._urgent or self._urgent_span()
