@@ -35,6 +35,10 @@ class Gates:
         """The processes that have come to the gate since it was shut."""
         return [int(pid) for pid in (self._folder / f"{point}.waiting").read_text().split()]
 
+    def passed(self, pattern):
+        """How many gates of such a name have been come to."""
+        return len(list(self._folder.glob(f"{pattern}.passed")))
+
     def passes(self, point):
         path = self._folder / f"{point}.passed"
         return path.stat().st_size if path.exists() else 0

@@ -1,5 +1,7 @@
 """Partial-gang deadlock: gangs that cannot run together, under a flood of batch tasks."""
 
+import os
+import signal
 import time
 from dataclasses import replace
 
@@ -9,6 +11,8 @@ from tests.faults.checkers import PARTIAL_HOLD_S
 from tests.faults.record import Began, Computed, Shown, Trained
 from tests.faults.scenarios import moves
 from tests.faults.trial import SMALL, Trial, prepare
+
+HOLD = 50
 
 
 def start_flood(trial):
@@ -24,16 +28,20 @@ def test_two_gangs_of_64_on_80_slots_and_a_controller_that_dies_in_mid_reservati
     make_cluster, short_job, controllers
 ):
     cluster = make_cluster(nodes=10, slots=8, memory="256MB", controllers=controllers)
-    job = replace(short_job, workers=64, epochs=20, clean=None)
-    with Trial(cluster, job, name="a") as a, Trial(cluster, job, name="b") as b:
+    job = replace(short_job, workers=64, epochs=8, clean=None)
+    with Trial(cluster, job, name="a", holds=[HOLD]) as a, Trial(cluster, job, name="b", holds=[HOLD]) as b:
         flood = start_flood(a)
         a.start(), b.start()
-
-        def reserving():
-            shown = [each for trial in (a, b) for each in trial.record.refresh()[Shown][-1:]]
-            return next((each for each in shown if each.state == "reserving"), None)
-
-        cluster.kill(a.wait_for(reserving, "a reservation", 240).leader)
+        first = a.wait_for(lambda: next((t for t in (a, b) if t.has_reached(HOLD)), None), "a gang", 240)
+        # A reservation is usually over in an instant. This restart's waits for a stopped node's answer.
+        pids = moves.members(first)
+        moves.stop(daemon := cluster.pid(moves.node_of(first, pids[-1])))
+        os.kill(pids[0], signal.SIGKILL)
+        since = time.monotonic()
+        shown = moves.first(first, Shown, lambda s: s.at > since and s.state == "reserving", "a reservation")
+        cluster.kill(shown.leader)
+        moves.wake(daemon)
+        a.release(HOLD), b.release(HOLD)
         if controllers == 1:
             time.sleep(PARTIAL_HOLD_S + 2)  # Whatever the nodes hold, they must give up by themselves.
             cluster.up()

@@ -14,7 +14,7 @@ from tests.faults import outside
 from tests.faults.checkers import SLOT_BYTES
 from tests.faults.scenarios import moves
 from tests.faults.scenarios.gates import Gates
-from tests.faults.scenarios.wide_rows import BATCH_ROWS, BLOCK_ROWS, WORKERS
+from tests.faults.scenarios.wide_rows import BATCH_ROWS, BLOCK_ROWS
 from tests.support.waiting import wait_for
 
 NODES, SLOTS, STORE_BYTES = ("n0", "n1", "n2"), 2, 32 * 2**20
@@ -25,9 +25,9 @@ DISK_BYTES = 500 * 10**6
 
 
 class Run:
-    def __init__(self, cluster, epochs, *options):
-        self.cluster, self.gates = cluster, Gates(cluster.work)
-        words = cluster.work, f"--rows={ROWS}", f"--epochs={epochs}", *options
+    def __init__(self, cluster, epochs, *options, workers=3):
+        self.cluster, self.gates, self.workers = cluster, Gates(cluster.work), workers
+        words = cluster.work, f"--rows={ROWS}", f"--epochs={epochs}", f"--workers={workers}", *options
         self.program = cluster.start(moves.program("wide_rows"), *words)
         self.spill_files, self.most_ahead = {}, 0
 
@@ -37,14 +37,14 @@ class Run:
         disks = {node: disk_of(self.cluster, node) for node in NODES}
 
         def look():
-            made, sample = self.gates.passes("block") * BLOCK_ROWS, outside.sample(pids, disks)
+            made, sample = self.gates.passed("row *") * BLOCK_ROWS, outside.sample(pids, disks)
             for node, shared in sample.shared_bytes.items():
                 assert shared <= STORE_BYTES
                 assert shared + sample.private_bytes[node] <= STORE_BYTES + SLOTS * SLOT_BYTES
             for path in (path for disk in disks.values() for path in disk.glob("store/spill/*")):
                 with contextlib.suppress(FileNotFoundError):
                     self.spill_files[path] = path.stat().st_size
-            read = self.gates.passes("step") * BATCH_ROWS * WORKERS
+            read = self.gates.passes("step") * BATCH_ROWS * self.workers
             self.most_ahead = max(self.most_ahead, (made - read) * ROW_BYTES)
             return self.program.returncode is not None or until()
 
@@ -65,14 +65,15 @@ def disk_of(cluster, node):
     return Path(f"/proc/{cluster.pid(node)}/root{cluster.disk(node)}")
 
 
-def test_for_one_epoch_producers_slow_down_and_next_to_nothing_spills(make_cluster):
+@pytest.mark.parametrize("workers", [3, 5], ids=["a free slot on each node", "one free slot"])
+def test_for_one_epoch_producers_slow_down_and_next_to_nothing_spills(make_cluster, workers):
     assert ROWS * ROW_BYTES >= 10 * STORES_BYTES
-    run = Run(make_cluster(**SIZE), 1).watch()
+    run = Run(make_cluster(**SIZE), 1, workers=workers).watch()
     run.check_exact()
     print(f"{run.most_ahead:,} bytes ahead, {run.spilled:,} spilled")
     assert run.most_ahead <= 2 * STORES_BYTES
     assert run.spilled <= ROWS * ROW_BYTES / 50
-    assert run.gates.passes("block") <= 1.05 * ROWS / BLOCK_ROWS
+    assert run.gates.passes("block") < 1.5 * ROWS / BLOCK_ROWS  # Slow tasks are raced, but none is dropped.
 
 
 @pytest.mark.parametrize("options", [[], ["--shuffled"]], ids=["mapped", "shuffled"])
@@ -81,7 +82,7 @@ def test_for_several_epochs_rows_spill_and_a_worker_killed_for_memory_is_retried
     run.check_exact()
     assert run.gates.passes("killed")
     assert run.spilled >= ROWS * ROW_BYTES - STORES_BYTES
-    assert run.gates.passes("block") <= 1.05 * ROWS / BLOCK_ROWS
+    assert run.gates.passes("block") < 1.5 * ROWS / BLOCK_ROWS  # Slow tasks are raced, but none is dropped.
 
 
 @pytest.fixture
@@ -132,7 +133,7 @@ def test_producers_wait_for_a_full_disk_and_go_on_when_it_has_room(small_disks):
 )
 def test_rows_whose_spill_files_are_lost_on_a_live_node_are_made_again(make_cluster, harm):
     run = Run(make_cluster(**SIZE), 2)
-    run.watch(until=lambda: run.gates.passes("step") > ROWS / (WORKERS * BATCH_ROWS))
+    run.watch(until=lambda: run.gates.passes("step") > ROWS / (run.workers * BATCH_ROWS))
     for path in list(run.cluster.disk("n1").glob("store/spill/*")):
         with contextlib.suppress(FileNotFoundError):
             harm(path)

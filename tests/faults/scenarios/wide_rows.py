@@ -17,12 +17,12 @@ WIDTH = 256  # Of float32, so a row takes a kibibyte.
 BLOCK_ROWS = 4000
 BLOCK_S = 0.02
 BATCH_ROWS = 1000
-WORKERS = 3
 
 
 def widen(frame, gates, doomed_row):
     ids = frame["id"].to_numpy()
     gates.pass_through("block")
+    gates.pass_through(f"row {ids[0]}")
     if doomed_row in ids and not gates.passes("killed"):
         gates.pass_through("killed")
         os.kill(os.getpid(), signal.SIGKILL)  # As the kernel does when memory runs out.
@@ -52,16 +52,17 @@ def main():
     parser.add_argument("gates", type=lambda folder: Gates(Path(folder)))
     parser.add_argument("--rows", type=int, required=True)
     parser.add_argument("--epochs", type=int, required=True)
+    parser.add_argument("--workers", type=int, required=True)
     parser.add_argument("--doomed-row", type=int, default=-1)
     parser.add_argument("--shuffled", action="store_true")
     args = parser.parse_args()
 
-    producers = sum(node.slots for node in dl.connect().nodes.values()) - WORKERS
-    step_s = 4 * BLOCK_S * (WORKERS * BATCH_ROWS) / (max(producers, 1) * BLOCK_ROWS)
+    producers = sum(node.slots for node in dl.connect().nodes.values()) - args.workers
+    step_s = 4 * BLOCK_S * (args.workers * BATCH_ROWS) / (max(producers, 1) * BLOCK_ROWS)
     data = dl.range(args.rows, blocks=args.rows // BLOCK_ROWS)
     data = data.map_batches(lambda frame: widen(frame, args.gates, args.doomed_row))
     data = data.repartition(by="id") if args.shuffled else data
     reader = partial(fit, gates=args.gates, rows=args.rows, epochs=args.epochs, step_s=step_s)
-    result = dl.train(reader, data, workers=WORKERS)
+    result = dl.train(reader, data, workers=args.workers)
     assert (sum(result.values) == 1).all(), "some epoch did not have every row exactly once"
     print(f"exact in {result.generations} generations")
