@@ -20,6 +20,7 @@ class Cluster:
         self.lone = random.random() < 0.5
         self.checkers = Checkers(self)
         self.disk = Disk()
+        self.restarts = frozenset()  # One for each time that three controllers formed their quorum anew.
         self.leaders, self.drivers, self.nodes, self.workloads = [], [], {}, {}
         self._may_lose_a_disk = True  # Once: two copies promise no more.
         self._elect()
@@ -179,12 +180,19 @@ class Cluster:
     def _cut_all_power(self, node, seconds):
         for each in list(self.nodes.values()):
             self._restart_node(each, self.random.uniform(0.1, seconds), silently=True)
+        self._restart_controllers(node, seconds)
+
+    def _restart_controllers(self, node, seconds):
         self._restart_leader(node, seconds)
+        if not self.lone:
+            self.restarts |= {f"restart{len(self.restarts)}"}
+            for replaced in self.leaders:
+                replaced.kill()
 
     def _roll_back_leader(self, node, seconds):
         def put_back():
             if self.leaders[-1].alive:
-                self._restart_leader(node, 0.2)
+                self._restart_controllers(node, 0.2)
                 self.disk, self.checkers.is_rolled_back = old, True
                 for each in list(self.nodes.values()) if self.random.random() < 0.6 else ():
                     self._restart_node(each, self.random.choice((0.1, 8.0, 8.0)))
@@ -192,7 +200,7 @@ class Cluster:
         old = self.disk.copy()
         # Nodes that the old disk believes dead are not waited for: that is the promise's stated limit.
         believed = [record.state for record in schema.load(old.records, schema.NodeRecord)]
-        if self.lone and self._may_lose_a_disk and believed == ["alive"] * len(self.nodes):
+        if self._may_lose_a_disk and believed == ["alive"] * len(self.nodes):
             self._may_lose_a_disk = False
             self.world.after(seconds, put_back)
 

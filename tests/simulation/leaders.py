@@ -41,9 +41,8 @@ class Leader(Process):
         self.disk.term += 1
         self.term = self.disk.term
         nonce = f"{next(self.world.numbers):06}"
-        self.machine = Controller(
-            self.term, self.disk.revision, self.disk.records, cluster.lone, nonce, lambda: self.world.now
-        )
+        stored = self.term, self.disk.revision, self.disk.records
+        self.machine = Controller(*stored, cluster.lone, nonce, lambda: self.world.now, cluster.restarts)
         self._by_peer = {}
         self._tick(self.world.now)
 

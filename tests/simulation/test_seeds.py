@@ -64,6 +64,10 @@ def prune_before_acknowledging(keep, copies, bundle, *holders):
         copies.drop_on(member, bundle.owner)
 
 
+def without_restarts(begin, *arguments):
+    begin(*arguments[:-1])
+
+
 def reuse_attempt(start_again, jobs, job, reason):
     job.record.attempt -= 1
     start_again(jobs, job, reason)
@@ -87,6 +91,7 @@ DEFECTS = {
     "generations start again": ("one generation", wrapped(Runs, "_start", forget_generations)),
     "an old disk is trusted": ("resume", (controller.Controller, "_check_records", lambda *_: None)),
     "nodes are not waited for": ("resume", (membership.Membership, "complete", True)),
+    "a new quorum is trusted": ("resume", wrapped(controller.Controller, "__init__", without_restarts)),
     "prunes too early": ("pruning", wrapped(Copies, "keep", prune_before_acknowledging)),
     "gangs do not wait for room": ("slots", (Pools, "is_clear", lambda *_: True)),
     "an aborted gang keeps its slots": ("partial hold", wrapped(Runs, "_end_generation", keep_one_member)),
