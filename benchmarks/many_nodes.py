@@ -19,6 +19,7 @@ from pathlib import Path
 
 import psutil
 from harness import cli, local_cluster, nightly_logs, print_figures, status
+from marks import marks_in, recovery_figures
 
 JOB = Path(__file__).with_name("nightly_job.py")
 IDLE_S = 5
@@ -85,7 +86,7 @@ def failover_s() -> float:
 
 
 def kill_nodes(count: int) -> set[str]:
-    """Holders are stopped first, so that the checkpoint cannot move on between the look and the kill."""
+    """All are stopped first, so that none of them sees another die."""
     while True:
         now = status()
         gang = next(gang for gang in now["gangs"] if gang["state"] == "running")
@@ -104,21 +105,19 @@ def kill_nodes(count: int) -> set[str]:
 
 
 def run_job(arguments: list[str], kill: int = 0, at_step: int = 0) -> tuple[dict, set[str]]:
-    started, killed, killed_at, first_steps = time.time(), set(), 0.0, {}
+    started, killed, killed_at, marks = time.time(), set(), 0.0, []
     with subprocess.Popen([sys.executable, JOB, *arguments], stdout=subprocess.PIPE, text=True) as job:
         for line in job.stdout:
-            if "mark " in line:
-                generation, step, at = line.split()[-3:]
-                first_steps.setdefault(generation, float(at))
-                if kill and not killed and int(step) >= at_step:
-                    killed, killed_at = kill_nodes(kill), time.time()
-            elif line.startswith("{"):
+            marks += marks_in(line)
+            if kill and not killed and marks and marks[-1].step >= at_step:
+                killed, killed_at = kill_nodes(kill), time.time()
+            if line.startswith("{"):
                 result = json.loads(line)
     if job.returncode:
         sys.exit(f"the job exited with {job.returncode}")
-    figures = {"total_s": result["ended_at"] - started, "first_step_s": min(first_steps.values()) - started}
+    figures = {"total_s": result["ended_at"] - started, "first_step_s": marks[0].at - started}
     if kill:
-        figures["recovery_gap_s"] = min(at for at in first_steps.values() if at > killed_at) - killed_at
+        figures |= recovery_figures(marks, killed_at)
     kept = ("steps", "median_step_ms", "p99_step_ms", "generations", "loss", "weights")
     return figures | {key: result[key] for key in kept}, killed
 
