@@ -1,46 +1,13 @@
 """Machines return with old, empty or corrupt disks, or all lose power. No saved step is gone back on."""
 
-import time
-
 import pytest
 
-from tests.faults.record import Began, Called, Failed
+from tests.faults.record import Failed
 from tests.faults.scenarios import moves
+from tests.faults.scenarios.disks import copy_disks_at_100_and_save_200, spoil, starts
 from tests.faults.trial import SMALL, Trial
-from tests.support.waiting import wait_for
 
 DISKS = ("old", "empty", "corrupt")
-
-
-def spoil(trial, id, how, old_disks):
-    """Kill the machine, and leave it that kind of disk."""
-    cluster = trial.cluster
-    trial.note_fault(how, [id], [id])
-    if how == "old":
-        cluster.roll_back(id, old_disks[id])
-    elif how == "empty":
-        cluster.wipe(id)
-    else:
-        cluster.kill(id)
-        for path in cluster.disk(id).glob("vault/*"):
-            if data := bytearray(path.read_bytes()):
-                data[-1] ^= 0xFF
-                path.write_bytes(data)
-
-
-def copy_disks_at_100_and_save_200(trial, machines):
-    """Returns the old disks, and the nodes that hold step 200."""
-    trial.start().reach(150)
-    moves.holders(trial, 100, copies=3)
-    old_disks = {id: trial.cluster.copy_disk(id) for id in machines}
-    trial.release(150)
-    trial.reach(250)
-    return old_disks, moves.holders(trial, 200, copies=3)
-
-
-def starts(trial):
-    """The step at which each generation after the first began."""
-    return [began.state.step for began in trial.record.refresh()[Began] if began.generation != (1, 0)]
 
 
 def test_holders_return_with_old_empty_and_corrupt_disks_before_the_one_good_copy(make_hosts, short_job):
@@ -98,48 +65,4 @@ def test_up_continues_a_submitted_job_after_power_loss_everywhere(make_cluster, 
             trial.release(step + 50)
             cluster.up()
             assert moves.wait_for_restart(trial, generation).state.step == step
-        trial.finish().check()
-
-
-def terms(hosts, controllers):
-    return sum(hosts.log(id).count("leading in term") for id in controllers)
-
-
-@pytest.mark.parametrize(
-    "disks",
-    [("old",), ("empty", "empty", "old"), ("old", "old", "old"), ("empty", "empty", "empty")],
-    ids="-".join,
-)
-def test_controllers_that_forgot_a_commit_never_resume_from_before_it(make_hosts, short_job, disks):
-    """More than the design tolerates. The nodes that know better come back last."""
-    controllers = [f"c{index}" for index in range(len(disks))]
-    hosts = make_hosts(nodes=6, controllers=len(controllers))
-    with Trial(hosts, short_job, submitted=True, holds=[150, 250], every=100) as trial:
-        old_disks, holders = copy_disks_at_100_and_save_200(trial, hosts.machines)
-        hosts.kill(*hosts.machines)
-        before = terms(hosts, controllers)
-        # As if it had been away since step 100, one holder has that checkpoint, and has heard of no later.
-        spoil(trial, holders.pop(), "old", old_disks)
-        for id, how in zip(controllers, disks, strict=True):
-            spoil(trial, id, how, old_disks)
-        hosts.restart(*(id for id in hosts.machines if id not in holders))
-        wait_for(lambda: terms(hosts, controllers) > before, "a leader")
-        time.sleep(10)  # Long enough to give up on the nodes that are away.
-        assert not starts(trial)
-        assert len(trial.record[Called]) == 1
-
-        hosts.restart(*holders)
-        loading = "import drumline as dl; dl.connect(); print(dl.load_checkpoint('nightly').step)"
-        wait_for(lambda: "disk is old or was emptied" in hosts.run(loading, check=False).stderr)
-        assert not starts(trial)
-        assert set(moves.disks_with(trial, 200)) == set(holders)
-
-
-def test_once_the_nodes_have_vouched_for_the_records_a_new_leader_waits_for_none(make_cluster, short_job):
-    cluster = make_cluster(**SMALL | {"nodes": 5, "controllers": 3})
-    cluster.kill("c0", "c1", "c2")
-    with Trial(cluster.up(), short_job, holds=[250], every=100) as trial:
-        trial.start().reach(250)
-        cluster.kill(cluster.leader(), *moves.holders(trial, 200, copies=3)[:2])
-        trial.release(250)
         trial.finish().check()

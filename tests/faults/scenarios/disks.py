@@ -1,0 +1,36 @@
+"""Old, empty and corrupt disks for a `Trial` that holds at steps 150 and 250."""
+
+from tests.faults.record import Began
+from tests.faults.scenarios import moves
+
+
+def spoil(trial, id, how, old_disks):
+    """Kill the machine, and leave it that kind of disk."""
+    cluster = trial.cluster
+    trial.note_fault(how, [id], [id])
+    if how == "old":
+        cluster.roll_back(id, old_disks[id])
+    elif how == "empty":
+        cluster.wipe(id)
+    else:
+        cluster.kill(id)
+        for path in cluster.disk(id).glob("vault/*"):
+            if data := bytearray(path.read_bytes()):
+                data[-1] ^= 0xFF
+                path.write_bytes(data)
+
+
+def copy_disks_at_100_and_save_200(trial, machines, paused=()):
+    """Returns the old disks, and the nodes that hold step 200."""
+    trial.start().reach(150)
+    moves.holders(trial, 100, copies=3)
+    old_disks = {id: trial.cluster.copy_disk(id) for id in machines}
+    trial.cluster.pause(*paused)
+    trial.release(150)
+    trial.reach(250)
+    return old_disks, moves.holders(trial, 200, copies=3)
+
+
+def starts(trial):
+    """The step at which each generation after the first began."""
+    return [began.state.step for began in trial.record.refresh()[Began] if began.generation != (1, 0)]

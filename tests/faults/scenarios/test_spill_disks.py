@@ -1,0 +1,72 @@
+"""The disks that rows spill to fill up, or lose their files."""
+
+import contextlib
+import os
+import shlex
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from tests.faults.scenarios import moves
+from tests.faults.scenarios.watched_run import NODES, ROW_BYTES, ROWS, SIZE, Run, disk_of
+from tests.faults.scenarios.wide_rows import BATCH_ROWS, BLOCK_ROWS
+from tests.support.waiting import wait_for
+
+DISK_BYTES = 500 * 10**6
+
+
+@pytest.fixture
+def small_disks(make_cluster):
+    """A cluster whose nodes' folders are small file systems, in a mount namespace of its own."""
+    probe = ["unshare", "--mount", "mount", "-t", "tmpfs", "none", (cluster := make_cluster(up=False)).work]
+    if subprocess.run(probe, capture_output=True).returncode:
+        pytest.skip("needs the right to make a mount namespace")
+    cluster.up(**SIZE).down()
+    folders = [shlex.quote(str(cluster.disk(node))) for node in NODES]
+    mounts = "".join(f"mount -t tmpfs -o size={DISK_BYTES} none {folder} && " for folder in folders)
+    cluster.start_cli("up", prefix=["unshare", "--mount", "sh", "-c", mounts + 'exec "$@"', "sh"]).wait()
+    return cluster
+
+
+def fill(cluster, node, leaving):
+    with open(ballast := disk_of(cluster, node) / "ballast", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, DISK_BYTES - leaving)
+    return ballast
+
+
+def is_full(ballast):
+    return shutil.disk_usage(ballast).free < BLOCK_ROWS * ROW_BYTES
+
+
+def test_a_full_disk_gives_out_of_space_and_the_cluster_serves_the_next_job(small_disks):
+    deaths = moves.node_deaths(small_disks)
+    ballasts = [fill(small_disks, node, leaving=50 * 10**6) for node in NODES]
+    program = Run(small_disks, 2).watch().program
+    assert program.returncode != 0
+    assert program.stderr.count("OutOfSpaceError: ") == 1, program.stderr
+    wait_for(lambda: not any(map(is_full, ballasts)), "the spill files to go")
+    Run(small_disks, 1).watch().check_exact()
+    assert moves.node_deaths(small_disks) == deaths
+
+
+def test_producers_wait_for_a_full_disk_and_go_on_when_it_has_room(small_disks):
+    ballasts = [fill(small_disks, node, leaving=50 * 10**6) for node in NODES]
+    run = Run(small_disks, 2).watch(until=lambda: any(map(is_full, ballasts)))
+    time.sleep(5)
+    for ballast in ballasts:
+        ballast.unlink()
+    run.watch().check_exact()
+
+
+@pytest.mark.parametrize(
+    "harm", [os.unlink, lambda path: os.truncate(path, 1000)], ids=["removed", "cut short"]
+)
+def test_rows_whose_spill_files_are_lost_on_a_live_node_are_made_again(make_cluster, harm):
+    run = Run(make_cluster(**SIZE), 2)
+    run.watch(until=lambda: run.gates.passes("step") > ROWS / (run.workers * BATCH_ROWS))
+    for path in list(run.cluster.disk("n1").glob("store/spill/*")):
+        with contextlib.suppress(FileNotFoundError):
+            harm(path)
+    assert "exact in" in run.watch().program.wait().stdout
