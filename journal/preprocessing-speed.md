@@ -1,0 +1,68 @@
+# Preprocessing: where the time goes, and what moved it
+
+## The profile
+
+The nightly job on 4 GB, with 4 nodes of 4 slots on 16 virtual cores of an AMD EPYC. Times come from the
+driver's record of each attempt. One Polars process took 1.8 to 2.0 s just afterwards.
+
+| From, s | To, s | What | Task time, s |
+|---|---|---|---|
+| 0 | 0.36 | Imports: NumPy and Polars, then Drumline and PyArrow | |
+| 0.36 | 0.48 | Connecting, planning, starting executors | |
+| 0.48 | 1.74 | Scan and first shuffle | 19.2 |
+| 1.75 | 2.26 | Pairing stops | 8.0 |
+| 2.27 | 2.57 | The aggregate, before and after its shuffle | 4.3 |
+| 2.57 | 2.62 | Two broadcasts, one task at a time | 0.05 |
+| 2.64 | 3.58 | Joins and features, beside training from 2.96 on | 8.7 |
+
+I expected barriers and small stages to be the gap to Polars. They are about a tenth. Slots are busy for nearly
+all of each large stage, so what counts is processor time. Of the scan's, 61% is Polars' parser, which the
+peer pays too. The rest is many costs of 1 to 5% each: sorting rows by bucket, an Arrow header for each
+piece, copies into and out of the store, and digests.
+
+## What helped
+
+| Bottleneck | Change | Effect |
+|---|---|---|
+| Arrow's default allocator, mimalloc, gave its pages back between tasks | The system allocator, which workers already tune | In one process on a loaded host, for each task: scatter 22 to 12 ms, decode 13 to 6 ms |
+| A node copied every piece under 32 KB into a buffer before sending it, and opened a buffered file for each spilled one | `sendmsg` straight from the arena, and `preadv` | With the row above, in four alternating runs on a busy host: the pairing stage's task time from 11.8-14.1 s to 10.7-12.5 s, and the aggregate's second stage from 1.5-2.1 s to 1.4-1.5 s. The whole, 3.8-4.5 s before and 3.9-4.2 s after, moved less than the noise |
+| Each task stored a receipt as an object of its own: two calls to a busy node, at up to 1.8 ms each | A note on its first object, sent without waiting | Not measured alone |
+
+With 256 MB stores, where most intermediates spill, those runs took 4.5 to 4.7 s. Polars took 3.0 to 3.3 s.
+
+## What did not
+
+- **Dropping CSV lines before parsing them.** Only a fifth of the lines hold the text that the filter asks
+  for, and parsing just those takes 4 ms for each 8 MB instead of 17. But the dropped lines must still be
+  checked for truncation and encoding, and those passes over the bytes in NumPy cost more than was saved:
+  34 to 39 ms against 30 to 33 ms, with 16 processes reading at once. It would need native code.
+- **Smaller chunks, to stay in the cache.** For a 33 MB file: 126 to 162 ms in chunks of 8 MB, 188 to 200 ms in
+  chunks of 2 MB. Each call into Polars has a fixed cost. Putting the filter in the scan's own query changed nothing.
+- **Pausing the garbage collector during imports.** It only put the work off, and cost more: 0.13 to 0.15 s in
+  the collector against 0.09 to 0.10 s, on a loaded host.
+
+Not tried: admitting the gang before its first window is made. Making rows and the first epoch already fill
+the cores together, so it would gain only the members' idle start, which I put at 0.05 s.
+
+## A slow machine
+
+Executors take a new task when they finish one, so a slow machine simply does fewer. What remained was the
+end of each stage, which waited for its last task. A second attempt came only after four times the median and
+at least 1 s, and only when nothing else was ready. So a node that took 0.9 s for a 0.1 s task could add
+that to every stage, and a gang could wait for one stuck partition while thousands of others were made.
+
+Lowering the threshold for everyone would run large tasks twice on healthy clusters. Instead a *node* is
+slow once three of its last five tasks took 2.5 times their stage's median. Its tasks are raced as soon as any
+other executor is idle, and it is offered work last. Overdue tasks now go ahead of new ones, on up to an
+eighth of the slots.
+
+`benchmarks/slow_machine.py` puts one node of four, store and all, on one core with six busy loops. Two runs each:
+
+| | Preprocessing, s |
+|---|---|
+| All healthy | 3.32, 3.42 |
+| One throttled | 4.33, 4.33 |
+| That one removed | 4.32, 4.27 |
+
+The scheduler from before the change was not timed this way. A slow node still serves what it stored while it
+was fast, and nothing works around that unless it falls silent.

@@ -1,0 +1,47 @@
+# The shuffle: an index inside each map output
+
+## The problem
+
+Fernhollow has 160,000 input splits and 100,000 feature blocks. With an object for each pair, as in Ray
+Data's default shuffle, the driver would track 16 billion. Losing one machine must also cost about that
+machine's share, and the rows must come back in the same order.
+
+## Options
+
+These were compared by reading and reasoning, not built side by side.
+
+| Option | Why not, or why |
+|---|---|
+| An object for each map and reducer (Ray Data) | The driver's work and memory grow with the product |
+| Maps push to the reducers' nodes (Dask, Spark's push-based shuffle) | Reads are large, but a lost node held a piece of every map. Dask restarts the whole shuffle, which here is 40 TB. Arrival order also leaks into the rows |
+| **Each map writes objects ordered by bucket, with the index inside** (Spark's default, Daft's disk shuffle) | The driver knows only which node has each object. A lost node costs its own maps. Reads are small |
+
+## How it works
+
+1. A map sorts each 16 MB of its rows by bucket, and stores one object: offsets, then an Arrow batch for each bucket.
+2. Each node sums its objects' bucket sizes. The driver adds one list from each node, and gives each
+   reducer a range of neighbouring buckets.
+3. The driver writes one location table, which each node fetches once. A reducer's message names the table
+   and its range.
+4. A reducer asks each node once, and joins the pieces in the table's order, whatever order they came in.
+5. A range too large for memory is split again through the node's store, with its commonest key set apart.
+
+## What the driver and the controller handle
+
+`benchmarks/task_counts.py`: 16 rows in each split, a gang of 64, 16 nodes of 5 slots on 16 virtual cores.
+Reads and writes are the kernel's counts for the process. One run each. docs/scaling.md has current figures.
+
+TABLE
+
+## What still grows with maps times reducers
+
+The pieces do: nodes look each one up, and reducers decode it. That work is spread over the cluster, and
+costs some tens of microseconds a piece. The number of buckets is held down so that a piece is 16 KB or more,
+until reducers would grow too large.
+
+At 40 TB that rule gives way, and this is the first bottleneck to expect. It is an extrapolation: an executor
+holds 16 MB at a time, so about 7.5 TB of arrivals become 470,000 objects rather than 10,000. With 8,192
+buckets, that is 3.8 billion pieces of 2 KB, or 13 million for each of 300 nodes, mostly from disk. At 50 to
+100 µs each, a node would serve them in 10 to 20 minutes of the hour. The location table would be about
+15 MB, and several times that in each executor. The remedy would be for each node to merge its own objects by
+bucket before the reducers start. That keeps a loss to the node's own maps. It has not been built.
