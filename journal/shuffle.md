@@ -31,7 +31,12 @@ These were compared by reading and reasoning, not built side by side.
 `benchmarks/task_counts.py`: 16 rows in each split, a gang of 64, 16 nodes of 5 slots on 16 virtual cores.
 Reads and writes are the kernel's counts for the process. One run each. docs/scaling.md has current figures.
 
-TABLE
+| Splits | Blocks | Maps x reducers | Time, s | Driver: memory, MB | CPU, s | Reads and writes | Bytes, MB | Controller: CPU, s | Reads and writes |
+|---|---|---|---|---|---|---|---|---|---|
+| 16,000 | 10,000 | 1,067 x 1,024 | 3.9 | 170 | 1.5 | 8,377 | 12 | 0.12 | 1,128 |
+| 160,000 | 100,000 | 1,026 x 1,024 | 8.7 | 251 | 4.0 | 8,716 | 43 | 0.21 | 1,508 |
+
+Tiny splits share tasks, and so do tiny blocks, so both rows have a million pairs of map and reducer.
 
 ## What still grows with maps times reducers
 

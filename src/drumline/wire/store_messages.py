@@ -67,13 +67,6 @@ class DeleteObjects(Request[None]):
     groups: list[str] = []
 
 
-class CopyObjects(Request[None]):
-    """Fetch these objects and keep them as this node's own."""
-
-    names: list[str]
-    source: str
-
-
 class DemoteGroup(Request[None]):
     """Mark a group as kept only for recovery, so that it spills before anything else."""
 

@@ -7,7 +7,7 @@ from functools import cached_property, partial
 from msgspec import Struct
 
 from drumline.core.session import Session
-from drumline.data.engine import record, second_copy
+from drumline.data.engine import record
 from drumline.data.engine.operators.blocks import Encoder, WriteEncoded
 from drumline.data.engine.planner import plan_last_stage
 from drumline.data.engine.query import Pinned, Query, pin
@@ -51,7 +51,6 @@ class Feed:
         self._encode = encode
         self._starting: asyncio.Task[Stage] | None = None
         self._stage: Stage | None = None
-        self._copying: asyncio.Task[None] | None = None
         self._demanded: Sequence[int] = ()
         self._callbacks: list[Callable[[list[int]], None]] = []
         self._pieces: dict[int, tuple[object, bytes]] = {}
@@ -157,8 +156,6 @@ class Feed:
 
     def _on_change(self, stage: Stage, partitions: list[int]) -> None:
         if stage is self._stage:
-            if second_copy.MODE and not stage.missing and self._copying is None:
-                self._copying = spawn(second_copy.make(self._query, stage))
             for callback in list(self._callbacks):
                 callback(partitions)
 

@@ -195,7 +195,6 @@ class Scheduler:
     def node_lost(self, node: str) -> None:
         self._pace.forget(node)
         for stage in self._stages:
-            stage.spares = {task: spare for task, spare in stage.spares.items() if spare != node}
             if node in stage.copies:
                 stage.copies.remove(node)
         self.outputs_lost(node, self.held_by(node))
@@ -207,7 +206,7 @@ class Scheduler:
         for stage, task in tasks:
             if stage.holders[task] == node and stage in self._stages:
                 stage.copies = [other for other in stage.copies if other != node]
-                self._move(stage, task, stage.copies[0] if stage.copies else stage.spares.pop(task, None))
+                self._move(stage, task, stage.copies[0] if stage.copies else None)
                 self._agenda = None
 
     def found(self, node: str, stage: Stage, task: int, output: Output) -> None:

@@ -65,7 +65,6 @@ class StoreService:
         routes.add(m.Release, self._release)
         routes.add(m.WritePlace, self._write)
         routes.add(m.ReadPlace, self._read)
-        routes.add(m.CopyObjects, self._copy_objects)
         routes.add(m.SumBuckets, self._sum_buckets)
         routes.add(m.DeleteObjects, self._delete)
         routes.add(m.ListObjects, lambda _, request: self._catalog.list(request.prefix))
@@ -154,10 +153,6 @@ class StoreService:
                     self._catalog.add(m.ObjectInfo(name, size, b""), extent)
                 return extent
         raise failure
-
-    async def _copy_objects(self, _: Connection, request: m.CopyObjects) -> None:
-        for name in request.names:
-            self._space.unpin(await self._copy(name, [request.source], m.Keep.INTERMEDIATE))
 
     async def _gather(self, connection: Connection, request: m.Gather) -> m.Place:
         extent, target = await self._space.reserve_to_fill(sum(r.length for r in request.ranges), None)
