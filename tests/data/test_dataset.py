@@ -1,5 +1,6 @@
 """The Dataset API on a running cluster, where generated plans do not reach."""
 
+import numpy as np
 import pandas as pd
 import polars as pl
 import polars.selectors as cs
@@ -117,6 +118,19 @@ def test_a_split_is_whole_disjoint_and_unmoved_by_later_steps():
     assert set(rows.random_split([0.9, 0.1], seed=4)[1].collect()["id"]) != ids[1]
 
 
+def test_sides_that_a_function_would_make_overlap_are_refused():
+    shuffled = dl.range(900, 3).map_batches(lambda frame: frame[np.random.default_rng().permutation(300)])
+    one, other = shuffled.random_split([0.5, 0.5])
+    one.collect()
+    for result in (other.collect, other.count):
+        with pytest.raises(dl.DataLostError, match=r"random_split.*maintain_order"):
+            result()
+    noisy = dl.range(900, 3).map_batches(lambda frame: frame.with_columns(x=np.random.default_rng().random()))
+    for rows in (shuffled.materialize(), noisy):
+        sides = [side.collect()["id"] for side in rows.random_split([0.5, 0.5])]
+        assert pl.concat(sides).sort().to_list() == list(range(900))
+
+
 def test_frames_of_other_libraries():
     assert_frame_equal(dl.from_arrow(ROWS.to_arrow()).collect(), ROWS)
     assert dl.from_pandas(pd.DataFrame({"x": [1.5, None], "y": ["a", "b"]})).collect().rows() == [
@@ -151,3 +165,15 @@ def test_an_executors_input_error_reaches_the_program(tmp_path, capsys):
         dl.read_csv(path).count()
     assert dl.read_csv(path, ignore_errors=True).collect().height == 501
     assert "2 bad records" in capsys.readouterr().err
+
+
+def test_training_and_validation_sides_after_a_function_are_disjoint():
+    rows = dl.range(600, 3).map_batches(lambda frame: frame.with_columns(x=pl.col("id") / 2))
+    training, validation = rows.random_split([0.8, 0.2])
+
+    def fit(gang):
+        seen = [batch["id"] for epoch in gang.epochs(1) for batch in epoch.batches(64)]
+        return np.concatenate(seen + [batch["id"] for batch in gang.validation(64)])
+
+    result = dl.train(fit, training, validation=validation, workers=2)
+    assert sorted(np.concatenate(result.values)) == list(range(600))

@@ -47,6 +47,7 @@ class Draw(Plan):
     """Adds the random number that all sides of a `random_split` filter by."""
 
     seed: int
+    origin: Plan  # The input as the user built it, which is the same object in every query.
 
     @property
     def operator(self) -> str:

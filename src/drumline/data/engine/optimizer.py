@@ -53,13 +53,13 @@ def _lower(plan: Plan) -> Plan:
             apart[node] = _rebuild(node, lambda old, new: replace(new) if new is old else new)
         return apart[node]
 
-    def lower(_: Plan, node: Plan) -> Plan:
+    def lower(old: Plan, node: Plan) -> Plan:
         match node:
             case nodes.Scan():
                 return Read((), node.source)
             case nodes.RandomSplit(inputs=(child,)):
                 if (child, node.seed) not in draws:
-                    draws[child, node.seed] = Draw((set_apart(child),), node.seed)
+                    draws[child, node.seed] = Draw((set_apart(child),), node.seed, old.inputs[0])
                 side = nodes.Filter(
                     (draws[child, node.seed],), pl.col(DRAW).is_between(node.low, node.high, "left")
                 )

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import polars as pl
 
 from drumline.data import plan as nodes
-from drumline.data.engine import aggregates, sizes
+from drumline.data.engine import aggregates, sizes, splits
 from drumline.data.engine.flow import Branch, Flow, Input, Stored, schema_of
 from drumline.data.engine.nodes import DRAW, Draw, Materialized, Project, Read, function_label, operation
 from drumline.data.engine.operators import blocks, exchange, groups, joins, sorting, steps
@@ -101,7 +101,10 @@ class _NodePlanner:
                 )
             case Draw():
                 [flow] = inputs
-                branches = [b.then(steps.AddDraw(DRAW, node.seed, at)) for at, b in enumerate(flow.branches)]
+                branches = list(flow.branches)
+                if notes := splits.watch_order(self.query, node, self.key, len(branches)):
+                    branches = [branch.then(note) for branch, note in zip(branches, notes, strict=True)]
+                branches = [b.then(steps.AddDraw(DRAW, node.seed, at)) for at, b in enumerate(branches)]
                 return replace(
                     flow, branches=tuple(branches), labels=(*flow.labels, node.operator), stored=None
                 )

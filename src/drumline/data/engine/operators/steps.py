@@ -8,11 +8,12 @@ from typing import Any
 
 import numpy as np
 import polars as pl
+import xxhash
 
 from drumline.core.failures import task_error
 from drumline.data.engine import codec, sizes
 from drumline.data.engine.operators.context import Context, Frames
-from drumline.data.engine.operators.keys import scramble
+from drumline.data.engine.operators.keys import hash_keys, scramble
 from drumline.data.engine.work import Part
 from drumline.data.expressions import plan_errors
 from drumline.errors import PlanError, TaskError
@@ -154,6 +155,25 @@ class AddRowIndex:
             index = pl.Series(self.name, np.arange(start, start + frame.height), self.dtype)
             yield index.to_frame().hstack(frame)
             start += frame.height
+
+
+@dataclass(frozen=True)
+class NoteOrder:
+    """Records a part without rows, whose digest tells the order of the partition's."""
+
+    label: bytes
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        state = xxhash.xxh3_64()
+        for frame in frames:
+            # Floats may differ by rounding or added noise, which moves no row.
+            exact = [
+                name for name, dtype in frame.schema.items() if not (dtype.is_float() or dtype.is_nested())
+            ]
+            if frame.height:
+                state.update(hash_keys(frame, exact or None).data)
+            yield frame
+        context.parts.append(Part(0, 0, state.hexdigest(), b"", layout=self.label + b"%d" % context.position))
 
 
 @dataclass(frozen=True)
