@@ -1,5 +1,7 @@
 """The Dataset API on a running cluster, where generated plans do not reach."""
 
+import threading
+
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -177,3 +179,13 @@ def test_training_and_validation_sides_after_a_function_are_disjoint():
 
     result = dl.train(fit, training, validation=validation, workers=2)
     assert sorted(np.concatenate(result.values)) == list(range(600))
+
+
+def test_a_function_that_cannot_be_pickled_is_refused_before_any_work():
+    lock, rows = threading.Lock(), dl.range(3)
+    locked = pl.col("id").map_batches(lambda ids: lock and ids, pl.Int64, is_elementwise=True).alias("x")
+    for build in (rows.select, rows.group_by("id").agg):
+        with pytest.raises(dl.PlanError, match="cannot pickle"):
+            build(locked)
+    with pytest.raises(dl.Error, match=r"map_batches.*cannot be pickled"):
+        rows.map_batches(lambda frame: lock and frame).count()

@@ -202,6 +202,11 @@ class Aggregate(Plan):
     keys: tuple[str, ...]
     aggregates: tuple[pl.Expr, ...]
 
+    def check(self, schema: pl.Schema | None) -> None:
+        with plan_errors(self.operator):
+            for aggregate in self.aggregates:
+                aggregate.meta.serialize()  # It may hold a function that cannot be pickled.
+
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         return frames[0].group_by(self.keys, maintain_order=True).agg(self.aggregates)
 
