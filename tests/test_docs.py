@@ -22,6 +22,7 @@ from tests.support.processes import Program
 
 ROOT = Path(__file__).parents[1]
 PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
+BEING_MEASURED = {"machines.md", "performance.md", "scaling.md", "sizing.md"}  # Not yet written.
 FENCED = re.compile(r"^```(.*?)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 
 
@@ -74,6 +75,19 @@ def test_fragments_parse_and_commands_have_the_options_shown(page):
         known = {option for parameter in command.params for option in parameter.opts}
         own = takewhile(lambda word: word not in ("--", "|"), words)
         assert {word.partition("=")[0] for word in own if word.startswith("--")} <= known
+
+
+@each([*PAGES, *sorted(ROOT.glob("journal/*.md"))])
+def test_links_lead_somewhere(page):
+    text = re.sub(r"`[^`\n]*`", "", prose(page))
+    for path, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", text):
+        target = page.parent / path if path else page
+        if not target.exists() and target.name in BEING_MEASURED:
+            continue
+        assert target.exists(), path
+        if anchor:
+            headings = re.findall(r"^#+ (.*)", prose(target), re.MULTILINE)
+            assert anchor in [re.sub(r"[^\w -]", "", each).lower().replace(" ", "-") for each in headings]
 
 
 def test_the_api_index_has_every_public_name():
