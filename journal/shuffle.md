@@ -36,12 +36,25 @@ Reads and writes are the kernel's counts for the process. One run each. docs/sca
 | 16,000 | 10,000 | 1,067 x 1,024 | 3.9 | 170 | 1.5 | 8,377 | 12 | 0.12 | 1,128 |
 | 160,000 | 100,000 | 1,026 x 1,024 | 8.7 | 251 | 4.0 | 8,716 | 43 | 0.21 | 1,508 |
 
-Tiny splits share tasks, and so do tiny blocks, so both rows have a million pairs of map and reducer.
+Tiny splits share tasks, and so do tiny blocks, so both rows have a million pairs of map and reducer. That proves
+little about pairs, so `--tasks 10000 5000` forces Fernhollow's own ratio of tasks, here at 0.1, 0.2 and 0.4 of
+the size. Pairs grow 16 times, and nothing in the driver or the controller more than 4:
+
+| Maps x reducers | Time, s | Driver: memory, MB | CPU, s | Reads and writes | Bytes, MB | Controller: CPU, s | Reads and writes |
+|---|---|---|---|---|---|---|---|
+| 1,000 x 500 | 2.9 | 138 | 1.4 | 5,953 | 9 | 0.09 | 649 |
+| 2,000 x 1,000 | 5.9 | 149 | 2.5 | 9,192 | 15 | 0.13 | 896 |
+| 4,000 x 2,000 | 15.1 | 169 | 5.0 | 16,313 | 28 | 0.29 | 1,685 |
+
+`--task-per-block` cuts the shuffled rows again, so that each block is a task. From 10,000 such tasks to 100,000,
+the time goes from 7.2 to 52.8 s, and the driver's memory from 149 to 286 MB. The driver is then the limit, at
+about 2,200 tasks a second. Fernhollow needs some tens.
 
 ## What still grows with maps times reducers
 
-The pieces do: nodes look each one up, and reducers decode it. That work is spread over the cluster, and
-costs some tens of microseconds a piece. The number of buckets is held down so that a piece is 16 KB or more,
+The pieces do: nodes look each one up, and reducers decode it. That is why the reducers' stage took
+1.9, 3.9 and 11.4 s in the second table. The work is spread over the cluster, and costs about 20 µs a piece.
+The number of buckets is held down so that a piece is 16 KB or more,
 until reducers would grow too large.
 
 At 40 TB that rule gives way, and this is the first bottleneck to expect. It is an extrapolation: an executor
