@@ -32,3 +32,8 @@ Only the last was built (`operators/groups.py`). The key's rows are in the store
   saw parts of keys. The plan now repeats the repartition, which keeps the new order within each key.
 
 `benchmarks/awkward_inputs.py` measures these cases from outside.
+
+**Still open.** A node of one slot and a 64 MB store should stay within 214 MB. Most of these cases reach 225 to
+290 MB, and `sort` gave 259, 310 and 372 MB in three runs. We have not found where the sort's extra goes. Cases share
+executors, whose allocators keep freed memory for a while, so one that follows a large case reads too high:
+100,000 tiny CSV files showed 569 MB after the huge row group, and 113 MB apart from it.
