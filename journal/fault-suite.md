@@ -41,14 +41,18 @@ daemon's log fails the seed too, since a restart of the daemon would otherwise h
 | 1 of 50 seeds, after a power loss | etcd's peer port answers `null` for its member list until its log is replayed. The controller crashed on it, and `drumline up` then stopped the whole cluster | No members yet, so ask again |
 | 1 of 183, on resuming | While a resumed run's first commit was being written, status said that it had no saved step. It looked up the new owner, whose bundle was not durable yet | The inherited checkpoint stands until then |
 | 2 of 183, with no quorum | A write that outlived its term logged a traceback | Its error is read |
-BUGS
+
+None gave a wrong bit or lost a checkpoint. The directed tests, which aim at one instant, are in `directed-faults.md`.
+
 ## Where the suite itself was wrong
 
-- **A whole gang counted as partial** (5 of 183 seeds). Members at the end of a cut link were left out, as nobody
+- **A whole gang counted as partial** (5 of 183 seeds; three of them by their logs alone). Members at the end of a cut link were left out, as nobody
   can end them, and so the rest looked like a remnant while all four trained.
 - **Silence with no leader** (1 of 183). A node was paused in the final commit while the lone controller was down for
   12 s, and three members kept their slots. Only a leader can tell silence from slowness, and no job could have had
   those slots, so this is now a stated limit. A dead member must still end its gang with no leader.
+- **A late sample** (1 of 48). On a crowded host two samples lay 11 s apart, and the gap before the first sight of a
+  partial gang was counted against it. The time now runs from that first sight.
 - **A learner is no vote.** A restarted controller gives up its seat for about a second. If another is lost for
   good just then, two processes run and there is no quorum until the lost one is replaced. This came from reading the
   rejoin rules, not from a run. It is a stated limit, and the injector keeps to it.
@@ -62,12 +66,20 @@ holds its slots, which also keeps a shuffle in flight for more of the faults. Of
 controllers and etcd, for starting and for polling ten times a second. `--epochs 3` meets the same faults with a
 seventh of the steps, and is the better way to hunt. CI uses it.
 
-RESULT
+With a dozen runs at once on cores that other tests had saturated, a seed took 100 to 300 s. Three causes were the
+suite's own:
+
+- Linux shares the CPU between sessions. Each daemon has one, and all the injectors shared one, so they starved.
+- `smaps_rollup` walks every page table, and was half of the harness's profile. `RssAnon` is a cheap upper bound, so
+  the exact figure is now read only when the bound passes the limit. The harness fell from 17% of the CPU to 6%.
+- Members poll when they see a core each, and cannot see the other runs. When runs outnumber the cores, each is now
+  confined to three. The gain is unproven: throughput stayed near four seeds a minute as the other load rose.
+
 ## Not covered
 
 - Unsynced writes survive a kill, so a missing `fsync` would pass.
 - Links fail completely or not at all: no delay, loss or reordering.
-- A run has one gang of four, and one fault of a node for good at most.
+- A run has one gang of four, and at most one lasting fault among the nodes.
 - An onlooker's check of the disks accepts a newer copy in place of the one that was called saved, since that may
   have been pruned in between.
 - A long stall is reported and its logs are kept, but only 120 s without a new step fails a seed. The slowest

@@ -7,7 +7,8 @@ from tests.faults.random_runs import run_seed
 from tests.faults.schedule import draw
 
 
-@pytest.mark.parametrize("seed", range(3))
+# A power loss and a killed program; cut links under load; three controllers and lost disks under load.
+@pytest.mark.parametrize("seed", [3, 4, 5])
 def test_random_faults_break_no_promise(seed, short_job, tmp_path):
     if draw(seed, short_job.steps, short_job.epochs).namespaces and not namespaces_work():
         pytest.skip("needs iproute2, nftables and the right to make network namespaces")
