@@ -52,7 +52,9 @@ def strike(fault: str) -> float:
     if fault == "kill":
         threading.Thread(target=shutil.rmtree, args=(node["dir"], True)).start()
     else:
-        threading.Timer(PAUSE_S, os.killpg, (node["pid"], signal.SIGCONT)).start()
+        waking = threading.Timer(PAUSE_S, os.killpg, (node["pid"], signal.SIGCONT))
+        waking.daemon = True  # A short run is over by then, and its cluster gone.
+        waking.start()
     return struck
 
 
