@@ -46,7 +46,8 @@ None gave a wrong bit or lost a checkpoint. The directed tests, which aim at one
 
 ## Where the suite itself was wrong
 
-- **A whole gang counted as partial** (5 of 183 seeds; three of them by their logs alone). Members at the end of a cut link were left out, as nobody
+- **A whole gang counted as partial.** (5 of 183 seeds, all with a cut link. One was traced through its samples.)
+  Members at the end of a cut link were left out, as nobody
   can end them, and so the rest looked like a remnant while all four trained.
 - **Silence with no leader** (1 of 183). A node was paused in the final commit while the lone controller was down for
   12 s, and three members kept their slots. Only a leader can tell silence from slowness, and no job could have had
