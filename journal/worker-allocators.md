@@ -42,4 +42,6 @@ sampled after each file, so a peak inside a query is missed. glibc 2.36, Polars 
 - jemalloc's background threads do not survive the fork, so they only cost the warm parent two threads.
   Without them decay runs only on allocation: an idle worker keeps its last few dozen MB until its lease ends.
 
+Arrow was later moved from its own mimalloc to glibc too: see preprocessing-speed.md.
+
 **Not measured:** the effect on the whole nightly job.
