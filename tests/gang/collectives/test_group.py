@@ -11,16 +11,17 @@ import pytest
 import drumline as dl
 from drumline.gang.collectives import group as group_module
 from drumline.gang.collectives.group import AbortedError, Group, Listener, Peer, PeerLostError
+from drumline.gang.collectives.link import Link
 from drumline.wire.auth import WrongKeyError, dial
 from drumline.wire.frames import FencedError
 
 
-def run(size, fn, watch=None, nodes=None):
+def run(size, fn, watch=None, nodes=None, spans_hosts=False):
     """Return each rank's value or error. A rank's links close when it ends."""
     key = os.urandom(16)
     listeners = [Listener(key, "127.0.0.1", None) for _ in range(size)]
     peers = [
-        Peer(each.address, f"n{nodes[rank] if nodes else rank}", "host")
+        Peer(each.address, (node := f"n{nodes[rank] if nodes else rank}"), node if spans_hosts else "host")
         for rank, each in enumerate(listeners)
     ]
 
@@ -151,3 +152,51 @@ def test_a_slow_peer_is_waited_for_even_with_full_socket_buffers():
         return len(group.broadcast(bytes(50_000_000)))
 
     assert run(2, member) == [50_000_000] * 2
+
+
+@pytest.fixture
+def slow_network(monkeypatch):
+    monkeypatch.setattr(Link, "round_trip_s", lambda _: 0.01)
+
+
+@pytest.mark.parametrize(("size", "per_node"), [(8, 1), (11, 1), (16, 2), (23, 3), (32, 4)])
+def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node, slow_network):
+    def member(group):
+        results = []
+        for count in 0, 1, 3_000, 10_499, 16_384, 16_385, 300_000:
+            group.flags = 1 << group.rank % 8 if count % 2 else 0
+            mine = vector(group.rank, count, "f4")
+            results += group.all_reduce(mine, "max").tobytes(), group.all_reduce(mine, out=mine).tobytes()
+            results.append(group.agreed_flags)
+        group.flags = group.rank == size - 1
+        group.barrier()
+        return group._hubs is not None, (*results, group.agreed_flags, *group.all_gather(group.rank))
+
+    nodes = [rank // per_node for rank in range(size)]
+    [(with_hubs, slow)] = set(run(size, member, nodes=nodes, spans_hosts=True))
+    assert with_hubs
+    assert set(run(size, member)) == {(False, slow)}
+
+
+def test_a_fast_network_gets_no_hubs():
+    assert run(32, lambda group: group._hubs, spans_hosts=True) == [None] * 32
+
+
+@pytest.mark.parametrize("odd_rank", [0, 1, 2, 9, 14])
+@pytest.mark.parametrize(
+    "odd_call",
+    [
+        lambda g: g.mark("return"),
+        lambda g: g.broadcast(1),
+        lambda g: g.all_reduce(np.zeros(1)),
+        lambda g: g.all_reduce(np.zeros(3_000_000)),
+    ],
+)
+def test_hubs_name_an_unmatched_call(odd_rank, odd_call, slow_network):
+    def member(group):
+        return odd_call(group) if group.rank == odd_rank else group.all_reduce(np.zeros(5_000))
+
+    outcomes = run(16, member, nodes=[rank // 2 for rank in range(16)], spans_hosts=True)
+    assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
+    named = [str(outcome) for outcome in outcomes if isinstance(outcome, dl.GangFailedError)]
+    assert named and all(f"rank {odd_rank} " in text for text in named)

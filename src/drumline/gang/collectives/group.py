@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from drumline.gang.collectives.connect import Listener, Peer, connect
+from drumline.gang.collectives.hubs import HUBS, SLICE_BYTES, Hubs, Tree, arrange, ranks_in
 from drumline.gang.collectives.link import AbortedError, Link, PeerLostError
 from drumline.gang.collectives.schedule import levels_inside_nodes, partners, schedule
 from drumline.gang.collectives.stamp import DTYPES, POSITION, Call
@@ -53,7 +54,8 @@ class Group:
         self.waited_s = 0.0
         # A member that polls on a crowded host keeps the one it waits for off the core.
         self.crowded = sum(peer.host == peers[rank].host for peer in peers) > len(os.sched_getaffinity(0))
-        needed = partners(rank, self.size).all
+        hubs = arrange(peers)
+        needed = list({*partners(rank, self.size).all, *(hubs.partners(rank) if hubs else ())})
         spin_s = 0 if self.crowded else SPIN_S
         self._links = connect(listener, rank, peers, needed, generation, watch, spin_s)
         self._scratch = np.empty(SEGMENT_BYTES, np.uint8)
@@ -61,6 +63,9 @@ class Group:
         self._meeting = schedule(rank, self.size, 0, 0)
         self._describe = lru_cache(256)(self._describe_reduction)
         self._steps = lru_cache(256)(self._plan_steps)
+        self._hubs: Hubs | None = None
+        if hubs and hubs.pay_off(self._agree_on_round_trip(peers)):
+            self._hubs = hubs
 
     def close(self) -> None:
         for link in self._links.values():
@@ -70,9 +75,12 @@ class Group:
         started, given = perf_counter(), np.asarray(array, order="C")
         call = self._describe(op, given.dtype, given.shape)
         result = np.empty_like(given) if out is None else _usable_output(given, out)
-        stamp, source, target = self._begin(call), given.ravel(), result.ravel()
+        is_small = given.nbytes <= HUBS * SLICE_BYTES
+        stamp, source, target = self._begin(call, check=not is_small), given.ravel(), result.ravel()
         if self.size == 1:
             target[:] = source
+        elif self._hubs and is_small:
+            self._reduce_at_hubs(self._hubs, stamp, COMBINERS[op], source, target)
         elif given.nbytes <= SEGMENT_BYTES:
             self._reduce(stamp, COMBINERS[op], source, target)
         else:
@@ -103,10 +111,21 @@ class Group:
         """A barrier with a name of its own, so that the error can say where each rank was."""
         self._meet(Call(what))
 
-    def _begin(self, call: bytes) -> bytes:
+    def _agree_on_round_trip(self, peers: Sequence[Peer]) -> float:
+        host = peers[self.rank].host
+        trips = [link.round_trip_s() for link in self._links.values() if peers[link.peer].host != host]
+        total_s, count = self.all_reduce([sum(trips), float(len(trips))])
+        self.calls, self.waited_s = 0, 0.0
+        return float(total_s / count)
+
+    def _begin(self, call: bytes, check: bool = True) -> bytes:
+        """With hubs, every call goes to them first. Ranks that took different ways would never meet."""
         self.calls += 1
         self.agreed_flags = self.flags
-        return POSITION.pack(self.generation, self.epoch, self.batch, self.calls) + call
+        stamp = POSITION.pack(self.generation, self.epoch, self.batch, self.calls) + call
+        if self._hubs and check:
+            self._reduce_at_hubs(self._hubs, stamp, np.add, np.empty(0), np.empty(0))
+        return stamp
 
     def _describe_reduction(self, op: str, dtype: np.dtype[Any], shape: tuple[int, ...]) -> bytes:
         if op not in COMBINERS:
@@ -145,9 +164,38 @@ class Group:
             source = target
         self.agreed_flags = flags
 
+    def _reduce_at_hubs(
+        self, hubs: Hubs, stamp: bytes, combine: np.ufunc, source: NDArray[Any], target: NDArray[Any]
+    ) -> None:
+        def exchange(peer: int, outgoing: NDArray[Any] | None, incoming: NDArray[Any] | None) -> None:
+            if peer != self.rank:
+                self.agreed_flags = self._links[peer].exchange(stamp, self.agreed_flags, outgoing, incoming)
+
+        def collect(tree: Tree, mine: NDArray[Any]) -> Any:
+            if not isinstance(tree, int):
+                return combine(collect(tree[0], mine), collect(tree[1], mine))
+            exchange(tree, None, theirs := mine if tree == self.rank else np.empty_like(mine))
+            return theirs
+
+        if (team := hubs.teams.get(self.rank)) is None:
+            exchange(leader := hubs.leader_of(self.rank), source, None)
+            exchange(leader, None, target)
+            return
+        ours, slices = collect(team, source), hubs.slices(len(source), source.nbytes)
+        for hub, part in slices.items():
+            exchange(hub, ours[part], None)
+        if own := slices.get(self.rank):
+            target[own] = collect(hubs.leaders, ours[own])
+            for leader in hubs.teams:
+                exchange(leader, target[own], None)
+        for hub, part in slices.items():
+            exchange(hub, None, target[part])
+        for member in ranks_in(team):
+            exchange(member, target, None)
+
     def _meet(self, call: Call) -> None:
         started, stamp = perf_counter(), self._begin(call.pack())
-        for peer, send, receive, _ in self._meeting:
+        for peer, send, receive, _ in () if self._hubs else self._meeting:
             buffers = NOTHING if send else None, NOTHING if receive else None
             self.agreed_flags = self._links[peer].exchange(stamp, self.agreed_flags, *buffers)
         self.waited_s += perf_counter() - started

@@ -15,6 +15,7 @@ HEALTH_CHECK_MS = 250
 INSIDE_BUFFER_BYTES = 2**20
 # From `struct tcp_info`: retransmissions, unanswered probes, and milliseconds since the last ACK.
 TCP_HEALTH = struct.Struct("2xBB52xI")
+TCP_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 
 
 class AbortedError(Error):
@@ -113,6 +114,11 @@ class Link:
         if len(ready) > 1 or ready[0][0] == self._watch_fd:
             raise AbortedError("the generation was aborted")
         return ready[0][1]
+
+    def round_trip_s(self) -> float:
+        """The shortest that the kernel has seen, so busy processes do not lengthen it."""
+        info = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_LEAST_ROUND_TRIP_US.size)
+        return float(TCP_LEAST_ROUND_TRIP_US.unpack(info)[0] / 1e6)
 
     def _check_health(self) -> None:
         info = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_HEALTH.size)
