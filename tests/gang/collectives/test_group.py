@@ -163,7 +163,7 @@ def slow_network(monkeypatch):
 def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node, slow_network):
     def member(group):
         results = []
-        for count in 0, 1, 3_000, 10_499, 16_384, 16_385, 300_000:
+        for count in 0, 1, 3_000, 10_499, 32_768, 32_769, 300_000:
             group.flags = 1 << group.rank % 8 if count % 2 else 0
             mine = vector(group.rank, count, "f4")
             results += group.all_reduce(mine, "max").tobytes(), group.all_reduce(mine, out=mine).tobytes()

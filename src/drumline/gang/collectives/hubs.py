@@ -11,9 +11,9 @@ from drumline.gang.collectives.connect import Peer
 
 HUBS = 4
 # Hubs send to each other before they read, so a slice must fit in a socket's buffers.
-SLICE_BYTES = 16 * 2**10
+SLICE_BYTES = 32 * 2**10
 # What a hub spends on one team, for a slice in and a slice out.
-TEAM_COST_S = 50e-6
+TEAM_COST_S = 25e-6
 FEWEST_HOSTS = 8
 
 Tree: TypeAlias = "int | tuple[Tree, Tree]"
