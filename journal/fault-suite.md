@@ -54,6 +54,8 @@ None gave a wrong bit or lost a checkpoint. The directed tests, which aim at one
   those slots, so this is now a stated limit. A dead member must still end its gang with no leader.
 - **A late sample** (1 of 48). On a crowded host two samples lay 11 s apart, and the gap before the first sight of a
   partial gang was counted against it. The time now runs from that first sight.
+- **A program started during an outage** (1 of 132). The injector ran a killed program again while every machine
+  was off, and it was rightly refused. It now tries again, as its user would.
 - **A learner is no vote.** A restarted controller gives up its seat for about a second. If another is lost for
   good just then, two processes run and there is no quorum until the lost one is replaced. This came from reading the
   rejoin rules, not from a run. It is a stated limit, and the injector keeps to it.

@@ -9,6 +9,7 @@ import polars as pl
 
 import drumline as dl
 from tests.faults.record import Computed, Failed, Recorder
+from tests.faults.workload import connect_when_up
 
 TASKS = 24
 ROWS, KEYS = 200_000, 1000
@@ -35,7 +36,7 @@ def main():
     record = Path(sys.argv[1])
     recorder = Recorder(record, "load")
     try:
-        dl.connect()
+        connect_when_up()
         for turn in itertools.takewhile(lambda _: not (record / "done").exists(), itertools.count()):
             numbers = range(turn, turn + TASKS)
             answer = dl.get(total.remote([square.remote(number) for number in numbers]))

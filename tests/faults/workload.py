@@ -1,6 +1,7 @@
 """The nightly job, through the public interface, writing down all that it sends and gets back."""
 
 import argparse
+import contextlib
 import os
 import secrets
 import time
@@ -14,6 +15,7 @@ from nightly import feature_rows
 
 import drumline as dl
 from tests.faults.record import Began, Called, Failed, Recorder, State, Stepped, Trained
+from tests.support.waiting import wait_for
 
 BATCH_ROWS = 512
 EXACT_IN_FLOAT32 = 2**22  # Even if a token is added four times.
@@ -68,6 +70,16 @@ def fit(gang, job, folder, epochs, holds):
     return state_of(gang.step, **tracked), last["loss"]
 
 
+def connect_when_up():
+    """A program that starts during an outage is rightly refused, and its user tries again."""
+
+    def connect():
+        with contextlib.suppress(dl.ClusterUnavailableError):
+            return dl.connect()
+
+    return wait_for(connect, "the cluster to be back")
+
+
 def resume_or_begin(train):
     """What a user does after the program was killed. A wrong "there is none" shows in the record."""
     while True:
@@ -95,7 +107,8 @@ def main(rows=feature_rows, fit=fit):
 
     recorder = Recorder(args.record, "driver")
     try:
-        job = int(dl.connect().caller.job.removeprefix("j"))
+        session = connect_when_up() if args.resume else dl.connect()
+        job = int(session.caller.job.removeprefix("j"))
         train = partial(
             dl.train,
             partial(fit, job=job, folder=args.record, epochs=args.epochs, holds=set(args.hold)),
