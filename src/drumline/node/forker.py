@@ -66,7 +66,7 @@ class Forker:
             with contextlib.suppress(OSError):  # `fork` tries again, and has someone to tell.
                 self._running_parent()
         elif self._parent and not self._idle_timer:
-            self._idle_timer = asyncio.get_running_loop().call_later(IDLE_PARENT_S, self._retire_parent)
+            self._idle_timer = asyncio.get_running_loop().call_later(IDLE_PARENT_S, self._on_idle)
 
     async def fork(self, order: Fork, outputs: list[int]) -> tuple[WorkerInfo, Process]:
         """Raises `OSError` if no worker can be started."""
@@ -88,6 +88,13 @@ class Forker:
         if self._parent is None or self._parent.process.ended.done():
             self._parent = _Parent(self._processes, self._libraries)
         return self._parent
+
+    def _on_idle(self) -> None:
+        self._idle_timer = None
+        if self._turn.locked():  # A fork that lost its parent would start another, which nothing would end.
+            self.expect_work(False)
+        else:
+            self._retire_parent()
 
     def _retire_parent(self) -> None:
         if self._parent:
