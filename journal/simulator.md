@@ -6,12 +6,12 @@
 store's budget. `--replay SEED` prints every input and effect. Nodes' disks, drivers and the records are models.
 Each seed has one to five nodes and jobs, and up to 14 faults in 7.5 simulated seconds: kills, power cuts,
 pauses, wiped disks, corrupt copies, cut and stalled links, cancellations, leader restarts, a replaced leader
-that wakes, and an old controller disk. Requests are late and are repeated. Then the faults stop, and every
+that wakes, and old disks under one controller or under three. Requests are late and are repeated. Then the faults stop, and every
 job must finish, with three copies of each checkpoint and no lease or older copy left.
 
 Links are ordered and lose messages only by being cut, as TCP does. Dropping single messages would have tested
 a network that Drumline never sees. The checkers read only messages, written records and the model nodes,
-except that a reservation is seen through status. `test_seeds.py` plants 17 defects, and each must be caught
+except that a reservation is seen through status. `test_seeds.py` plants 18 defects, and each must be caught
 by the checker named for it.
 
 ## What it found
@@ -31,6 +31,9 @@ Three of these four seeds lay beyond the first 50,000, so the 1,000 in CI are no
 - The model repeated a `Submit` that had been refused, after sending a new one, and so made two jobs of one
   name. A real client does not, so now only accepted ones are repeated.
 - The model node did not expect `DriverEnded` to be refused after it was declared dead. The real one does.
+- After a refused final commit, the model trained one more step and sent another. In 4 of 100,000 seeds a
+  late repeat of the first was then accepted, and the model could not finish a run that had finished. The real saver
+  sends the same bundle again, which the controller acknowledges, and now so does the model.
 
 ## Not covered
 

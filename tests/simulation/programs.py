@@ -183,15 +183,21 @@ class Driver(Client):
         while is_whole():
             step += 1
             bundle = Bundle(run, placement.generation, step, step >= self.workload.steps, f"{self.world.now}")
-            holders = store_on_two(self.cluster, bundle)
-            yield self.world.random.choice((0.01, 0.2, 0.6))  # Long enough to become a zombie.
-            try:
-                yield messages.Commit(self.caller, bundle, holders)
-            except ClusterUnavailableError:  # A holder has gone. The next checkpoint takes its place.
-                continue
+            # As in `Saver`: the next checkpoint takes a refused one's place, but the last is tried again.
+            while not (yield from self._save(bundle)) and bundle.final:
+                pass
             if bundle.final:
                 return True
         return False
+
+    def _save(self, bundle):
+        holders = store_on_two(self.cluster, bundle)
+        yield self.world.random.choice((0.01, 0.2, 0.6))  # Long enough to become a zombie.
+        try:
+            yield messages.Commit(self.caller, bundle, holders)
+        except ClusterUnavailableError:  # A holder has gone.
+            return False
+        return True
 
     def _set_lent(self, request):
         self._lend = request
