@@ -44,6 +44,6 @@ And for one lost machine it is 0.6 s faster.
   meet the goal of 1 s at 8 nodes. A random `map_batches` or a changed file would also be reported after some
   losses and not after others.
 
-The gap is the time to redo one machine's share on the others. It is about 1.3 s with 4 nodes on the same cores,
-and grows with the data on each machine: by extrapolation, some tens of seconds at Fernhollow. If machines were
+The gap is the time to redo one machine's share on the others. It was 1.3 s with 4 nodes on the same cores, and
+1.3 s with 8 nodes whose 128 MB stores spill, one run each. Both miss the goal. It grows with the data on each machine: by extrapolation, some tens of seconds at Fernhollow. If machines were
 lost every few minutes, "both" would be the design to bring back.

@@ -30,6 +30,10 @@ piece, copies into and out of the store, and digests.
 
 With 256 MB stores, where most intermediates spill, those runs took 4.5 to 4.7 s. Polars took 3.0 to 3.3 s.
 
+On a fresh cluster each time, alternating with Polars, preprocessing then took 3.87, 3.96 and 3.78 s against
+2.49, 2.69 and 2.42 s. That is 1.56 times, and misses the goal of 1.5. With used stores and a busier host, as above,
+it was about 1.35. The second pipeline took 3.3 s against 2.8 s, in one run.
+
 ## What did not
 
 - **Dropping CSV lines before parsing them.** Only a fifth of the lines hold the text that the filter asks
