@@ -23,7 +23,7 @@ for panel, (title, curves) in zip(panels, PANELS.items(), strict=True):
     for key, label in curves.items():
         points = sorted((line["nodes"], line[key]) for line in lines if key in line)
         panel.plot(*zip(*points, strict=True), marker="o", label=label)
-    panel.set(title=title, xlabel="Nodes", xscale="log", ylim=(0, None))
+    panel.set(title=title, xlabel="Nodes", xscale="log", ylim=(0, 1.1 * panel.get_ylim()[1]))
     panel.set_xticks(sizes, [f"{size:,}" for size in sizes])
     panel.spines[["top", "right"]].set_visible(False)
     panel.legend(frameon=False)

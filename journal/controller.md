@@ -36,8 +36,8 @@ Measured with a real controller on SQLite, on one 32-core host that was running 
 The leader's clock advances only on its ticks, by at most 0.2 s each. Its own pause or overload therefore
 does not count as anyone's silence. A node is dead after 2 s, or twice the longest recent gap between a live
 node's heartbeats (halving every 10 s, 30 s at most), plus 10 ms for each other logical node on its host. So
-1,000 nodes on one host get 12 s, and real machines 2 s. The last two terms are reasoning, not tuning: they
-were not measured against a really overloaded host of 1,000 nodes.
+1,000 nodes on one host get 12 s, and real machines 2 s. [Scaling](scaling.md) has how they held on
+an overloaded host of 1,000 nodes.
 
 Real runs showed a driver seeing a node's death before the controller did. It asked for a new generation and
 was put back on the dead node, wasting generations. Now a reservation sends each chosen node its `Assign` as
