@@ -21,7 +21,6 @@ from drumline.gang.collectives.stamp import DTYPES, POSITION, Call
 __all__ = ["AbortedError", "Group", "Listener", "Peer", "PeerLostError"]
 
 SPIN_S = 0.002
-SPIN_ROUND_TRIPS = 8
 # Below this, a further round costs more than the bytes that it saves.
 HALVE_ABOVE_BYTES = 64 * 2**10
 HALVE_INSIDE_NODES_ABOVE_BYTES = 32 * 2**10  # There a round is cheaper, and spares the network.
@@ -65,10 +64,8 @@ class Group:
         self._describe = lru_cache(256)(self._describe_reduction)
         self._steps = lru_cache(256)(self._plan_steps)
         self._hubs: Hubs | None = None
-        if hubs and hubs.pay_off(round_trip_s := self._agree_on_round_trip(peers)):
+        if hubs and hubs.pay_off(self._agree_on_round_trip(peers)):
             self._hubs = hubs
-            for link in () if self.crowded else self._links.values():
-                link.spin_s = max(SPIN_S, SPIN_ROUND_TRIPS * round_trip_s)
 
     def close(self) -> None:
         for link in self._links.values():

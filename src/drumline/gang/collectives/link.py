@@ -48,7 +48,7 @@ class Link:
     def __init__(
         self, sock: socket.socket, rank: int, peer: int, watch: socket.socket | None, spin_s: float
     ) -> None:
-        self.sock, self.rank, self.peer, self.spin_s = sock, rank, peer, spin_s
+        self.sock, self.rank, self.peer, self._spin_s = sock, rank, peer, spin_s
         self.inside_node = sock.family == socket.AF_UNIX
         if self.inside_node:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, INSIDE_BUFFER_BYTES)
@@ -105,7 +105,7 @@ class Link:
         """Poll briefly, since waking from sleep costs more than a whole exchange, and then block."""
         poll = self._pollers[events].poll
         if not (ready := poll(0)):
-            deadline = perf_counter() + self.spin_s
+            deadline = perf_counter() + self._spin_s
             while not (ready := poll(0)) and perf_counter() < deadline:
                 os.sched_yield()
             while not (ready or (ready := poll(HEALTH_CHECK_MS))):
