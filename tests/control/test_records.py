@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import sqlite3
+import time
 
 import pytest
+import requests
 
 from drumline.control.records import (
     MAX_BYTES_PER_WRITE,
@@ -15,6 +17,7 @@ from drumline.control.records import (
     open_records,
 )
 from drumline.control.records.etcd.client import EtcdClient, EtcdError
+from drumline.control.records.etcd.term import PATIENCE_S
 from drumline.control.records.etcd.wal import read_log_end
 from drumline.launch import ports
 
@@ -111,6 +114,67 @@ def test_a_write_whose_answer_is_lost_is_applied_once_and_its_late_copy_never(tm
             await term.write({"a": b"2"})
             await send(*sent[0])
             assert await term.load() == {"a": b"2"}
+
+    asyncio.run(scenario())
+
+
+def test_records_of_any_number_and_size_load_through_a_gateway_that_limits_answers(tmp_path, monkeypatch):
+    post = requests.Session.post
+
+    def limit_answers(*arguments, **options):  # As etcd 3.4.16 does, at a quarter of its limit.
+        if len((answer := post(*arguments, **options)).content) > 2**20:
+            answer.status_code, answer.encoding = 429, "utf-8"
+            answer._content = b'{"error":"grpc: received message larger than max","code":8}'
+        return answer
+
+    async def scenario():
+        async with leading(tmp_path, 3) as (_, term):
+            monkeypatch.setattr(requests.Session, "post", limit_answers)
+            writes = [{f"a{batch}/{n}": b"%d" % n for n in range(100)} for batch in range(12)]
+            writes += [{f"b{n}": bytes([n]) * 500_000} for n in range(3)]
+            for changes in writes:
+                await term.write(changes)
+            assert await term.load() == {key: value for changes in writes for key, value in changes.items()}
+
+    asyncio.run(scenario())
+
+
+def test_a_slow_write_is_waited_for_and_sent_again_only_a_few_times(tmp_path, monkeypatch):
+    post, sent = requests.Session.post, []
+
+    def answer_late(session, url, *, timeout, **options):
+        if not url.endswith("kv/txn"):
+            return post(session, url, timeout=timeout, **options)
+        sent.append(url)
+        answer = post(session, url, timeout=timeout, **options)
+        time.sleep(min(timeout, PATIENCE_S + 1))
+        if timeout < PATIENCE_S + 1:
+            raise requests.ReadTimeout
+        return answer
+
+    async def scenario():
+        async with leading(tmp_path, 3) as (_, term):
+            monkeypatch.setattr(requests.Session, "post", answer_late)
+            before = term.revision
+            assert await term.write({"a": b"1"}) == before + 1
+            assert await term.load() == {"a": b"1"}
+
+    asyncio.run(scenario())
+    assert len(sent) <= 3
+
+
+def test_a_write_that_is_never_answered_is_sent_again(tmp_path, monkeypatch):
+    async def scenario():
+        async with leading(tmp_path, 3) as (_, term):
+            send = EtcdClient.change_if
+
+            async def drop_one(*_):
+                monkeypatch.setattr(EtcdClient, "change_if", send)
+                await asyncio.Event().wait()
+
+            monkeypatch.setattr(EtcdClient, "change_if", drop_one)
+            await term.write({"a": b"1"})
+            assert await term.load() == {"a": b"1"}
 
     asyncio.run(scenario())
 

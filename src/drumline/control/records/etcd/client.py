@@ -15,7 +15,9 @@ from drumline.control.records.interface import Peer
 from drumline.wire.sockets import split_address
 
 CALL_TIMEOUT_S = 1.5
-SCAN_TIMEOUT_S = 30.0
+# For calls that carry records. etcd itself gives up after 7 s, but their transfer comes on top of that.
+RECORDS_TIMEOUT_S = 30.0
+MOST_KEYS_PER_PAGE = 4**5
 
 
 class EtcdError(Exception):
@@ -71,12 +73,32 @@ class EtcdClient:
         return _entry(await self._post("kv/range", {"key": _text(key)}))
 
     async def scan(self, prefix: str) -> dict[str, bytes]:
-        end = prefix[:-1] + chr(ord(prefix[-1]) + 1)
-        query = {"key": _text(prefix), "range_end": _text(end)}
-        found = (await self._post("kv/range", query, SCAN_TIMEOUT_S)).get("kvs", [])
-        return {b64decode(kv["key"]).decode()[len(prefix) :]: b64decode(kv.get("value", "")) for kv in found}
+        """Read in pages, which need not be of one revision."""
+        start, end, limit = prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1), MOST_KEYS_PER_PAGE
+        found: dict[str, bytes] = {}
+        while True:
+            query = {"key": _text(start), "range_end": _text(end), "limit": limit}
+            try:
+                page = await self._post("kv/range", query, RECORDS_TIMEOUT_S)
+            except EtcdError as error:
+                # The gateway of etcd 3.4.16 passes on at most 4 MiB, and a page has no limit in bytes.
+                if "larger than max" not in str(error) or limit == 1:
+                    raise
+                limit //= 4
+                continue
+            for kv in page.get("kvs", []):
+                key = b64decode(kv["key"]).decode()
+                found[key.removeprefix(prefix)], start = b64decode(kv.get("value", "")), key + "\0"
+            if not page.get("more"):
+                return found
 
-    async def change_if(self, guard: str, revision: int, changes: Mapping[str, bytes | None]) -> Entry:
+    async def change_if(
+        self,
+        guard: str,
+        revision: int,
+        changes: Mapping[str, bytes | None],
+        timeout_s: float = RECORDS_TIMEOUT_S,
+    ) -> Entry:
         """Apply the changes only if `guard` last changed at `revision`. Returns what `guard` then holds."""
         read = {"request_range": {"key": _text(guard)}}
         writes = [
@@ -86,9 +108,8 @@ class EtcdClient:
             for key, value in changes.items()
         ]
         compare = {"key": _text(guard), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
-        reply = await self._post(
-            "kv/txn", {"compare": [compare], "success": [*writes, read], "failure": [read]}
-        )
+        transaction = {"compare": [compare], "success": [*writes, read], "failure": [read]}
+        reply = await self._post("kv/txn", transaction, timeout_s)
         return _entry(reply["responses"][-1]["response_range"])
 
     async def state(self) -> MemberState:

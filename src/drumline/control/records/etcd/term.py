@@ -8,7 +8,12 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from drumline.control.records.etcd.client import Entry, EtcdClient, EtcdError
+from drumline.control.records.etcd.client import (
+    CALL_TIMEOUT_S,
+    Entry,
+    EtcdClient,
+    EtcdError,
+)
 from drumline.control.records.interface import RecordsError, TermLostError, check_size
 from drumline.wire.rpc import spawn
 
@@ -40,8 +45,9 @@ async def begin_term(
 ) -> "EtcdTerm | None":
     """Take over, unless the records have changed since `seen`."""
     head = Head(leader=leader, term=Head.of(seen).term + 1)
+    changes = {HEAD_KEY: msgspec.json.encode(head)}
     try:
-        now = await client.change_if(HEAD_KEY, seen.revision, {HEAD_KEY: msgspec.json.encode(head)})
+        now = await client.change_if(HEAD_KEY, seen.revision, changes, CALL_TIMEOUT_S)
     except EtcdError:
         return None
     return EtcdTerm(client, head, now.revision, restarts) if Head.of(now) == head else None
@@ -87,16 +93,41 @@ class EtcdTerm:
             return self.revision
 
     async def _insist(self, attempt: Callable[[], Awaitable[T | None]]) -> T:
-        """Repeat an attempt until etcd answers. It returns None if the term has been superseded."""
-        deadline, reason = time.monotonic() + PATIENCE_S, "it was superseded"
-        while not self.lost.is_set():
-            try:
-                if (result := await attempt()) is not None:
-                    return result
-                self.lost.set()
-            except EtcdError as error:
-                if time.monotonic() > deadline:
-                    reason = str(error)
+        """Repeat an attempt until etcd answers. It returns None if the term has been superseded.
+
+        Hanging up does not withdraw a proposal, so a slow attempt is never abandoned. But one that went to
+        a dead Raft leader gets no answer for 7 s, so another joins it, after longer and longer.
+        """
+        deadline, wait_s = time.monotonic() + PATIENCE_S, CALL_TIMEOUT_S
+        reason = "it was superseded, or had no quorum"
+        attempts: set[asyncio.Task[T | EtcdError | None]] = set()
+        ending = spawn(self.lost.wait())
+        try:
+            while not self.lost.is_set():
+                if not attempts or time.monotonic() < deadline:
+                    attempts.add(spawn(_outcome_of(attempt)))
+                await asyncio.wait([*attempts, ending], timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+                if not (answered := next((each for each in attempts if each.done()), None)):
+                    wait_s *= 2
+                    continue
+                attempts.remove(answered)
+                if (outcome := answered.result()) is None:
                     self.lost.set()
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                elif not isinstance(outcome, EtcdError):
+                    return outcome
+                elif attempts or time.monotonic() < deadline:
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+                else:
+                    reason = str(outcome)
+                    self.lost.set()
+        finally:
+            for task in (ending, *attempts):
+                task.cancel()
         raise TermLostError(f"term {self.number} is over: {reason}")
+
+
+async def _outcome_of(attempt: Callable[[], Awaitable[T]]) -> T | EtcdError:
+    try:
+        return await attempt()
+    except EtcdError as error:
+        return error
