@@ -155,3 +155,13 @@ def test_what_only_the_types_show_is_refused_once_they_are_known(connected, expr
         known.select(expressions)
     with pytest.raises(dl.PlanError, match=remedy):
         unknown.select(expressions).collect()
+
+
+@pytest.mark.parametrize("value", [float("inf"), float("-inf"), float("nan")])
+def test_infinities_and_nan_are_operands_like_any_other_number(value):
+    x, rows = pl.col("x"), dl.from_polars(pl.DataFrame({"x": [1.0, None]}))
+    for number in value, pl.lit(value, pl.Float32), pl.lit(value).abs():
+        for expression in x.fill_null(number), x.clip(upper_bound=number), x.is_between(0, number):
+            assert rows.select(expression).columns == ["x"]
+    with pytest.raises(dl.PlanError, match="needs rows beyond"):
+        rows.select(x.shift(fill_value=value))

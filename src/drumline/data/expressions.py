@@ -43,6 +43,8 @@ _TAKE_COLLECTIONS = {
 _READS_ROWS = re.compile(r'\{"(?:Column|Selector|Field)":|"Len"')
 _NEEDS_TYPES = re.compile(f'"(?:Selector|Hash|(?:To)?Physical|{"|".join(_TAKE_COLLECTIONS)})"')
 _IS_RANDOM = re.compile(r'\{"(?:Random|Sample)":|"method":"Random"')
+# Polars writes NaN and both infinities as JSON's null, and cannot read that back.
+NOT_FINITE = re.compile(r'(\{"Float\d*":)null')
 
 _BY_KEY = (
     "For values by key, use group_by(keys).agg(...) and join the result back, or "
@@ -109,7 +111,7 @@ def check_row_wise(operator: str, expressions: Iterable[pl.Expr], schema: pl.Sch
                         "its random draws would depend on how the rows are cut into blocks. "
                         "Use random_split(), or hash a key: pl.col('id').hash(seed)."
                     )
-                if _varies(json.loads(text), schema):
+                if _varies(json.loads(NOT_FINITE.sub(r"\g<1>0.0", text)), schema):
                     varying.append(expression)
         except _RefusedError as refusal:
             raise PlanError(f"{operator}: cannot compute {_shorten(expression)}: {refusal}") from None

@@ -12,6 +12,7 @@ import polars as pl
 import xxhash
 
 from drumline.data.engine import codec
+from drumline.data.expressions import NOT_FINITE
 from drumline.data.plan import Plan, Scan, walk
 
 
@@ -41,7 +42,9 @@ class _Describer(cloudpickle.Pickler):  # type: ignore[misc]
             return sorted(value, key=repr)
         if isinstance(value, pl.Expr):
             text = value.meta.serialize(format="json")
-            return [str(value) if '"AnonymousFunction"' in text else text]
+            if '"AnonymousFunction"' in text:
+                return [str(value)]
+            return [text, str(value)] if NOT_FINITE.search(text) else [text]
         if isinstance(value, pl.Series):
             return [value.to_frame()]
         if isinstance(value, pl.DataFrame):
