@@ -199,3 +199,10 @@ def test_an_object_that_changes_is_lost_data(s3):
     s3.put("changing.csv", b"n\n12\n")
     with pytest.raises(dl.DataLostError, match=r"changing\.csv"):
         list(source.read(splits, None, None, Tally()))
+
+
+def test_the_endpoint_variable_for_s3_alone_goes_before_the_general_one(s3, monkeypatch):
+    options = s3.options()
+    monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", options.pop("aws_endpoint_url"))
+    assert dl.read_csv("s3://logs/rows.csv", storage_options=options).columns == ROWS.columns

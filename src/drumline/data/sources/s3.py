@@ -22,6 +22,7 @@ _OPTIONS = {
     "default_region": "region",
     "endpoint": "endpoint_override",
     "endpoint_url": "endpoint_override",
+    "endpoint_url_s3": "endpoint_override",
     "skip_signature": "anonymous",
     "virtual_hosted_style_request": "force_virtual_addressing",
     "allow_http": "allow_http",
@@ -34,6 +35,7 @@ _VARIABLES = (
     "AWS_DEFAULT_REGION",
     "AWS_REGION",
     "AWS_ENDPOINT_URL",
+    "AWS_ENDPOINT_URL_S3",  # Later ones win.
 )
 _KEYS = {"access_key", "secret_key", "session_token"}
 _FINAL_ANSWERS = ("ACCESS_DENIED", "INVALID_ACCESS_KEY_ID", "SIGNATURE_DOES_NOT_MATCH", "HTTP status 301")
