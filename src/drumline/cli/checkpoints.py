@@ -10,6 +10,7 @@ from typing import Annotated, Any, BinaryIO
 
 from typer import Argument, Option
 
+from drumline import durable
 from drumline.cli.common import Dir, Json, ask, endpoint_of
 from drumline.cli.output import print_json, print_table, printable
 from drumline.errors import Error
@@ -89,6 +90,7 @@ def export(
             output.flush()
             os.fsync(output.fileno())
         draft.replace(file)
+        durable.sync(file.parent)
     except ModuleNotFoundError as error:
         raise Error(f"exporting needs the module {error.name}: install it, or run this beside it") from None
     finally:

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from drumline import durable
 from drumline.launch.sizes import LaunchError
 
 FORMAT_VERSION = 1
@@ -36,21 +37,6 @@ class _Versioned(Struct):
     version: int
 
 
-def write_durably(path: Path, data: bytes) -> None:
-    """Replace the file whole, readable by its owner alone."""
-    draft = path.with_name(path.name + ".new")
-    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
-
-
 class ClusterFolder:
     def __init__(self, path: Path | str | None = None) -> None:
         self.path = Path(path or os.environ.get("DRUMLINE_DIR") or DEFAULT_DIR).expanduser().absolute()
@@ -74,7 +60,7 @@ class ClusterFolder:
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:
         """Make the folder if need be, and keep out any other `up` or `down`."""
-        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        durable.make_folder(self.path)
         (self.path / "run").mkdir(mode=0o700, exist_ok=True)
         with open(self.path / "run" / "lock", "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
@@ -91,7 +77,7 @@ class ClusterFolder:
 
     def ensure_token(self) -> str:
         if not self.token_file.exists():
-            write_durably(self.token_file, secrets.token_hex(32).encode() + b"\n")
+            durable.replace_file(self.token_file, secrets.token_hex(32).encode() + b"\n")
         return self.read_token()
 
     def read_shape(self) -> Shape | None:
@@ -108,4 +94,4 @@ class ClusterFolder:
             raise LaunchError(f"{self.shape_file} is damaged: {error}") from None
 
     def write_shape(self, shape: Shape) -> None:
-        write_durably(self.shape_file, msgspec.json.format(msgspec.json.encode(shape)) + b"\n")
+        durable.replace_file(self.shape_file, msgspec.json.format(msgspec.json.encode(shape)) + b"\n")

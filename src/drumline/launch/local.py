@@ -158,8 +158,7 @@ class LocalCluster:
     def _start(
         self, config: ControllerConfig | NodeConfig, environment: dict[str, str], fds: list[int]
     ) -> Daemon:
-        for folder in (self.folder.disk(config.id), self.folder.log_file(config.id).parent):
-            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.folder.log_file(config.id).parent.mkdir(mode=0o700, exist_ok=True)
         self.folder.config_file(config.id).write_bytes(msgspec.json.encode(config))
         with open(self.folder.log_file(config.id), "ab") as log:
             self.started[config.id] = child = subprocess.Popen(

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self, TypeVar
 
+from drumline import durable
 from drumline.control.records.interface import RecordsError, TermLostError, check_size
 
 log = logging.getLogger(__name__)
@@ -26,7 +27,7 @@ SCHEMA = f"""
 
 
 def _connect(path: Path) -> sqlite3.Connection:
-    path.parent.mkdir(parents=True, exist_ok=True)
+    durable.make_folder(path.parent)  # SQLite syncs only the names inside it.
     try:
         database = sqlite3.connect(path, check_same_thread=False)
         (version,) = database.execute("PRAGMA user_version").fetchone()

@@ -7,11 +7,13 @@ import os
 import time
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import polars as pl
 from pyarrow.fs import FileSelector, FileSystem, FileType, LocalFileSystem
 
+from drumline import durable
 from drumline.data.engine.flow import schema_of
 from drumline.data.engine.operators.parquet import WriteParquet, sync, write_file
 from drumline.data.engine.planner import plan_last_stage
@@ -68,6 +70,8 @@ class _Folder:
         if not overwrite and any(not path.endswith(self._suffix) for path in self._files()):
             raise PlanError(f"write_parquet: {name} already has files. Pass overwrite=True to replace them.")
         self.remove_staging()  # Now an earlier attempt that is only paused has nothing left to publish.
+        if isinstance(self.filesystem, LocalFileSystem):
+            durable.make_folder(Path(self._path), 0o777)
         self.filesystem.create_dir(self.staging)
 
     def publish(self, staged: list[str], schema: pl.Schema | None) -> None:

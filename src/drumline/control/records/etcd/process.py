@@ -1,7 +1,6 @@
 """One member's etcd process and its files."""
 
 import ctypes
-import os
 import platform
 import shutil
 import signal
@@ -10,6 +9,7 @@ import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
+from drumline import durable
 from drumline.control.records.etcd.client import peer_url
 from drumline.control.records.etcd.tls import Credentials
 from drumline.control.records.interface import Peer, RecordsError, find_etcd
@@ -25,6 +25,8 @@ SETTINGS = {
     # History goes after 30 s and its pages are reused, so the file stays at its peak without defragmenting.
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "30s",
+    # Passing a quota raises an alarm that refuses every write, on every member, until an operator clears it.
+    "quota-backend-bytes": "-1",
     "snapshot-count": "10000",
     "max-snapshots": "2",
     "max-wals": "2",
@@ -54,7 +56,7 @@ class EtcdProcess:
 
     def start(self, members: Sequence[Peer], founding: bool = False) -> None:
         """The arguments count only if there is no log yet."""
-        self.data_dir.mkdir(mode=0o700, exist_ok=True)
+        durable.make_folder(self.data_dir / "member")  # etcd syncs only the names inside it.
         settings = SETTINGS | {
             "name": self._me.id,
             "data-dir": str(self.data_dir),
@@ -93,10 +95,8 @@ class EtcdProcess:
     def seal(self) -> None:
         """Note that these very files have caught up. No copy can have the marker's inode and change time."""
         (self.data_dir / "marker").touch()
-        with open(self.data_dir / "seal", "wb") as seal:
-            seal.write(self._marker_identity())
-            seal.flush()
-            os.fsync(seal.fileno())
+        durable.sync(self.data_dir / "marker")
+        durable.replace_file(self.data_dir / "seal", self._marker_identity())
 
     @property
     def sealed(self) -> bool:

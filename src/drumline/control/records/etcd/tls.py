@@ -12,6 +12,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from drumline import durable
+
 # Valid on any date, so that no clock, however wrong, can cut a member off.
 VALID_FROM, VALID_UNTIL = datetime(1960, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, tzinfo=UTC)
 AUTHORITY = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "drumline authority")])
@@ -47,7 +49,7 @@ def write_credentials(dir: Path, token: str, hosts: Iterable[str]) -> Credential
         "certificate.pem": member.sign(signer, hashes.SHA256()).public_bytes(pem),
         "key.pem": key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()),
     }
-    dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+    durable.make_folder(dir)
     for name, data in files.items():
         (dir / name).unlink(missing_ok=True)
         (dir / name).touch(mode=0o600)

@@ -1,13 +1,13 @@
 """Writes a task's rows as Parquet files in a staging folder."""
 
 import io
-import os
 import uuid
 from dataclasses import dataclass
 
 import polars as pl
 import pyarrow.fs
 
+from drumline import durable
 from drumline.data.engine import codec, sizes
 from drumline.data.engine.operators.context import Context, Frames
 from drumline.data.engine.operators.exchange import rebatched
@@ -24,11 +24,7 @@ def write_file(filesystem: pyarrow.fs.FileSystem, path: str, frame: pl.DataFrame
 
 def sync(filesystem: pyarrow.fs.FileSystem, path: str) -> None:
     if isinstance(filesystem, pyarrow.fs.LocalFileSystem):
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        durable.sync(path)
 
 
 @dataclass(frozen=True)
