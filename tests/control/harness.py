@@ -30,6 +30,7 @@ class FakeNode:
         self.info, self.peer = info, None
         self.leases, self.drivers, self.copies = [], [], {}
         self.cluster, self.term, self.is_silent = None, 0, False
+        self.versions = {}
 
 
 class Answer:
@@ -125,7 +126,7 @@ class Bench:
         copies = [messages.Copy(*copy) for copy in node.copies.items()]
         drivers = [order.caller for order in node.drivers]
         report = messages.Register(
-            node.info, 0, "", {}, node.cluster, node.term, node.leases, drivers, copies
+            node.info, 0, "", node.versions, node.cluster, node.term, node.leases, drivers, copies
         )
         if isinstance((answer := self.send(report, peer)).effect, Reply):
             node.info, node.peer = replace(node.info, incarnation=answer.result()), peer

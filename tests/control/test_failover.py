@@ -223,6 +223,52 @@ def test_a_program_with_other_versions_is_refused():
         Bench().send(messages.OpenJob("key", "name", {"polars": "9.9"})).result()
 
 
+def reinstall(bench, version, *ids):
+    for id in ids:
+        bench.kill(id)
+        bench.nodes[id].versions = {"polars": version}
+    return [bench.register(id) for id in ids]
+
+
+def test_a_node_with_other_versions_is_kept_out_until_the_job_ends():
+    bench = Bench()
+    reinstall(bench, "1.0", *bench.nodes)
+    caller = bench.send(messages.OpenJob("key", "name", {"polars": "1.0"})).result()
+    reinstall(bench, "9.9", "n3")
+    bench.restart_controller(reporting=["n0", "n1", "n2"])
+    with pytest.raises(ClusterUnavailableError, match=r"job j1: polars is 9\.9 here and 1\.0 there"):
+        bench.register("n3").result()
+    assert dead(bench) == ["n3"]
+    assert reinstall(bench, "1.0", "n2")[0].result()
+    bench.send(messages.CloseJob(caller, "finished")).result()
+    assert bench.register("n3").result()
+
+
+def test_a_submitted_program_fails_if_the_nodes_versions_differ():
+    bench = Bench()
+    reinstall(bench, "1.0", "n0", "n1", "n2")
+    reinstall(bench, "9.9", "n3")
+    with pytest.raises(ClusterUnavailableError, match="differ from node n3's"):
+        bench.send(messages.Attach(Caller(submit(bench), 0), True, {"polars": "1.0"}), 99).result()
+    assert bench.status().jobs[0].state == "failed"
+
+
+def test_a_submitted_job_keeps_out_one_upgraded_node_and_outlasts_an_upgrade_of_all():
+    bench = Bench()
+    reinstall(bench, "1.0", *bench.nodes)
+    job = submit(bench)
+    bench.send(messages.Attach(Caller(job, 0), True, {"polars": "1.0"}), 99).result()
+    ((drivers_node, _),) = drivers(bench)
+    reinstall(bench, "9.9", drivers_node)
+    assert dead(bench) == [drivers_node]
+    reinstall(bench, "9.9", *(bench.nodes.keys() - {drivers_node}))
+    bench.register(drivers_node)
+    bench.wait(0.2)
+    assert dead(bench) == []
+    attempt = bench.status().jobs[0].attempt
+    assert len(bench.send(messages.Attach(Caller(job, attempt), True, {"polars": "9.9"}), 98).result()) == 4
+
+
 def test_a_leader_fences_nobody_until_a_write_shows_that_it_still_leads():
     bench = Bench()
     bench.disk_is_stuck = True

@@ -204,6 +204,8 @@ class Controller:
             self._outbox.at_once(HangUp(previous.peer))
         if not is_continuing and (previous or id in membership.expected):
             self._node_died(id, "it has started again")
+        if not is_continuing:
+            self._jobs.check_newcomer(id, request.versions)
         info = request.node if is_continuing else membership.join(request)
         member = membership.connect(info, call.peer)
         self._outbox.reply(call, info.incarnation)

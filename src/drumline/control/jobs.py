@@ -1,6 +1,6 @@
 """Jobs, the attempts of submitted drivers, and the programs that are attached to them."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
@@ -11,7 +11,7 @@ from drumline.control.gang_queue import NODE_RETURN_S
 from drumline.control.history import EventLog
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.schema import ClusterRecord, JobRecord, ValueRecord
+from drumline.control.schema import ClusterRecord, JobRecord, NodeRecord, ValueRecord
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire.control_messages import Attach, DriverEnded, JobEnded, OpenJob, SetValue, Submit
 from drumline.wire.frames import FencedError, Request
@@ -38,6 +38,7 @@ class Job:
     peers: dict[int, None] = field(default_factory=dict)
     values: dict[str, ValueRecord] = field(default_factory=dict)
     progress: Progress = field(default_factory=Progress)
+    kept_out: set[str] = field(default_factory=set)  # Nodes with other versions, which keep asking.
 
 
 class Jobs:
@@ -98,8 +99,9 @@ class Jobs:
 
     def open(self, call: Call, request: OpenJob) -> None:
         if request.key not in self._by_key:
-            self._check_versions(request.versions)
-            self._create(request.key, request.name, None)
+            if mismatch := self._mismatch(request.versions):
+                raise ClusterUnavailableError(mismatch)
+            self._create(request.key, request.name, None, request.versions)
         self._outbox.reply(call, self._by_key[request.key].record.caller)
 
     def submit(self, call: Call, request: Submit) -> None:
@@ -107,7 +109,7 @@ class Jobs:
         if bundle.owner not in self._by_key:
             if not self._copies.are_enough(request.holders):
                 raise ClusterUnavailableError("the program could not be stored on two live machines")
-            self._create(bundle.owner, request.program.script, request.program)
+            self._create(bundle.owner, request.program.script, request.program, {})
             self._outbox.when_durable(lambda: self._copies.keep(bundle, request.holders))
         id = self._by_key[bundle.owner].record.id
         self._outbox.when_durable(lambda: self._copies.reply_when_saved(bundle.owner, call, id))
@@ -115,12 +117,33 @@ class Jobs:
 
     def attach(self, call: Call, request: Attach) -> None:
         job = self.current(request.caller)
+        if request.is_driver and job.record.program:
+            if mismatch := self._mismatch(request.versions):
+                self.end(job, "failed", mismatch)
+                raise ClusterUnavailableError(mismatch)
+            job.record.versions = request.versions
+            schema.save(self._outbox, job.record)
         job.peers[call.peer] = None
         self._by_peer[call.peer] = job
         if request.is_driver:
             job.driver = call.peer
             schema.confirm_term(self._outbox, self._cluster)
         self._outbox.reply(call, self._membership.infos())
+
+    def check_newcomer(self, node: str, versions: dict[str, str]) -> None:
+        """Keep out a node that would unpickle, hash or compute differently from a running job's others."""
+        for job in self.running.values():
+            record = job.record
+            if not (listed := _differences(versions, record.versions, names=record.versions)):
+                continue
+            # A submitted job takes its versions from its node, and so outlasts an upgrade of them all.
+            if record.program and all(_differences(record.versions, n.versions) for n in self._alive()):
+                continue
+            problem = f"node {node}'s versions differ from those of running job {record.id}: {listed}"
+            if node not in job.kept_out:
+                job.kept_out.add(node)
+                self._events.add("node refused", node, problem)
+            raise ClusterUnavailableError(problem)
 
     def detach(self, peer: int) -> None:
         if not (job := self._by_peer.pop(peer, None)):
@@ -221,21 +244,19 @@ class Jobs:
             self.on_forgotten(old.id)
             schema.delete(self._outbox, old)
 
-    def _check_versions(self, versions: dict[str, str]) -> None:
-        for id in self._membership.live:
-            theirs = self._membership.records[id].versions
-            if differences := [name for name in versions if theirs.get(name) != versions[name]]:
-                listed = (
-                    f"{name} is {versions[name]} here and {theirs.get(name, 'missing')} there"
-                    for name in differences
-                )
-                raise ClusterUnavailableError(
-                    f"this program's versions differ from node {id}'s: {'; '.join(listed)}"
-                )
+    def _alive(self) -> Iterator[NodeRecord]:
+        """With those that have yet to report to this leader, since they will not join anew."""
+        return (node for node in self._membership.records.values() if node.state == "alive")
 
-    def _create(self, key: str, name: str, program: Program | None) -> None:
+    def _mismatch(self, versions: dict[str, str]) -> str | None:
+        for node in self._alive():
+            if listed := _differences(versions, node.versions):
+                return f"this program's versions differ from node {node.id}'s: {listed}"
+        return None
+
+    def _create(self, key: str, name: str, program: Program | None, versions: dict[str, str]) -> None:
         self._cluster.jobs += 1
-        record = JobRecord(f"j{self._cluster.jobs}", key, name, program)
+        record = JobRecord(f"j{self._cluster.jobs}", key, name, program, versions=versions)
         job = Job(record, self._outbox.now)
         self.all[record.id] = self.running[record.id] = self._by_key[key] = job
         schema.save(self._outbox, self._cluster)
@@ -290,6 +311,14 @@ class Jobs:
                     self.outdated[node] = None
 
         self._outbox.when_durable(publish)
+
+
+def _differences(here: dict[str, str], there: dict[str, str], names: Iterable[str] | None = None) -> str:
+    return "; ".join(
+        f"{name} is {here.get(name, 'missing')} here and {there.get(name, 'missing')} there"
+        for name in (here if names is None else names)
+        if here.get(name) != there.get(name)
+    )
 
 
 def _value_id(caller: Caller, key: str) -> str:

@@ -2,7 +2,7 @@
 
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -10,7 +10,7 @@ from drumline.control import schema
 from drumline.control.history import EventLog
 from drumline.control.outbox import Outbox
 from drumline.control.schema import NodeRecord
-from drumline.wire.control_messages import Heartbeat, Register
+from drumline.wire.control_messages import Heartbeat, Register, Shortage
 from drumline.wire.nouns import NodeInfo
 
 SILENCE_S = 2.0
@@ -34,6 +34,7 @@ class Member:
     rest_s: float = 0  # Added to the wait for its next heartbeat.
     store_bytes: int = 0
     spilled_bytes: int = 0
+    shortages: dict[str, Shortage] = field(default_factory=dict)
 
 
 class Membership:
@@ -120,6 +121,7 @@ class Membership:
     def hear(self, member: Member, beat: Heartbeat) -> float:
         """Returns how long the node may rest."""
         member.store_bytes, member.spilled_bytes = beat.store_bytes, beat.spilled_bytes
+        member.shortages = beat.shortages
         if member.is_ready:
             self._longest_gap_s = max(self._longest_gap_s, self._outbox.now - member.heard_at - member.rest_s)
             member.heard_at = self._outbox.now

@@ -48,6 +48,7 @@ class JobRecord(Record):
     fruitless_attempts: int = 0  # Lost since the last saved checkpoint.
     exit_code: int | None = None
     error: str | None = None
+    versions: dict[str, str] = {}  # Its driver's, which its nodes must share.
 
     @property
     def caller(self) -> Caller:

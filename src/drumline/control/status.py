@@ -19,6 +19,11 @@ from drumline.wire.status_messages import (
     Status,
 )
 
+SHORTAGES = {
+    "disk": "disk space on node {node}, whose store is full",
+    "store": "room in the store of node {node}, which is spilling",
+}
+
 
 class StatusBoard:
     def __init__(
@@ -37,10 +42,15 @@ class StatusBoard:
                 gang.metrics.add(progress.step, progress.metrics)
 
     def status(self, all_wait_for: str | None) -> Status:
+        lacking = {
+            job: SHORTAGES[shortage].format(node=id)
+            for id, member in self._membership.live.items()
+            for job, shortage in member.shortages.items()
+        }
         return Status(
             self.controllers,
             [self._node(record) for record in self._membership.records.values() if record.state != "removed"],
-            [self._job(job, all_wait_for) for job in self._jobs.all.values()],
+            [self._job(job, all_wait_for or lacking.get(id)) for id, job in self._jobs.all.items()],
             [self._gang(gang) for gang in self._runs.all.values()],
         )
 
@@ -62,7 +72,7 @@ class StatusBoard:
             spilled_bytes=member.spilled_bytes if member else 0,
         )
 
-    def _job(self, job: Job, all_wait_for: str | None) -> JobStatus:
+    def _job(self, job: Job, obstacle: str | None) -> JobStatus:
         record = job.record
         return JobStatus(
             id=record.id,
@@ -72,7 +82,7 @@ class StatusBoard:
             attempt=record.attempt,
             attempt_nodes=list(record.attempt_nodes),
             exit_code=record.exit_code,
-            waiting_for=(all_wait_for or self._waiting_for(job)) if record.state == "running" else None,
+            waiting_for=(obstacle or self._waiting_for(job)) if record.state == "running" else None,
             stages=job.progress.stages,
             error=record.error,
         )

@@ -98,9 +98,8 @@ class Session:
         self._blocks_that_close: list[bool] = []
         self.at_close = contextlib.ExitStack()
         self._worker, self._owns_job = worker, caller is None
-        self._opening = OpenJob(
-            secrets.token_hex(16), _program_name(), {} if caller else installed_versions(sys.modules)
-        )
+        self._versions = {} if worker else installed_versions(sys.modules)
+        self._opening = OpenJob(secrets.token_hex(16), _program_name(), self._versions)
         self._known_caller = caller
         self._leader_callbacks: list[Callable[[], None]] = []
         self._node_callbacks: list[Callable[[list[NodeInfo], list[NodeInfo]], None]] = []
@@ -250,7 +249,7 @@ class Session:
         self.caller = self._known_caller
         overtaking = self._overtaking = []
         try:
-            nodes = await connection.call(Attach(self.caller, is_driver=self._worker is None))
+            nodes = await connection.call(Attach(self.caller, self._worker is None, self._versions))
         except (ConnectionLostError, NotLeaderError):
             raise
         except Error as error:

@@ -137,7 +137,7 @@ class Node:
             self._info = msgspec.structs.replace(self._info, incarnation=incarnation)
 
     def heartbeat(self) -> Heartbeat:
-        return Heartbeat(self._store.stored_bytes, self._store.spilled_bytes)
+        return Heartbeat(self._store.stored_bytes, self._store.spilled_bytes, self._store.shortages.by_job())
 
     def on_heartbeat_answered(self) -> None:
         if self._attempts.forget_unannounced(time.monotonic()):

@@ -35,6 +35,8 @@ class Copy(Struct, frozen=True):
 class Register(Request[int]):
     """Returns the node's incarnation. If that is not `node.incarnation`, the node was dead: it ends its
     workers and drivers, and keeps its objects and copies. A new process presents incarnation 0.
+
+    Raises `ClusterUnavailableError` while a job runs whose versions differ from a joining node's.
     """
 
     node: NodeInfo
@@ -48,6 +50,10 @@ class Register(Request[int]):
     copies: list[Copy]
 
 
+# What a producer waits for: a disk that takes its object, or spills that are making room in the store.
+Shortage = Literal["disk", "store"]
+
+
 class Heartbeat(Request[float]):
     """Returns the seconds to add to the usual wait before the next one.
 
@@ -56,6 +62,7 @@ class Heartbeat(Request[float]):
 
     store_bytes: int
     spilled_bytes: int
+    shortages: dict[str, Shortage] = {}  # By job.
 
 
 class LeaseEnded(Request[None]):
@@ -92,6 +99,7 @@ class Attach(Request[list[NodeInfo]]):
 
     caller: Caller
     is_driver: bool  # Workers that start tasks attach too.
+    versions: dict[str, str] = {}  # A submitted driver's. A mismatch with any node's fails the job.
 
 
 class CloseJob(Request[None]):

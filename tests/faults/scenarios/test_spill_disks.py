@@ -55,6 +55,9 @@ def test_producers_wait_for_a_full_disk_and_go_on_when_it_has_room(small_disks):
     ballasts = [fill(small_disks, node, leaving=50 * 10**6) for node in NODES]
     run = Run(small_disks, 2).watch(until=lambda: any(map(is_full, ballasts)))
     time.sleep(5)
+    small_disks.wait_for_status(
+        lambda status: "disk space on node n" in str(status["jobs"][0]["waiting_for"]), "the reason to show"
+    )
     for ballast in ballasts:
         ballast.unlink()
     run.watch().check_exact()

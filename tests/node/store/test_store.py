@@ -17,6 +17,7 @@ import drumline as dl
 from drumline.core import store as client_module
 from drumline.core.store import Store
 from drumline.node.store.service import StoreService
+from drumline.node.store.space import Space
 from drumline.wire.auth import Gate
 from drumline.wire.channel import Channel
 from drumline.wire.nouns import Caller, NodeInfo
@@ -150,6 +151,20 @@ def test_a_full_store_and_an_unwritable_disk_lose_nothing(start_node, monkeypatc
     with pytest.raises(dl.OutOfSpaceError, match="node a"):
         node.store.put("j1/g/1", [bytes(2 * MB)], Keep.ROWS)
     assert node.store.get("j1/g/0") == b"x" * 2 * MB
+
+
+def test_a_producer_that_waits_for_a_slow_spill_is_reported(start_node, monkeypatch):
+    node, disk_is_done, write_out = start_node("a"), threading.Event(), Space._write_out
+    monkeypatch.setattr(Space, "_write_out", lambda *given: disk_is_done.wait() and write_out(*given))
+    node.store.put("j1/g/old", [bytes(2 * MB)], Keep.RECOVERY)
+    producer = threading.Thread(target=node.store.put, args=("j1/g/new", [bytes(2 * MB)], max(Keep)))
+    producer.start()
+    try:
+        eventually(lambda: node.service.shortages.by_job() == {"j1": "store"})
+    finally:
+        disk_is_done.set()
+    producer.join()
+    assert node.service.shortages.by_job() == {}
 
 
 def test_a_client_on_another_host_works_over_tcp(start_node):

@@ -12,6 +12,7 @@ from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.fetcher import Fetcher
 from drumline.node.store.sender import serve_reader
+from drumline.node.store.shortages import Shortages
 from drumline.wire import buckets
 from drumline.wire import store_messages as m
 from drumline.wire.auth import Gate
@@ -39,6 +40,7 @@ class StoreService:
     ) -> None:
         gate = Gate(key, host, advertise=advertise)
         self.address = gate.address
+        self.shortages = Shortages()
         self._check_caller = check_caller
         self._catalog = Catalog(dir / "spill", capacity, self.address)
         self._space = self._catalog.space
@@ -103,8 +105,14 @@ class StoreService:
         return m.Place(handle, extent.size, extent.offset or 0, None)
 
     async def _reserve(self, connection: Connection, request: m.Reserve) -> m.Place | None:
-        extent = await self._space.reserve(request.size, request.keep, request.memory_only)
-        return self._hand_over(connection, request.client, extent) if extent else None
+        if not (client := self._clients.get(request.client)):
+            raise FencedError("the store's client has gone")
+        with self.shortages.waiting(client.caller.job):
+            extent = await self._space.reserve(request.size, request.keep, request.memory_only)
+        if extent is None:  # Only a producer whose disk has refused it asks for memory alone.
+            self.shortages.refused(client.caller.job)
+            return None
+        return self._hand_over(connection, request.client, extent)
 
     def _seal(self, _: Connection, request: m.Seal) -> m.ObjectInfo:
         client = self._clients[request.client]
