@@ -6,7 +6,6 @@ import signal
 import msgspec
 import pytest
 
-from drumline import durable
 from drumline.core.store import Store
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
 from drumline.node import vault, vault_files
@@ -207,7 +206,7 @@ async def test_the_scrub_finds_damage_that_nobody_reads(rig, monkeypatch):
 async def test_files_are_synced_before_they_are_named_and_the_folder_after(rig, monkeypatch):
     held, folder, synced = open_vault(rig, []), rig.folder / "vault", []
     monkeypatch.setattr(
-        durable, "sync", lambda path: synced.append((path.suffix, {p.suffix for p in folder.iterdir()}))
+        vault_files, "sync", lambda path: synced.append((path.suffix, {p.suffix for p in folder.iterdir()}))
     )
     await held.hold(*bundle_of(b"root", *(b"rank %d" % rank for rank in range(64)), LARGE))
     assert synced == [(".draft", {".draft"}), (".draft", {".draft"}), ("", {".bundle", ".part"})]

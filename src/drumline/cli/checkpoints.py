@@ -10,9 +10,9 @@ from typing import Annotated, Any, BinaryIO
 
 from typer import Argument, Option
 
-from drumline import durable
 from drumline.cli.common import Dir, Json, ask, endpoint_of
 from drumline.cli.output import print_json, print_table, printable
+from drumline.durable import sync
 from drumline.errors import Error
 from drumline.wire.control_messages import DeleteCheckpoint
 from drumline.wire.status_messages import GangStatus, GetStatus
@@ -90,7 +90,7 @@ def export(
             output.flush()
             os.fsync(output.fileno())
         draft.replace(file)
-        durable.sync(file.parent)
+        sync(file.parent)
     except ModuleNotFoundError as error:
         raise Error(f"exporting needs the module {error.name}: install it, or run this beside it") from None
     finally:

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from drumline import durable
+from drumline.durable import make_folder, replace_file
 from drumline.launch.sizes import LaunchError
 
 FORMAT_VERSION = 1
@@ -60,7 +60,7 @@ class ClusterFolder:
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:
         """Make the folder if need be, and keep out any other `up` or `down`."""
-        durable.make_folder(self.path)
+        make_folder(self.path)
         (self.path / "run").mkdir(mode=0o700, exist_ok=True)
         with open(self.path / "run" / "lock", "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
@@ -77,7 +77,7 @@ class ClusterFolder:
 
     def ensure_token(self) -> str:
         if not self.token_file.exists():
-            durable.replace_file(self.token_file, secrets.token_hex(32).encode() + b"\n")
+            replace_file(self.token_file, secrets.token_hex(32).encode() + b"\n")
         return self.read_token()
 
     def read_shape(self) -> Shape | None:
@@ -94,4 +94,4 @@ class ClusterFolder:
             raise LaunchError(f"{self.shape_file} is damaged: {error}") from None
 
     def write_shape(self, shape: Shape) -> None:
-        durable.replace_file(self.shape_file, msgspec.json.format(msgspec.json.encode(shape)) + b"\n")
+        replace_file(self.shape_file, msgspec.json.format(msgspec.json.encode(shape)) + b"\n")

@@ -8,10 +8,10 @@ from typing import NoReturn
 
 import msgspec
 
-from drumline import durable
 from drumline.control.config import ControllerConfig
 from drumline.control.records import Peer
 from drumline.control.records.interface import find_etcd
+from drumline.durable import replace_file
 from drumline.launch import sizes
 from drumline.launch.discovery import given_token, parse_addresses
 from drumline.launch.folder import ClusterFolder
@@ -97,7 +97,7 @@ def _become(
                 f"`drumline token` makes one on the first host"
             )
         token = given_token() or folder.ensure_token()
-        durable.replace_file(folder.address_file, ",".join(controllers).encode() + b"\n")
+        replace_file(folder.address_file, ",".join(controllers).encode() + b"\n")
         folder.stopped_marker.unlink(missing_ok=True)
         folder.config_file(config.id).write_bytes(msgspec.json.encode(config))
     os.makedirs(config.dir, mode=0o700, exist_ok=True)

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from drumline import durable
+from drumline.durable import make_folder, replace_file
 from drumline.errors import Error
 from drumline.node import disk
 
@@ -33,7 +33,7 @@ class NodeFolder:
         self.path = path
         self.vault, self.store, self.logs = path / "vault", path / "store", path / "logs"
         self._scratch, self._record = path / "scratch", path / "node.json"
-        durable.make_folder(path)
+        make_folder(path)
         try:
             fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -59,7 +59,7 @@ class NodeFolder:
             return
         self.allegiance = allegiance
         try:
-            await disk.off_loop(durable.replace_file, self._record, msgspec.json.encode(allegiance))
+            await disk.off_loop(replace_file, self._record, msgspec.json.encode(allegiance))
         except OSError as error:  # A node with a full disk must still offer its checkpoints.
             log.warning("could not record term %d in %s: %s", term, self._record, error)
 

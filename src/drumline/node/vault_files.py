@@ -11,7 +11,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from drumline import durable
+from drumline.durable import make_folder, sync
 from drumline.errors import Error
 from drumline.node.bundle_client import digest_of
 from drumline.wire.nouns import Bundle
@@ -113,19 +113,19 @@ def _damage_suppressed() -> Iterator[None]:
 
 def sync_all(paths: Iterable[Path]) -> None:
     for path in paths:
-        durable.sync(path)
+        sync(path)
 
 
 def publish(folder: Path, drafts: dict[Path, Path]) -> None:
     """Give fsynced drafts their final names. A crash midway leaves a bundle that `scan` discards."""
     for final, draft in drafts.items():
         draft.replace(final)
-    durable.sync(folder)
+    sync(folder)
 
 
 def note_commit(layout: Layout, revision: int) -> None:
     layout.commit_note(revision).touch(0o600)
-    durable.sync(layout.path.parent)
+    sync(layout.path.parent)
 
 
 def remove(paths: Iterable[Path]) -> None:
@@ -150,7 +150,7 @@ def _read_layout(path: Path) -> Layout | None:
 
 def scan(folder: Path) -> tuple[list[Found], list[Path]]:
     """Return the bundles that match their digests, and the files that belong to none of them."""
-    durable.make_folder(folder)
+    make_folder(folder)
     files = set(folder.iterdir())
     revisions: dict[str, int] = {}
     for note in files:
@@ -163,5 +163,5 @@ def scan(folder: Path) -> tuple[list[Found], list[Path]]:
             found.append(Found(layout, revision := revisions.get(path.stem)))
             files -= layout.files | (set() if revision is None else {layout.commit_note(revision)})
     if found:
-        durable.sync(folder)  # The last process may have died between a rename and its fsync.
+        sync(folder)  # The last process may have died between a rename and its fsync.
     return found, sorted(files)

@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self, TypeVar
 
-from drumline import durable
 from drumline.control.records.interface import RecordsError, TermLostError, check_size
+from drumline.durable import make_folder
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -27,7 +27,7 @@ SCHEMA = f"""
 
 
 def _connect(path: Path) -> sqlite3.Connection:
-    durable.make_folder(path.parent)  # SQLite syncs only the names inside it.
+    make_folder(path.parent)  # SQLite syncs only the names inside it.
     try:
         database = sqlite3.connect(path, check_same_thread=False)
         (version,) = database.execute("PRAGMA user_version").fetchone()

@@ -13,12 +13,12 @@ from typing import Any
 import polars as pl
 from pyarrow.fs import FileSelector, FileSystem, FileType, LocalFileSystem
 
-from drumline import durable
 from drumline.data.engine.flow import schema_of
 from drumline.data.engine.operators.parquet import WriteParquet, sync, write_file
 from drumline.data.engine.planner import plan_last_stage
 from drumline.data.engine.query import Query
 from drumline.data.sources.s3 import SCHEME, S3Storage
+from drumline.durable import make_folder
 from drumline.errors import Error, PlanError
 
 STAGING = ".drumline-staging-"
@@ -71,7 +71,7 @@ class _Folder:
             raise PlanError(f"write_parquet: {name} already has files. Pass overwrite=True to replace them.")
         self.remove_staging()  # Now an earlier attempt that is only paused has nothing left to publish.
         if isinstance(self.filesystem, LocalFileSystem):
-            durable.make_folder(Path(self._path), 0o777)
+            make_folder(Path(self._path), 0o777)
         self.filesystem.create_dir(self.staging)
 
     def publish(self, staged: list[str], schema: pl.Schema | None) -> None:

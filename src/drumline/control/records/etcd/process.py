@@ -9,10 +9,10 @@ import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
-from drumline import durable
 from drumline.control.records.etcd.client import peer_url
 from drumline.control.records.etcd.tls import Credentials
 from drumline.control.records.interface import Peer, RecordsError, find_etcd
+from drumline.durable import make_folder, replace_file, sync
 from drumline.wire.sockets import split_address
 
 PR_SET_PDEATHSIG = 1
@@ -56,7 +56,7 @@ class EtcdProcess:
 
     def start(self, members: Sequence[Peer], founding: bool = False) -> None:
         """The arguments count only if there is no log yet."""
-        durable.make_folder(self.data_dir / "member")  # etcd syncs only the names inside it.
+        make_folder(self.data_dir / "member")  # etcd syncs only the names inside it.
         settings = SETTINGS | {
             "name": self._me.id,
             "data-dir": str(self.data_dir),
@@ -95,8 +95,8 @@ class EtcdProcess:
     def seal(self) -> None:
         """Note that these very files have caught up. No copy can have the marker's inode and change time."""
         (self.data_dir / "marker").touch()
-        durable.sync(self.data_dir / "marker")
-        durable.replace_file(self.data_dir / "seal", self._marker_identity())
+        sync(self.data_dir / "marker")
+        replace_file(self.data_dir / "seal", self._marker_identity())
 
     @property
     def sealed(self) -> bool:

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from drumline import durable
+from drumline.durable import make_folder
 
 # Valid on any date, so that no clock, however wrong, can cut a member off.
 VALID_FROM, VALID_UNTIL = datetime(1960, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, tzinfo=UTC)
@@ -49,7 +49,7 @@ def write_credentials(dir: Path, token: str, hosts: Iterable[str]) -> Credential
         "certificate.pem": member.sign(signer, hashes.SHA256()).public_bytes(pem),
         "key.pem": key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()),
     }
-    durable.make_folder(dir)
+    make_folder(dir)
     for name, data in files.items():
         (dir / name).unlink(missing_ok=True)
         (dir / name).touch(mode=0o600)

@@ -7,11 +7,11 @@ from dataclasses import dataclass
 import polars as pl
 import pyarrow.fs
 
-from drumline import durable
 from drumline.data.engine import codec, sizes
 from drumline.data.engine.operators.context import Context, Frames
 from drumline.data.engine.operators.exchange import rebatched
 from drumline.data.engine.work import Part
+from drumline.durable import sync as sync_local
 from drumline.errors import Error
 
 
@@ -24,7 +24,7 @@ def write_file(filesystem: pyarrow.fs.FileSystem, path: str, frame: pl.DataFrame
 
 def sync(filesystem: pyarrow.fs.FileSystem, path: str) -> None:
     if isinstance(filesystem, pyarrow.fs.LocalFileSystem):
-        durable.sync(path)
+        sync_local(path)
 
 
 @dataclass(frozen=True)
