@@ -4,8 +4,9 @@ import msgspec
 import pytest
 
 from drumline.errors import GangFailedError, ResumeError
-from drumline.gang.checkpoints.collector import Collector, Pace, Snapshot
+from drumline.gang.checkpoints.collector import Collector, Snapshot
 from drumline.gang.checkpoints.format import Packed, Position, RankState, decode_manifest
+from drumline.gang.checkpoints.pace import CheckpointPace
 from drumline.gang.checkpoints.sharing import duties_of
 from drumline.gang.failures import GenerationLostError, Restarts
 from drumline.gang.messages import Sender, SnapshotTaken
@@ -67,14 +68,14 @@ def test_an_unknown_format_is_refused():
     ],
 )
 def test_the_pace_stretches_only_for_a_lasting_cost(fixed_s, costs_s, least_s, most_s):
-    pace = Pace(fixed_s)
+    pace = CheckpointPace(fixed_s)
     for cost_s in costs_s:
         pace.on_saved(Snapshot([taken(0), taken(1, cost_s=cost_s)]), saving_s=0.01)
     assert least_s <= pace.interval_s <= most_s
 
 
 def test_the_pace_stretches_for_the_bytes_that_changed():
-    pace, intervals_s = Pace(None), []
+    pace, intervals_s = CheckpointPace(None), []
     for head in ("first", "second"):
         parts = [Part("frozen", 800 * 10**6), Part(head, 80 * 10**6)]
         pace.on_saved(Snapshot([msgspec.structs.replace(taken(0), parts=parts)]), saving_s=0.01)

@@ -46,7 +46,7 @@ def endpoint_of(dir: Path | None) -> Endpoint:
 
 
 @dataclass
-class Client:
+class ClusterLink:
     leader: LeaderLink
     nodes: ConnectionPool
 
@@ -60,10 +60,10 @@ class Client:
 
 
 @contextlib.asynccontextmanager
-async def connected(dir: Path | None) -> AsyncIterator[Client]:
+async def connected(dir: Path | None) -> AsyncIterator[ClusterLink]:
     endpoint = endpoint_of(dir)
     key = endpoint.token.encode()
-    client = Client(LeaderLink(endpoint.addresses, key), ConnectionPool(key))
+    client = ClusterLink(LeaderLink(endpoint.addresses, key), ConnectionPool(key))
     try:
         yield client
     finally:

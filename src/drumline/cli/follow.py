@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
-from drumline.cli.common import Client
+from drumline.cli.common import ClusterLink
 from drumline.cli.output import note
 from drumline.errors import Error
 from drumline.wire.leader import PATIENCE_S
@@ -24,7 +24,7 @@ def find_job(status: Status, id: str) -> JobStatus:
 
 
 async def relay_output(
-    client: Client, id: str, write: Callable[[int, bytes], None], follow: bool
+    client: ClusterLink, id: str, write: Callable[[int, bytes], None], follow: bool
 ) -> JobStatus:
     """Pass on each attempt's output once, so far or until the job ends. Returns the job as last seen."""
     attempt = offset = failures = 0
@@ -52,7 +52,7 @@ async def relay_output(
             await asyncio.sleep(POLL_INTERVAL_S * (1 + len(status.nodes) / 100))
 
 
-async def _read(client: Client, address: str, request: ReadLog) -> bytes | None:
+async def _read(client: ClusterLink, address: str, request: ReadLog) -> bytes | None:
     try:
         async with asyncio.timeout(NODE_SILENCE_S):
             return await client.nodes.call(address, request)

@@ -11,11 +11,12 @@ from drumline.core.session import current_session
 from drumline.data.dataset import Dataset
 from drumline.data.plan import Plan
 from drumline.errors import ResumeError
+from drumline.gang.arguments import checkpoint_interval, seconds, whole_number
 from drumline.gang.checkpoints.format import Manifest
 from drumline.gang.checkpoints.packing import unpack
 from drumline.gang.checkpoints.reader import OpenCheckpoint, read_patiently
-from drumline.gang.handle import Epoch, Gang, whole_number
-from drumline.gang.run import Coordinator, Ending, Order
+from drumline.gang.handle import Epoch, Gang
+from drumline.gang.run import Coordinator, Ending, TrainOrder
 from drumline.wire.control_messages import FindCheckpoint, Saved
 
 __all__ = ["Checkpoint", "Epoch", "Gang", "Result", "load_checkpoint", "train"]
@@ -76,8 +77,8 @@ def train(
         raise TypeError(f"name must be a string that is not empty, not {name!r}")
     if resume and name is None:
         raise ResumeError("resume=True needs the name of the run to continue")
-    steps, seconds = _checkpoint_interval(checkpoint_every)
-    order = Order(
+    every_steps, every_s = checkpoint_interval(checkpoint_every)
+    order = TrainOrder(
         function=dumps(fn, "the training function"),
         # Settled once, so that every generation's members begin alike.
         libraries=TORCH_MODULES if "torch" in sys.modules else (),
@@ -87,10 +88,10 @@ def train(
         name=name,
         seed=whole_number(seed, "seed", 0),
         shuffle=bool(shuffle),
-        checkpoint_steps=steps,
-        checkpoint_s=seconds,
+        checkpoint_steps=every_steps,
+        checkpoint_s=every_s,
         max_restarts=whole_number(max_restarts, "max_restarts", 0),
-        queue_timeout_s=None if queue_timeout is None else _seconds(queue_timeout, "queue_timeout"),
+        queue_timeout_s=None if queue_timeout is None else seconds(queue_timeout, "queue_timeout"),
         resume=bool(resume),
     )
     session = current_session()
@@ -132,18 +133,3 @@ def _plans(**datasets: Dataset | None) -> dict[str, Plan]:
                 "see dl.read_csv, dl.read_parquet and dl.from_polars"
             )
     return {what: dataset.plan for what, dataset in datasets.items() if dataset is not None}
-
-
-def _checkpoint_interval(every: int | timedelta | None) -> tuple[int | None, float | None]:
-    if every is None:
-        return None, None
-    if isinstance(every, timedelta):
-        return None, _seconds(every, "checkpoint_every")
-    return whole_number(every, "checkpoint_every, unless it is a timedelta,", 1), None
-
-
-def _seconds(duration: float | timedelta, what: str) -> float:
-    seconds = duration.total_seconds() if isinstance(duration, timedelta) else float(duration)
-    if not seconds >= 0:
-        raise ValueError(f"{what} must not be negative, but is {duration!r}")
-    return seconds

@@ -9,7 +9,7 @@ from drumline.core.leased_actor import LeasedActor
 from drumline.core.session import Session
 from drumline.errors import ActorDiedError, GangFailedError
 from drumline.gang.checkpoints.reader import OpenCheckpoint
-from drumline.gang.checkpoints.saver import Owner, Saver
+from drumline.gang.checkpoints.saver import Saver, SavingRun
 from drumline.gang.collectives.group import Peer
 from drumline.gang.failures import GenerationLostError, rebuild_error
 from drumline.gang.member import Member
@@ -35,7 +35,9 @@ OUTPUT_WAIT_S = 1.0
 
 
 class Generation:
-    def __init__(self, session: Session, owner: Owner, placement: Placement, progress: GangProgress) -> None:
+    def __init__(
+        self, session: Session, owner: SavingRun, placement: Placement, progress: GangProgress
+    ) -> None:
         self._session, self._owner, self._progress = session, owner, progress
         self._run, self._number, self._leases = progress.run, placement.generation, placement.leases
         self._snapshot_group = f"{session.caller.job}/snapshots-{self._run}-{self._number}"

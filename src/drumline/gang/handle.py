@@ -1,6 +1,5 @@
 """`Gang` and `Epoch`: what the training function sees."""
 
-import operator
 from collections.abc import Callable, Iterator
 from time import monotonic
 from typing import Any, Literal, SupportsFloat, TypeVar, cast
@@ -8,6 +7,7 @@ from typing import Any, Literal, SupportsFloat, TypeVar, cast
 import numpy as np
 
 from drumline.errors import Error, ResumeError
+from drumline.gang.arguments import whole_number
 from drumline.gang.checkpoints.format import Position
 from drumline.gang.checkpoints.snapshots import Snapshots
 from drumline.gang.collectives.group import Group
@@ -22,14 +22,6 @@ T = TypeVar("T")
 Batch = dict[str, np.ndarray]
 
 SNAPSHOT_FLAG = 1
-
-
-def whole_number(value: int, what: str, least: int) -> int:
-    if not hasattr(value, "__index__") or isinstance(value, bool):
-        raise TypeError(f"{what} must be an integer, not {value!r}")
-    if value < least:
-        raise ValueError(f"{what} must be at least {least}, not {value}")
-    return operator.index(value)
 
 
 class Epoch:

@@ -11,8 +11,8 @@ from drumline.core.context import in_worker
 from drumline.core.session import Session
 from drumline.data.plan import Plan
 from drumline.errors import DataLostError, Error, GangFailedError, ResumeError
-from drumline.gang.checkpoints.collector import Pace
 from drumline.gang.checkpoints.format import Packed, Position
+from drumline.gang.checkpoints.pace import CheckpointPace
 from drumline.gang.checkpoints.reader import OpenCheckpoint, open_checkpoint, read_patiently
 from drumline.gang.failures import GenerationLostError, Restarts, describe_error, rebuild_error
 from drumline.gang.generation import Generation
@@ -29,7 +29,7 @@ FAIL_RUN_TIMEOUT_S = 3.0
 
 
 @dataclass(frozen=True)
-class Order:
+class TrainOrder:
     """The checked arguments of `train`."""
 
     function: bytes
@@ -57,8 +57,8 @@ class Ending:
 
 
 class Coordinator:
-    def __init__(self, session: Session, order: Order) -> None:
-        self.pace = Pace(order.checkpoint_s)
+    def __init__(self, session: Session, order: TrainOrder) -> None:
+        self.pace = CheckpointPace(order.checkpoint_s)
         self._session, self._order = session, order
         self._restarts = Restarts(order.max_restarts)
         self._progress = GangProgress("", order.name)

@@ -18,7 +18,7 @@ log = logging.getLogger(__name__)
 REFUSED_RETRY_S = 1.0
 
 
-class Member(Protocol):
+class Registrant(Protocol):
     def registration(self) -> Register: ...
     def on_registered(self, request: Register, incarnation: int) -> None: ...
     def heartbeat(self) -> Heartbeat: ...
@@ -35,8 +35,8 @@ class _HeartbeatLink(LeaderLink):
 
 
 class Membership:
-    def __init__(self, member: Member, folder: NodeFolder, controllers: Sequence[str], key: bytes) -> None:
-        self._member, self._folder, self._controllers, self._key = member, folder, controllers, key
+    def __init__(self, node: Registrant, folder: NodeFolder, controllers: Sequence[str], key: bytes) -> None:
+        self._node, self._folder, self._controllers, self._key = node, folder, controllers, key
         self._orders = Routes()
         self._leader: Connection | None = None
         self._link: LeaderLink | None = None
@@ -97,7 +97,7 @@ class Membership:
             await self._folder.follow(leader.cluster, leader.term)
             self._leader = connection
         # Sent despite an objection: it is how a controller with an old or empty disk finds that out.
-        request = self._member.registration()
+        request = self._node.registration()
         try:
             incarnation = await connection.call(request)
         except (ConnectionLostError, NotLeaderError):
@@ -110,17 +110,17 @@ class Membership:
             raise NotLeaderError(objection)
         log.info("joined as incarnation %d, in term %d", incarnation, leader.term)
         self._has_joined, self._last_refusal = True, ""
-        self._member.on_registered(request, incarnation)
+        self._node.on_registered(request, incarnation)
 
     async def _beat(self, connection: Connection) -> float:
         try:
-            rest_s = await connection.call(self._member.heartbeat())
+            rest_s = await connection.call(self._node.heartbeat())
         except (ConnectionLostError, NotLeaderError):
             raise
         except Error as error:
             log.warning("registering again: %s", error)
             raise ConnectionLostError(str(error)) from None
-        self._member.on_heartbeat_answered()
+        self._node.on_heartbeat_answered()
         return rest_s
 
     async def _wait_out(self, refusal: str) -> None:

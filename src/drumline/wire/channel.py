@@ -41,10 +41,6 @@ class Channel:
         self.send_frame(frames.request_frame(request, call_id))
         return call_id
 
-    def has_reply(self, call_id: int) -> bool:
-        """Say whether the reply was already read while another call was being finished."""
-        return call_id in self._early_replies
-
     def finish(self, request_type: type[Request[R]], call_id: int) -> R:
         while call_id not in self._early_replies:
             header, body = self._read_frame()

@@ -4,7 +4,7 @@ import os
 import signal
 
 from tests.faults import outside
-from tests.faults.record import Began, Shown, Stepped, Trained
+from tests.faults.record import Began, Shown, Trained
 from tests.faults.trial import REPOSITORY
 
 
@@ -47,10 +47,6 @@ def members(trial):
 
 def wait_for_restart(trial, generation):
     return first(trial, Began, lambda began: began.generation > generation, "the next generation")
-
-
-def wait_for_step(trial, step):
-    return first(trial, Stepped, lambda stepped: stepped.step >= step, f"step {step}")
 
 
 def node_of(trial, pid):

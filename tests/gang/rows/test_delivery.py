@@ -15,7 +15,6 @@ import pytest
 
 from drumline.data.engine.feed import Block
 from drumline.errors import InputError, ResumeError
-from drumline.gang.collectives.link import AbortedError
 from drumline.gang.rows import loader
 from drumline.gang.rows.blocks import encode
 from drumline.gang.rows.plan import Rules
@@ -303,15 +302,6 @@ def test_a_waiting_member_gets_the_error_of_the_pipeline(rig):
         list(reader.batches(0, 1, 10, 0))
     reader.close()
     assert broken.service.failed.result() is error
-
-
-def test_an_abort_interrupts_a_wait_for_rows(rig):
-    stuck = rig(frames_of([[10]]), small_rules(1))
-    stuck.feed.stalled = True
-    reader = loader.Loader(stuck.service.ticket, 0, watch=stuck.readable)
-    with pytest.raises(AbortedError):
-        list(reader.batches(0, 1, 10, 0))
-    reader.close()
 
 
 def test_a_record_of_another_plan_version_is_refused():

@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from drumline.core.tasks.keeper import Keeper
 
 
-class _Hand:
+class _StartedWorker:
     """A started worker, and the functions that it has been sent."""
 
     def __init__(self, keeper: "Keeper", link: WorkerLink) -> None:
@@ -48,7 +48,7 @@ class TaskCrew:
         self.dispatcher = Dispatcher()
         self._pool = keeper.session.lease_pool(self._on_grant, self._on_revoke, slots)
         self._leases: dict[str, Lease] = {}
-        self._hands: dict[str, _Hand] = {}
+        self._workers: dict[str, _StartedWorker] = {}
         self._loop = asyncio.get_running_loop()
         self._idle_check: asyncio.TimerHandle | None = None
 
@@ -71,7 +71,7 @@ class TaskCrew:
         for instruction in self.dispatcher.decide(self._loop.time(), max(capacity, 1)):
             match instruction:
                 case dispatch.Send(lease, tasks):
-                    self._hands[lease].send(tasks)
+                    self._workers[lease].send(tasks)
                 case dispatch.Want(count):
                     self._pool.want(count)
                 case dispatch.Release(lease) if lease in self._leases:
@@ -108,13 +108,13 @@ class TaskCrew:
         except ActorDiedError as error:
             self.dispatcher.failed_to_start(lease.id, str(error))
         else:
-            self._hands[lease.id], self._keeper.crews[lease.id] = _Hand(self._keeper, link), self
+            self._workers[lease.id], self._keeper.crews[lease.id] = _StartedWorker(self._keeper, link), self
             self.dispatcher.started(lease.id, self._loop.time())
             self._keeper.act(self)
             end = await link.wait_for_end()
             fault = Fault.CRASH if end.cause in ("exited", "memory") else Fault.MACHINE
             self.dispatcher.ended(lease.id, fault, link.death())
-            del self._hands[lease.id], self._keeper.crews[lease.id]
+            del self._workers[lease.id], self._keeper.crews[lease.id]
         del self._leases[lease.id]
         self._keeper.act(self)
 
@@ -128,7 +128,7 @@ class ActorCrew:
         self.calls = ActorCalls(order.max_restarts)
         self.death: Value | None = None
         self._lease: Lease | None = None
-        self._hand: _Hand | None = None
+        self._worker: _StartedWorker | None = None
         self._pool = keeper.session.lease_pool(
             self._on_grant, lambda _: None, order.constructor.slots, "actor"
         )
@@ -159,9 +159,9 @@ class ActorCrew:
             return
         if constructor.failure and constructor.failure.failure:
             self.end(f"{self.name} could not be built: {constructor.failure.failure.message}", for_good=True)
-        elif self._hand:
+        elif self._worker:
             if tasks := self.calls.take_constructor(constructor) or self.calls.take_batch():
-                self._hand.send(tasks)
+                self._worker.send(tasks)
         elif self._lease is None and not constructor.missing:  # Its inputs may need the slots first.
             self._pool.want(1)
 
@@ -170,7 +170,7 @@ class ActorCrew:
             return
         if self._lease:
             self._pool.release(self._lease)
-        self._lease = self._hand = None
+        self._lease = self._worker = None
         ledger, death = self._keeper.ledger, failed(ActorDiedError, why)
         again, failing = self.calls.ended(for_good)
         for task in (self._constructor, *failing):
@@ -202,7 +202,7 @@ class ActorCrew:
             why = str(error)
         else:
             if self._lease is lease:
-                self._hand = _Hand(self._keeper, link)
+                self._worker = _StartedWorker(self._keeper, link)
             self._keeper.crews[lease.id] = self
             self._keeper.act(self)
             await link.wait_for_end()

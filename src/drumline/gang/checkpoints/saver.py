@@ -9,7 +9,8 @@ from typing import Protocol
 
 from drumline.core.session import Session
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
-from drumline.gang.checkpoints.collector import Collector, Pace, Snapshot
+from drumline.gang.checkpoints.collector import Collector, Snapshot
+from drumline.gang.checkpoints.pace import CheckpointPace
 from drumline.gang.failures import GenerationLostError
 from drumline.gang.messages import SnapshotTaken
 from drumline.node.bundle_client import store_bundle
@@ -25,10 +26,10 @@ FIRST_RETRY_S, LONGEST_RETRY_S = 0.25, 30.0
 DELETE_TIMEOUT_S = 5.0
 
 
-class Owner(Protocol):
+class SavingRun(Protocol):
     """The run, which outlives each generation's saver."""
 
-    pace: Pace
+    pace: CheckpointPace
 
     def records(self) -> Mapping[str, Sequence[bytes]]: ...
     def on_saved(self, bundle: Bundle) -> None: ...
@@ -38,7 +39,7 @@ class Owner(Protocol):
 class Saver:
     """Saves one generation's snapshots, one at a time. A newer snapshot replaces one that is waiting."""
 
-    def __init__(self, session: Session, owner: Owner, member_nodes: list[NodeInfo], group: str) -> None:
+    def __init__(self, session: Session, owner: SavingRun, member_nodes: list[NodeInfo], group: str) -> None:
         self.has_final = False
         self._session, self._owner, self._member_nodes, self._group = session, owner, member_nodes, group
         self._collector = Collector(len(member_nodes))

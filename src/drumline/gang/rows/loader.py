@@ -1,6 +1,5 @@
 """A member's batches. It blocks, and keeps no thread: the member's node does the reading ahead."""
 
-import socket
 from collections.abc import Iterator
 
 from drumline.core.context import current_worker
@@ -8,7 +7,7 @@ from drumline.gang.rows.arrays import join, no_rows
 from drumline.gang.rows.blocks import Arrays
 from drumline.gang.rows.messages import RowTicket
 from drumline.gang.rows.plan import Rules
-from drumline.gang.rows.stream import EpochEnd, Member, Stream
+from drumline.gang.rows.stream import EpochEnd, Recipient, Stream
 
 HANDS_AHEAD = 4
 BATCHES_AHEAD = 2
@@ -28,13 +27,8 @@ class Batches:
         self._size = size
         self._start_step = start_step
         self._most_ahead_bytes = most_ahead_bytes
-        stream.waited_s = 0.0
         stream.piece_rows = size * -(-FEWEST_ROWS_COPIED // size)
         self._read_ahead_of(0)
-
-    @property
-    def waited_s(self) -> float:
-        return self._stream.waited_s
 
     def __iter__(self) -> Iterator[Arrays]:
         size, step = self._size, self._start_step
@@ -74,11 +68,9 @@ class Batches:
 
 
 class Loader:
-    """If `watch` becomes readable during a wait for rows, the wait raises `AbortedError`."""
-
-    def __init__(self, ticket: RowTicket, rank: int, watch: socket.socket | None = None) -> None:
+    def __init__(self, ticket: RowTicket, rank: int) -> None:
         worker = current_worker()
-        self._member = Member(ticket, rank, worker.key, worker.store, watch)
+        self._recipient = Recipient(ticket, rank, worker.key, worker.store)
         share_of_node = max(1, worker.lease.slots) / max(1, worker.node.slots)
         self._most_ahead_bytes = int(worker.node.store_capacity * share_of_node * READ_AHEAD_SHARE)
         self._stream: Stream | None = None
@@ -88,8 +80,8 @@ class Loader:
         stream, position = self._stream, (epoch, start_step * size, epochs)
         if stream is None or (stream.epoch, stream.row, stream.epochs) != position or epochs is None:
             self.close()
-            self._stream = stream = Stream(self._member, *position)
-        return Batches(stream, self._member.ticket.rules, size, start_step, self._most_ahead_bytes)
+            self._stream = stream = Stream(self._recipient, *position)
+        return Batches(stream, self._recipient.ticket.rules, size, start_step, self._most_ahead_bytes)
 
     def close(self) -> None:
         if self._stream is not None:

@@ -14,7 +14,7 @@ from drumline.gang.rows.blocks import encode
 from drumline.gang.rows.messages import AskForRows, RowsAwaited, RowsReached, RowsUnreadable, RowTicket, Share
 from drumline.gang.rows.plan import VERSION, Rules
 from drumline.gang.rows.shares import Dealer
-from drumline.gang.rows.supply import Position, Supply
+from drumline.gang.rows.supply import EpochSeat, Supply
 from drumline.gang.rows.waiting import WaitingRoom
 from drumline.wire.nouns import NodeInfo
 from drumline.wire.rpc import Connection, spawn
@@ -64,7 +64,7 @@ class RowService:
         self._located: dict[int, list[Block]] = {}  # The partitions that are being dealt.
         self._readers: dict[int, Connection] = {}  # By rank.
         self._waiting: WaitingRoom[_Question] = WaitingRoom(self._supply.plan, feed.ready)
-        self._asked: dict[int, tuple[Position, _Question]] = {}  # Each rank's open question.
+        self._asked: dict[int, tuple[EpochSeat, _Question]] = {}  # Each rank's open question.
         self._starved = False
         self._stopped_by: BaseException | None = None
         self._review: asyncio.Handle | None = None
@@ -86,7 +86,7 @@ class RowService:
 
     async def near(self, epoch: int, step: int, batch_size: int | None) -> None:
         """Put every rank at this position, and return once its rows are ready."""
-        position = Position(epoch, step * (batch_size or 0) * self._rules.workers)
+        position = EpochSeat(epoch, step * (batch_size or 0) * self._rules.workers)
         self._supply.restart(position)
         for rank in list(self._asked):
             self._dismiss(rank)
@@ -108,17 +108,17 @@ class RowService:
         match request:
             case AskForRows(rank=rank):
                 self._readers[rank] = connection
-                return self._ask(rank, Position(request.epoch, request.row * self._rules.workers + rank))
+                return self._ask(rank, EpochSeat(request.epoch, request.row * self._rules.workers + rank))
             case RowsReached(rank=rank):
                 seat = request.row * self._rules.workers + rank
-                self._supply.reached(rank, Position(request.epoch, seat), request.epochs)
+                self._supply.reached(rank, EpochSeat(request.epoch, seat), request.epochs)
             case RowsAwaited(rank=rank) if rank in self._asked:
                 self._supply.awaits(rank, self._asked[rank][0])
             case RowsUnreadable():
                 self._feed.unreadable(request.source)
         return None
 
-    def _ask(self, rank: int, position: Position) -> asyncio.Future[Share]:
+    def _ask(self, rank: int, position: EpochSeat) -> asyncio.Future[Share]:
         if rank in self._asked:
             self._dismiss(rank)
         question = _Question(self._loop.create_future(), rank)

@@ -1,7 +1,6 @@
 """One rank's rows from a position onward, hand by hand, with the node reading ahead."""
 
 import select
-import socket
 import time
 from collections import deque
 from collections.abc import Iterator
@@ -12,7 +11,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from drumline.core.store import Gathering, Store
-from drumline.gang.collectives.link import AbortedError
 from drumline.gang.rows.arrays import Picker, arrange
 from drumline.gang.rows.blocks import Arrays, Columns, Layout, layout_of
 from drumline.gang.rows.messages import (
@@ -33,12 +31,11 @@ MOST_GATHERS = 16  # Each has a connection to the node.
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
 
 
-class Member(NamedTuple):
+class Recipient(NamedTuple):
     ticket: RowTicket
     rank: int
     key: bytes
     store: Store
-    watch: socket.socket | None
 
 
 class Rows(NamedTuple):
@@ -118,12 +115,11 @@ class _Read:
 class Stream:
     """`epoch` and `row` say what `take` returns next. After any failure, it reads again from there."""
 
-    def __init__(self, member: Member, epoch: int, row: int, epochs: int | None) -> None:
+    def __init__(self, recipient: Recipient, epoch: int, row: int, epochs: int | None) -> None:
         self.epoch, self.row, self.epochs = epoch, row, epochs
         self.ahead_bytes = 0
         self.piece_rows = 1
-        self.waited_s = 0.0
-        self._member = member
+        self._recipient = recipient
         self._channel: Channel | None = None
         self._unreadable: str | None = None
         self._coming: deque[_Read | EpochEnd] = deque()
@@ -132,7 +128,7 @@ class Stream:
         self._pieces: Iterator[Rows] = iter(())  # The rest of the current hand.
         self._picker = lru_cache(maxsize=4)(Picker)
         # An epoch's hands have few lengths, and drawing an order costs more than applying it.
-        self._hand_order = lru_cache(maxsize=4)(member.ticket.rules.hand_order)
+        self._hand_order = lru_cache(maxsize=4)(recipient.ticket.rules.hand_order)
 
     def take(self) -> Rows | EpochEnd:
         """Waits for as long as it takes: the driver ends the gang if rows cannot be had."""
@@ -147,7 +143,7 @@ class Stream:
             except ConnectionLostError:
                 pass
             self.close()
-            self._wait([], pause_s)
+            time.sleep(pause_s)
             pause_s = min(2 * pause_s, LONGEST_RETRY_S)
         self.row += rows.length
         return rows
@@ -163,8 +159,8 @@ class Stream:
             self._channel = None
 
     def _connect(self) -> Channel:
-        ticket = self._member.ticket
-        self._channel = channel = Channel.open(ticket.address, self._member.key)
+        ticket = self._recipient.ticket
+        self._channel = channel = Channel.open(ticket.address, self._recipient.key)
         self._to_ask, self._asked = (self.epoch, self.row), None
         if self._unreadable is not None:
             channel.notify(RowsUnreadable(ticket.service, self._unreadable))
@@ -177,8 +173,8 @@ class Stream:
             if not self._coming:
                 self._read_ahead(channel)
             if not self._coming:
-                channel.notify(RowsAwaited(self._member.ticket.service, self._member.rank))
-                self._wait([channel])
+                channel.notify(RowsAwaited(self._recipient.ticket.service, self._recipient.rank))
+                _wait_for_any(channel)
             elif isinstance(first := self._coming[0], EpochEnd):
                 if self._reads_next(self.epoch):
                     self._report(channel, self.epoch + 1, 0)
@@ -190,11 +186,11 @@ class Stream:
                 return None
             else:
                 self._read_ahead(channel)
-                self._wait([first.gathering, channel])
+                _wait_for_any(first.gathering, channel)
 
     def _begin_hand(self, channel: Channel, read: _Read) -> None:
         hand = read.hand
-        order = self._hand_order(self.epoch, self._member.rank, hand.rows)
+        order = self._hand_order(self.epoch, self._recipient.rank, hand.rows)
         if plain := read.plain_records():
             self._pieces = self._pick(*plain, order, hand.first_row)
         else:
@@ -229,15 +225,15 @@ class Stream:
                 raise ConnectionLostError("the driver hung up")
             self._receive(channel, self._asked)
         if self._asked is None and self._to_ask is not None and len(self._coming) <= HANDS_KNOWN_AHEAD:
-            ticket = self._member.ticket
-            self._asked = channel.begin(AskForRows(ticket.service, self._member.rank, *self._to_ask))
+            ticket = self._recipient.ticket
+            self._asked = channel.begin(AskForRows(ticket.service, self._recipient.rank, *self._to_ask))
         reads = [read for read in self._coming if isinstance(read, _Read)]
         room = self.ahead_bytes
         for read in reads[:MOST_GATHERS]:
             room -= read.hand.size
             if room < 0 and read is not reads[0]:
                 break
-            read.advance(self._member.store)
+            read.advance(self._recipient.store)
 
     def _receive(self, channel: Channel, call_id: int) -> None:
         assert self._to_ask is not None
@@ -254,14 +250,14 @@ class Stream:
         return self.epochs is not None and epoch + 1 < self.epochs
 
     def _report(self, channel: Channel, epoch: int, row: int) -> None:
-        channel.notify(RowsReached(self._member.ticket.service, self._member.rank, epoch, row, self.epochs))
+        channel.notify(
+            RowsReached(self._recipient.ticket.service, self._recipient.rank, epoch, row, self.epochs)
+        )
 
-    def _wait(self, sources: list[Channel | Gathering | None], timeout_s: float | None = None) -> None:
-        poll, watch, began = select.poll(), self._member.watch, time.perf_counter()
-        for waited in (*sources, watch):
-            if waited is not None:
-                poll.register(waited, select.POLLIN)
-        events = poll.poll(None if timeout_s is None else timeout_s * 1000)
-        self.waited_s += time.perf_counter() - began
-        if watch is not None and any(fd == watch.fileno() for fd, _ in events):
-            raise AbortedError("the generation was aborted while this member waited for rows")
+
+def _wait_for_any(*sources: Channel | Gathering | None) -> None:
+    poll = select.poll()
+    for source in sources:
+        if source is not None:
+            poll.register(source, select.POLLIN)
+    poll.poll()

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from drumline.gang.rows.plan import EpochPlan
-from drumline.gang.rows.supply import Position
+from drumline.gang.rows.supply import EpochSeat
 
 W = TypeVar("W")
 
@@ -21,11 +21,11 @@ class WaitingRoom(Generic[W]):
     def __init__(self, plan_of: Callable[[int], EpochPlan[Any]], is_made: Callable[[int], bool]) -> None:
         self._plan_of = plan_of
         self._is_made = is_made
-        self._unplaced: dict[W, Position] = {}
-        self._groups: dict[_Place, dict[W, Position]] = {}
+        self._unplaced: dict[W, EpochSeat] = {}
+        self._groups: dict[_Place, dict[W, EpochSeat]] = {}
         self._made_until: dict[_Place, int] = {}  # How far into the epoch's order each was found made.
 
-    def add(self, waiter: W, position: Position) -> None:
+    def add(self, waiter: W, position: EpochSeat) -> None:
         self._unplaced[waiter] = position
 
     def discard(self, waiter: W) -> None:
@@ -36,7 +36,7 @@ class WaitingRoom(Generic[W]):
         """Some partitions that were made are gone."""
         self._made_until.clear()
 
-    def take_ready(self) -> Iterator[tuple[W, Position]]:
+    def take_ready(self) -> Iterator[tuple[W, EpochSeat]]:
         """Those whose window is all made, or whose position is past the end of its epoch."""
         for place in list(self._groups):
             if not place.formed and place.window < len(self._plan_of(place.epoch).windows):

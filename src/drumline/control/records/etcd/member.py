@@ -33,7 +33,7 @@ FAILED_STARTS_FOR_DAMAGE = 3
 CALM_INTERVAL_S = 1.0  # A round is two HTTPS calls: ten a second take a sixth of a core.
 
 
-class Member:
+class EtcdMember:
     def __init__(
         self, me: Peer, peers: Sequence[Peer], dir: Path, host: str, credentials: Credentials
     ) -> None:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
-from drumline.control.records.etcd.member import Member, current_standings
+from drumline.control.records.etcd.member import EtcdMember, current_standings
 from drumline.control.records.etcd.survey import INTERVAL_S, Report, Survey
 from drumline.control.records.etcd.term import PATIENCE_S, EtcdTerm, Head, begin_term
 from drumline.control.records.etcd.tls import write_credentials
@@ -19,7 +19,7 @@ class EtcdRecords:
     def __init__(self, id: str, dir: Path, peers: Sequence[Peer], host: str, token: str) -> None:
         (self._me,) = (peer for peer in peers if peer.id == id)
         credentials = write_credentials(dir / "tls", token, [split_address(self._me.address)[0], LOOPBACK])
-        self._member = Member(self._me, peers, dir, host, credentials)
+        self._member = EtcdMember(self._me, peers, dir, host, credentials)
         self._term: EtcdTerm | None = None
         self._announcements: dict[str, bytes] = {}
         self._survey = Survey(self._me, peers, host, token.encode(), self._report)
