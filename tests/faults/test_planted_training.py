@@ -11,8 +11,8 @@ def test_with_no_defect_no_checker_objects(planted, short_job):
 
 
 def test_1_an_all_reduce_that_counts_a_member_twice(planted, short_job):
-    line = "            if link.peer > self.rank:\n"
-    twice = "            if self.calls == 99 and link.peer == 3:\n                theirs *= 2\n"
+    line = "        steps = self._steps(source.itemsize, len(source))\n"
+    twice = "        if self.calls == 99 and self.rank == 3:\n            source = source * 2\n"
     found = without_faults(planted(("gang/collectives/group.py", line, twice + line)), short_job)
     assert "the tokens" in found["exact_members"][0]
 

@@ -200,3 +200,20 @@ def test_hubs_name_an_unmatched_call(odd_rank, odd_call, slow_network):
     assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
     named = [str(outcome) for outcome in outcomes if isinstance(outcome, dl.GangFailedError)]
     assert named and all(f"rank {odd_rank} " in text for text in named)
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8", "i8"])
+@pytest.mark.parametrize(("op", "ufunc"), [("sum", np.add), ("min", np.minimum), ("max", np.maximum)])
+def test_odd_values_combine_as_in_numpy_at_any_alignment(dtype, op, ufunc):
+    limits = np.iinfo(dtype) if dtype == "i8" else np.finfo(dtype)
+    odd = [limits.min, limits.max, 0, -1] + ([] if dtype == "i8" else [np.nan, np.inf, -np.inf, -0.0, 1e-42])
+    pairs = [np.array(values, dtype) for values in (np.repeat(odd, len(odd)), np.tile(odd, len(odd)))]
+
+    def member(group):
+        unaligned = np.frombuffer(bytearray(b"." + pairs[group.rank].tobytes()), dtype, offset=1)
+        return group.all_reduce(unaligned, op, out=unaligned)
+
+    first, second = run(2, member)
+    assert first.tobytes() == second.tobytes()
+    with np.errstate(all="ignore"):
+        np.testing.assert_array_equal(first, ufunc(*pairs))

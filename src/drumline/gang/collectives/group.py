@@ -4,7 +4,7 @@ import os
 import pickle
 import socket
 from collections.abc import Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from time import perf_counter
 from typing import Any, Literal, NamedTuple
 
@@ -12,6 +12,7 @@ import cloudpickle
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from drumline.gang.collectives import _loop
 from drumline.gang.collectives.connect import Listener, Peer, connect
 from drumline.gang.collectives.hubs import HUBS, SLICE_BYTES, Hubs, Tree, arrange, ranks_in
 from drumline.gang.collectives.link import AbortedError, Link, PeerLostError
@@ -20,21 +21,24 @@ from drumline.gang.collectives.stamp import DTYPES, POSITION, Call
 
 __all__ = ["AbortedError", "Group", "Listener", "Peer", "PeerLostError"]
 
-SPIN_S = 0.002
+SPIN_S = 0.002  # Waking from sleep costs more than a whole exchange.
 # Below this, a further round costs more than the bytes that it saves.
 HALVE_ABOVE_BYTES = 64 * 2**10
 HALVE_INSIDE_NODES_ABOVE_BYTES = 32 * 2**10  # There a round is cheaper, and spares the network.
 # A longer vector goes a segment at a time, which stays in the cache and bounds the scratch space.
 SEGMENT_BYTES = 2**20
-COMBINERS = {"sum": np.add, "mean": np.add, "min": np.minimum, "max": np.maximum}
+COMBINERS = {"sum": 0, "mean": 0, "min": 1, "max": 2}
+Combiner = tuple[int, int]
 NOTHING = memoryview(bytearray())
 
 
 class _Step(NamedTuple):
     link: Link
-    send: slice | None
-    receive: slice | None
-    scratch: NDArray[Any] | None  # Set if what arrives is to be combined.
+    send_at: int  # These four are in bytes. A place of -1 means no frame.
+    send_bytes: int
+    receive_at: int
+    receive_bytes: int
+    order: int  # 1 to combine ours with theirs, -1 theirs with ours, and 0 if what arrives is final.
 
 
 class Group:
@@ -69,23 +73,23 @@ class Group:
 
     def close(self) -> None:
         for link in self._links.values():
-            link.sock.close()
+            link.close()
 
     def all_reduce(self, array: ArrayLike, op: str = "sum", out: NDArray[Any] | None = None) -> NDArray[Any]:
         started, given = perf_counter(), np.asarray(array, order="C")
-        call = self._describe(op, given.dtype, given.shape)
+        call, combiner = self._describe(op, given.dtype, given.shape)
         result = np.empty_like(given) if out is None else _usable_output(given, out)
         is_small = given.nbytes <= HUBS * SLICE_BYTES
         stamp, source, target = self._begin(call, check=not is_small), given.ravel(), result.ravel()
         if self.size == 1:
             target[:] = source
         elif self._hubs and is_small:
-            self._reduce_at_hubs(self._hubs, stamp, COMBINERS[op], source, target)
+            self._reduce_at_hubs(self._hubs, stamp, combiner, source, target)
         elif given.nbytes <= SEGMENT_BYTES:
-            self._reduce(stamp, COMBINERS[op], source, target)
+            self._reduce(stamp, combiner, source, target)
         else:
             for at in range(0, given.size, length := SEGMENT_BYTES // given.itemsize):
-                self._reduce(stamp, COMBINERS[op], source[at : at + length], target[at : at + length])
+                self._reduce(stamp, combiner, source[at : at + length], target[at : at + length])
         if op == "mean":
             target /= self.size
         if out is not None and result is not out:
@@ -124,56 +128,64 @@ class Group:
         self.agreed_flags = self.flags
         stamp = POSITION.pack(self.generation, self.epoch, self.batch, self.calls) + call
         if self._hubs and check:
-            self._reduce_at_hubs(self._hubs, stamp, np.add, np.empty(0), np.empty(0))
+            self._reduce_at_hubs(self._hubs, stamp, (0, 0), np.empty(0), np.empty(0))
         return stamp
 
-    def _describe_reduction(self, op: str, dtype: np.dtype[Any], shape: tuple[int, ...]) -> bytes:
+    def _describe_reduction(
+        self, op: str, dtype: np.dtype[Any], shape: tuple[int, ...]
+    ) -> tuple[bytes, Combiner]:
         if op not in COMBINERS:
             raise ValueError(f"op must be one of {', '.join(map(repr, COMBINERS))}, not {op!r}")
         if dtype.name not in DTYPES or not dtype.isnative:
             raise TypeError(f"all_reduce takes float32, float64 or int64, not {dtype}")
         if op == "mean" and dtype.kind != "f":
             raise TypeError(f"all_reduce(op='mean') needs floats, not {dtype}")
-        return Call(f"all_reduce(op={op!r})", dtype.name, shape).pack(int(np.prod(shape)))
+        call = Call(f"all_reduce(op={op!r})", dtype.name, shape).pack(int(np.prod(shape)))
+        return call, (COMBINERS[op], DTYPES.index(dtype.name) - 1)
 
-    def _plan_steps(self, dtype: np.dtype[Any], count: int) -> list[_Step]:
-        size = max(count * dtype.itemsize - 1, 0)
+    def _plan_steps(self, width: int, count: int) -> tuple[_Step, ...]:
+        size = max(count * width - 1, 0)
         halvings = max(
             (size // HALVE_ABOVE_BYTES).bit_length(),
             min((size // HALVE_INSIDE_NODES_ABOVE_BYTES).bit_length(), self._levels_inside_nodes),
         )
-        scratch, steps = self._scratch.view(dtype), []
-        for peer, send, receive, combine in schedule(self.rank, self.size, count, halvings):
-            room = scratch[: receive.stop - receive.start] if receive and combine else None
-            steps.append(_Step(self._links[peer], send, receive, room))
-        return steps
 
-    def _reduce(self, stamp: bytes, combine: np.ufunc, source: NDArray[Any], target: NDArray[Any]) -> None:
-        flags = self.agreed_flags
-        for link, send, receive, theirs in self._steps(source.dtype, len(source)):
-            outgoing = source[send] if send else None
-            if theirs is None:
-                flags = link.exchange(stamp, flags, outgoing, target[receive] if receive else None)
-                continue
-            flags = link.exchange(stamp, flags, outgoing, theirs)
-            # The lower rank's value goes first on both sides, which settles NaN payloads and signed zeros.
-            if link.peer > self.rank:
-                combine(source[receive], theirs, out=target[receive])
-            else:
-                combine(theirs, source[receive], out=target[receive])
-            source = target
-        self.agreed_flags = flags
+        def in_bytes(part: slice | None) -> tuple[int, int]:
+            return (part.start * width, (part.stop - part.start) * width) if part else (-1, 0)
+
+        # The lower rank's value goes first on both sides, which settles NaN payloads and signed zeros.
+        return tuple(
+            _Step(
+                self._links[peer],
+                *in_bytes(send),
+                *in_bytes(receive),
+                combine * (1 if peer > self.rank else -1),
+            )
+            for peer, send, receive, combine in schedule(self.rank, self.size, count, halvings)
+        )
+
+    def _reduce(self, stamp: bytes, combiner: Combiner, source: NDArray[Any], target: NDArray[Any]) -> None:
+        steps = self._steps(source.itemsize, len(source))
+        self.agreed_flags = _loop.reduce(
+            steps, stamp, self.agreed_flags, combiner, source, target, self._scratch
+        )
+
+    def _exchange(self, stamp: bytes, peer: int, outgoing: Any, incoming: Any) -> None:
+        if peer != self.rank:
+            self.agreed_flags = _loop.exchange(
+                self._links[peer], stamp, self.agreed_flags, outgoing, incoming
+            )
 
     def _reduce_at_hubs(
-        self, hubs: Hubs, stamp: bytes, combine: np.ufunc, source: NDArray[Any], target: NDArray[Any]
+        self, hubs: Hubs, stamp: bytes, combiner: Combiner, source: NDArray[Any], target: NDArray[Any]
     ) -> None:
-        def exchange(peer: int, outgoing: NDArray[Any] | None, incoming: NDArray[Any] | None) -> None:
-            if peer != self.rank:
-                self.agreed_flags = self._links[peer].exchange(stamp, self.agreed_flags, outgoing, incoming)
+        exchange = partial(self._exchange, stamp)
 
         def collect(tree: Tree, mine: NDArray[Any]) -> Any:
             if not isinstance(tree, int):
-                return combine(collect(tree[0], mine), collect(tree[1], mine))
+                lower, upper, both = collect(tree[0], mine), collect(tree[1], mine), np.empty_like(mine)
+                _loop.combine(combiner, lower, upper, both)
+                return both
             exchange(tree, None, theirs := mine if tree == self.rank else np.empty_like(mine))
             return theirs
 
@@ -196,21 +208,18 @@ class Group:
     def _meet(self, call: Call) -> None:
         started, stamp = perf_counter(), self._begin(call.pack())
         for peer, send, receive, _ in () if self._hubs else self._meeting:
-            buffers = NOTHING if send else None, NOTHING if receive else None
-            self.agreed_flags = self._links[peer].exchange(stamp, self.agreed_flags, *buffers)
+            self._exchange(stamp, peer, NOTHING if send else None, NOTHING if receive else None)
         self.waited_s += perf_counter() - started
 
     def _share(self, call: Call, known: dict[int, bytes]) -> dict[int, bytes]:
         """Give every rank what any rank offers. Each exchange is a length, and then that many bytes."""
         started, stamp = perf_counter(), self._begin(call.pack())
         for peer, send, receive, _ in self._meeting:
-            link, outgoing = self._links[peer], pickle.dumps(known) if send else b""
+            outgoing = pickle.dumps(known) if send else b""
             lengths = np.array([[len(outgoing)], [0]], np.int64)
-            flags = link.exchange(
-                stamp, self.agreed_flags, lengths[0] if send else None, lengths[1] if receive else None
-            )
+            self._exchange(stamp, peer, lengths[0] if send else None, lengths[1] if receive else None)
             incoming = memoryview(bytearray(lengths[1, 0])) if receive else None
-            self.agreed_flags = link.exchange(stamp, flags, memoryview(outgoing) if send else None, incoming)
+            self._exchange(stamp, peer, outgoing if send else None, incoming)
             if incoming:
                 known |= pickle.loads(incoming)
         self.waited_s += perf_counter() - started

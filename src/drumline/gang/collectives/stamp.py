@@ -1,4 +1,4 @@
-"""What every frame between members carries, and the one place where it is checked."""
+"""What every frame between members carries. `_loop` refuses a frame whose stamp is not the receiver's own."""
 
 import struct
 from typing import NamedTuple
@@ -30,8 +30,6 @@ SHOWN_DIMENSIONS = 3
 
 POSITION = struct.Struct("<Iqqq")  # Generation, epoch, batch, sequence number.
 CALL = struct.Struct(f"<BBBIqq{SHOWN_DIMENSIONS}q")
-STAMP_BYTES = POSITION.size + CALL.size
-HEADER_BYTES = STAMP_BYTES + 1  # The last byte holds the flags.
 
 
 class Call(NamedTuple):

@@ -8,21 +8,22 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from drumline.gang.rows import _pick
 from drumline.gang.rows.blocks import Arrays, Columns, Layout, whole_rows
 
 _ALIGNMENT = 64  # Some BLAS libraries round differently at different ones.
 
 
-def _aligned_memory(size: int) -> tuple[NDArray[np.uint8], int]:
+def _aligned_memory(size: int) -> NDArray[np.uint8]:
     memory = np.empty(size + _ALIGNMENT, np.uint8)
     # Several times faster than `memory.ctypes`, and this runs for every batch.
-    return memory, -ctypes.addressof(ctypes.c_char.from_buffer(memory.data)) % _ALIGNMENT
+    return memory[-ctypes.addressof(ctypes.c_char.from_buffer(memory.data)) % _ALIGNMENT :]
 
 
 def allocate(rows: int, dtype: np.dtype[Any], shape: tuple[int, ...]) -> NDArray[Any]:
     if dtype.hasobject:
         return np.empty((rows, *shape), dtype)
-    return np.ndarray((rows, *shape), dtype, *_aligned_memory(rows * math.prod(shape) * dtype.itemsize))
+    return np.ndarray((rows, *shape), dtype, _aligned_memory(rows * math.prod(shape) * dtype.itemsize))
 
 
 def no_rows(columns: Columns) -> Arrays:
@@ -55,20 +56,16 @@ class Picker:
     """`arrange` for a fixed number of records that have no heap, cheap enough to run in every step."""
 
     def __init__(self, layout: Layout, rows: int) -> None:
-        picked = np.empty(rows, layout.record)
-        self._picked, self._size = picked.view(f"V{picked.itemsize}"), 0
-        self._columns = []
-        for name, values in layout.decode(picked, memoryview(b""))[0].items():
-            self._columns.append((name, self._size, values.shape, values.dtype, whole_rows(values)))
-            self._size += -(-values.nbytes // _ALIGNMENT) * _ALIGNMENT
+        self._size, self._columns, fields = 0, [], []
+        for column, (field, offset, *_) in zip(
+            layout.columns, (layout.record.fields or {}).values(), strict=False
+        ):
+            self._columns.append((column.name, (rows, *column.shape), field.base, self._size))
+            fields.append((offset, field.itemsize, self._size))
+            self._size += -(-rows * field.itemsize // _ALIGNMENT) * _ALIGNMENT
+        self._fields = np.array(fields, np.intp)
 
     def pick(self, records: NDArray[np.void], order: NDArray[np.intp]) -> Arrays:
-        records.view(self._picked.dtype).take(order, out=self._picked, mode="clip")
-        memory, start = _aligned_memory(self._size)
-        arrays = {}
-        for name, offset, shape, dtype, values in self._columns:
-            arrays[name] = out = np.ndarray(shape, dtype, memory, start + offset)
-            if values.ndim < out.ndim:
-                out = np.ndarray(len(values), values.dtype, memory, start + offset)
-            out[:] = values
-        return arrays
+        memory = _aligned_memory(self._size)
+        _pick.pick(records, records.itemsize, order, self._fields, memory)
+        return {name: np.ndarray(shape, dtype, memory, start) for name, shape, dtype, start in self._columns}
