@@ -91,7 +91,7 @@ def _receive_data(channel: Channel, indexes: list[bytes]) -> list[list[memoryvie
     return pieces
 
 
-def buckets_in_place(whole: memoryview, start: int, stop: int) -> list[memoryview]:
-    offset, length = buckets.index_range(start, stop)
-    entries = bytes(whole[offset : offset + length])
-    return buckets.split(entries, whole[buckets.data_range(entries)[0] :])
+def buckets_of(read: Callable[[int, int], memoryview], start: int, stop: int) -> list[memoryview]:
+    """`read` takes an offset and a length in the object."""
+    entries = bytes(read(*buckets.index_range(start, stop)))
+    return buckets.split(entries, read(*buckets.data_range(entries)))

@@ -6,22 +6,21 @@ import os
 import socket
 import time
 import weakref
-from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
-from itertools import islice
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import Any, TypeAlias
 
 import numpy as np
 
-from drumline.core.shuffle_reads import BucketReader, buckets_in_place
+from drumline.core.shuffle_reads import BucketReader, buckets_of
 from drumline.errors import OutOfSpaceError
+from drumline.node.store import spill_files
 from drumline.wire import buckets as layout
 from drumline.wire import store_messages as m
 from drumline.wire.channel import Channel
 from drumline.wire.frames import ConnectionLostError, R, Request
 from drumline.wire.idle import is_readable
 from drumline.wire.nouns import Caller, NodeInfo
-from drumline.wire.sockets import MAX_WRITE_BUFFERS, drop_written
 from drumline.wire.store_messages import Keep, ObjectInfo, Range
 
 # Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
@@ -38,14 +37,6 @@ PADDING = bytes(8)
 def _as_bytes(buffer: Buffer) -> memoryview:
     view = memoryview(buffer)
     return view.cast("B") if view.nbytes else memoryview(b"")
-
-
-def _write_all(fd: int, offset: int, views: list[memoryview]) -> None:
-    """A system call fills fresh pages without a fault for each, and reports a full disk."""
-    rest: deque[bytes | memoryview] = deque(views)
-    while rest:
-        drop_written(rest, written := os.pwritev(fd, list(islice(rest, MAX_WRITE_BUFFERS)), offset))
-        offset += written
 
 
 class _Pins:
@@ -156,7 +147,10 @@ class Store:
             channel.notify(m.Annotate(name, note))
 
     def get(self, name: str, sources: Sequence[str] = (), keep: Keep = Keep.CACHED) -> memoryview:
-        """Read in place, pinned until the view is collected. The node fetches a remote object once."""
+        """Read in place, pinned until the view is collected, or copy from the disk.
+
+        The node fetches a remote object once.
+        """
         return self._view(self._call(m.Pin(self._pins.client, name, list(sources), keep)))
 
     def read_buckets(
@@ -166,7 +160,7 @@ class Store:
         remote = dict(keys_by_source)
         few_here = len(remote.get(self.address, ())) <= MAX_READS_IN_PLACE and self._pins.arena_fd is not None
         local = remote.pop(self.address, ()) if few_here else ()
-        found = {key: buckets_in_place(self.get(f"{group}/{key}"), start, stop) for key in local}
+        found = {key: self._buckets_here(f"{group}/{key}", start, stop) for key in local}
         return found | self._buckets.read(group, remote, start, stop)
 
     def measure_buckets(
@@ -232,48 +226,52 @@ class Store:
         """Return False if the disk refuses."""
         pins = self._pins
         if pins.arena_fd is None:
-            at = 0
-            for view in views or [memoryview(b"")]:
-                for start in range(0, max(len(view), 1), REMOTE_CHUNK_BYTES):
-                    chunk = bytes(view[start : start + REMOTE_CHUNK_BYTES])
-                    if not self._call(m.WritePlace(pins.client, place.handle, at + start, chunk)):
-                        return False
-                at += len(view)
-        elif place.file is None:
-            _write_all(pins.arena_fd, place.offset, views)
-        else:
-            try:
-                with open(place.file, "wb", buffering=0) as file:
-                    _write_all(file.fileno(), 0, views)
-            except OSError:
-                return False
+            chunks = spill_files.in_chunks(views, REMOTE_CHUNK_BYTES)
+            return all(
+                self._call(m.WritePlace(pins.client, place.handle, index * REMOTE_CHUNK_BYTES, bytes(chunk)))
+                for index, chunk in enumerate(chunks if views else [b""])
+            )
+        if place.file is None:
+            spill_files.write_all(pins.arena_fd, place.offset, views)
+            return True
+        try:
+            spill_files.write(place.file, place.size, 0, views)
+        except OSError:
+            return False
         return True
 
+    def _buckets_here(self, name: str, start: int, stop: int) -> list[memoryview]:
+        with self._reading(self._call(m.Pin(self._pins.client, name, [], Keep.CACHED))) as read:
+            return buckets_of(read, start, stop)
+
     def _view(self, place: m.Place) -> memoryview:
+        with self._reading(place) as read:
+            return read(0, place.size)
+
+    @contextlib.contextmanager
+    def _reading(self, place: m.Place) -> Iterator[Callable[[int, int], memoryview]]:
+        """Takes over the pin. A spill file is never mapped, since its bytes could change after the check."""
         pins = self._pins
-        if pins.arena_fd is None or not place.size:
+        if pins.arena_fd is None or place.file is not None or not place.size:
             try:
-                return self._download(place)
+                yield partial(self._copy, place)
             finally:
                 pins.release(place.handle)
-        mapping = pins.arena
-        if place.file is not None:
-            try:
-                with open(place.file, "rb") as file:
-                    mapping = mmap.mmap(file.fileno(), place.size, prot=mmap.PROT_READ)
-            except (OSError, ValueError) as error:
-                pins.release(place.handle)
-                raise m.UnreadableError(f"{self.address} cannot read a spill file: {error}") from None
+            return
         # Every view of the bytes keeps this array alive, so its end is the last reader's.
-        owner = np.frombuffer(mapping, np.uint8, place.size, place.offset)
+        owner = np.frombuffer(pins.arena, np.uint8, place.size, place.offset)
         weakref.finalize(owner, pins.release, place.handle).atexit = False
-        return owner.data
+        yield lambda offset, length: owner.data[offset : offset + length]
 
-    def _download(self, place: m.Place) -> memoryview:
-        data = np.empty(place.size, np.uint8).data
-        for start in range(0, place.size, REMOTE_CHUNK_BYTES):
-            length = min(REMOTE_CHUNK_BYTES, place.size - start)
-            data[start : start + length] = self._call(
-                m.ReadPlace(self._pins.client, place.handle, start, length)
-            )
+    def _copy(self, place: m.Place, offset: int, length: int) -> memoryview:
+        data, pins = np.empty(length, np.uint8).data, self._pins
+        if pins.arena_fd is not None and place.file is not None:
+            with contextlib.suppress(
+                OSError
+            ):  # Then the node tries, and discards the object if it fails too.
+                spill_files.read_into(place.file, place.size, offset, data)
+                return data.toreadonly()
+        for at in range(0, length, REMOTE_CHUNK_BYTES):
+            part = data[at : at + REMOTE_CHUNK_BYTES]
+            part[:] = self._call(m.ReadPlace(pins.client, place.handle, offset + at, len(part)))
         return data.toreadonly()

@@ -30,6 +30,7 @@ class Extent:
     pins: int = 1
     named: bool = False  # An extent without a name goes with its last pin.
     spilling: bool = False
+    name: str = ""
 
     @property
     def temporary(self) -> bool:

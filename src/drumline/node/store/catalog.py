@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from pathlib import Path
@@ -10,6 +11,8 @@ from typing import NamedTuple
 from drumline.node.store.budget import Extent
 from drumline.node.store.space import Space
 from drumline.wire.store_messages import ObjectInfo, UnreadableError
+
+log = logging.getLogger(__name__)
 
 # Nothing tells this node when the original is deleted.
 CACHE_LIFE_S = 5.0
@@ -23,21 +26,21 @@ class Stored(NamedTuple):
 class Catalog:
     def __init__(self, folder: Path, capacity: int, address: str) -> None:
         self.address = address
-        self.space = Space(folder, capacity, on_forget=self._forget_copy)
+        self.space = Space(folder, capacity, address, on_forget=self._forget_copy, on_damage=self._discard)
         self._groups: dict[str, dict[str, Stored]] = {}
         self._copies: dict[str, Extent] = {}
-        self._copy_names: dict[Extent, str] = {}
 
     def add(self, info: ObjectInfo, extent: Extent) -> ObjectInfo:
         """Name an extent, unless the name is taken. Returns the object that has the name."""
         group, _, key = info.name.rpartition("/")
         stored = self._groups.setdefault(group, {}).setdefault(key, Stored(info, extent))
         if stored.extent is extent:
+            extent.name = info.name
             self.space.budget.seal(extent)
         return stored.info
 
     def add_copy(self, name: str, extent: Extent) -> None:
-        self._copies[name], self._copy_names[extent] = extent, name
+        self._copies[name], extent.name = extent, name
         self.space.budget.seal(extent)
         asyncio.get_running_loop().call_later(CACHE_LIFE_S, self._expire_copy, extent)
 
@@ -68,10 +71,9 @@ class Catalog:
             groups = (objects for group, objects in self._groups.items() if group.startswith(prefix))
             return (stored for objects in groups for stored in objects.values())
 
-        spilled = {extent: info.name for info, extent in matching() if extent.offset is None}
+        spilled = [extent for _, extent in matching() if extent.offset is None]
         for extent in await self.space.off_loop(spilled, partial(self.space.damaged, spilled)):
-            if self.find(spilled[extent]) is extent:
-                self.delete(spilled[extent])
+            self._discard(extent)
         return [stored.info for stored in matching()]
 
     def annotate(self, name: str, note: bytes) -> None:
@@ -102,6 +104,12 @@ class Catalog:
         for name in [name for name in self._copies if name.partition("/")[0] not in jobs]:
             self.delete(name)
 
+    def _discard(self, damaged: Extent) -> None:
+        """Its name is then free for the object that is fetched or made again."""
+        if self.find(damaged.name) is damaged:
+            log.error("discarding %s: its spill file is damaged or gone", damaged.name)
+            self.delete(damaged.name)
+
     def _expire_copy(self, extent: Extent) -> None:
         if extent.named and extent.pins:
             asyncio.get_running_loop().call_later(CACHE_LIFE_S, self._expire_copy, extent)
@@ -113,4 +121,4 @@ class Catalog:
         self.space.delete(extent)
 
     def _forget_copy(self, extent: Extent) -> None:
-        del self._copies[self._copy_names.pop(extent)]
+        del self._copies[extent.name]

@@ -18,6 +18,16 @@ from drumline.wire.store_messages import SILENT_SOURCE_S, Range, ReadRanges, Unr
 SOURCES_AT_ONCE = 16
 
 
+def part_of(ranges: Sequence[Range], offset: int, length: int) -> list[Range]:
+    """The ranges that give those bytes of all of them, laid back to back."""
+    part = []
+    for whole in ranges:
+        if (start := max(offset, 0)) < (stop := min(offset + length, whole.length)):
+            part.append(Range(whole.source, whole.name, whole.offset + start, stop - start))
+        offset -= whole.length
+    return part
+
+
 class Fetcher:
     def __init__(self, catalog: Catalog, key: bytes) -> None:
         self._catalog, self._key = catalog, key

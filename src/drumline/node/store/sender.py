@@ -7,11 +7,11 @@ from typing import NamedTuple
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
+from drumline.node.store.space import STAGING_BYTES
 from drumline.wire import buckets, frames
 from drumline.wire.sockets import receive_frame_async, send_async
 from drumline.wire.store_messages import Range, ReadBuckets, ReadRanges, UnreadableError
 
-STAGING_BYTES = 2**20
 # A paused reader must not keep its pins for ever.
 STALLED_READER_S = 60.0
 
@@ -38,10 +38,7 @@ def _checked(catalog: Catalog, pieces: list[Piece]) -> list[Piece]:
 def copy_pieces(catalog: Catalog, pieces: Sequence[Piece], targets: Sequence[memoryview]) -> None:
     """Copy from pinned extents. May wait for the disk."""
     for (extent, offset, _), target in zip(pieces, targets, strict=True):
-        try:
-            catalog.space.read_into(extent, offset, target)
-        except OSError as error:
-            raise UnreadableError(f"{catalog.address} cannot read a spill file: {error}") from None
+        catalog.space.read_into(extent, offset, target)
 
 
 async def read_pieces(catalog: Catalog, pieces: Sequence[Piece]) -> list[memoryview]:

@@ -3,14 +3,15 @@
 import asyncio
 import itertools
 import operator
-from collections.abc import Callable, Collection
+import socket
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
-from drumline.node.store.fetcher import Fetcher
+from drumline.node.store.fetcher import Fetcher, part_of
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
 from drumline.wire import buckets
@@ -26,6 +27,10 @@ from drumline.wire.sockets import receive_into_async
 class _Client:
     caller: Caller
     pinned: dict[int, Extent] = field(default_factory=dict)
+
+
+def _receive_next(sock: socket.socket, _offset: int, target: memoryview) -> Awaitable[None]:
+    return receive_into_async(sock, target, m.SILENT_SOURCE_S)
 
 
 class StoreService:
@@ -145,15 +150,11 @@ class StoreService:
     async def _copy(self, name: str, sources: list[str], keep: m.Keep) -> Extent:
         failure = m.UnreadableError(f"{self.address} does not hold {name}")
         for source in (source for source in sources if source != self.address):
-            extent = None
             try:
                 async with self._fetcher.stream(source, [m.Range(source, name, 0, -1)]) as (sock, [size]):
-                    extent, target = await self._space.reserve_to_fill(size, keep)
-                    await receive_into_async(sock, target, m.SILENT_SOURCE_S)
+                    extent = await self._space.fill(size, keep, partial(_receive_next, sock))
             except m.UnreadableError as error:
                 failure = error
-                if extent:
-                    self._space.unpin(extent)
             else:
                 if keep is m.Keep.CACHED:
                     self._catalog.add_copy(name, extent)
@@ -163,12 +164,13 @@ class StoreService:
         raise failure
 
     async def _gather(self, connection: Connection, request: m.Gather) -> m.Place:
-        extent, target = await self._space.reserve_to_fill(sum(r.length for r in request.ranges), None)
-        try:
-            await self._fetcher.gather(request.ranges, target)
-        except m.UnreadableError:
-            self._space.unpin(extent)
-            raise
+        ranges, size = request.ranges, sum(wanted.length for wanted in request.ranges)
+
+        def fetch(offset: int, target: memoryview) -> Awaitable[None]:
+            part = ranges if len(target) == size else part_of(ranges, offset, len(target))
+            return self._fetcher.gather(part, target)
+
+        extent = await self._space.fill(size, None, fetch)
         return self._hand_over(connection, request.client, extent)
 
     async def _write(self, _: Connection, request: m.WritePlace) -> bool:
@@ -191,10 +193,7 @@ class StoreService:
         totals: list[int] = []
         with self._catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
             for extent in extents:
-                try:
-                    sizes = await self._space.off_loop([extent], partial(self._bucket_sizes, extent))
-                except OSError as error:
-                    raise m.UnreadableError(f"{self.address} cannot read a spill file: {error}") from None
+                sizes = await self._space.off_loop([extent], partial(self._bucket_sizes, extent))
                 totals = list(map(operator.add, totals, sizes)) if totals else sizes
                 await asyncio.sleep(0)  # Heartbeats share this loop.
         return totals

@@ -7,24 +7,35 @@ import mmap
 import os
 import secrets
 import shutil
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from drumline.errors import OutOfSpaceError
+from drumline.node.store import spill_files
 from drumline.node.store.budget import Budget, Do, Effect, Extent
 from drumline.wire.rpc import spawn
-from drumline.wire.store_messages import Keep
+from drumline.wire.store_messages import Keep, UnreadableError
 
 T = TypeVar("T")
 DISK_THREADS = 4
+STAGING_BYTES = 2**20  # The most that one transfer to or from the disk holds in memory.
 
 
 class Space:
-    def __init__(self, folder: Path, capacity: int, on_forget: Callable[[Extent], None]) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        capacity: int,
+        address: str,
+        on_forget: Callable[[Extent], None],
+        on_damage: Callable[[Extent], None],
+    ) -> None:
         self.budget = Budget(capacity)
-        self._folder, self._on_forget = folder.absolute(), on_forget
+        self._folder, self._address, self._on_forget = folder.absolute(), address, on_forget
+        self._loop, self._on_damage = asyncio.get_running_loop(), on_damage
         # The names and digests of an earlier process's spill files went with it.
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir(parents=True, mode=0o700)
@@ -45,21 +56,25 @@ class Space:
     async def reserve(self, size: int, keep: Keep | None, memory_only: bool = False) -> Extent | None:
         """Return a pinned extent. Must not be cancelled."""
         extent = Extent(next(self._ids), size, keep, memory_only)
-        self._requests[extent] = granted = asyncio.get_running_loop().create_future()
+        self._requests[extent] = granted = self._loop.create_future()
         self._perform(self.budget.request(extent))
         return extent if await granted else None
 
-    async def reserve_to_fill(self, size: int, keep: Keep | None) -> tuple[Extent, memoryview]:
-        """Return a pinned extent and its bytes, for the node itself to write."""
+    async def fill(
+        self, size: int, keep: Keep | None, fetch: Callable[[int, memoryview], Awaitable[None]]
+    ) -> Extent:
+        """Return a pinned extent. `fetch` is given consecutive offsets, each with a target for its bytes."""
         extent = await self.reserve(size, keep)
         assert extent is not None
-        if not extent.on_disk:
-            return extent, self.in_arena(extent, 0, size)
         try:
-            return extent, await self.off_loop([extent], lambda: self._map_new_file(extent))
-        except OSError as error:
+            if extent.on_disk:
+                await self._fill_file(extent, fetch)
+            else:
+                await fetch(0, self.in_arena(extent, 0, size))
+        except Exception:
             self.unpin(extent)
-            raise OutOfSpaceError(f"no room for {size:,} bytes in the store or on disk: {error}") from None
+            raise
+        return extent
 
     def unpin(self, extent: Extent) -> None:
         self._perform(self.budget.unpin(extent))
@@ -68,7 +83,7 @@ class Space:
         self._perform(self.budget.delete(extent))
 
     def file_of(self, extent: Extent) -> str:
-        return f"{self._folder}/{extent.id}"
+        return f"{self._folder}/{self.label}-{extent.id}"
 
     def in_arena(self, extent: Extent, offset: int, length: int) -> memoryview:
         assert extent.offset is not None
@@ -79,26 +94,22 @@ class Space:
         if extent.offset is not None:
             target[:] = self.in_arena(extent, offset, len(target))
             return
-        # A file object would cost more than reading a shuffle's piece does.
-        fd = os.open(self.file_of(extent), os.O_RDONLY)
         try:
-            while target:
-                if not (count := os.preadv(fd, [target], offset)):
-                    raise OSError(f"{self.file_of(extent)} is cut short")
-                target, offset = target[count:], offset + count
-        finally:
-            os.close(fd)
+            spill_files.read_into(self.file_of(extent), extent.size, offset, target)
+        except OSError as error:
+            if spill_files.is_damage(error):
+                self._loop.call_soon_threadsafe(self._on_damage, extent)
+            raise UnreadableError(f"{self._address} cannot read a spill file: {error}") from None
 
     def read(self, extent: Extent, offset: int, length: int) -> bytes:
         self.read_into(extent, offset, memoryview(data := bytearray(length)))
         return bytes(data)
 
-    def write(self, extent: Extent, offset: int, data: bytes) -> None:
+    def write(self, extent: Extent, offset: int, data: bytes | memoryview) -> None:
         if extent.offset is not None:
             self.in_arena(extent, offset, len(data))[:] = data
             return
-        with open(self.file_of(extent), "ab") as file:
-            file.write(data)
+        spill_files.write(self.file_of(extent), extent.size, offset, [memoryview(data)])
 
     def damaged(self, spilled: Iterable[Extent]) -> list[Extent]:
         """May wait for the disk."""
@@ -115,13 +126,19 @@ class Space:
         """Run `work`, on a thread if it touches the disk: a slow disk must not delay heartbeats."""
         if all(extent.offset is not None for extent in extents):
             return work()
-        return await asyncio.get_running_loop().run_in_executor(self._disk, work)
+        return await self._loop.run_in_executor(self._disk, work)
 
-    def _map_new_file(self, extent: Extent) -> memoryview:
-        with open(self.file_of(extent), "w+b") as file:
-            # Writing through a mapping to a full disk would kill the process.
-            os.posix_fallocate(file.fileno(), 0, max(extent.size, 1))
-            return memoryview(mmap.mmap(file.fileno(), 0))[: extent.size]
+    async def _fill_file(self, extent: Extent, fetch: Callable[[int, memoryview], Awaitable[None]]) -> None:
+        """By way of memory, so that the checksums are of bytes that have never been on the disk."""
+        staging = memoryview(bytearray(min(extent.size, STAGING_BYTES)))
+        for offset in range(0, max(extent.size, 1), STAGING_BYTES):
+            await fetch(offset, part := staging[: extent.size - offset])
+            try:
+                await self.off_loop([extent], partial(self.write, extent, offset, part))
+            except OSError as error:
+                raise OutOfSpaceError(
+                    f"no room for {extent.size:,} bytes in the store or on disk: {error}"
+                ) from None
 
     def _perform(self, effects: list[Effect]) -> None:
         for do, extent in effects:
@@ -136,12 +153,12 @@ class Space:
                     self._disk.submit(self._unlink, extent)
 
     async def _spill(self, extent: Extent) -> None:
-        written = await asyncio.get_running_loop().run_in_executor(self._disk, self._write_out, extent)
+        written = await self._loop.run_in_executor(self._disk, self._write_out, extent)
         self._perform(self.budget.spill_ended(extent, written))
 
     def _write_out(self, extent: Extent) -> bool:
         try:
-            Path(self.file_of(extent)).write_bytes(self.in_arena(extent, 0, extent.size))
+            spill_files.write(self.file_of(extent), extent.size, 0, [self.in_arena(extent, 0, extent.size)])
         except OSError:
             self._unlink(extent)
             return False
