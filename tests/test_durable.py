@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from drumline.control.records import Peer, open_records
+from drumline.control.records import ControllerPeer, open_records
 from drumline.data.engine.publish import _Folder
 from drumline.launch import ports
 from drumline.launch.folder import ClusterFolder
@@ -52,7 +52,9 @@ def test_an_etcd_members_folder(tmp_path, lasts):
                 await records.close()
 
     with ports.claim(addresses := ports.choose_addresses(3)):
-        asyncio.run(scenario([Peer(f"c{index}", address) for index, address in enumerate(addresses)]))
+        asyncio.run(
+            scenario([ControllerPeer(f"c{index}", address) for index, address in enumerate(addresses)])
+        )
     assert lasts(tmp_path / "a/c0/etcd/member")
 
 

@@ -206,18 +206,6 @@ def test_ending_a_job_on_an_old_disk_does_not_cost_its_newer_checkpoint():
     assert bench.nodes["n0"].copies
 
 
-def test_named_values_outlast_a_leader_and_the_first_stays():
-    bench = Bench()
-    program = bench.program()
-    assert program.call(messages.SetValue(program.caller, "a", b"1")) is None
-    bench.restart_controller()
-    program.reconnect()
-    assert program.call(messages.SetValue(program.caller, "a", b"2")) == b"1"
-    assert program.call(messages.GetValue(program.caller, "a")) == b"1"
-    program.call(messages.SetValue(program.caller, "a", None))
-    assert program.call(messages.GetValue(program.caller, "a")) is None
-
-
 def test_a_program_with_other_versions_is_refused():
     with pytest.raises(ClusterUnavailableError, match=r"polars is 9\.9 here"):
         Bench().send(messages.OpenJob("key", "name", {"polars": "9.9"})).result()

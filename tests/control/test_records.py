@@ -11,7 +11,7 @@ import requests
 from drumline.control.records import (
     MAX_BYTES_PER_WRITE,
     MAX_KEYS_PER_WRITE,
-    Peer,
+    ControllerPeer,
     RecordsError,
     TermLostError,
     open_records,
@@ -28,7 +28,7 @@ both_stores = pytest.mark.parametrize("controllers", [1, 3], ids=["sqlite", "etc
 async def leading(root, controllers=1):
     """Yield the first leader's records and term. The others vote, and campaign no more."""
     addresses = ports.choose_addresses(controllers)
-    peers = [Peer(f"c{index}", address) for index, address in enumerate(addresses)]
+    peers = [ControllerPeer(f"c{index}", address) for index, address in enumerate(addresses)]
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(ports.claim(addresses))
         opened = []
@@ -230,4 +230,4 @@ def test_a_garbled_file_is_refused(tmp_path):
 def test_three_controllers_do_not_start_afresh_beside_a_lone_ones_records(tmp_path):
     (tmp_path / "records.sqlite").touch()
     with pytest.raises(RecordsError, match="a lone controller"):
-        asyncio.run(open_records("c0", tmp_path, [Peer("c0", "127.0.0.1:1")], "127.0.0.1", "token"))
+        asyncio.run(open_records("c0", tmp_path, [ControllerPeer("c0", "127.0.0.1:1")], "127.0.0.1", "token"))

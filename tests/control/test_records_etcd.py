@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 import requests
 
-from drumline.control.records import Peer
+from drumline.control.records import ControllerPeer
 from drumline.control.records.etcd.client import EtcdClient
 from drumline.control.records.etcd.rejoin import ABSENCE_PATIENCE_S
 from drumline.control.records.etcd.tls import write_credentials
@@ -36,7 +36,7 @@ def others(*ids):
 
 def call_etcd(trio, id, path, **body):
     credentials = write_credentials(trio.root / "tls", TOKEN, ["127.0.0.1"])
-    address = Peer(id, trio.addresses[IDS.index(id)]).etcd_client_address
+    address = ControllerPeer(id, trio.addresses[IDS.index(id)]).etcd_client_address
     return https(address, f"v3/{path}", credentials.authority, credentials[1:], body).json()
 
 
@@ -161,7 +161,7 @@ def test_a_disk_is_lost_while_another_member_is_being_replaced(trio):
 def test_every_etcd_port_refuses_a_client_without_the_token(trio):
     ours = write_credentials(trio.root / "tls", TOKEN, ["127.0.0.1"])
     theirs = write_credentials(trio.root / "other-tls", "another token", ["127.0.0.1"])
-    peer = Peer("c0", trio.addresses[0])
+    peer = ControllerPeer("c0", trio.addresses[0])
     for address in (peer.etcd_client_address, peer.etcd_peer_address):
         assert https(address, "version", ours.authority, ours[1:]).status_code == 405  # It wants a GET.
         for cert in (None, theirs[1:]):
@@ -174,7 +174,9 @@ def test_a_member_that_has_not_replayed_its_log_yet_has_no_seats(tmp_path, monke
     answer = requests.Response()
     answer.raw = io.BytesIO(b"null\n")  # As etcd 3.4 answers for a few milliseconds after it starts.
     monkeypatch.setattr(requests.Session, "get", lambda *_, **__: answer)
-    client = EtcdClient(Peer("c0", "127.0.0.1:7450"), write_credentials(tmp_path, TOKEN, ["127.0.0.1"]))
+    client = EtcdClient(
+        ControllerPeer("c0", "127.0.0.1:7450"), write_credentials(tmp_path, TOKEN, ["127.0.0.1"])
+    )
     assert asyncio.run(client.seats()) == {}
 
 

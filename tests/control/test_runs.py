@@ -149,7 +149,6 @@ def test_records_stay_bounded_and_a_last_checkpoint_stays_until_deleted():
     for _ in range(2):
         for _ in range(2 * ENDED_JOBS_KEPT):
             program, _ = start(bench, "other")
-            program.call(messages.SetValue(program.caller, "key", b"value"))
             program.call(messages.CloseJob(program.caller, "failed"))
         sizes.append(len(bench.records))
     assert sizes[0] == sizes[1]

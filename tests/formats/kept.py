@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from drumline.control.records import Peer
+from drumline.control.records import ControllerPeer
 from drumline.control.records.etcd.client import EtcdClient
 from drumline.control.records.etcd.tls import write_credentials
 from tests.support.cluster import Cluster
@@ -34,7 +34,7 @@ class EtcdDump(msgspec.Struct):
 
 def _etcd_of(cluster):
     credentials = write_credentials(cluster.work / "tls", cluster.token, ["127.0.0.1"])
-    return contextlib.closing(EtcdClient(Peer("c0", cluster.address.split(",")[0]), credentials))
+    return contextlib.closing(EtcdClient(ControllerPeer("c0", cluster.address.split(",")[0]), credentials))
 
 
 async def _dump_etcd(etcd):

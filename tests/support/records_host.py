@@ -9,7 +9,7 @@ import logging
 import os
 import sys
 
-from drumline.control.records import Peer, TermLostError, open_records
+from drumline.control.records import ControllerPeer, TermLostError, open_records
 
 
 def say(**event):
@@ -25,7 +25,7 @@ async def tell_who_is_present(records):
 
 
 async def main(id, dir, addresses):
-    peers = [Peer(f"c{index}", address) for index, address in enumerate(addresses.split(","))]
+    peers = [ControllerPeer(f"c{index}", address) for index, address in enumerate(addresses.split(","))]
     records = await open_records(id, dir, peers, "127.0.0.1", os.environ["DRUMLINE_TOKEN"])
     await records.announce(id, b"")
     _teller = asyncio.create_task(tell_who_is_present(records))  # noqa: RUF006

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from drumline.control.records import Peer
+from drumline.control.records import ControllerPeer
 
 
 class ControllerConfig(Struct):
@@ -10,6 +10,6 @@ class ControllerConfig(Struct):
     dir: str
     address: str  # Advertised, and fixed across restarts.
     host: str = "127.0.0.1"  # To listen on.
-    peers: list[Peer] = []  # Empty for a lone controller on SQLite.
+    peers: list[ControllerPeer] = []  # Empty for a lone controller on SQLite.
     lifeline_fd: int | None = None
     log_file: str | None = None  # Where its standard error goes, if it is to keep that file short.

@@ -24,10 +24,10 @@ from drumline.control.effects import (
 )
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
-from drumline.control.membership import Member, Membership
+from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs, is_run_id
-from drumline.control.schema import ClusterRecord, EventRecord, JobRecord, NodeRecord, RunRecord, ValueRecord
+from drumline.control.schema import ClusterRecord, EventRecord, JobRecord, NodeRecord, RunRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
 from drumline.control.slots import Held, Machine
 from drumline.control.staleness import newer_knowledge
@@ -70,8 +70,8 @@ class Controller:
         self._membership = membership = Membership(outbox, events, schema.load(stored, NodeRecord), in_doubt)
         self._allocator = allocator = Allocator(outbox, membership, lease_prefix=f"{term}.{nonce[:6]}")
         self._copies = copies = Copies(outbox, membership, term)
-        job_records = schema.load(stored, JobRecord), schema.load(stored, ValueRecord)
-        self._jobs = jobs = Jobs(outbox, events, cluster, membership, copies, *job_records)
+        job_records = schema.load(stored, JobRecord)
+        self._jobs = jobs = Jobs(outbox, events, cluster, membership, copies, job_records)
         run_records = schema.load(stored, RunRecord)
         self._runs = runs = Runs(outbox, events, cluster, membership, allocator, copies, jobs, run_records)
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, runs.forget_job
@@ -82,7 +82,7 @@ class Controller:
         self._program_handlers[GetStatus] = lambda call, _: outbox.reply(
             call, self.board.status(self._awaited())
         )
-        self._node_handlers: dict[type, Callable[[Member, Any], None]] = {
+        self._node_handlers: dict[type, Callable[[MemberNode, Any], None]] = {
             UnnotedCopies: self._unnoted_copies,
             messages.LeaseEnded: self._lease_ended,
             messages.DriverEnded: lambda _, request: jobs.driver_ended(request),
@@ -92,7 +92,7 @@ class Controller:
         self._rebuilt_at: float | None = None
         self._is_current = False  # The records are known to be the newest.
         self._waiting: list[Received] = []
-        self._unowned: list[tuple[Member, Copy]] = []
+        self._unowned: list[tuple[MemberNode, Copy]] = []
         self._uninformed: list[str] = []
         self._assign_version = 0
         events.add("leader elected", cluster.id, f"term {term}")
@@ -233,7 +233,7 @@ class Controller:
         self._retry_waiting()
         raise NotLeaderError(self._cluster.stale)
 
-    def _take_stock(self, member: Member, report: Register, is_continuing: bool) -> None:
+    def _take_stock(self, member: MemberNode, report: Register, is_continuing: bool) -> None:
         """The node now knows its incarnation. Learn its leases and copies, and start giving it orders."""
         id, table = member.info.id, self._allocator.table
         if self._membership.live.get(id) is not member or self.stale:
@@ -253,11 +253,11 @@ class Controller:
         self._membership.mark_ready(member)
         self._retry_waiting()
 
-    def _unnoted_copies(self, member: Member, request: UnnotedCopies) -> None:
+    def _unnoted_copies(self, member: MemberNode, request: UnnotedCopies) -> None:
         copies = [Copy(bundle, None) for bundle in request.bundles]
         self._unowned += [(member, copy) for copy in self._copies.found(member, copies)]
 
-    def _lease_ended(self, member: Member, request: messages.LeaseEnded) -> None:
+    def _lease_ended(self, member: MemberNode, request: messages.LeaseEnded) -> None:
         if held := self._allocator.table.leases.get(request.lease):
             self._end_lease(held, "ended")
 

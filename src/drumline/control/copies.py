@@ -5,7 +5,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from drumline.control.effects import Call, Notify, Order, Refuse, Reply
-from drumline.control.membership import Member, Membership
+from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
 from drumline.errors import DataLostError
 from drumline.wire.control_messages import Copy
@@ -25,7 +25,7 @@ class Kept:
 
     bundle: Bundle
     revision: int
-    holders: dict[str, Member] = field(default_factory=dict)  # Live ones.
+    holders: dict[str, MemberNode] = field(default_factory=dict)  # Live ones.
     noted: dict[str, str] = field(default_factory=dict)  # The host of each node that has noted the commit.
     acknowledged: bool = False
     waiters: list[tuple[Reply, float]] = field(default_factory=list)  # Each with the time to give up.
@@ -43,7 +43,7 @@ class Copies:
         self._owners_on: dict[str, dict[str, None]] = {}
         self._unfinished: dict[str, None] = {}  # Owners that lack a copy or an acknowledgement.
         self._stranded: dict[str, None] = {}  # Owners for which nothing can be done until a node joins.
-        self._copying: dict[str, tuple[Member, float]] = {}  # By owner, with the time to try elsewhere.
+        self._copying: dict[str, tuple[MemberNode, float]] = {}  # By owner, with the time to try elsewhere.
         self._may_prune = False
 
     def recorded(self, owner: str) -> Bundle | None:
@@ -95,7 +95,7 @@ class Copies:
         for member in self._membership.live.values():
             self.drop_on(member, owner)
 
-    def drop_on(self, member: Member, owner: str) -> None:
+    def drop_on(self, member: MemberNode, owner: str) -> None:
         self._outbox.at_once(Notify(member.peer, PruneBundles(self._term, owner, None)))
 
     def start_pruning(self) -> None:
@@ -104,14 +104,14 @@ class Copies:
         for kept in self._kept.values():
             self._prune(kept)
 
-    def node_reported(self, member: Member, copies: list[Copy]) -> list[Copy]:
+    def node_reported(self, member: MemberNode, copies: list[Copy]) -> list[Copy]:
         """These are all that the node has. Returns what `found` does."""
         self.node_died(member.info.id)
         self._unfinished |= self._stranded
         self._stranded.clear()
         return self.found(member, copies)
 
-    def found(self, member: Member, copies: list[Copy]) -> list[Copy]:
+    def found(self, member: MemberNode, copies: list[Copy]) -> list[Copy]:
         """Count or prune copies on a node. Returns those whose owners have nothing saved."""
         for copy in copies:
             if not (kept := self._kept.get(copy.bundle.owner)):
@@ -137,7 +137,7 @@ class Copies:
             kept.noted.pop(node, None)
             self._unfinished[bundle.owner] = None
 
-    def answered(self, member: Member, order: NoteCommit | CopyBundle, succeeded: bool) -> None:
+    def answered(self, member: MemberNode, order: NoteCommit | CopyBundle, succeeded: bool) -> None:
         owner = order.bundle.owner
         if isinstance(order, CopyBundle) and owner in self._copying and self._copying[owner][0] is member:
             del self._copying[owner]
@@ -176,7 +176,7 @@ class Copies:
                 if not kept.acknowledged or len(kept.holders) < COPIES_WANTED or len(self._hosts(kept)) < 2:
                     self._stranded[owner] = None
 
-    def _target(self, kept: Kept) -> Member | None:
+    def _target(self, kept: Kept) -> MemberNode | None:
         """Where the next copy should go, if one is wanted and can be made."""
         hosts, live = self._hosts(kept), self._membership.live
         new_host = len(hosts) < min(COPIES_WANTED, len(self._membership.hosts))
@@ -197,7 +197,7 @@ class Copies:
         hosts = min(required, len(self._membership.hosts))
         return len(host_by_node) >= required and len(set(host_by_node.values())) >= hosts
 
-    def _add_holder(self, kept: Kept, member: Member, noted: bool) -> None:
+    def _add_holder(self, kept: Kept, member: MemberNode, noted: bool) -> None:
         node = member.info.id
         kept.holders[node] = member
         self._owners_on.setdefault(node, {})[kept.bundle.owner] = None

@@ -11,9 +11,9 @@ from drumline.control.gang_queue import NODE_RETURN_S
 from drumline.control.history import EventLog
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.schema import ClusterRecord, JobRecord, NodeRecord, ValueRecord
-from drumline.errors import ClusterUnavailableError, Error
-from drumline.wire.control_messages import Attach, DriverEnded, JobEnded, OpenJob, SetValue, Submit
+from drumline.control.schema import ClusterRecord, JobRecord, NodeRecord
+from drumline.errors import ClusterUnavailableError
+from drumline.wire.control_messages import Attach, DriverEnded, JobEnded, OpenJob, Submit
 from drumline.wire.frames import FencedError, Request
 from drumline.wire.node_messages import DriverOrder
 from drumline.wire.nouns import Caller, Program
@@ -24,8 +24,6 @@ MAX_FRUITLESS_ATTEMPTS = 10
 ATTACH_WAIT_S = 10.0
 SUBMIT_WAIT_S = 300.0
 MAX_UNSUBMITTED = 1000
-MAX_VALUE_BYTES = 64 * 1024
-MAX_VALUES = 10_000
 
 EndState = Literal["finished", "failed", "cancelled"]
 
@@ -36,7 +34,6 @@ class Job:
     waiting_since: float  # For its driver to attach, or for a machine to run it on.
     driver: int | None = None
     peers: dict[int, None] = field(default_factory=dict)
-    values: dict[str, ValueRecord] = field(default_factory=dict)
     progress: Progress = field(default_factory=Progress)
     kept_out: set[str] = field(default_factory=set)  # Nodes with other versions, which keep asking.
 
@@ -50,7 +47,6 @@ class Jobs:
         membership: Membership,
         copies: Copies,
         records: list[JobRecord],
-        values: list[ValueRecord],
     ) -> None:
         self._outbox, self._events, self._cluster = outbox, events, cluster
         self._membership, self._copies = membership, copies
@@ -72,8 +68,6 @@ class Jobs:
                 copies.keep(program.bundle)
                 if job.record.node:
                     self._drivers[id] = job.record.node, job.record.caller, program
-        for value in values:
-            self.all[value.job].values[value.id] = value
 
     def current(self, caller: Caller) -> Job:
         """The one place where a request's attempt is checked."""
@@ -163,25 +157,6 @@ class Jobs:
     def tell_all(self, notice: Request[Any]) -> None:
         for peer in self._by_peer:
             self._outbox.notify(peer, notice)
-
-    def set_value(self, call: Call, request: SetValue) -> None:
-        job, id = self.current(request.caller), _value_id(request.caller, request.key)
-        old = job.values.get(id)
-        if request.value is None:
-            if old:
-                schema.delete(self._outbox, job.values.pop(id))
-        elif not old:
-            if len(id) + len(request.value) > MAX_VALUE_BYTES or len(job.values) >= MAX_VALUES:
-                raise Error(f"a job may keep {MAX_VALUES:,} named values of {MAX_VALUE_BYTES:,} bytes each")
-            job.values[id] = ValueRecord(id, job.record.id, request.value)
-            schema.save(self._outbox, job.values[id])
-        schema.confirm_term(self._outbox, self._cluster)
-        self._outbox.reply(call, old and old.value)
-
-    def get_value(self, caller: Caller, key: str) -> bytes | None:
-        record = self.current(caller).values.get(_value_id(caller, key))
-        schema.confirm_term(self._outbox, self._cluster)
-        return record.value if record else None
 
     def note_checkpoint(self, job: Job) -> None:
         if job.record.fruitless_attempts:
@@ -285,9 +260,6 @@ class Jobs:
         self._events.add("driver lost", record.id, reason)
 
     def _close_attempt(self, job: Job, reason: str) -> None:
-        for value in job.values.values():  # They name the attempt's actors, which end with it.
-            schema.delete(self._outbox, value)
-        job.values.clear()
         self._save(job.record)
         for peer in job.peers:
             del self._by_peer[peer]
@@ -319,10 +291,6 @@ def _differences(here: dict[str, str], there: dict[str, str], names: Iterable[st
         for name in (here if names is None else names)
         if here.get(name) != there.get(name)
     )
-
-
-def _value_id(caller: Caller, key: str) -> str:
-    return f"{caller.job}/{key}"
 
 
 def _describe_end(record: JobRecord) -> str:

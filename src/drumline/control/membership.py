@@ -24,7 +24,7 @@ COPIES_REQUIRED = 2
 
 
 @dataclass(eq=False, slots=True)
-class Member:
+class MemberNode:
     """A live node that this leader has heard from."""
 
     info: NodeInfo
@@ -41,8 +41,8 @@ class Membership:
     def __init__(self, outbox: Outbox, events: EventLog, records: list[NodeRecord], in_doubt: bool) -> None:
         self._outbox, self._events, self._in_doubt = outbox, events, in_doubt
         self.records = {record.id: record for record in records}
-        self.live: dict[str, Member] = {}
-        self.by_peer: dict[int, Member] = {}
+        self.live: dict[str, MemberNode] = {}
+        self.by_peer: dict[int, MemberNode] = {}
         self.hosts: Counter[str] = Counter()  # Of live nodes.
         # Believed alive by the last leader, and still in time to report to this one.
         self.expected = {record.id: record for record in records if record.state == "alive"}
@@ -50,8 +50,8 @@ class Membership:
         # A disk that was copied while the cluster was down believes all nodes dead. They get a short wait.
         self._absent = {record.id for record in records if record.state == "dead" and in_doubt}
         self._removed = {record.id for record in records if record.state == "removed"}
-        self._by_last_heard: OrderedDict[str, Member] = OrderedDict()
-        self._rotation: OrderedDict[str, Member] = OrderedDict()
+        self._by_last_heard: OrderedDict[str, MemberNode] = OrderedDict()
+        self._rotation: OrderedDict[str, MemberNode] = OrderedDict()
         self._longest_gap_s = 0.0
         self._report_wait_s = REPORT_WAIT_S + SILENCE_PER_NEIGHBOUR_S * len(records)
         self._report_by = self._report_wait_s
@@ -81,7 +81,7 @@ class Membership:
         record = self.records.get(node.id)
         return record is not None and record.state == "alive" and record.info == node
 
-    def rotate(self) -> Iterator[Member]:
+    def rotate(self) -> Iterator[MemberNode]:
         """The live nodes, beginning with the one that has gone longest without a turn."""
         for _ in range(len(self._rotation)):
             id, member = next(iter(self._rotation.items()))
@@ -100,9 +100,9 @@ class Membership:
         self._removed.discard(id)
         return info
 
-    def connect(self, info: NodeInfo, peer: int) -> Member:
+    def connect(self, info: NodeInfo, peer: int) -> MemberNode:
         self._forget(info.id)
-        member = Member(info, peer, self._outbox.now)
+        member = MemberNode(info, peer, self._outbox.now)
         self.live[info.id] = self.by_peer[peer] = member
         self._rotation[info.id] = member
         self.hosts[info.host] += 1
@@ -113,12 +113,12 @@ class Membership:
             self._report_by = min(self._outbox.now + self._report_wait_s, 2 * MAX_SILENCE_S)
         return member
 
-    def mark_ready(self, member: Member) -> None:
+    def mark_ready(self, member: MemberNode) -> None:
         """Its silence counts from now, since it sends nothing while it waits for its incarnation."""
         member.is_ready, member.heard_at = True, self._outbox.now
         self._by_last_heard[member.info.id] = member
 
-    def hear(self, member: Member, beat: Heartbeat) -> float:
+    def hear(self, member: MemberNode, beat: Heartbeat) -> float:
         """Returns how long the node may rest."""
         member.store_bytes, member.spilled_bytes = beat.store_bytes, beat.spilled_bytes
         member.shortages = beat.shortages

@@ -35,7 +35,7 @@ MAX_ERROR_LENGTH = 8000
 
 
 @dataclass(eq=False, slots=True)
-class Gang:
+class GangRun:
     record: RunRecord
     members: dict[int, Held] = field(default_factory=dict)  # By rank, of the live generation.
     abort_reason: str = "it was aborted while another controller led"
@@ -68,8 +68,8 @@ class Runs:
     ) -> None:
         self._outbox, self._events, self._cluster, self._membership = outbox, events, cluster, membership
         self._table, self._queue, self._copies, self._jobs = allocator.table, allocator.queue, copies, jobs
-        self.all = {record.id: Gang(record) for record in records}
-        self._by_job: dict[str, dict[int, Gang]] = {}
+        self.all = {record.id: GangRun(record) for record in records}
+        self._by_job: dict[str, dict[int, GangRun]] = {}
         for gang in self.all.values():
             self._by_job.setdefault(gang.record.job, {})[gang.record.index] = gang
             if gang.record.saved and gang.owns_checkpoint:
@@ -77,25 +77,25 @@ class Runs:
                 if gang.record.state != "open":
                     copies.end(gang.record.id)
 
-    def of_job(self, job: str) -> list[Gang]:
+    def of_job(self, job: str) -> list[GangRun]:
         return list(self._by_job.get(job, {}).values())
 
     def is_unissued(self, owner: str) -> bool:
         """Whether this is a run's id that these records have not given out yet."""
         return is_run_id(owner) and number_of(owner) > self._cluster.runs
 
-    def get(self, run: str) -> Gang:
+    def get(self, run: str) -> GangRun:
         if run not in self.all:
             raise Error(f"this cluster has no run {run}")
         return self.all[run]
 
-    def checked(self, caller: Caller, run: str) -> Gang:
+    def checked(self, caller: Caller, run: str) -> GangRun:
         self._jobs.current(caller)
         if (gang := self.get(run)).record.job != caller.job:
             raise FencedError(f"run {run} belongs to job {gang.record.job}")
         return gang
 
-    def reply_run(self, call: Call, gang: Gang) -> None:
+    def reply_run(self, call: Call, gang: GangRun) -> None:
         schema.confirm_term(self._outbox, self._cluster)
         record = gang.record
         run = Run(record.id, record.name, record.state, record.generations, None, record.error)
@@ -105,14 +105,14 @@ class Runs:
         schema.confirm_term(self._outbox, self._cluster)
         self._reply_with_saved(call, self.find(name), lambda saved: saved)
 
-    def find(self, name: str) -> Gang | None:
+    def find(self, name: str) -> GangRun | None:
         """The newest run of a name that has a checkpoint, or else the run with that id."""
         named = (
             gang for gang in reversed(self.all.values()) if gang.record.name == name and gang.record.saved
         )
         return next(named, self.all.get(name))
 
-    def open(self, request: OpenRun) -> Gang:
+    def open(self, request: OpenRun) -> GangRun:
         job = self._jobs.current(request.caller).record.id
         if gang := self._by_job.get(job, {}).get(request.index):
             if difference := _difference(gang.record, request, ignored=FILES_TERM):
@@ -129,7 +129,7 @@ class Runs:
         self._cluster.runs += 1
         shape = request.workers, request.slots_per_worker, request.terms
         record = RunRecord(f"r{self._cluster.runs}", job, request.index, request.name, *shape, saved)
-        gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = Gang(record)
+        gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
         schema.save(self._outbox, self._cluster)
         schema.save(self._outbox, record)
         start = f"resumes {saved.owner} at step {saved.step}" if saved else "starts at step 0"
@@ -162,7 +162,7 @@ class Runs:
             self._leave_queue(ticket.run, GangRefusedError(reason))
             self._events.add("gang refused", ticket.run, reason)
 
-    def abort(self, gang: Gang, generation: int, reason: str) -> None:
+    def abort(self, gang: GangRun, generation: int, reason: str) -> None:
         if not gang.is_live(generation):
             return
         self._end_generation(gang)
@@ -182,7 +182,7 @@ class Runs:
                 self._record_commit(gang, request)
         self._outbox.when_durable(lambda: self._copies.reply_when_saved(record.id, call))
 
-    def fail(self, gang: Gang, error: str) -> None:
+    def fail(self, gang: GangRun, error: str) -> None:
         if gang.record.state == "open":
             gang.record.state, gang.record.error = "failed", error[-MAX_ERROR_LENGTH:]
             self._close(gang, error.strip().rpartition("\n")[2])
@@ -236,7 +236,7 @@ class Runs:
             if not gang.owns_checkpoint:
                 self._forget(gang)
 
-    def _to_resume(self, request: OpenRun) -> Gang:
+    def _to_resume(self, request: OpenRun) -> GangRun:
         if request.name is None:
             raise ResumeError("resume=True needs the name of the run to continue")
         for gang in self.all.values():
@@ -285,14 +285,14 @@ class Runs:
         self._outbox.when_durable(publish)
         self._reply_placement(gang, ticket.calls)
 
-    def _reply_placement(self, gang: Gang, calls: list[Call]) -> None:
+    def _reply_placement(self, gang: GangRun, calls: list[Call]) -> None:
         leases = [gang.members[rank].lease for rank in range(gang.record.workers)]
         generation = gang.record.generations - 1
         for call in calls:
             self._reply_with_saved(call, gang, lambda saved: Placement(generation, leases, saved))
 
     def _reply_with_saved(
-        self, call: Call, gang: Gang | None, build: Callable[[Saved | None], object]
+        self, call: Call, gang: GangRun | None, build: Callable[[Saved | None], object]
     ) -> None:
         bundle = gang.record.saved if gang else None
 
@@ -302,7 +302,7 @@ class Runs:
 
         self._outbox.when_durable(reply)
 
-    def _record_commit(self, gang: Gang, request: Commit) -> None:
+    def _record_commit(self, gang: GangRun, request: Commit) -> None:
         record, bundle = gang.record, request.bundle
         if record.saved and bundle.step < record.saved.step:
             raise Error(f"run {record.id} cannot save step {bundle.step}: step {record.saved.step} is saved")
@@ -319,14 +319,14 @@ class Runs:
         if bundle.final:
             self._close(gang, f"at step {bundle.step}")
 
-    def _close(self, gang: Gang, summary: str) -> None:
+    def _close(self, gang: GangRun, summary: str) -> None:
         record = gang.record
         self._end_generation(gang)
         self._leave_queue(record.id, FencedError(f"run {record.id} has {record.state}"))
         self._events.add(f"run {record.state}", record.id, summary)
         self._outbox.when_durable(lambda: self._copies.end(record.id))
 
-    def _end_generation(self, gang: Gang) -> None:
+    def _end_generation(self, gang: GangRun) -> None:
         gang.record.live = False
         schema.save(self._outbox, gang.record)
         for held in gang.members.values():
@@ -338,14 +338,14 @@ class Runs:
             for call in ticket.calls:
                 self._outbox.refuse(call, error)
 
-    def _tell_aborted(self, gang: Gang) -> None:
+    def _tell_aborted(self, gang: GangRun) -> None:
         record = gang.record
         if (job := self._jobs.running.get(record.job)) and job.driver is not None:
             self._outbox.notify(
                 job.driver, GenerationAborted(record.id, record.generations - 1, gang.abort_reason)
             )
 
-    def _forget(self, gang: Gang) -> None:
+    def _forget(self, gang: GangRun) -> None:
         record = gang.record
         schema.delete(self._outbox, record)
         del self.all[record.id], self._by_job[record.job][record.index]

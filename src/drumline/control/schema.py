@@ -59,12 +59,6 @@ class JobRecord(Record):
         return None if self.incarnation is None else self.attempt_nodes[-1]
 
 
-class ValueRecord(Record):
-    folder = "value"
-    job: str
-    value: bytes
-
-
 class RunRecord(Record):
     folder = "run"
     job: str

@@ -63,8 +63,6 @@ class ProgramService:
             messages.CancelJob: answering(self._cancel_job),
             messages.WantLeases: self._want_leases,
             messages.Lend: self._lend,
-            messages.SetValue: jobs.set_value,
-            messages.GetValue: answering(lambda request: jobs.get_value(request.caller, request.key)),
             messages.OpenRun: lambda call, request: runs.reply_run(call, runs.open(request)),
             messages.GetRun: lambda call, request: runs.reply_run(call, runs.get(request.run)),
             messages.AdmitGang: runs.admit,

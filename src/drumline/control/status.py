@@ -6,7 +6,7 @@ from drumline.control.allocator import Allocator
 from drumline.control.copies import Copies
 from drumline.control.jobs import Job, Jobs
 from drumline.control.membership import Membership
-from drumline.control.runs import Gang, Runs
+from drumline.control.runs import GangRun, Runs
 from drumline.control.schema import NodeRecord
 from drumline.wire.status_messages import (
     ControllerStatus,
@@ -96,7 +96,7 @@ class StatusBoard:
                 return queue.waiting_for(ticket)
         return self._allocator.pools.waiting_for(record.id) or job.progress.waiting_for
 
-    def _gang(self, gang: Gang) -> GangStatus:
+    def _gang(self, gang: GangRun) -> GangStatus:
         record, queue = gang.record, self._allocator.queue
         generation, ticket = max(record.generations - 1, 0), queue.tickets.get(record.id)
         progress = gang.progress or GangProgress(record.id)

@@ -23,7 +23,7 @@ from drumline.core.messages import FindModule
 from drumline.core.modules import ModuleLibrary
 from drumline.core.store import Store
 from drumline.core.tasks.client import Client
-from drumline.core.tasks.keeper import Keeper, Peer
+from drumline.core.tasks.keeper import Keeper, Requester
 from drumline.core.worker_links import WorkerLinks
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire.auth import Gate
@@ -237,8 +237,8 @@ class Session:
         self._server, self.address = serve(gate, self.routes), gate.address
         spawn(self._watch_cluster())
         if keeper:
-            peer = Peer(lambda answer: self.client.on_answer(answer))
-            deliver = partial(keeper.take_orders, peer)
+            requester = Requester(lambda answer: self.client.on_answer(answer))
+            deliver = partial(keeper.take_orders, requester)
             self.client = Client(
                 self.address, self.caller.job, self.thread, 1, deliver, self.home, keeper.ledger
             )

@@ -16,9 +16,8 @@ from typing import Any
 import polars as pl
 from polars._utils.parse import parse_into_list_of_expressions
 
+from drumline.data.trees import Tree, from_tree, tagged
 from drumline.errors import PlanError
-
-_Node = Any  # One operation and its inputs, as JSON.
 
 _COLUMNS = {"Column", "Selector", "Field"}
 # Operations that are row-wise if their operands are, and where each keeps those.
@@ -153,18 +152,18 @@ def _deep_recursion() -> Iterator[None]:
         sys.setrecursionlimit(limit)
 
 
-def _varies(node: _Node, schema: pl.Schema | None) -> bool:
+def _varies(node: Tree, schema: pl.Schema | None) -> bool:
     """Whether the node has a value for each row, rather than one for all."""
-    kind, body = _tagged(node)
+    kind, body = tagged(node)
     if kind in _COLUMNS:
         return True
-    if kind == "Literal" and _tagged(body)[0] in ("Dyn", "Scalar"):
+    if kind == "Literal" and tagged(body)[0] in ("Dyn", "Scalar"):
         return False
     if kind in _OPERANDS:
         return _any_varies([body[operand] for operand in _OPERANDS[kind]], schema)
     if kind == "KeepName":
         return _varies(body, schema)
-    if kind == "Eval" and _tagged(body["variant"])[0] != "Cumulative":
+    if kind == "Eval" and tagged(body["variant"])[0] != "Cumulative":
         return _varies(body["expr"], schema)  # The evaluation sees one row's list at a time.
     if kind == "StructEval":
         return _any_varies([body["expr"], *body["evaluation"]], schema)
@@ -173,27 +172,25 @@ def _varies(node: _Node, schema: pl.Schema | None) -> bool:
     if kind == "Function" and _is_row_wise_function(body):
         return _function_varies(body, schema)
     if _is_constant(node):
-        if pl.select(_expression(node)).height != 1:
+        if pl.select(from_tree(node)).height != 1:
             raise _RefusedError(
                 "a series or range is matched to the rows by position, which a block does not know. "
                 "Give it a key column and join it with dl.from_polars(...)."
             )
         return False
     name = _function_name(body["function"]) if kind == "Function" else kind
-    shown = (
-        _tagged(body)[0] if kind == "Agg" else "A Python function" if kind == "AnonymousFunction" else name
-    )
+    shown = tagged(body)[0] if kind == "Agg" else "A Python function" if kind == "AnonymousFunction" else name
     raise _RefusedError(
         f"{re.sub('(?<=[a-z])(?=[A-Z])', '_', shown).lower()} needs rows beyond its own block. "
         + _REMEDIES.get(name, f"{_IN_ORDER} {_BY_KEY}")
     )
 
 
-def _any_varies(nodes: Sequence[_Node], schema: pl.Schema | None) -> bool:
+def _any_varies(nodes: Sequence[Tree], schema: pl.Schema | None) -> bool:
     return sum(_varies(node, schema) for node in nodes) > 0  # Not `any`: every node must be checked.
 
 
-def _is_row_wise_function(call: _Node) -> bool:
+def _is_row_wise_function(call: Tree) -> bool:
     name = _function_name(call["function"])
     if name in _TAKE_COLLECTIONS or name == "SelectFields":
         return True
@@ -204,7 +201,7 @@ def _is_row_wise_function(call: _Node) -> bool:
             raise _RefusedError("each block would guess its own format. Pass format=, or strict=True.")
         return True
     inputs = [
-        node if position and _tagged(node)[0] == "Literal" else {"Column": str(position)}
+        node if position and tagged(node)[0] == "Literal" else {"Column": str(position)}
         for position, node in enumerate(call["input"])
     ]
     return _polars_finds_row_wise(json.dumps({"Function": {"input": inputs, "function": call["function"]}}))
@@ -219,7 +216,7 @@ def _polars_finds_row_wise(call: str) -> bool:
         return False
 
 
-def _function_varies(call: _Node, schema: pl.Schema | None) -> bool:
+def _function_varies(call: Tree, schema: pl.Schema | None) -> bool:
     name, inputs = _function_name(call["function"]), list(call["input"])
     for position in range(_TAKE_COLLECTIONS.get(name, 0), 0, -1):
         if _is_constant(inputs[position]):
@@ -244,28 +241,20 @@ def _shows_category_codes(dtype: Any, is_by_text: bool) -> bool:
     return dtype == pl.Categorical and not is_by_text
 
 
-def _types(node: _Node, schema: pl.Schema | None) -> list[pl.DataType]:
+def _types(node: Tree, schema: pl.Schema | None) -> list[pl.DataType]:
     if schema is None or '{"Field":' in json.dumps(node):
         return []
-    return pl.LazyFrame(schema=schema).select(_expression(node)).collect_schema().dtypes()
+    return pl.LazyFrame(schema=schema).select(from_tree(node)).collect_schema().dtypes()
 
 
-def _is_constant(node: _Node) -> bool:
-    return _tagged(node)[0] == "Literal" or not _READS_ROWS.search(json.dumps(node))
+def _is_constant(node: Tree) -> bool:
+    return tagged(node)[0] == "Literal" or not _READS_ROWS.search(json.dumps(node))
 
 
-def _expression(node: _Node) -> pl.Expr:
-    return pl.Expr.deserialize(json.dumps(node).encode(), format="json")
-
-
-def _tagged(node: _Node) -> tuple[str, Any]:
-    return (node, None) if isinstance(node, str) else next(iter(node.items()))
-
-
-def _function_name(function: _Node) -> str:
-    name, options = _tagged(function)
+def _function_name(function: Tree) -> str:
+    name, options = tagged(function)
     return (
-        _tagged(options)[0]
+        tagged(options)[0]
         if name in ("Boolean", "StringExpr", "StructExpr", "Range", "Categorical")
         else name
     )

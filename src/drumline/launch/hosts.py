@@ -9,7 +9,7 @@ from typing import NoReturn
 import msgspec
 
 from drumline.control.config import ControllerConfig
-from drumline.control.records import Peer
+from drumline.control.records import ControllerPeer
 from drumline.control.records.interface import find_etcd
 from drumline.durable import replace_file
 from drumline.launch import sizes
@@ -34,7 +34,7 @@ def become_controller(folder: ClusterFolder, address: str, peers: str | None, li
         )
     if folder.shape_file.exists():
         raise LaunchError(f"{folder.path} belongs to `drumline up`: give this controller its own --dir")
-    members = [Peer(f"c{index}", address) for index, address in enumerate(addresses)]
+    members = [ControllerPeer(f"c{index}", address) for index, address in enumerate(addresses)]
     if len(members) > 1:
         find_etcd()
     config = ControllerConfig(

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from drumline.control.config import ControllerConfig
-from drumline.control.records import Peer
+from drumline.control.records import ControllerPeer
 from drumline.control.records.interface import find_etcd
 from drumline.launch import ports, processes, sizes
 from drumline.launch.discovery import Endpoint
@@ -129,7 +129,7 @@ class LocalCluster:
             }
 
     def _configs(self, shape: Shape) -> list[ControllerConfig | NodeConfig]:
-        peers = list(map(Peer, shape.controller_ids, shape.controllers))
+        peers = list(map(ControllerPeer, shape.controller_ids, shape.controllers))
         controllers = [
             ControllerConfig(
                 id=peer.id,

@@ -21,7 +21,7 @@ from drumline.errors import DataLostError, Error, OutOfSpaceError
 from drumline.node import vault_files as files
 from drumline.node.bundle_client import CHUNK_BYTES, ask_holder, stream_part
 from drumline.node.disk import off_loop
-from drumline.node.vault_files import Extent, Layout, Manifest
+from drumline.node.vault_files import BundleManifest, Extent, Layout
 from drumline.wire.control_messages import Copy
 from drumline.wire.node_messages import ListParts, Part
 from drumline.wire.nouns import Bundle, NodeInfo
@@ -84,7 +84,7 @@ class Vault:
             if part.inline is not None:
                 sources[part.digest].append(partial(_given, part.inline))
             sources[part.digest] += [partial(self._from_store, *where, part.size) for where in part.objects]
-        await self._store(Manifest(bundle, {part.digest: part.size for part in parts}), sources)
+        await self._store(BundleManifest(bundle, {part.digest: part.size for part in parts}), sources)
 
     async def copy(self, bundle: Bundle, revision: int, holders: Sequence[NodeInfo]) -> None:
         problem: Error = DataLostError(f"no holder of {bundle.owner} at step {bundle.step} is alive")
@@ -104,7 +104,7 @@ class Vault:
             ]
             for part in parts
         }
-        await self._store(Manifest(bundle, {part.digest: part.size for part in parts}), sources)
+        await self._store(BundleManifest(bundle, {part.digest: part.size for part in parts}), sources)
         await self.note_commit(bundle, revision)
 
     async def note_commit(self, bundle: Bundle, revision: int) -> None:
@@ -186,7 +186,7 @@ class Vault:
         if unused := [*(path for path in released if path not in self._users), *also_remove]:
             await off_loop(files.remove, unused)
 
-    async def _store(self, manifest: Manifest, sources: dict[str, list[Source]]) -> None:
+    async def _store(self, manifest: BundleManifest, sources: dict[str, list[Source]]) -> None:
         if held := self._held.get(manifest.bundle):
             await self._verify(held)
             if self._is_held(held):

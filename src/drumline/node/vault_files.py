@@ -31,7 +31,7 @@ class Extent(NamedTuple):
     size: int
 
 
-class Manifest(msgspec.Struct):
+class BundleManifest(msgspec.Struct):
     bundle: Bundle
     sizes: dict[str, int]  # By digest, in the order in which the small parts follow.
 
@@ -59,7 +59,7 @@ def _seal(version: int, manifest: bytes) -> bytes:
     return _HEADER.pack(_MAGIC, version, len(manifest), digest_of(b"%d" % version + manifest).encode())
 
 
-def lay_out(folder: Path, manifest: Manifest) -> Layout:
+def lay_out(folder: Path, manifest: BundleManifest) -> Layout:
     encoded = msgspec.json.encode(manifest)
     header = _seal(FORMAT, encoded) + encoded
     path = folder / f"{digest_of(msgspec.json.encode(manifest.bundle))}.bundle"
@@ -144,7 +144,7 @@ def _read_layout(path: Path) -> Layout | None:
             return None
         if version != FORMAT:
             raise Error(f"{path} has format {version}, and this version of Drumline reads {FORMAT}")
-        return lay_out(path.parent, msgspec.json.decode(manifest, type=Manifest))
+        return lay_out(path.parent, msgspec.json.decode(manifest, type=BundleManifest))
     return None
 
 

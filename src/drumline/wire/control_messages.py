@@ -150,19 +150,6 @@ class Lend(Request[None]):
     lent: bool
 
 
-class SetValue(Request[bytes | None]):
-    """Set a small value that lasts as long as the job, unless it is set. Returns what was there."""
-
-    caller: Caller
-    key: str
-    value: bytes | None  # None deletes it.
-
-
-class GetValue(Request[bytes | None]):
-    caller: Caller
-    key: str
-
-
 # Runs.
 
 # A job's next attempt reads the files that its checkpoint pinned, so only a resume compares this term.

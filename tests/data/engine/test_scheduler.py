@@ -7,8 +7,8 @@ from collections import Counter
 import pytest
 
 from drumline.data.engine import scheduler as s
-from drumline.data.engine.pace import OVERDUE_S
 from drumline.data.engine.stage import Needs, Stage
+from drumline.data.engine.stragglers import OVERDUE_S
 from drumline.data.engine.suspicion import Suspicion
 from drumline.data.engine.work import Output, Part
 from drumline.errors import DataLostError, WorkerCrashedError

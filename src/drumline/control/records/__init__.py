@@ -6,7 +6,7 @@ from pathlib import Path
 from drumline.control.records.interface import (
     MAX_BYTES_PER_WRITE,
     MAX_KEYS_PER_WRITE,
-    Peer,
+    ControllerPeer,
     Records,
     RecordsError,
     Term,
@@ -16,7 +16,7 @@ from drumline.control.records.interface import (
 __all__ = [
     "MAX_BYTES_PER_WRITE",
     "MAX_KEYS_PER_WRITE",
-    "Peer",
+    "ControllerPeer",
     "Records",
     "RecordsError",
     "Term",
@@ -25,11 +25,13 @@ __all__ = [
 ]
 
 
-async def open_records(id: str, dir: Path | str, peers: Sequence[Peer], host: str, token: str) -> Records:
+async def open_records(
+    id: str, dir: Path | str, peers: Sequence[ControllerPeer], host: str, token: str
+) -> Records:
     """Open this controller's records. `peers` lists all controllers, this one too, or none if it is alone."""
     if Path(dir, "records.sqlite" if peers else "etcd").exists():
         raise RecordsError(f"the records in {dir} are those of {'a lone controller' if peers else 'three'}")
-    # Each is imported only when used: the launcher imports this package for `Peer` alone.
+    # Each is imported only when used: the launcher imports this package for `ControllerPeer` alone.
     if peers:
         from drumline.control.records.etcd.records import EtcdRecords
 

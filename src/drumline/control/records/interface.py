@@ -15,7 +15,7 @@ MAX_KEYS_PER_WRITE = 100
 MAX_BYTES_PER_WRITE = 2**20
 
 
-class Peer(Struct, frozen=True):
+class ControllerPeer(Struct, frozen=True):
     """One of a cluster's controllers. Its records take the three ports after the one in `address`."""
 
     id: str

@@ -24,7 +24,7 @@ IDS_FOR_EACH_PROCESS = 2**40
 _READY = m.Value()
 
 
-class Peer:
+class Requester:
     """A process that gives orders: the driver itself, or a worker."""
 
     def __init__(self, answer: Callable[[m.Answer], None], lease: Lease | None = None) -> None:
@@ -33,9 +33,9 @@ class Peer:
 
 
 class _Question(Waiter):
-    def __init__(self, peer: Peer, order: m.Wait) -> None:
+    def __init__(self, requester: Requester, order: m.Wait) -> None:
         super().__init__(order.ids, order.count, order.for_values)
-        self.peer, self.order = peer, order
+        self.requester, self.order = requester, order
         self.timer: asyncio.TimerHandle | None = None
         self.lent = False
 
@@ -53,9 +53,9 @@ class Keeper:
         self._actors: dict[int, ActorCrew] = {}
         self._names: dict[str, ActorCrew] = {}
         self._stirred: dict[Crew, None] = {}
-        self._peers: dict[Connection, Peer] = {}
+        self._requesters: dict[Connection, Requester] = {}
         self._first_ids = itertools.count(IDS_FOR_EACH_PROCESS, IDS_FOR_EACH_PROCESS)
-        self._handlers: dict[type, Callable[[Peer, Any], None]] = {
+        self._handlers: dict[type, Callable[[Requester, Any], None]] = {
             m.Call: self._submit,
             m.Definition: self._define,
             m.Put: self._put,
@@ -69,21 +69,23 @@ class Keeper:
             m.FindActor: self._find_actor,
         }
         session.routes.add(m.Join, self._join)
-        session.routes.add(m.Orders, lambda link, batch: self.take_orders(self._peers[link], batch.orders))
+        session.routes.add(
+            m.Orders, lambda link, batch: self.take_orders(self._requesters[link], batch.orders)
+        )
         session.routes.add(m.Reported, self._on_reported)
         session.on_nodes(self._on_nodes)
 
-    def take_orders(self, peer: Peer, orders: list[m.Order]) -> None:
+    def take_orders(self, requester: Requester, orders: list[m.Order]) -> None:
         drops: list[int] = []  # Last, which only keeps values a little longer.
         for order in orders:
             if isinstance(order, int):
                 drops.append(order)
             else:
-                self._handlers[type(order)](peer, order)
-        if peer.lease:
+                self._handlers[type(order)](requester, order)
+        if requester.lease:
             for ref in drops:
-                if count := peer.holds.pop(ref) - 1:
-                    peer.holds[ref] = count
+                if count := requester.holds.pop(ref) - 1:
+                    requester.holds[ref] = count
         self.ledger.drop(drops)
         self.act()
 
@@ -119,13 +121,13 @@ class Keeper:
             self.ledger.drop([actor.order.constructor.actor])
 
     def _join(self, connection: Connection, request: m.Join) -> int:
-        self._peers[connection] = peer = Peer(connection.notify, request.lease)
+        self._requesters[connection] = requester = Requester(connection.notify, request.lease)
 
         def leave() -> None:
-            del self._peers[connection]
+            del self._requesters[connection]
             if request.lease.id in self.crews:  # Its reports would go nowhere. Usually it is dead already.
                 self.session.workers.on_hang_up(request.lease)
-            self.ledger.drop([ref for ref, count in peer.holds.items() for _ in range(count)])
+            self.ledger.drop([ref for ref, count in requester.holds.items() for _ in range(count)])
             self.act()
 
         connection.on_close(leave)
@@ -139,26 +141,26 @@ class Keeper:
         self._stirred |= dict.fromkeys(self._task_crews.values())
         self.act()
 
-    def _define(self, peer: Peer, order: m.Definition) -> None:
+    def _define(self, requester: Requester, order: m.Definition) -> None:
         self._callable[order.id] = self.definitions.setdefault(order.key, order)
         self.ledger.put(order.id, None)
-        self._count_holds(peer, [order.id])
+        self._count_holds(requester, [order.id])
 
-    def _count_holds(self, peer: Peer, refs: range | list[int]) -> None:
-        if peer.lease:
+    def _count_holds(self, requester: Requester, refs: range | list[int]) -> None:
+        if requester.lease:
             for ref in refs:
-                peer.holds[ref] = peer.holds.get(ref, 0) + 1
+                requester.holds[ref] = requester.holds.get(ref, 0) + 1
 
-    def _put(self, peer: Peer, order: m.Put) -> None:
+    def _put(self, requester: Requester, order: m.Put) -> None:
         self.ledger.put(order.id, order.value)
-        self._count_holds(peer, [order.id])
+        self._count_holds(requester, [order.id])
 
-    def _hold(self, peer: Peer, order: m.Hold) -> None:
+    def _hold(self, requester: Requester, order: m.Hold) -> None:
         self.ledger.hold([order.id])
         if not order.for_good:
-            self._count_holds(peer, [order.id])
+            self._count_holds(requester, [order.id])
 
-    def _submit(self, peer: Peer, call: m.Call) -> None:
+    def _submit(self, requester: Requester, call: m.Call) -> None:
         actor = self._actors.get(call.actor)
         if call.role == "task":
             definition = self.definitions[call.function]
@@ -166,13 +168,13 @@ class Keeper:
         else:
             task = Task(call, call.function)
         self.ledger.submit(task)
-        if peer.lease:
-            self._count_holds(peer, task.results)
+        if requester.lease:
+            self._count_holds(requester, task.results)
             if parent := self.ledger.pending.get(call.parent):
                 parent.children = parent.children or []
                 parent.children.append(call.id)
         if actor:
-            actor.add(peer, task)
+            actor.add(requester, task)
         elif call.role == "method":
             self.ledger.settle(task, [m.failed(ActorDiedError, "the actor has ended")])
         elif call.slots > self._largest_node > 0:
@@ -229,33 +231,33 @@ class Keeper:
             if order.recursive:
                 tasks.extend(self.ledger.pending.get(child) for child in task.children or ())
 
-    def _create_actor(self, peer: Peer, order: m.CreateActor) -> None:
+    def _create_actor(self, requester: Requester, order: m.CreateActor) -> None:
         call = order.constructor
         if order.name in self._names:
-            return peer.answer(m.Answer(order.ticket, [_READY]))
+            return requester.answer(m.Answer(order.ticket, [_READY]))
         self.ledger.put(call.actor, None)
-        self._count_holds(peer, [call.actor])
+        self._count_holds(requester, [call.actor])
         self._actors[call.actor] = actor = ActorCrew(self, order, self.definitions[call.function])
         if order.name is not None:
             self._names[order.name] = actor
             self.ledger.hold([call.actor])
-            peer.answer(m.Answer(order.ticket, []))
+            requester.answer(m.Answer(order.ticket, []))
         if call.slots > self._largest_node > 0:
             actor.end(self._never_fits(actor.name, call.slots), for_good=True)
 
-    def _find_actor(self, peer: Peer, order: m.FindActor) -> None:
+    def _find_actor(self, requester: Requester, order: m.FindActor) -> None:
         if (actor := self._names.get(order.name)) is None:
-            return peer.answer(m.Answer(order.ticket, []))
-        self._hold(peer, m.Hold(ref := actor.order.constructor.actor))
-        peer.answer(m.Answer(order.ticket, [m.Value(actor.order.handle, (ref,))]))
+            return requester.answer(m.Answer(order.ticket, []))
+        self._hold(requester, m.Hold(ref := actor.order.constructor.actor))
+        requester.answer(m.Answer(order.ticket, [m.Value(actor.order.handle, (ref,))]))
 
     def _kill(self, order: m.Kill) -> None:
         if actor := self._actors.get(order.actor):
             actor.end(f"{actor.name} was killed", for_good=order.no_restart)
             self._stirred[actor] = None
 
-    def _wait(self, peer: Peer, order: m.Wait) -> None:
-        self.ledger.wait(question := _Question(peer, order))
+    def _wait(self, requester: Requester, order: m.Wait) -> None:
+        self.ledger.wait(question := _Question(requester, order))
         if question.missing <= 0:
             return
         if order.timeout_s is not None:
@@ -272,18 +274,18 @@ class Keeper:
             question.timer.cancel()
         if question.lent:
             self._lend(question, False)
-        peer, values = question.peer, self.ledger.end_wait(question)
+        requester, values = question.requester, self.ledger.end_wait(question)
         if not question.order.for_values:
             values = [value and _READY for value in values]
         elif any(value and value.stored for value in values):
-            if peer.lease:
-                self.janitor.note_reader(peer.lease.node, values)
+            if requester.lease:
+                self.janitor.note_reader(requester.lease.node, values)
             elif home := self.session.home.node():
                 self.janitor.note_reader(home.id, values)
-        peer.answer(m.Answer(question.order.ticket, values))
+        requester.answer(m.Answer(question.order.ticket, values))
 
     def _lend(self, question: _Question, lent: bool) -> None:
-        lease = question.peer.lease
+        lease = question.requester.lease
         if lease is None or (not lease.slots and lease.kind != "batch"):
             return
         question.lent = lent

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 import polars as pl
 
-from drumline.data.engine.trees import Tree, from_tree, tagged, to_tree
 from drumline.data.expressions import check_row_wise
+from drumline.data.trees import Tree, from_tree, tagged, to_tree
 from drumline.errors import PlanError
 
 # Their results are merged by the same aggregate.

@@ -11,11 +11,12 @@ import polars as pl
 from drumline.core.session import Session, current_session
 from drumline.data.engine import codec, publish
 from drumline.data.engine.explain import explain
-from drumline.data.engine.flow import Stored, schema_of
-from drumline.data.engine.nodes import Materialized
+from drumline.data.engine.flow import StoredBlocks, schema_of
+from drumline.data.engine.lowered import Materialized
 from drumline.data.engine.operators.blocks import WriteBlocks, count_rows
+from drumline.data.engine.pinning import pin
 from drumline.data.engine.planner import plan_last_stage
-from drumline.data.engine.query import Query, pin, version_of
+from drumline.data.engine.query import Query, version_of
 from drumline.data.engine.results import Results
 from drumline.data.plan import Plan
 from drumline.wire.store_messages import Keep
@@ -80,19 +81,19 @@ def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
 @dataclass(eq=False)
 class _Keeper:
     query: Query
-    stored: Stored
+    stored: StoredBlocks
 
 
 def materialize(plan: Plan) -> Plan:
     session = current_session()
     query = _open(session, plan)
 
-    async def work() -> Stored:
+    async def work() -> StoredBlocks:
         flow = await plan_last_stage(query)
         stage = await query.add_stage("last", flow, WriteBlocks(Keep.VALUE, flow.keep_frames), "materialize")
         await query.measure(stage)
         query.warn_of_bad_records()
-        return Stored(stage, schema_of(stage) or plan.schema, flow.keep_frames)
+        return StoredBlocks(stage, schema_of(stage) or plan.schema, flow.keep_frames)
 
     try:
         keeper = _Keeper(query, session.run(work()))

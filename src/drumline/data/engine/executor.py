@@ -11,14 +11,14 @@ from drumline.core.context import current_worker
 from drumline.core.failures import task_error
 from drumline.core.serialization import loads
 from drumline.data.engine import codec
-from drumline.data.engine.operators.context import Context, Frames, Program
+from drumline.data.engine.operators.context import Context, Frames, StageProgram
 from drumline.data.engine.work import MissingInputError, Output, Part, Receipt, Task
 from drumline.errors import Error
 from drumline.wire.store_messages import Keep, UnreadableError
 
 # What programs are made of. Imported here, each is loaded once for the node, and not by every executor.
 for _module in (
-    "engine.nodes",
+    "engine.lowered",
     "engine.operators.joins",
     "engine.operators.sorting",
     "sources.csv",
@@ -32,7 +32,7 @@ for _module in (
 class Executor:
     def __init__(self) -> None:
         self._store = current_worker().store
-        self._programs: dict[str, Program] = {}
+        self._programs: dict[str, StageProgram] = {}
         self._cached_for = ""
         self._cache: dict[str, Any] = {}
 
@@ -62,7 +62,7 @@ class Executor:
         return output
 
 
-def _frames_with_rows(context: Context, program: Program) -> Frames:
+def _frames_with_rows(context: Context, program: StageProgram) -> Frames:
     """If there are none, records the schema of an empty one, so that an empty dataset has columns."""
     empty, has_rows = None, False
     for partition in context.task.partitions:

@@ -2,7 +2,7 @@
 
 from drumline.data import plan as nodes
 from drumline.data.engine import aggregates, sizes
-from drumline.data.engine.nodes import Project, Read, function_label
+from drumline.data.engine.lowered import Project, Read, function_label
 from drumline.data.engine.optimizer import consumers, optimize
 from drumline.data.plan import Plan, walk
 

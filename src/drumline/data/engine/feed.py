@@ -9,8 +9,9 @@ from msgspec import Struct
 from drumline.core.session import Session
 from drumline.data.engine import record
 from drumline.data.engine.operators.blocks import Encoder, WriteEncoded
+from drumline.data.engine.pinning import Pinned, pin
 from drumline.data.engine.planner import plan_last_stage
-from drumline.data.engine.query import Pinned, Query, pin
+from drumline.data.engine.query import Query
 from drumline.data.engine.stage import Stage
 from drumline.data.engine.work import Output
 from drumline.data.plan import Plan
@@ -44,7 +45,7 @@ class Feed:
     """Use on the session's loop."""
 
     def __init__(
-        self, session: Session, pinned: Pinned, encode: Encoder, name: str, saved: record.Record | None
+        self, session: Session, pinned: Pinned, encode: Encoder, name: str, saved: record.QueryRecord | None
     ) -> None:
         self.fingerprint = pinned.fingerprint
         self._make_query = partial(Query, session, pinned, name, saved)

@@ -44,7 +44,7 @@ class Flow:
     schema: pl.Schema | None = None  # Known after a function, too, once its rows have been stored.
     may_grow: bool = False  # The estimate may be far too low.
     keep_frames: bool = False  # The user chose the frames, so they are neither merged nor cut.
-    stored: "Stored | None" = None  # If the flow only reads these blocks.
+    stored: "StoredBlocks | None" = None  # If the flow only reads these blocks.
 
     @property
     def partitions(self) -> int:
@@ -66,7 +66,7 @@ def schema_of(stage: Stage) -> pl.Schema | None:
     return codec.common_schema([codec.codec_of(id).schema for id in ids], stage.name) if ids else None
 
 
-class Stored:
+class StoredBlocks:
     """A finished stage's blocks, and ways to cut them into partitions."""
 
     def __init__(self, stage: Stage, schema: pl.Schema | None, keep_frames: bool) -> None:

@@ -9,10 +9,10 @@ from typing import Any
 import polars as pl
 
 from drumline.data import plan as nodes
-from drumline.data.engine.nodes import DRAW, Draw, Project, Read
-from drumline.data.engine.trees import tagged, to_tree
+from drumline.data.engine.lowered import DRAW, Draw, Project, Read
 from drumline.data.expressions import column_names, conjuncts
 from drumline.data.plan import Plan, walk
+from drumline.data.trees import tagged, to_tree
 
 # Column names that may be needed, and need not all exist. None is all columns, in their order.
 Wanted = frozenset[str] | None

@@ -10,9 +10,9 @@ from typing import Any, TypeVar
 import polars as pl
 
 from drumline.data import plan as nodes
-from drumline.data.engine import aggregates, sizes, splits
-from drumline.data.engine.flow import Branch, Flow, Input, Stored, schema_of
-from drumline.data.engine.nodes import DRAW, Draw, Materialized, Project, Read, function_label, operation
+from drumline.data.engine import aggregates, random_split, sizes
+from drumline.data.engine.flow import Branch, Flow, Input, StoredBlocks, schema_of
+from drumline.data.engine.lowered import DRAW, Draw, Materialized, Project, Read, function_label, operation
 from drumline.data.engine.operators import blocks, exchange, groups, joins, sorting, steps
 from drumline.data.engine.operators.context import Reader, Sink
 from drumline.data.engine.operators.exchange import BucketRange, Shuffled
@@ -80,7 +80,7 @@ class _NodePlanner:
             case Read():
                 return await self._read(node)
             case Materialized():
-                stored: Stored = node.keeper.stored
+                stored: StoredBlocks = node.keeper.stored
                 if node.keeper.query.runtime is not self.query.runtime:
                     raise PlanError("this dataset was materialized in a session that has ended")
                 return stored.flow()
@@ -102,7 +102,7 @@ class _NodePlanner:
             case Draw():
                 [flow] = inputs
                 branches = list(flow.branches)
-                if notes := splits.watch_order(self.query, node, self.key, len(branches)):
+                if notes := random_split.watch_order(self.query, node, self.key, len(branches)):
                     branches = [branch.then(note) for branch, note in zip(branches, notes, strict=True)]
                 branches = [b.then(steps.AddDraw(DRAW, node.seed, at)) for at, b in enumerate(branches)]
                 return replace(
@@ -134,13 +134,13 @@ class _NodePlanner:
         await self.query.measure(stage)
         return stage
 
-    async def store(self, role: str, flow: Flow) -> Stored:
+    async def store(self, role: str, flow: Flow) -> StoredBlocks:
         if flow.stored is not None:
             return flow.stored
         stage = await self._run(role, flow, blocks.WriteBlocks(Keep.INTERMEDIATE, flow.keep_frames), "store")
-        return Stored(stage, schema_of(stage) or flow.schema, flow.keep_frames)
+        return StoredBlocks(stage, schema_of(stage) or flow.schema, flow.keep_frames)
 
-    async def _store_input(self, side: int, flow: Flow) -> Stored:
+    async def _store_input(self, side: int, flow: Flow) -> StoredBlocks:
         return await self.store(f"input {side}", flow)
 
     async def _broadcast(self, flow: Flow) -> tuple[blocks.Broadcast, Stage | None]:
@@ -251,7 +251,7 @@ class _NodePlanner:
         self.check(stored.schema)
         if stored.size <= sizes.BLOCK_BYTES // 2:
             return stored.as_one().then(None, sorting.merge_all).fuse(node.operator, sort)
-        order = sorting.Order(node.by, node.descending, node.nulls_last)
+        order = sorting.SortOrder(node.by, node.descending, node.nulls_last)
         count = sizes.ceil_div(stored.size, max(sizes.partition_bytes(stored.size), sizes.BLOCK_BYTES // 2))
         offsets = list(itertools.accumulate(_rows_by_partition(flow := stored.flow()), initial=0))
         flow = flow.then(node.operator, steps.AddRowIndex(sorting.ROW_NUMBER, offsets, pl.Int64))
@@ -341,7 +341,7 @@ def _bucket_range(shuffle: _Shuffle, run: range) -> BucketRange:
 
 def _reduce(shuffle: _Shuffle, runs: Iterator[range], keys: exchange.Keys, reader_of: Any) -> Flow:
     if shuffle.schema is None:
-        return Stored(shuffle.stage, None, keep_frames=False).flow()
+        return StoredBlocks(shuffle.stage, None, keep_frames=False).flow()
     reader: Reader = reader_of(Shuffled(shuffle.stage.group, shuffle.schema, keys))
     inputs = [Input(wanted := _bucket_range(shuffle, run), wanted.size) for run in runs]
     return Flow((Branch(reader, inputs, whole=(shuffle.stage,)),), (), sum(shuffle.bucket_sizes))

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 
 import numpy as np
 import xxhash
@@ -11,17 +10,15 @@ from drumline.core.context import current_worker, in_worker
 from drumline.core.serialization import dumps
 from drumline.core.session import Session
 from drumline.data.engine import sizes
-from drumline.data.engine.fingerprint import fingerprint
 from drumline.data.engine.flow import Flow
 from drumline.data.engine.operators.blocks import write_whole
-from drumline.data.engine.operators.context import Program, Sink
-from drumline.data.engine.record import Record
+from drumline.data.engine.operators.context import Sink, StageProgram
+from drumline.data.engine.pinning import Pinned
+from drumline.data.engine.record import QueryRecord
 from drumline.data.engine.runtime import Work, runtime_of
 from drumline.data.engine.stage import NOWHERE, Needs, Stage
 from drumline.data.engine.stores import GROUP_PREFIX
 from drumline.data.engine.work import Partition
-from drumline.data.plan import MapBatches, Plan, Scan, walk
-from drumline.data.sources.source import Source
 from drumline.errors import Error, ResumeError
 from drumline.wire.status_messages import StageProgress
 from drumline.wire.store_messages import DemoteGroup, SumBuckets
@@ -29,40 +26,18 @@ from drumline.wire.store_messages import DemoteGroup, SumBuckets
 FIRST_ATTEMPT = 0
 
 
-@dataclass(frozen=True)
-class Pinned:
-    """A plan, with its inputs as they were when the query began."""
-
-    plan: Plan
-    pins: dict[Source, bytes]
-    fingerprint: str
-
-
-def pin(plan: Plan, saved: Sequence[bytes] | None = None) -> Pinned:
-    """Blocks, since it lists files."""
-    nodes = list(walk(plan))
-    sources = list(dict.fromkeys(node.source for node in nodes if isinstance(node, Scan)))
-    if saved is not None and len(saved) != len(sources):
-        raise ResumeError(f"the saved dataset had {len(saved)} sources, and this one has {len(sources)}")
-    for node in nodes:
-        if isinstance(node, MapBatches):
-            dumps(node.fn, "the function given to map_batches")
-    pins = [source.pin() for source in sources] if saved is None else list(saved)
-    return Pinned(plan, dict(zip(sources, pins, strict=True)), fingerprint(plan, pins))
-
-
 class Query:
     """Make and use it on the session's loop."""
 
     def __init__(
-        self, session: Session, pinned: Pinned, name: str | None = None, saved: Record | None = None
+        self, session: Session, pinned: Pinned, name: str | None = None, saved: QueryRecord | None = None
     ) -> None:
         self.runtime = runtime_of(session)
         self.pinned = pinned
         # The same in a successor of the driver, and unique in the job, whose tasks may run queries too.
         process = current_worker().lease.id if in_worker() else "driver"
         self.name = f"{process} {next(self.runtime.query_numbers)}" if name is None else f"named {name}"
-        self.saved = saved or Record()
+        self.saved = saved or QueryRecord()
         self.stages: dict[str, Stage] = {}  # By a key that depends on the plan alone.
         self.bucket_sizes = dict(self.saved.bucket_sizes)
         self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
@@ -91,7 +66,7 @@ class Query:
         partitions, needs, input_bytes = _cut_into_tasks(flow, pack)
         labels = [*flow.labels, label]
         name = " > ".join(labels if len(labels) <= 8 else _shortened(labels))
-        program = Program(name, [(branch.reader, branch.steps) for branch in flow.branches], sink)
+        program = StageProgram(name, [(branch.reader, branch.steps) for branch in flow.branches], sink)
         stage = Stage(self._group(key, needs), name, needs, is_broadcast=sink is write_whole)
         progress = StageProgress(name, len(needs))
         pickled = dumps(program, f"the stage {name}")

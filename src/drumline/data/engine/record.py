@@ -30,7 +30,7 @@ class _Versioned(Struct):
 
 
 @dataclass
-class Record:
+class QueryRecord:
     pins: list[bytes] = field(default_factory=list)
     bucket_sizes: dict[str, list[int]] = field(default_factory=dict)
     outputs: dict[str, dict[int, Output]] = field(default_factory=dict)
@@ -54,8 +54,8 @@ def encode_piece(
     return len(body).to_bytes(_LENGTH_BYTES, "little") + body
 
 
-def decode(pieces: bytes) -> Record:
-    record, rest = Record(), memoryview(pieces)
+def decode(pieces: bytes) -> QueryRecord:
+    record, rest = QueryRecord(), memoryview(pieces)
     while rest:
         end = _LENGTH_BYTES + int.from_bytes(rest[:_LENGTH_BYTES], "little")
         body, rest = rest[_LENGTH_BYTES:end], rest[end:]

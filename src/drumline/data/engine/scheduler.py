@@ -6,9 +6,9 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from drumline.data.engine.agenda import Agenda, blockers_of
-from drumline.data.engine.pace import Pace, patience_s
 from drumline.data.engine.room import Room
 from drumline.data.engine.stage import NOWHERE, Stage, TaskId
+from drumline.data.engine.stragglers import Stragglers, patience_s
 from drumline.data.engine.work import Output
 from drumline.errors import DataLostError, WorkerCrashedError
 
@@ -70,7 +70,7 @@ class Scheduler:
         self._attempts: dict[TaskId, list[str]] = {}
         self._held: dict[str, set[TaskId]] = defaultdict(set)
         self._stages: set[Stage] = set()
-        self._pace = Pace()
+        self._stragglers = Stragglers()
         self._rooms: dict[Stage, Room] = {}
         self._running: Counter[str] = Counter()  # Attempts, by node.
         self._held_back = 0  # Idle executors whose nodes have no room.
@@ -152,7 +152,7 @@ class Scheduler:
         if (state := self._executors.get(executor)) is None or state.task is None:
             return
         stage, task = state.task
-        self._pace.finished(stage, state.node, now - state.since)
+        self._stragglers.finished(stage, state.node, now - state.since)
         self._end_attempt(executor, now)
         if stage not in self._stages or stage.holders[task] == state.node:
             return
@@ -193,7 +193,7 @@ class Scheduler:
         return list(self._held.get(node, ()))
 
     def node_lost(self, node: str) -> None:
-        self._pace.forget(node)
+        self._stragglers.forget(node)
         for stage in self._stages:
             if node in stage.copies:
                 stage.copies.remove(node)
@@ -236,7 +236,7 @@ class Scheduler:
             elif state.task[0] not in self._stages or state.task[1] not in state.task[0].missing:
                 state.needless_since = state.needless_since or now
                 if now - state.needless_since > NEEDLESS_S:
-                    self._pace.observe(state.task[0], state.node, now - state.since)
+                    self._stragglers.observe(state.task[0], state.node, now - state.since)
                     self._stop(executor)
         for room in self._rooms.values():
             room.tick(self._held_back > 0 and not self._attempts, now)
@@ -265,8 +265,8 @@ class Scheduler:
                 if not agenda.has_ready:
                     break
         self._overdue = self._race(self._overdue, now)
-        if self._pace.slow and self._idle:
-            slow = (state.task for state in self._executors.values() if state.node in self._pace.slow)
+        if self._stragglers.slow and self._idle:
+            slow = (state.task for state in self._executors.values() if state.node in self._stragglers.slow)
             self._race([task for task in slow if task], now)
         self._current_agenda()
         effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
@@ -296,7 +296,9 @@ class Scheduler:
         return room.is_better_elsewhere(node, self._running[node])
 
     def _idle_by_pace(self) -> list[str]:
-        return sorted(self._idle, key=lambda executor: self._executors[executor].node in self._pace.slow)
+        return sorted(
+            self._idle, key=lambda executor: self._executors[executor].node in self._stragglers.slow
+        )
 
     def _race(self, tasks: list[TaskId], now: float) -> list[TaskId]:
         """Give each a second attempt on another node. Returns those that still wait for one."""
@@ -308,8 +310,10 @@ class Scheduler:
                 continue
             first = self._executors[attempts[0]].node
             rivals = (executor for executor in self._idle if self._executors[executor].node != first)
-            if first in self._pace.slow:
-                rivals = (rival for rival in rivals if self._executors[rival].node not in self._pace.slow)
+            if first in self._stragglers.slow:
+                rivals = (
+                    rival for rival in rivals if self._executors[rival].node not in self._stragglers.slow
+                )
             if room := self._rooms.get(stage):
                 rivals = (rival for rival in rivals if not self._lacks_room(rival, room))
             if (rival := next(rivals, None)) is None:

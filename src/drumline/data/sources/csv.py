@@ -13,7 +13,7 @@ import polars.selectors as cs
 from drumline.data.sources import csv_advice as advice
 from drumline.data.sources.csv_syntax import CsvSyntax, Records
 from drumline.data.sources.drift import ColumnRules, widen
-from drumline.data.sources.files import Request
+from drumline.data.sources.files import ReadRequest
 from drumline.data.sources.listing import Listing, Piece
 from drumline.data.sources.source import FRAME_BYTES, Tally
 from drumline.data.sources.storage import BUFFER_BYTES, File, Storage
@@ -153,7 +153,7 @@ class CsvFormat:
 
     # In executors
 
-    def read(self, pieces: Sequence[Piece], request: Request) -> Iterator[pl.DataFrame]:
+    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
         def parse(data: bytes, names: Names) -> pl.DataFrame:
             rows = self._parse(data, names, request).lazy()
             if absent := [name for name in request.needed if name not in names]:
@@ -163,7 +163,7 @@ class CsvFormat:
         chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
         return self.decoder.parse(request.storage, chunks, parse)
 
-    def _chunks(self, piece: Piece, request: Request) -> Iterator[Chunk[Names]]:
+    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Names]]:
         with self.decoder.open(request.storage, piece.file) as text:
             offset, names = self._header(text, None if self.renames else request.schema)
             if not names:
@@ -182,7 +182,7 @@ class CsvFormat:
                     raise RecordError(start + end, self.syntax.unending())
                 yield Chunk(piece.file, start, data, names)
 
-    def _parse(self, data: bytes, names: Names, request: Request) -> pl.DataFrame:
+    def _parse(self, data: bytes, names: Names, request: ReadRequest) -> pl.DataFrame:
         needed = [name for name in names if name in request.needed] or names[:1]
         types = {name: request.schema[name] if name in request.needed else pl.String for name in names}
         frame = None

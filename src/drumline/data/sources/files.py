@@ -19,7 +19,7 @@ from drumline.errors import InputError, PlanError
 
 
 @dataclass(frozen=True)
-class Request:
+class ReadRequest:
     """What a format is to make of some pieces."""
 
     storage: Storage
@@ -56,7 +56,7 @@ class Format(Protocol):
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         """The file's columns, with Null where their type does not show. An empty file has none."""
 
-    def read(self, pieces: Sequence[Piece], request: Request) -> Iterator[pl.DataFrame]: ...
+    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]: ...
 
 
 @dataclass(frozen=True)
@@ -177,7 +177,7 @@ class FileSource:
             constants = [pl.lit(value).first() for value in partition if value.name in used]
             if path and self._path_column:
                 constants.append(pl.lit(path).alias(self._path_column))
-            request = Request(self._storage, self._stored, needed, constants, predicate, columns, tally)
+            request = ReadRequest(self._storage, self._stored, needed, constants, predicate, columns, tally)
             yield from self._format.read(list(run), request)
 
 

@@ -10,7 +10,7 @@ import msgspec
 import polars as pl
 
 from drumline.data.sources.drift import ColumnRules, widen
-from drumline.data.sources.files import Request
+from drumline.data.sources.files import ReadRequest
 from drumline.data.sources.listing import Piece
 from drumline.data.sources.source import FRAME_BYTES, Tally
 from drumline.data.sources.storage import BUFFER_BYTES, File, Storage
@@ -49,7 +49,7 @@ class NdjsonFormat:
                     break
         return types
 
-    def read(self, pieces: Sequence[Piece], request: Request) -> Iterator[pl.DataFrame]:
+    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
         def parse(data: bytes, _: None) -> pl.DataFrame:
             return request.finish(self._parse(data, request).lazy()).collect(engine="in-memory")
 
@@ -70,7 +70,7 @@ class NdjsonFormat:
             for start, data in text.chunks(_LINES, stop, FRAME_BYTES // 2):
                 yield Chunk(piece.file, start, data, None)
 
-    def _parse(self, data: bytes, request: Request) -> pl.DataFrame:
+    def _parse(self, data: bytes, request: ReadRequest) -> pl.DataFrame:
         schema = (
             request.schema if self.is_guessed else {name: request.schema[name] for name in request.needed}
         )

@@ -13,7 +13,7 @@ import polars as pl
 import polars.selectors as cs
 
 from drumline.data.sources.drift import ColumnRules, convert
-from drumline.data.sources.files import Request
+from drumline.data.sources.files import ReadRequest
 from drumline.data.sources.listing import Piece
 from drumline.data.sources.source import FRAME_BYTES
 from drumline.data.sources.storage import File, Storage
@@ -37,7 +37,7 @@ class ParquetFormat:
         with _blamed(file), storage.open(file) as stream:
             return _schema(stream, file)
 
-    def read(self, pieces: Sequence[Piece], request: Request) -> Iterator[pl.DataFrame]:
+    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
         for is_small, run in groupby((piece for piece in pieces if piece.file.size), _is_small):
             if is_small:
                 for own, files in _alike((piece.file for piece in run), request.storage):
@@ -51,7 +51,7 @@ class ParquetFormat:
                         yield _finish(rows, groups.schema, piece.file, request)
 
     def _read_small(
-        self, own: Schema, files: list[tuple[File, bytes]], request: Request
+        self, own: Schema, files: list[tuple[File, bytes]], request: ReadRequest
     ) -> Iterator[pl.DataFrame]:
         """Together, since each call into Polars costs as much as twenty tiny files."""
         first = files[0][0]
@@ -67,7 +67,7 @@ class ParquetFormat:
                 deque(self._read_small(own, [file], request), maxlen=0)
             raise
 
-    def _present(self, own: Schema, file: File, request: Request) -> list[str]:
+    def _present(self, own: Schema, file: File, request: ReadRequest) -> list[str]:
         if complaint := self.rules.complaint(own, request.schema):
             raise InputError(f"{file.path}: {complaint}")
         return [name for name in request.needed if name in own] or list(own)[:1]
@@ -97,7 +97,7 @@ def _scan(source: str | list[bytes]) -> pl.LazyFrame:
     return pl.scan_parquet(source, glob=False, hive_partitioning=False)
 
 
-def _finish(rows: pl.LazyFrame, own: Schema, file: File, request: Request) -> pl.DataFrame:
+def _finish(rows: pl.LazyFrame, own: Schema, file: File, request: ReadRequest) -> pl.DataFrame:
     if any(own.get(name) != request.schema[name] for name in request.needed):
         rows = _conform(rows.collect(), file, request).lazy()
     return _collect(request.finish(rows), rows)
@@ -189,7 +189,7 @@ def _decoded_bytes(group: Any, columns: list[str]) -> int:
     )
 
 
-def _conform(frame: pl.DataFrame, file: File, request: Request) -> pl.DataFrame:
+def _conform(frame: pl.DataFrame, file: File, request: ReadRequest) -> pl.DataFrame:
     columns = []
     for name in request.needed:
         dtype = request.schema[name]

@@ -11,7 +11,7 @@ from etcd3gw.exceptions import Etcd3Exception
 from msgspec import Struct
 
 from drumline.control.records.etcd.tls import Credentials
-from drumline.control.records.interface import Peer
+from drumline.control.records.interface import ControllerPeer
 from drumline.wire.sockets import split_address
 
 CALL_TIMEOUT_S = 1.5
@@ -42,7 +42,7 @@ class MemberState(NamedTuple):
     is_learner: bool
 
 
-def peer_url(peer: Peer) -> str:
+def peer_url(peer: ControllerPeer) -> str:
     return f"https://{peer.etcd_peer_address}"
 
 
@@ -59,7 +59,7 @@ def _entry(reply: dict[str, Any]) -> Entry:
 class EtcdClient:
     """Talks to one member. Reads are linearizable: they succeed only while a majority follows one leader."""
 
-    def __init__(self, peer: Peer, credentials: Credentials) -> None:
+    def __init__(self, peer: ControllerPeer, credentials: Credentials) -> None:
         self._peer = peer
         self._session = requests.Session()
         self._session.trust_env = False  # A proxy or CA bundle meant for the web must not apply.
@@ -128,7 +128,7 @@ class EtcdClient:
     async def remove_member(self, member_id: int) -> None:
         await self._post("cluster/member/remove", {"ID": str(member_id)})
 
-    async def add_learner(self, peer: Peer) -> None:
+    async def add_learner(self, peer: ControllerPeer) -> None:
         await self._post("cluster/member/add", {"peerURLs": [peer_url(peer)], "isLearner": True})
 
     async def promote(self, member_id: int) -> None:

@@ -23,7 +23,7 @@ from drumline.control.records.etcd.survey import ANSWER_TIMEOUT_S, INTERVAL_S, C
 from drumline.control.records.etcd.term import HEAD_KEY
 from drumline.control.records.etcd.tls import Credentials
 from drumline.control.records.etcd.wal import read_log_end
-from drumline.control.records.interface import Peer
+from drumline.control.records.interface import ControllerPeer
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +35,12 @@ CALM_INTERVAL_S = 1.0  # A round is two HTTPS calls: ten a second take a sixth o
 
 class EtcdMember:
     def __init__(
-        self, me: Peer, peers: Sequence[Peer], dir: Path, host: str, credentials: Credentials
+        self,
+        me: ControllerPeer,
+        peers: Sequence[ControllerPeer],
+        dir: Path,
+        host: str,
+        credentials: Credentials,
     ) -> None:
         self.standing: Standing | None = None
         self.head: Entry | None = None  # As read in the last round, if a quorum answered.
@@ -103,7 +108,7 @@ class EtcdMember:
             self.restarts.add(secrets.token_hex(8))
         self._process.start(members, founding=move == Found())
 
-    async def _replace_seat(self, sponsor: EtcdClient) -> list[Peer]:
+    async def _replace_seat(self, sponsor: EtcdClient) -> list[ControllerPeer]:
         await sponsor.get(HEAD_KEY)  # Brings the sponsor's member list up to date.
         seats = await self._seats(sponsor)
         if seat := seats.pop(self._me.id, None):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from drumline.control.records.etcd.client import peer_url
 from drumline.control.records.etcd.tls import Credentials
-from drumline.control.records.interface import Peer, RecordsError, find_etcd
+from drumline.control.records.interface import ControllerPeer, RecordsError, find_etcd
 from drumline.durable import make_folder, replace_file, sync
 from drumline.wire.sockets import split_address
 
@@ -38,7 +38,7 @@ SETTINGS = {
 
 
 class EtcdProcess:
-    def __init__(self, me: Peer, dir: Path, host: str, credentials: Credentials) -> None:
+    def __init__(self, me: ControllerPeer, dir: Path, host: str, credentials: Credentials) -> None:
         self.data_dir = dir / "etcd"
         self._replaced_dir = dir / "etcd-replaced"
         self._me, self._credentials = me, credentials
@@ -54,7 +54,7 @@ class EtcdProcess:
     def has_log(self) -> bool:
         return (self.data_dir / "member" / "wal").exists()
 
-    def start(self, members: Sequence[Peer], founding: bool = False) -> None:
+    def start(self, members: Sequence[ControllerPeer], founding: bool = False) -> None:
         """The arguments count only if there is no log yet."""
         make_folder(self.data_dir / "member")  # etcd syncs only the names inside it.
         settings = SETTINGS | {

@@ -8,7 +8,7 @@ from drumline.control.records.etcd.member import EtcdMember, current_standings
 from drumline.control.records.etcd.survey import INTERVAL_S, Report, Survey
 from drumline.control.records.etcd.term import PATIENCE_S, EtcdTerm, Head, begin_term
 from drumline.control.records.etcd.tls import write_credentials
-from drumline.control.records.interface import Peer
+from drumline.control.records.interface import ControllerPeer
 from drumline.wire.rpc import spawn
 from drumline.wire.sockets import LOOPBACK, split_address
 
@@ -16,7 +16,7 @@ VACANT_ROUNDS = 3  # Gives a new leader's report the time to arrive.
 
 
 class EtcdRecords:
-    def __init__(self, id: str, dir: Path, peers: Sequence[Peer], host: str, token: str) -> None:
+    def __init__(self, id: str, dir: Path, peers: Sequence[ControllerPeer], host: str, token: str) -> None:
         (self._me,) = (peer for peer in peers if peer.id == id)
         credentials = write_credentials(dir / "tls", token, [split_address(self._me.address)[0], LOOPBACK])
         self._member = EtcdMember(self._me, peers, dir, host, credentials)

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from drumline.control.records.etcd.rejoin import Standing
-from drumline.control.records.interface import Peer, RecordsError
+from drumline.control.records.interface import ControllerPeer, RecordsError
 from drumline.wire.auth import Gate
 from drumline.wire.frames import ConnectionLostError, Request
 from drumline.wire.rpc import Connection, Routes, Server, adopt, connect, spawn
@@ -44,7 +44,12 @@ class Survey:
     """Answers the others, and keeps their latest answers in `contacts`."""
 
     def __init__(
-        self, me: Peer, peers: Sequence[Peer], host: str, key: bytes, report: Callable[[], Report]
+        self,
+        me: ControllerPeer,
+        peers: Sequence[ControllerPeer],
+        host: str,
+        key: bytes,
+        report: Callable[[], Report],
     ) -> None:
         self._key = key
         self._routes = Routes()
@@ -70,7 +75,7 @@ class Survey:
         self._callers.add(connection := await adopt(sock, self._routes))
         connection.on_close(lambda: self._callers.discard(connection))
 
-    async def _keep_asking(self, peer: Peer) -> None:
+    async def _keep_asking(self, peer: ControllerPeer) -> None:
         contact = self.contacts[peer.id]
         while True:
             asking = spawn(self._ask_until_failure(peer, contact))
@@ -84,7 +89,7 @@ class Survey:
                 asking.cancel()
             contact.report = None
 
-    async def _ask_until_failure(self, peer: Peer, contact: Contact) -> None:
+    async def _ask_until_failure(self, peer: ControllerPeer, contact: Contact) -> None:
         connection = None
         try:
             connection = await connect(peer.survey_address, self._key, timeout_s=None)

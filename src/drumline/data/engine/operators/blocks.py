@@ -9,8 +9,8 @@ from msgspec import Struct
 
 from drumline.core.store import Buffer
 from drumline.data.engine import codec, sizes
+from drumline.data.engine.operators.batching import batched, rebatched
 from drumline.data.engine.operators.context import Context, Frames
-from drumline.data.engine.operators.exchange import batched, rebatched
 from drumline.data.engine.work import Part
 from drumline.data.sources.source import Source, Split
 from drumline.wire.store_messages import Keep

@@ -78,7 +78,7 @@ class Sink(Protocol):
 
 
 @dataclass(frozen=True)
-class Program:
+class StageProgram:
     """What all tasks of a stage do. It is sent once to each executor."""
 
     name: str

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from drumline.core.store import Buffer
 from drumline.data.engine import codec, sizes
+from drumline.data.engine.operators.batching import rebatched
 from drumline.data.engine.operators.context import Context, Frames, by_source
 from drumline.data.engine.operators.keys import hash_keys, scramble, spread
 from drumline.data.engine.work import Part, Table
@@ -24,27 +25,6 @@ from drumline.wire.store_messages import Keep
 
 Keys = tuple[str, ...] | None
 MAX_FAN_OUT = 256
-
-
-def batched(frames: Frames, limit_bytes: int) -> Iterator[list[pl.DataFrame]]:
-    """Neighbouring frames of one schema that fit in the limit together."""
-    held: list[pl.DataFrame] = []
-    total = 0
-    for frame in frames:
-        size = codec.size_of(frame)
-        if held and (total + size > limit_bytes or codec.codec_for(frame) is not codec.codec_for(held[0])):
-            yield held
-            held, total = [], 0
-        held.append(frame)
-        total += size
-    if held:
-        yield held
-
-
-def rebatched(frames: Frames, limit_bytes: int) -> Frames:
-    """The same rows, with large frames cut and small ones merged."""
-    cut = (piece for frame in frames for piece in codec.slices(frame, limit_bytes))
-    return map(codec.merge, batched(cut, limit_bytes))
 
 
 def _scatter(frame: pl.DataFrame, targets: NDArray[Any], count: int) -> tuple[Part, list[list[Buffer]]]:

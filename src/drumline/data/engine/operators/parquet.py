@@ -8,8 +8,8 @@ import polars as pl
 import pyarrow.fs
 
 from drumline.data.engine import codec, sizes
+from drumline.data.engine.operators.batching import rebatched
 from drumline.data.engine.operators.context import Context, Frames
-from drumline.data.engine.operators.exchange import rebatched
 from drumline.data.engine.work import Part
 from drumline.durable import sync as sync_local
 from drumline.errors import Error

@@ -19,7 +19,7 @@ SAMPLES_PER_BUCKET = 64
 
 
 @dataclass(frozen=True)
-class Order:
+class SortOrder:
     by: tuple[str, ...]
     descending: tuple[bool, ...]
     nulls_last: tuple[bool, ...]
@@ -38,7 +38,7 @@ class Order:
 
 @dataclass(frozen=True)
 class Sample:
-    order: Order
+    order: SortOrder
     one_in: int
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
@@ -49,7 +49,7 @@ class Sample:
 
 @dataclass(frozen=True)
 class ChooseBounds:
-    order: Order
+    order: SortOrder
     buckets: int
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
@@ -61,7 +61,7 @@ class ChooseBounds:
 
 @dataclass(frozen=True)
 class ByRange:
-    order: Order
+    order: SortOrder
     bounds: Broadcast
 
     def __call__(

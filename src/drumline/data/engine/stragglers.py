@@ -17,7 +17,7 @@ TASKS_REMEMBERED = 5
 MAJORITY = math.ceil(TASKS_REMEMBERED / 2)
 
 
-class Pace:
+class Stragglers:
     def __init__(self) -> None:
         self.slow: set[str] = set()
         self._were_slow: dict[str, deque[bool]] = defaultdict(lambda: deque(maxlen=TASKS_REMEMBERED))

@@ -9,7 +9,7 @@ from weakref import WeakKeyDictionary
 
 import xxhash
 
-from drumline.data.engine.nodes import Draw, Read
+from drumline.data.engine.lowered import Draw, Read
 from drumline.data.engine.operators.steps import NoteOrder
 from drumline.data.engine.query import Query
 from drumline.data.engine.stage import Stage
