@@ -6,7 +6,7 @@ import sys
 from typing import NoReturn
 
 from drumline.errors import Error
-from drumline.gang.collectives.group import AbortedError, PeerLostError
+from drumline.gang.collectives.group import PeerLostError
 from drumline.gang.failures import describe_error
 from drumline.gang.messages import MemberCutOff, MemberFailed, Sender
 from drumline.wire.channel import Channel
@@ -29,7 +29,7 @@ class DriverLink:
         """Report Drumline's own error without raising it: user code could catch it and train on."""
         if isinstance(error, PeerLostError):
             self.halt(MemberCutOff(self.sender, str(error), error.peer, error.silent))
-        if isinstance(error, AbortedError | ConnectionLostError | FencedError | UnreadableError):
+        if isinstance(error, ConnectionLostError | FencedError | UnreadableError):
             self.halt(MemberCutOff(self.sender, str(error)))
         self.halt(MemberFailed(self.sender, describe_error(error)))
 

@@ -1,7 +1,6 @@
 """Groups of threads on real sockets."""
 
 import os
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,13 +9,13 @@ import pytest
 
 import drumline as dl
 from drumline.gang.collectives import group as group_module
-from drumline.gang.collectives.group import AbortedError, Group, Listener, Peer, PeerLostError
+from drumline.gang.collectives.group import Group, Listener, Peer, PeerLostError
 from drumline.gang.collectives.link import Link
 from drumline.wire.auth import WrongKeyError, dial
 from drumline.wire.frames import FencedError
 
 
-def run(size, fn, watch=None, nodes=None, spans_hosts=False):
+def run(size, fn, nodes=None, spans_hosts=False):
     """Return each rank's value or error. A rank's links close when it ends."""
     key = os.urandom(16)
     listeners = [Listener(key, "127.0.0.1", None) for _ in range(size)]
@@ -26,7 +25,7 @@ def run(size, fn, watch=None, nodes=None, spans_hosts=False):
     ]
 
     def member(rank):
-        group = Group(listeners[rank], rank, peers, 3, watch)
+        group = Group(listeners[rank], rank, peers, 3)
         try:
             return fn(group)
         except dl.Error as error:
@@ -131,17 +130,7 @@ def test_a_frame_or_a_connection_of_another_generation_is_refused():
         zombie.result()
 
 
-def test_a_wait_ends_on_an_abort_or_a_lost_peer():
-    watch, trigger = socket.socketpair()
-
-    def member(group):
-        if group.rank:
-            return group.barrier()
-        time.sleep(0.5)
-        trigger.send(b"!")
-        time.sleep(0.5)
-
-    assert isinstance(run(2, member, watch)[1], AbortedError)
+def test_a_wait_ends_on_a_lost_peer():
     error = run(2, lambda group: group.rank and group.barrier())[1]
     assert isinstance(error, PeerLostError) and (error.peer, error.silent) == (0, False)
 

@@ -7,7 +7,7 @@ import struct
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from drumline.gang.collectives.link import AbortedError, Link, lost
+from drumline.gang.collectives.link import Link, lost
 from drumline.wire.auth import Gate, introduce
 from drumline.wire.sockets import new_socket, receive_exactly, split_address
 
@@ -44,7 +44,6 @@ def connect(
     peers: Sequence[Peer],
     partners: Sequence[int],
     generation: int,
-    watch: socket.socket | None,
     spin_s: float,
 ) -> dict[int, Link]:
     """Dial the lower partners, then admit the higher ones, and close the listener."""
@@ -52,19 +51,13 @@ def connect(
     try:
         for peer in sorted(peer for peer in partners if peer < rank):
             sock = socket.socket(socket.AF_UNIX) if peers[peer].node == peers[rank].node else new_socket()
-            links[peer] = link = Link(sock, rank, peer, watch, spin_s)
+            links[peer] = link = Link(sock, rank, peer, spin_s)
             _dial(link, peers[peer].address, listener.key, generation)
-        poller = select.poll()
-        poller.register(listener.gate, select.POLLIN)
-        if watch:
-            poller.register(watch, select.POLLIN)
         while len(links) < len(partners):
-            if any(fd != listener.gate.fileno() for fd, _ in poller.poll()):
-                raise AbortedError("the generation was aborted")
-            for sock in listener.gate.admit():
+            for sock in listener.gate.admit(timeout_s=60):
                 theirs, peer = _read_hello(sock)
                 if theirs == generation and peer in partners and peer not in links:
-                    links[peer] = Link(sock, rank, peer, watch, spin_s)
+                    links[peer] = Link(sock, rank, peer, spin_s)
                 else:
                     sock.close()
     except BaseException:

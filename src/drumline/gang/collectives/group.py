@@ -2,7 +2,6 @@
 
 import os
 import pickle
-import socket
 from collections.abc import Sequence
 from functools import lru_cache, partial
 from time import perf_counter
@@ -14,12 +13,13 @@ from numpy.typing import ArrayLike, NDArray
 
 from drumline.gang.collectives import _loop
 from drumline.gang.collectives.connect import Listener, Peer, connect
-from drumline.gang.collectives.hubs import HUBS, SLICE_BYTES, Hubs, Tree, arrange, ranks_in
-from drumline.gang.collectives.link import AbortedError, Link, PeerLostError
+from drumline.gang.collectives.hub_exchange import Combiner, reduce_at_hubs
+from drumline.gang.collectives.hubs import HUBS, SLICE_BYTES, Hubs, arrange
+from drumline.gang.collectives.link import Link, PeerLostError
 from drumline.gang.collectives.schedule import levels_inside_nodes, partners, schedule
 from drumline.gang.collectives.stamp import DTYPES, POSITION, Call
 
-__all__ = ["AbortedError", "Group", "Listener", "Peer", "PeerLostError"]
+__all__ = ["Group", "Listener", "Peer", "PeerLostError"]
 
 SPIN_S = 0.002  # Waking from sleep costs more than a whole exchange.
 # Below this, a further round costs more than the bytes that it saves.
@@ -28,7 +28,6 @@ HALVE_INSIDE_NODES_ABOVE_BYTES = 32 * 2**10  # There a round is cheaper, and spa
 # A longer vector goes a segment at a time, which stays in the cache and bounds the scratch space.
 SEGMENT_BYTES = 2**20
 COMBINERS = {"sum": 0, "mean": 0, "min": 1, "max": 2}
-Combiner = tuple[int, int]
 NOTHING = memoryview(bytearray())
 
 
@@ -42,16 +41,9 @@ class _Step(NamedTuple):
 
 
 class Group:
-    """Blocking, and for one thread. Any wait raises `AbortedError` once `watch` is readable."""
+    """Blocking, and for one thread. An abort needs no way in, since it ends the process."""
 
-    def __init__(
-        self,
-        listener: Listener,
-        rank: int,
-        peers: Sequence[Peer],
-        generation: int,
-        watch: socket.socket | None = None,
-    ) -> None:
+    def __init__(self, listener: Listener, rank: int, peers: Sequence[Peer], generation: int) -> None:
         self.rank, self.size, self.generation = rank, len(peers), generation
         self.epoch = self.batch = self.calls = 0
         self.flags = self.agreed_flags = 0
@@ -61,7 +53,7 @@ class Group:
         hubs = arrange(peers)
         needed = list({*partners(rank, self.size).all, *(hubs.partners(rank) if hubs else ())})
         spin_s = 0 if self.crowded else SPIN_S
-        self._links = connect(listener, rank, peers, needed, generation, watch, spin_s)
+        self._links = connect(listener, rank, peers, needed, generation, spin_s)
         self._scratch = np.empty(SEGMENT_BYTES, np.uint8)
         self._levels_inside_nodes = levels_inside_nodes([peer.node for peer in peers])
         self._meeting = schedule(rank, self.size, 0, 0)
@@ -179,31 +171,7 @@ class Group:
     def _reduce_at_hubs(
         self, hubs: Hubs, stamp: bytes, combiner: Combiner, source: NDArray[Any], target: NDArray[Any]
     ) -> None:
-        exchange = partial(self._exchange, stamp)
-
-        def collect(tree: Tree, mine: NDArray[Any]) -> Any:
-            if not isinstance(tree, int):
-                lower, upper, both = collect(tree[0], mine), collect(tree[1], mine), np.empty_like(mine)
-                _loop.combine(combiner, lower, upper, both)
-                return both
-            exchange(tree, None, theirs := mine if tree == self.rank else np.empty_like(mine))
-            return theirs
-
-        if (team := hubs.teams.get(self.rank)) is None:
-            exchange(leader := hubs.leader_of(self.rank), source, None)
-            exchange(leader, None, target)
-            return
-        ours, slices = collect(team, source), hubs.slices(len(source), source.nbytes)
-        for hub, part in slices.items():
-            exchange(hub, ours[part], None)
-        if own := slices.get(self.rank):
-            target[own] = collect(hubs.leaders, ours[own])
-            for leader in hubs.teams:
-                exchange(leader, target[own], None)
-        for hub, part in slices.items():
-            exchange(hub, None, target[part])
-        for member in ranks_in(team):
-            exchange(member, target, None)
+        reduce_at_hubs(hubs, self.rank, partial(self._exchange, stamp), combiner, source, target)
 
     def _meet(self, call: Call) -> None:
         started, stamp = perf_counter(), self._begin(call.pack())

@@ -1,4 +1,4 @@
-"""The connection between two members: notices aborts and silence."""
+"""The connection between two members: notices its loss and its silence."""
 
 import os
 import select
@@ -17,10 +17,6 @@ TCP_HEALTH = struct.Struct("2xBB52xI")
 TCP_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 
 
-class AbortedError(Error):
-    """This generation is over."""
-
-
 class PeerLostError(Error):
     def __init__(self, message: str, peer: int = -1, silent: bool = False) -> None:
         super().__init__(message)
@@ -35,9 +31,7 @@ def lost(rank: int, peer: int, error: OSError) -> PeerLostError:
 class Link:
     """`_loop` moves the frames. It calls back to wait for long, and to raise."""
 
-    def __init__(
-        self, sock: socket.socket, rank: int, peer: int, watch: socket.socket | None, spin_s: float
-    ) -> None:
+    def __init__(self, sock: socket.socket, rank: int, peer: int, spin_s: float) -> None:
         self.sock, self.fd, self.rank, self.peer, self.spin_s = sock, sock.fileno(), rank, peer, spin_s
         self.inside_node = sock.family == socket.AF_UNIX
         if self.inside_node:
@@ -48,13 +42,10 @@ class Link:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 30)
         sock.setblocking(False)
-        self._watch_fd = watch.fileno() if watch else -1
         self._pollers = {}
         for events in (select.POLLIN, select.POLLOUT, select.POLLIN | select.POLLOUT):
             self._pollers[events] = poller = select.poll()
             poller.register(sock, events)
-            if watch:
-                poller.register(watch, select.POLLIN)
 
     def close(self) -> None:
         self.fd = -1
@@ -67,11 +58,9 @@ class Link:
         raise mismatch(self.rank, ours, self.peer, theirs)
 
     def wait(self, events: int) -> None:
-        while not (ready := self._pollers[events].poll(HEALTH_CHECK_MS)):
+        while not self._pollers[events].poll(HEALTH_CHECK_MS):
             if not self.inside_node:
                 self._check_health()
-        if len(ready) > 1 or ready[0][0] == self._watch_fd:
-            raise AbortedError("the generation was aborted")
 
     def round_trip_s(self) -> float:
         """The shortest that the kernel has seen, so busy processes do not lengthen it."""
