@@ -10,10 +10,8 @@ TRAINS = """
     import numpy as np
     import drumline as dl
 
-    seen = None if "odd" in sys.argv else [1, 2]
-
     def fit(gang):
-        weights, notes = np.zeros(3), {"steps": 0, "seen": seen}
+        weights, notes = np.zeros(3), {"steps": 0, "seen": None if "odd" in sys.argv else [1, 2]}
         gang.track(weights=weights, notes=notes)
         for epoch in gang.epochs(1):
             for batch in epoch.batches(10):

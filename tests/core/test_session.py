@@ -126,6 +126,16 @@ def test_the_users_modules_travel_and_edits_take_effect(shared_cluster):
     assert shared_cluster.run(path).stdout.startswith("edited 7 3 4")
 
 
+def test_a_module_that_reads_the_arguments_finds_the_programs_on_a_worker(shared_cluster):
+    shared_cluster.write("import sys\nWORDS = sys.argv[1:]\ndef words(): return WORDS", "settings.py")
+    path = shared_cluster.write("""
+        import settings, drumline as dl
+
+        print(dl.get(dl.remote(lambda: settings.words()).remote()))
+    """)
+    assert shared_cluster.run(path, "--rate", "0.5").stdout == "['--rate', '0.5']\n"
+
+
 def test_a_missing_module_is_the_users_error(shared_cluster):
     source = "import drumline as dl; dl.get(dl.remote(lambda: __import__('absent')).remote())"
     assert "No module named 'absent'" in shared_cluster.run(source, check=False).stderr

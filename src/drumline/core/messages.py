@@ -13,6 +13,7 @@ class Environment(Struct, frozen=True):
     import_path: list[str]  # For compiled modules, which do not travel but may be on this machine too.
     shadowing: list[str]  # The user's modules that are named like a standard one.
     script: tuple[str, str] | None  # Path and text, for tracebacks.
+    argv: list[bytes] = []  # A module that reads it as it is imported must find the program's.
 
 
 class Setup(Request[None]):

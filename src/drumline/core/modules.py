@@ -56,6 +56,7 @@ class ModuleLibrary:
             [entry for entry in import_path if not self._is_installed(entry + os.sep)],
             [name for name in self._modules if name in sys.stdlib_module_names],
             script,
+            [os.fsencode(str(word)) for word in sys.argv],
         )
 
     def find(self, name: str) -> Module | None:
@@ -158,6 +159,7 @@ def adopt_environment(environment: Environment, key: bytes) -> None:
     if environment.working_dir:
         with contextlib.suppress(OSError):
             os.chdir(environment.working_dir)
+    sys.argv = [os.fsdecode(word) for word in environment.argv] or [""]
     if environment.script:
         _remember_lines(*environment.script)
     sys.path += [entry for entry in environment.import_path if entry not in sys.path]
