@@ -16,6 +16,7 @@ from drumline.gang.messages import SnapshotTaken
 from drumline.node.bundle_client import store_bundle
 from drumline.wire.control_messages import Commit
 from drumline.wire.frames import FencedError
+from drumline.wire.node_messages import Part
 from drumline.wire.nouns import Bundle, NodeInfo
 from drumline.wire.rpc import spawn
 from drumline.wire.store_messages import DeleteObjects
@@ -87,7 +88,7 @@ class Saver:
         if time.monotonic() < self._retry_at:
             return
         try:
-            await self._save(snapshot)
+            await self._save(*snapshot.to_bundle(self._owner.records()))
             self._retry_delay_s = 0
         except FencedError:
             raise
@@ -100,10 +101,11 @@ class Saver:
 
     async def _save_final(self, snapshot: Snapshot) -> Bundle:
         deadline = time.monotonic() + FINAL_PATIENCE_S
+        made = snapshot.to_bundle(self._owner.records())  # Once, since a refused commit may yet be accepted.
         try:
             while True:
                 try:
-                    return await self._save(snapshot)
+                    return await self._save(*made)
                 except (ClusterUnavailableError, OutOfSpaceError) as error:
                     if time.monotonic() > deadline:
                         raise type(error)(f"the final checkpoint could not be saved: {error}") from None
@@ -114,9 +116,8 @@ class Saver:
                 f"a member's final state was lost before it was saved: {error}"
             ) from None
 
-    async def _save(self, snapshot: Snapshot) -> Bundle:
+    async def _save(self, bundle: Bundle, parts: list[Part]) -> Bundle:
         session = self._session
-        bundle, parts = snapshot.to_bundle(self._owner.records())
         nodes = list(session.nodes.values())
         self._holders = await store_bundle(session.pool, nodes, session.caller, bundle, parts, self._holders)
         timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)
