@@ -173,7 +173,10 @@ def _members_without_the_rest(evidence):
     admitted = record[Began] + [shown for shown in record[Shown] if shown.state == "running"]
     admitted_at = {entry.generation: entry.at for entry in sorted(admitted, key=lambda entry: -entry.at)}
     answers = [shown.at for shown in record[Shown]]
-    leaderless = [(start, end) for start, end in pairwise(answers) if end - start > LEADERLESS_S]
+    # A leader that nothing has harmed has no excuse for its silence.
+    harms = (fault.at for fault in record[Injected] if not all(id.startswith("n") for id in fault.machines))
+    harmed_at = min(harms, default=math.inf)
+    leaderless = [(a, b) for a, b in pairwise(answers) if b - a > LEADERLESS_S and b > harmed_at]
     seen_at = {}  # When each generation was last seen partial. On a crowded host a sample takes seconds.
     for sample in record[Sampled]:
         # Nobody can take back what a machine holds while it is out of reach.

@@ -86,8 +86,10 @@ def test_a_reservation_may_not_last():
 )
 def test_only_silence_without_a_leader_excuses_a_partial_gang(stopped, is_led, is_excused):
     answers = map(shown, SECONDS if is_led else (0.5, 14))
-    complaints = found(checkers.all_or_nothing, *GANG, *answers, *samples({"n0": [10]}, stopped))
+    entries = *GANG, *answers, *samples({"n0": [10]}, stopped)
+    complaints = found(checkers.all_or_nothing, *entries, Injected("kill", "", ["c0"], [], at=0.6))
     assert (not complaints) == is_excused
+    assert found(checkers.all_or_nothing, *entries, Injected("pause", "", ["n1"], [], at=0.6))
 
 
 def test_one_late_sample_of_a_starting_gang_shows_no_lasting_hold():

@@ -44,6 +44,7 @@ class Walk:
 
     def _points(self):
         trial = self.trial
+        trial.note_fault("pause", ["c0"])
         self.stop_only("c0", "driver")
         trial.release(self.step - 1)
         trial.wait_for(lambda: len(self._ranks_past_snapshot()) == len(self.members), "every snapshot")

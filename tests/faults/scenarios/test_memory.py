@@ -15,6 +15,7 @@ def test_for_one_epoch_producers_slow_down_and_next_to_nothing_spills(make_clust
     assert run.most_ahead <= 2 * STORES_BYTES
     assert run.spilled <= ROWS * ROW_BYTES / 50
     assert run.gates.passes("block") < 1.5 * ROWS / BLOCK_ROWS  # Slow tasks are raced, but none is dropped.
+    assert run.remade_blocks <= 0.05 * ROWS / BLOCK_ROWS
 
 
 @pytest.mark.parametrize("options", [[], ["--shuffled"]], ids=["mapped", "shuffled"])
@@ -24,3 +25,4 @@ def test_for_several_epochs_rows_spill_and_a_worker_killed_for_memory_is_retried
     assert run.gates.passes("killed")
     assert run.spilled >= ROWS * ROW_BYTES - STORES_BYTES
     assert run.gates.passes("block") < 1.5 * ROWS / BLOCK_ROWS  # Slow tasks are raced, but none is dropped.
+    assert run.remade_blocks <= 0.05 * ROWS / BLOCK_ROWS

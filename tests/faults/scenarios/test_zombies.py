@@ -52,6 +52,7 @@ def test_a_submitted_driver_wakes_beside_its_successor(make_cluster, short_job, 
         trial.start().reach(199)
         moves.holders(trial, 100, copies=3)
         node = moves.node_of(trial, zombie := trial.driver_pid())
+        trial.note_fault("pause", ["c0"])
         cluster.pause("c0")  # So the zombie has a checkpoint in hand that nobody has committed.
         trial.release(199)
         trial.wait_for(lambda: moves.disks_with(trial, 200), "a copy of step 200")
@@ -86,6 +87,7 @@ def test_a_paused_leader_wakes_with_a_commit_of_an_aborted_generation(make_clust
         trial.start().reach(199)
         moves.holders(trial, 100, copies=3)
         cluster.pause(old := cluster.leader())
+        trial.note_fault("pause", [old])
         trial.release(199)
         moves.first(trial, Stepped, lambda stepped: stepped.step == 249, "step 249")
         moves.wipe(trial, moves.node_of(trial, moves.members(trial)[0]))

@@ -48,6 +48,13 @@ class Run:
         """Over the whole run, and not at one time."""
         return sum(self.spill_files.values())
 
+    @property
+    def remade_blocks(self):
+        """Those that were stored, and then made again. Raced copies of slow tasks are not among them."""
+        stages = self.cluster.status()["jobs"][-1]["stages"]
+        assert sum(stage["rows"] for stage in stages) >= ROWS, "the program's last report is missing"
+        return sum(stage["redone_tasks"] for stage in stages)
+
     def check_exact(self):
         assert "exact in 1 generations" in self.program.wait().stdout
 

@@ -245,6 +245,13 @@ def test_a_single_epoch_holds_producers_back_and_makes_each_partition_once(rig):
     assert set(tight.feed.made.values()) == {1}
 
 
+def test_a_single_epoch_stays_within_the_store_when_pleas_overtake_other_news(rig):
+    tight = rig(frames_of([[100]] * 200), small_rules(2), capacity=32_000)
+    assert sum(1 for _ in tight.steps(1, 50)) == 200
+    assert tight.feed.peak_bytes <= 24_000  # What a store keeps for objects.
+    assert set(tight.feed.made.values()) == {1}
+
+
 def test_rows_stay_for_later_epochs_whatever_the_stores_hold(rig):
     tight = rig(frames_of([[100]] * 50), small_rules(2), capacity=1000)
     assert sum(1 for _ in tight.steps(3, 50)) == 150

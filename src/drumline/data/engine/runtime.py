@@ -262,7 +262,7 @@ class Runtime:
             progress.input_bytes += work.input_bytes[task]
             progress.seconds = time.monotonic() - (work.first_run_at or 0)
         else:
-            progress.redone_tasks += 1
+            progress.redone_tasks += task in work.stage.missing  # Not the loser of a race.
             progress.redone_input_bytes += work.input_bytes[task]
 
     def _delete_groups(self, nodes: set[str], stages: Sequence[Stage]) -> None:
