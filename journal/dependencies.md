@@ -24,8 +24,9 @@ attempt was dropped just before its answer and added another megabyte, until the
 | Chosen: abandon no attempt, and add another after 1.5 s and 4.5 s | The first answer wins. The head makes copies harmless |
 
 **The quota could stop a cluster for good.** Past 2 GiB etcd raises a replicated alarm, and `applierV3Capped` refuses every
-put until an operator disarms it. Nothing here would. That takes four jobs with the most named values, so it was not
-provoked. The quota is off (`quota.go`: a negative value), and the disk is the limit, as with SQLite.
+put until an operator disarms it. Nothing here would. History is kept for up to a minute, so it would take tens of
+megabytes of writes a second, and it was not provoked.
+The quota is off (`quota.go`: a negative value), and the disk is the limit, as with SQLite.
 
 | Assumption | Found |
 |---|---|
@@ -37,7 +38,9 @@ provoked. The quota is off (`quota.go`: a negative value), and the disk is the l
 | The data loss in clusters of one member, fixed after 3.4.16 | Out of reach. Only a stopped member asks to be removed, and of two voters the other alone has no quorum |
 | The log's layout | A new segment begins with a checksum, the metadata and the state (`cut` in `wal/wal.go`), as `wal.py` expects |
 
-With these changes, the 32 tests of the records and the tests that restart three real controllers pass on 3.4.16.
+With these changes, the 32 tests of the records pass on 3.4.16, and so do those that restart three real controllers. One of
+the latter first failed, with the system in the right. It paused a controller so that its log would lag, but a stopped
+process's kernel goes on receiving, and the member woke to find the newest commit in its socket. The test now cuts it off first.
 3.5 and 3.6 have not been run. 3.6 still takes our flags, but its help says that 3.7 drops three of them.
 
 ## Polars 2.2

@@ -1,7 +1,11 @@
 """Old, empty and corrupt disks for a `Trial` that holds at steps 150 and 250."""
 
+import time
+
 from tests.faults.record import Began
 from tests.faults.scenarios import moves
+
+ETCD_SILENCE_S = 5  # After which a member closes a connection to another.
 
 
 def spoil(trial, id, how, old_disks):
@@ -25,7 +29,11 @@ def copy_disks_at_100_and_save_200(trial, machines, paused=()):
     trial.start().reach(150)
     moves.holders(trial, 100, copies=3)
     old_disks = {id: trial.cluster.copy_disk(id) for id in machines}
-    trial.cluster.pause(*paused)
+    for id in paused:
+        # Its kernel would keep what arrives, for it to read when it wakes. So it first loses its connections.
+        trial.cluster.cut_off(id)
+        time.sleep(ETCD_SILENCE_S + 3)
+        trial.cluster.pause(id)
     trial.release(150)
     trial.reach(250)
     return old_disks, moves.holders(trial, 200, copies=3)

@@ -39,6 +39,8 @@ def test_controllers_that_forgot_a_commit_never_resume_from_before_it(make_hosts
         spoil(trial, holders.pop(), "old", old_disks)
         for id, how in zip(controllers, disks, strict=True):
             hosts.resume(id) if id in paused else spoil(trial, id, how, old_disks)
+        for id in paused:
+            hosts.reconnect(id)
         hosts.restart(*(id for id in hosts.machines if id not in holders))
         wait_for(lambda: terms(hosts, controllers) > before, "a leader")
         time.sleep(10)  # Long enough to give up on the nodes that are away.
