@@ -11,7 +11,6 @@ import os
 import random
 import signal
 import statistics
-import subprocess
 import sys
 import threading
 import time
@@ -19,7 +18,7 @@ from pathlib import Path
 
 import psutil
 from harness import cli, local_cluster, nightly_logs, print_figures, status
-from marks import marks_in, recovery_figures
+from marks import follow_job
 
 JOB = Path(__file__).with_name("nightly_job.py")
 IDLE_S = 5
@@ -105,21 +104,18 @@ def kill_nodes(count: int) -> set[str]:
 
 
 def run_job(arguments: list[str], kill: int = 0, at_step: int = 0) -> tuple[dict, set[str]]:
-    started, killed, killed_at, marks = time.time(), set(), 0.0, []
-    with subprocess.Popen([sys.executable, JOB, *arguments], stdout=subprocess.PIPE, text=True) as job:
-        for line in job.stdout:
-            marks += marks_in(line)
-            if kill and not killed and marks and marks[-1].step >= at_step:
-                killed, killed_at = kill_nodes(kill), time.time()
-            if line.startswith("{"):
-                result = json.loads(line)
-    if job.returncode:
-        sys.exit(f"the job exited with {job.returncode}")
+    started, killed = time.time(), set()
+
+    def strike() -> float:
+        killed.update(kill_nodes(kill))
+        return time.time()
+
+    result, marks, recovery = follow_job([JOB, *arguments], strike if kill else None, at_step)
+    if kill and not recovery:
+        sys.exit(f"the job ended before step {at_step}, so no node was killed")
     figures = {"total_s": result["ended_at"] - started, "first_step_s": marks[0].at - started}
-    if kill:
-        figures |= recovery_figures(marks, killed_at)
     kept = ("steps", "median_step_ms", "p99_step_ms", "generations", "loss", "weights")
-    return figures | {key: result[key] for key in kept}, killed
+    return figures | recovery | {key: result[key] for key in kept}, killed
 
 
 def deaths(after: float) -> set[str]:

@@ -1,6 +1,10 @@
 """Reads `mark GENERATION STEP TIME` lines. A job prints one after each generation's first step, and more."""
 
+import json
 import re
+import subprocess
+import sys
+from collections.abc import Callable
 from typing import NamedTuple
 
 _MARK = re.compile(r"mark (\d+) (\d+) ([\d.]+)")
@@ -14,6 +18,26 @@ class Mark(NamedTuple):
 
 def marks_in(text: str) -> list[Mark]:
     return [Mark(int(generation), int(step), float(at)) for generation, step, at in _MARK.findall(text)]
+
+
+def follow_job(
+    command: list, strike: Callable[[], float] | None, at_step: int
+) -> tuple[dict, list[Mark], dict]:
+    """Run a job, and call `strike`, which returns its time, at that step.
+
+    Returns the job's JSON line, its marks, and the figures of its recovery. Exits if the job fails.
+    """
+    marks, struck_at = [], None
+    with subprocess.Popen([sys.executable, *command], stdout=subprocess.PIPE, text=True) as job:
+        for line in job.stdout:
+            marks += marks_in(line)
+            if strike and struck_at is None and marks and marks[-1].step >= at_step:
+                struck_at = strike()
+            if line.startswith("{"):
+                result = json.loads(line)
+    if job.returncode:
+        sys.exit(f"the job exited with {job.returncode}")
+    return result, marks, recovery_figures(marks, struck_at) if struck_at else {}
 
 
 def recovery_figures(marks: list[Mark], struck_at: float) -> dict:

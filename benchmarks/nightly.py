@@ -6,21 +6,20 @@ its own, since a second run finds the stores' pages already touched.
 
 import argparse
 import contextlib
-import json
 import os
 import shutil
 import signal
-import subprocess
 import sys
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from harness import local_cluster, nightly_logs, print_figures, status
-from marks import marks_in, recovery_figures
+from marks import follow_job
 
 JOB = Path(__file__).with_name("nightly_job.py")
 PAUSE_S = 10
@@ -59,16 +58,10 @@ def strike(fault: str) -> float:
 
 
 def run_job(arguments: list[str], fault: str | None = None, at_step: int = 0, job: Path = JOB) -> dict:
-    started, marks, struck = time.time(), [], None
-    with subprocess.Popen([sys.executable, job, *arguments], stdout=subprocess.PIPE, text=True) as program:
-        for line in program.stdout:
-            marks += marks_in(line)
-            if fault and struck is None and marks and marks[-1].step >= at_step:
-                struck = strike(fault)
-            if line.startswith("{"):
-                figures = json.loads(line)
-    if program.returncode:
-        sys.exit(f"the job exited with {program.returncode}")
+    started = time.time()
+    figures, marks, recovery = follow_job(
+        [job, *arguments], partial(strike, fault) if fault else None, at_step
+    )
     del figures["started_at"]
     figures = {"total_s": figures.pop("ended_at") - started} | figures
     ready = figures.pop("rows_ready_at", None)
@@ -76,7 +69,7 @@ def run_job(arguments: list[str], fault: str | None = None, at_step: int = 0, jo
         figures["first_step_s"] = marks[0].at - started
     if marks and ready:
         figures["rows_to_first_step_s"] = marks[0].at - ready
-    return figures | (recovery_figures(marks, struck) if struck else {})
+    return figures | recovery
 
 
 def stage_figures() -> dict:

@@ -6,6 +6,7 @@ import traceback
 from types import TracebackType
 
 import drumline
+from drumline import errors
 from drumline.errors import Error, TaskError
 
 MAX_SUMMARY_CHARACTERS = 200
@@ -20,23 +21,32 @@ def task_error(error: BaseException, where: str) -> TaskError:
     return TaskError(f"{where} failed:\n\n{user_traceback(error)}")
 
 
+def public_class_name(error: Error) -> str:
+    """The nearest class that programs can catch, by which the error is raised again in another process."""
+    return next(each.__name__ for each in type(error).__mro__ if each.__name__ in errors.__all__)
+
+
 def user_traceback(error: BaseException) -> str:
     report = traceback.TracebackException.from_exception(error)
     _hide_plumbing(report)
-    # A file name that is not valid text leaves characters that no message can carry.
-    return "".join(report.format()).rstrip().encode(errors="backslashreplace").decode()
+    return _sendable("".join(report.format()).rstrip())
 
 
 def in_one_line(error: BaseException) -> str:
     """For a table. Of a remote traceback, this keeps where it was raised and what."""
     lines = "".join(traceback.format_exception_only(error)).strip().splitlines()
     ends = [lines[0].removeprefix("drumline.errors."), *lines[1:][-1:]]
-    return " ".join(ends).encode(errors="backslashreplace").decode()[:MAX_SUMMARY_CHARACTERS]
+    return _sendable(" ".join(ends))[:MAX_SUMMARY_CHARACTERS]
 
 
 def passed_through_user_code(error: BaseException) -> bool:
     frames = traceback.walk_tb(error.__traceback__)
     return any(not frame.f_code.co_filename.startswith(_PLUMBING) for frame, _ in frames)
+
+
+def _sendable(text: str) -> str:
+    """A file name that is not valid text leaves characters that no message can carry."""
+    return text.encode(errors="backslashreplace").decode()
 
 
 def _hide_plumbing(report: traceback.TracebackException) -> None:

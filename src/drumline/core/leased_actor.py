@@ -9,7 +9,7 @@ from drumline.core.worker_links import WorkerLink, WorkerLinks
 from drumline.errors import ActorDiedError
 from drumline.wire.frames import ConnectionLostError, R
 from drumline.wire.nouns import Lease
-from drumline.wire.rpc import spawn
+from drumline.wire.rpc import may_go_unread, spawn
 
 
 class LeasedActor:
@@ -39,9 +39,7 @@ class LeasedActor:
 
     def call(self, method: str, *args: Any) -> asyncio.Task[Any]:
         """Send now, in order. Drumline's errors come back as themselves, and others as `TaskError`."""
-        reply = self._connection.call(Invoke(method, dumps(args, f"an argument of {method}")))
-        # A caller that gave up leaves nobody to read the error.
-        reply.add_done_callback(lambda done: done.cancelled() or done.exception())
+        reply = may_go_unread(self._connection.call(Invoke(method, dumps(args, f"an argument of {method}"))))
         return spawn(self._result(reply))
 
     def stop(self) -> None:

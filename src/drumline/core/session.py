@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 import secrets
-import socket
 import sys
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from functools import partial
@@ -43,7 +42,7 @@ from drumline.wire.leader import PATIENCE_S, LeaderLink
 from drumline.wire.nouns import Caller, Lease, NodeInfo
 from drumline.wire.pool import ConnectionPool
 from drumline.wire.rpc import Connection, Routes, Server, serve, spawn
-from drumline.wire.sockets import LOOPBACK, split_address
+from drumline.wire.sockets import LOOPBACK, own_host_towards, split_address
 from drumline.wire.status_messages import Progress, ReportProgress
 from drumline.wire.versions import installed_versions
 
@@ -331,10 +330,9 @@ class Session:
     def _host_that_nodes_reach(self, leader: Connection) -> str:
         """The leader may be on this machine's loopback while nodes are elsewhere."""
         for node in self.nodes.values():
-            if (target := split_address(node.address))[0] != LOOPBACK:
-                with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as route:
-                    route.connect(target)  # Sends nothing: it only picks the route.
-                    return str(route.getsockname()[0])
+            if split_address(node.address)[0] != LOOPBACK:
+                with contextlib.suppress(OSError):
+                    return own_host_towards(node.address)
         return leader.local_host
 
 

@@ -16,7 +16,7 @@ from drumline.wire.node_messages import (
     WorkerOutput,
 )
 from drumline.wire.nouns import Lease, NodeInfo
-from drumline.wire.rpc import Connection, connect, spawn
+from drumline.wire.rpc import Connection, connect, may_go_unread, spawn
 from drumline.wire.store_messages import ListObjects
 
 if TYPE_CHECKING:
@@ -218,8 +218,7 @@ class WorkerLinks:
     async def _probe(self, connection: Connection) -> None:
         """Hang up on a silent node. Silence is counted in naps, so this process's own pause is one nap."""
         while not connection.closed:
-            answer = connection.call(ListObjects(f"{self._session.caller.job}/probe"))
-            answer.add_done_callback(lambda done: done.cancelled() or done.exception())
+            answer = may_go_unread(connection.call(ListObjects(f"{self._session.caller.job}/probe")))
             for _ in range(SILENT_PROBES):
                 await asyncio.sleep(PROBE_INTERVAL_S)
                 if answer.done():

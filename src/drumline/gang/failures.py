@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from drumline import errors
+from drumline.core.failures import public_class_name
 from drumline.errors import Error, GangFailedError
 
 PAUSE_STEP_S, LONGEST_PAUSE_S = 0.1, 1.0
@@ -10,8 +11,7 @@ PAUSE_STEP_S, LONGEST_PAUSE_S = 0.1, 1.0
 
 def describe_error(error: Error) -> str:
     """Text that keeps the error's public class, for a message or a run's record."""
-    public = next(each for each in type(error).__mro__ if each.__name__ in errors.__all__)
-    return f"{public.__name__}: {error}"
+    return f"{public_class_name(error)}: {error}"
 
 
 def rebuild_error(description: str) -> Error:

@@ -2,7 +2,6 @@
 
 import os
 import re
-import socket
 import zlib
 from typing import NoReturn
 
@@ -18,7 +17,7 @@ from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Wishes, daemon_command, daemon_environment
 from drumline.launch.sizes import LaunchError
 from drumline.node.config import NodeConfig
-from drumline.wire.sockets import split_address
+from drumline.wire.sockets import own_host_towards, split_address
 
 EVERY_INTERFACE = "0.0.0.0"
 
@@ -78,12 +77,10 @@ def become_node(
 
 
 def _own_address_towards(address: str) -> str:
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        try:
-            probe.connect(split_address(address))  # Picks a route, and sends nothing.
-        except OSError as error:
-            raise LaunchError(f"there is no route to the controller at {address}: {error}") from None
-        return str(probe.getsockname()[0])
+    try:
+        return own_host_towards(address)
+    except OSError as error:
+        raise LaunchError(f"there is no route to the controller at {address}: {error}") from None
 
 
 def _become(

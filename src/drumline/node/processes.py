@@ -5,18 +5,17 @@ import contextlib
 import os
 import signal
 import subprocess
-from typing import Any, Literal, NamedTuple
+from typing import Any, NamedTuple
 
 from drumline.node import linux
+from drumline.wire.node_messages import EndCause
 
 STOP_CHECK_INTERVAL_S = 0.25
 STOP_CHECKS_BEFORE_KILL = 3
 
-Cause = Literal["exited", "memory", "stopped", "lease ended"]
-
 
 class Exit(NamedTuple):
-    cause: Cause
+    cause: EndCause
     code: int  # Negative for a signal.
 
     def describe(self) -> str:
@@ -37,7 +36,7 @@ class Process:
     def __init__(self, pid: int) -> None:
         self.pid = pid
         self.ended: asyncio.Future[Exit] = asyncio.get_running_loop().create_future()
-        self._cause: Cause | None = None
+        self._cause: EndCause | None = None
         self._checks_found_stopped = 0
         self._oom_kills_before = linux.oom_kills()
 
@@ -45,7 +44,7 @@ class Process:
         if not self.ended.done():
             os.kill(self.pid, number)
 
-    def kill(self, cause: Cause = "lease ended") -> None:
+    def kill(self, cause: EndCause = "lease ended") -> None:
         self._cause = self._cause or cause
         self.signal(signal.SIGKILL)
 
@@ -57,7 +56,7 @@ class Process:
 
     def note_end(self) -> None:
         code = linux.exit_code_of(self.pid)
-        cause: Cause = "exited"
+        cause: EndCause = "exited"
         if code == -signal.SIGKILL:
             cause = self._cause or ("memory" if linux.oom_kills() > self._oom_kills_before else "exited")
         self.ended.set_result(Exit(cause, code))

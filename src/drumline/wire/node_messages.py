@@ -106,10 +106,18 @@ class WorkerOutput(Request[None]):
     lines: list[str]
 
 
+EndCause = Literal["exited", "memory", "stopped", "lease ended"]
+
+
 class WorkerEnded(Request[None]):
     lease: str
-    cause: Literal["exited", "memory", "stopped", "lease ended"]
+    cause: EndCause
     detail: str
+
+    @property
+    def is_crash(self) -> bool:
+        """Whether the work that it ran may be to blame, rather than its machine or lease."""
+        return self.cause in ("exited", "memory")
 
 
 class Part(Struct, frozen=True):

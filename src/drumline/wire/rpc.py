@@ -26,6 +26,12 @@ def spawn(work: Coroutine[Any, Any, R]) -> asyncio.Task[R]:
     return task
 
 
+def may_go_unread(future: asyncio.Future[R]) -> asyncio.Future[R]:
+    """Keep asyncio from logging the future's error if its caller has given up."""
+    future.add_done_callback(lambda done: done.cancelled() or done.exception())
+    return future
+
+
 class Routes:
     """Handlers by request type. Each takes the connection and the request, and may return an awaitable.
 

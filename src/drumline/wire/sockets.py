@@ -19,6 +19,13 @@ def split_address(address: str) -> tuple[str, int]:
     return host, int(port)
 
 
+def own_host_towards(address: str) -> str:
+    """This machine's address on the route to another. Sends nothing. Raises `OSError` without a route."""
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.connect(split_address(address))
+        return str(probe.getsockname()[0])
+
+
 def tune(sock: socket.socket) -> socket.socket:
     if sock.family == socket.AF_UNIX:
         return sock

@@ -112,7 +112,7 @@ class TaskCrew:
             self.dispatcher.started(lease.id, self._loop.time())
             self._keeper.act(self)
             end = await link.wait_for_end()
-            fault = Fault.CRASH if end.cause in ("exited", "memory") else Fault.MACHINE
+            fault = Fault.CRASH if end.is_crash else Fault.MACHINE
             self.dispatcher.ended(lease.id, fault, link.death())
             del self._workers[lease.id], self._keeper.crews[lease.id]
         del self._leases[lease.id]

@@ -12,7 +12,7 @@ import xxhash
 
 from drumline import errors
 from drumline.core.context import current_worker
-from drumline.core.failures import passed_through_user_code, task_error
+from drumline.core.failures import passed_through_user_code, public_class_name, task_error
 from drumline.core.serialization import dumps, loads, unpack
 from drumline.core.store import Store
 from drumline.core.tasks.client import Client
@@ -126,8 +126,7 @@ def _view(stored: Stored, _: NodeInfo, store: Store) -> memoryview:
 def failure_of(error: BaseException, where: str) -> Failure:
     """Drumline's own errors, from reading a call's inputs or storing its results, stay what they are."""
     if isinstance(error, Error) and not isinstance(error, TaskError) and not passed_through_user_code(error):
-        kind = next(kind.__name__ for kind in type(error).__mro__ if kind.__name__ in errors.__all__)
-        return Failure(kind, f"in {where}: {error}")
+        return Failure(public_class_name(error), f"in {where}: {error}")
     cause = getattr(error, "cause", None) if isinstance(error, TaskError) else error
     pickled = None
     with contextlib.suppress(Error):

@@ -195,7 +195,7 @@ class Runtime:
         if actor.ended.cancelled():
             return
         ended = actor.ended.result()
-        crash = ended.detail or ended.cause if ended.cause in ("exited", "memory") else None
+        crash = ended.detail or ended.cause if ended.is_crash else None
         self.scheduler.executor_gone(actor.lease.id, crash)
         self.wake()
 

@@ -15,7 +15,7 @@ from drumline.control.records.etcd.client import (
     EtcdError,
 )
 from drumline.control.records.interface import RecordsError, TermLostError, check_size
-from drumline.wire.rpc import spawn
+from drumline.wire.rpc import may_go_unread, spawn
 
 T = TypeVar("T")
 
@@ -74,9 +74,9 @@ class EtcdTerm:
 
     async def write(self, changes: Mapping[str, bytes | None]) -> int:
         check_size(changes)
-        writing = spawn(self._write({RECORD_PREFIX + key: value for key, value in changes.items()}))
-        # A caller that gave up leaves nobody to read the error.
-        writing.add_done_callback(lambda done: done.cancelled() or done.exception())
+        writing = may_go_unread(
+            spawn(self._write({RECORD_PREFIX + key: value for key, value in changes.items()}))
+        )
         return await asyncio.shield(writing)
 
     async def _write(self, changes: dict[str, bytes | None]) -> int:
