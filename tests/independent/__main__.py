@@ -1,0 +1,65 @@
+"""`python -m tests.independent local|load|check`. See README.md."""
+
+import argparse
+import os
+import sys
+import time
+from pathlib import Path
+
+from tests.independent import check
+from tests.independent.rig import UNSHARE, Rig, random_faults
+from tests.independent.workload import Workload
+
+
+def judge(record):
+    found = check.breaches(record)
+    print(check.summary(record))
+    for name in (each.__name__ for each in check.CHECKS):
+        print(f"{name}: {f'{len(found[name])} BREACHES' if name in found else 'held'}")
+        for breach in found.get(name, [])[:5]:
+            print(f"    {breach}")
+    return bool(found)
+
+
+def local(options):
+    if os.getpid() != 1:  # As the first process of its namespace, it takes all others with it when it ends.
+        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, "-m", "tests.independent", *sys.argv[1:]])
+    record = options.folder.resolve() / "record"
+    record.mkdir(parents=True)
+    rig = Rig(record.parent, record, options.seed)
+    Workload(record).run(lambda: rig.inject(options.faults or random_faults(options.seed, options.seconds)))
+    return judge(check.read(record))
+
+
+def load(options):
+    Workload(options.record).run(lambda: time.sleep(options.seconds))
+
+
+def check_folders(options):
+    record = check.read(*options.folders)
+    record["destroyed"] = options.destroyed
+    return judge(record)
+
+
+parser = argparse.ArgumentParser(prog="python -m tests.independent")
+commands = parser.add_subparsers(required=True)
+
+command = commands.add_parser("local", help="start a cluster on this host, load it, break it and check it")
+command.add_argument("folder", type=Path, help="a new folder for the disks, the logs and the record")
+command.add_argument("--seed", type=int, default=0)
+command.add_argument("--seconds", type=float, default=300, help="for how long to draw random faults")
+command.add_argument("--faults", nargs="+", help="these instead, such as kill:leader:old or pause:member")
+command.set_defaults(run=local)
+
+command = commands.add_parser("load", help="load a running cluster, while you inject the faults")
+command.add_argument("record", type=Path, help="an empty folder, which every host has at this path")
+command.add_argument("--seconds", type=float, default=300)
+command.set_defaults(run=load)
+
+command = commands.add_parser("check", help="check the record folders that were gathered from the hosts")
+command.add_argument("folders", type=Path, nargs="+")
+command.add_argument("--destroyed", action="store_true", help="a host's folder was lost with the host")
+command.set_defaults(run=check_folders)
+
+arguments = parser.parse_args()
+sys.exit(arguments.run(arguments))

@@ -1,0 +1,114 @@
+"""Programs that use tasks, actors and datasets over and over, and write down each answer."""
+
+import itertools
+import secrets
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+
+import drumline as dl
+from tests.independent.program import digest, note
+
+VALUES = 40_000  # Over 100 KB, so that the value lives in a store.
+TABLE_ROWS, GROUPS = 60_000, 101
+BULK_ROWS, BULK_COLUMNS = 1_000_000, 24  # 200 MB, more than all the stores together.
+
+
+@dl.remote
+def make(seed):
+    time.sleep(0.05)
+    return np.arange(VALUES) * seed
+
+
+@dl.remote
+def add(left, right):
+    return left + right
+
+
+@dl.remote(max_restarts=-1)
+class Ledger:
+    def __init__(self):
+        self.life, self.calls = secrets.token_hex(4), 0
+
+    def enter(self, number):
+        self.calls += 1
+        time.sleep(0.01)
+        return self.life, self.calls, number
+
+
+def ask(record, kind, answer, **question):
+    try:
+        outcome = {"answer": answer()}
+    except dl.Error as error:
+        outcome = {"error": next(c.__name__ for c in type(error).__mro__ if hasattr(dl, c.__name__))}
+        outcome["message"] = str(error)
+    note(record, kind, **question, **outcome)
+
+
+def calls(record):
+    ledger, numbers, kept = Ledger.remote(), itertools.count(), []
+
+    def fetch(kind, ref, seed):
+        ask(record, kind, lambda: digest(dl.get(ref)), seed=seed)
+
+    for seed in itertools.count(1):
+        entries = [(number, ledger.enter.remote(number)) for number in itertools.islice(numbers, 10)]
+        kept.append(("task", add.remote(make.remote(seed), make.remote(2 * seed)), 3 * seed))
+        ask(record, "stored", lambda s=seed: kept.append(("put", dl.put(np.arange(VALUES) * s), s)))
+        for number, ref in entries:
+            ask(record, "actor", lambda ref=ref: dl.get(ref), number=number)
+        # Values are read some rounds late, when their machine may be gone.
+        while len(kept) > 8:
+            fetch(*kept.pop(0))
+        time.sleep(0.2)
+        yield
+
+
+def table_answers(table):
+    """Queries that read the same on a Polars frame, which is how the checker gets their answers."""
+    events = table.with_columns(key=pl.col("id") * 7919 % GROUPS)
+    totals = events.group_by("key").agg(total=pl.col("id").sum(), middle=pl.col("id").median())
+    return {
+        "join": events.join(totals, on="key").sort("total", "id"),
+        "unique": events.unique("key", keep="last").sort("key"),
+    }
+
+
+def frame_digest(frame):
+    return digest(frame.to_numpy())
+
+
+def datasets(record):
+    def read_all(bulk):
+        frames = (frame.select(pl.len(), pl.all().sum()).row(0) for frame in bulk.iter_batches())
+        return [sum(column) for column in zip(*frames, strict=True)]
+
+    def bulk_sums():
+        columns = {f"c{n}": pl.col("id") * n for n in range(2, BULK_COLUMNS + 2)}
+        return read_all(dl.range(BULK_ROWS, blocks=50).with_columns(**columns).materialize())
+
+    while True:
+        ask(record, "bulk", bulk_sums)
+        for name, query in table_answers(dl.range(TABLE_ROWS, blocks=10)).items():
+            ask(record, "query", lambda query=query: frame_digest(query.collect()), name=name)
+        for workers, timeout in (100_000, None), (10, 0.01):
+            ask(record, "gang", lambda w=workers, t=timeout: small_gang(w, t), workers=workers)
+        yield
+
+
+def small_gang(workers, queue_timeout):
+    def count(gang):
+        return int(gang.all_reduce(np.ones(1, np.int64))[0])
+
+    return dl.train(count, workers=workers, queue_timeout=queue_timeout).values
+
+
+if __name__ == "__main__":
+    role, record = sys.argv[1:]
+    with dl.connect():
+        for _ in {"calls": calls, "datasets": datasets}[role](record):
+            if Path(record, "stop").exists():
+                break

@@ -1,0 +1,104 @@
+"""The training program, whose members write down all that they send and get.
+
+It is submitted as a single file, so it imports nothing from beside it.
+"""
+
+import argparse
+import functools
+import hashlib
+import json
+import os
+import secrets
+import socket
+import time
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+
+import drumline as dl
+
+ROWS, KEYS, EPOCHS, BATCH, WORKERS = 1999, 37, 3, 8, 6
+WIDE = 100_003  # Long vectors may take another algorithm than short ones.
+RESUMED = 1000  # A resumed run counts generations from 0 again, so the record adds this to them.
+
+
+def note(record, kind, **fields):
+    """Append one entry to this process's own file, unbuffered, so that a kill loses nothing."""
+    process = f"{socket.gethostname()}-{os.getpid()}"
+    line = json.dumps({"kind": kind, "process": process, "time": time.time(), **fields})
+    with Path(record, f"{process}.jsonl").open("ab", buffering=0) as file:
+        file.write(f"{line}\n".encode())
+
+
+def digest(array):
+    return hashlib.sha1(np.ascontiguousarray(array).tobytes()).hexdigest()[:16]
+
+
+def slowly(frame):
+    time.sleep(0.03)  # Leaves time for a fault to fall in preprocessing.
+    return frame
+
+
+def training_rows():
+    """Each row's `value` is its id plus the sum of all ids with its key, by way of shuffles."""
+    events = dl.range(ROWS, blocks=8).with_columns(key=pl.col("id") % KEYS)
+    totals = events.group_by("key").agg(total=pl.col("id").sum())
+    rows = events.join(totals, on="key").select("id", value=pl.col("id") + pl.col("total"))
+    return rows.sort("value", "id").repartition(12).map_batches(slowly, schema=rows.schema)
+
+
+def fit(record, run, resumed, gang):
+    generation = gang.generation + RESUMED * resumed
+    say = functools.partial(note, record, run=run, generation=generation, rank=gang.rank)
+    weights = np.zeros(40_000)  # Large enough to be stored in a file of its own.
+    trail, ended_epochs = [], []  # The trail says which generation made each step of this state.
+    gang.track(weights=weights, trail=trail, ended_epochs=ended_epochs)
+    say("restored", size=gang.size, state=digest(weights), makers=[step[0] for step in trail])
+    for epoch in gang.epochs(EPOCHS):
+        for batch in epoch.batches(BATCH):
+            step, ids, values = gang.step, batch["id"].tolist(), batch["value"].tolist()
+            # A fresh secret in this rank's place shows exactly whose frames went into a sum.
+            secret = secrets.randbits(32) + 1
+            places = np.zeros(gang.size, np.int64)
+            places[gang.rank] = secret
+            floats = np.sin(weights[:3] + sum(values)) * 10.0**gang.rank + np.random.random(3)
+            say("sent", step=step, epoch=epoch.index, ids=ids, secret=secret, floats=floats.tolist())
+            got = {"secrets": gang.all_reduce(places).tolist(), "floats": gang.all_reduce(floats).tolist()}
+            if step % 16 == 0:
+                got["wide"] = digest(gang.all_reduce(np.arange(WIDE) * secret))
+                got["gathered"] = gang.all_gather(secret)
+            weights[:3] += got["floats"]
+            weights[3 + step] = sum(ids)  # Each rank's state differs, so that a swap would show.
+            trail.append([generation, epoch.index, ids, values, digest(weights)])
+            say("got", step=step, state=digest(weights), **got)
+            time.sleep(0.015)
+        ended_epochs.append(epoch.index)
+    return {"trail": trail, "ended_epochs": ended_epochs, "state": digest(weights)}
+
+
+def main():
+    parser = argparse.ArgumentParser()
+    parser.add_argument("record")
+    parser.add_argument("runs", nargs="+")
+    parser.add_argument("--resume", action="store_true")
+    parser.add_argument("--every", type=int)
+    options = parser.parse_args()
+    dl.connect()
+    for run in options.runs:
+        note(options.record, "train", run=run, resume=options.resume)
+        result = dl.train(
+            functools.partial(fit, options.record, run, options.resume),
+            training_rows(),
+            workers=WORKERS,
+            name=run,
+            seed=7,
+            resume=options.resume,
+            checkpoint_every=options.every,
+        )
+        outcome = {"values": result.values, "steps": result.steps, "generations": result.generations}
+        note(options.record, "result", run=run, **outcome)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,249 @@
+"""Five machines as network namespaces, set up as docs/deployment.md says, and the faults that befall them.
+
+This runs inside namespaces of its own, so it can see and touch only the processes and links that it made.
+"""
+
+import contextlib
+import json
+import os
+import random
+import secrets
+import shutil
+import signal
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+import psutil
+
+from tests.independent.program import note
+from tests.independent.workload import DRUMLINE, PATIENCE, command
+
+UNSHARE = ["unshare", "--user", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+CONTROLLERS = ",".join(f"10.9.0.{n + 1}:7450" for n in range(3))
+
+
+def shell(script):
+    subprocess.run(["sh", "-ec", script], check=True)
+
+
+class Machine:
+    def __init__(self, index, folder):
+        self.name, self.address = f"m{index}", f"10.9.0.{index + 1}"
+        self.disk, self.backup = folder / self.name, folder / f"{self.name}.old"
+        self.roles = {"node": ["--id", self.name, "--slots", "2", "--memory", "32MB"]}
+        if index < 3:
+            self.roles["controller"] = ["--address", f"{self.address}:7450", "--peers", CONTROLLERS]
+        self.daemons = {}
+        self.holder = subprocess.Popen(
+            ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE
+        )
+        self.holder.stdout.readline()
+        self.enter = f"nsenter --target {self.holder.pid} --net"
+        shell(f"""
+            ip link add name {self.name} type veth peer name eth0 netns {self.holder.pid}
+            ip link set dev {self.name} master switch up
+            {self.enter} ip address add {self.address}/24 dev eth0
+            {self.enter} ip link set dev eth0 up
+            {self.enter} ip link set dev lo up""")
+
+    def start(self):
+        for role, options in self.roles.items():
+            if role not in self.daemons or self.daemons[role].poll() is not None:
+                with open(f"{self.disk}.{role}.log", "a") as log:
+                    words = [*self.enter.split(), *DRUMLINE, role, "--dir", self.disk, *options]
+                    self.daemons[role] = subprocess.Popen(
+                        words, stdout=log, stderr=log, start_new_session=True
+                    )
+
+    def processes(self):
+        network = os.readlink(f"/proc/{self.holder.pid}/ns/net")
+        for pid in psutil.pids():
+            with contextlib.suppress(OSError):
+                if pid != self.holder.pid and os.readlink(f"/proc/{pid}/ns/net") == network:
+                    yield pid
+
+    def signal(self, number):
+        for pid in [*self.processes(), *self.processes()]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def kill(self):
+        while any(self.processes()):
+            self.signal(signal.SIGKILL)
+        for daemon in self.daemons.values():
+            daemon.wait()
+
+    def drop(self, hook, others):
+        field = {"input": "saddr", "output": "daddr"}[hook]
+        addresses = ",".join(others)
+        chain = f"chain {hook} {{ type filter hook {hook} priority 0; ip {field} {{ {addresses} }} drop; }}"
+        shell(f"echo 'table ip cut {{ {chain}; }}' | {self.enter} nft -f -")
+
+    def heal(self):
+        shell(f"{self.enter} nft flush ruleset")
+
+    def back_up(self):
+        self.signal(signal.SIGSTOP)
+        shutil.rmtree(self.backup, ignore_errors=True)
+        shutil.copytree(self.disk, self.backup, ignore=shutil.ignore_patterns("store", "scratch"))
+        self.signal(signal.SIGCONT)
+
+    def spoil(self, how):
+        if how == "corrupt":
+            for path in [*self.disk.glob("node/vault/*"), *self.disk.glob("controller/etcd/**/*")]:
+                if path.is_file() and (size := path.stat().st_size):
+                    with path.open("r+b") as file:
+                        file.seek(min(size // 2, 5000))
+                        file.write(b"\xa5" * 16)
+        elif how != "intact":
+            shutil.rmtree(self.disk)
+            if how == "old":
+                shutil.copytree(self.backup, self.disk)
+
+    def bundles(self):
+        """The run and step of each whole checkpoint on this disk, read as docs/formats-node.md says."""
+        for path in self.disk.glob("node/vault/*.bundle"):
+            content = path.read_bytes()
+            manifest = json.loads(content[48 : 48 + struct.unpack_from("<I", content, 12)[0]])
+            large = [part for part, size in manifest["sizes"].items() if size >= 256 * 1024]
+            if all(path.with_name(f"{part}.part").exists() for part in large):
+                yield manifest["bundle"]["owner"], manifest["bundle"]["step"]
+
+
+class Rig:
+    def __init__(self, folder, record, seed):
+        os.environ.update(DRUMLINE_ADDRESS=CONTROLLERS, DRUMLINE_TOKEN=secrets.token_hex(32))
+        shell("""
+            ip link set dev lo up
+            ip link add name switch type bridge
+            ip address add 10.9.0.100/24 dev switch
+            ip link set dev switch up""")
+        self.record, self.random = record, random.Random(seed)
+        self.machines = {f"m{index}": Machine(index, Path(folder)) for index in range(5)}
+        self.recover()
+
+    def recover(self):
+        """Start what is down, and wait until docs/promises.md allows the next fault."""
+        deadline = time.monotonic() + PATIENCE
+        for machine in self.machines.values():
+            machine.start()
+        while time.monotonic() < deadline:
+            self.status = status = command("status")
+            if (
+                status
+                and len(status["controllers"]) == 3
+                and sum(node["state"] == "alive" for node in status["nodes"]) == len(self.machines)
+                and all(len(gang["saved_on"]) >= 2 for gang in status["gangs"] if gang["saved_step"])
+            ):
+                return
+        raise TimeoutError(f"The cluster did not become whole again: {self.status}")
+
+    def target(self, role):
+        """The machine that has this role now, or any machine if none has."""
+        gangs = [gang for gang in self.status["gangs"] if gang["state"] == "running"]
+        leaders = [c["address"].split(":")[0] for c in self.status["controllers"] if c["leader"]]
+        names = {
+            "leader": [name for name, machine in self.machines.items() if machine.address in leaders],
+            "member": [member["node"] for gang in gangs for member in gang["members"]],
+            "holder": [name for gang in gangs for name in gang["saved_on"]],
+            "driver": [job["node"] for job in self.status["jobs"] if job["state"] == "running"],
+        }[role]
+        return self.machines[self.random.choice([n for n in names if n in self.machines] or [*self.machines])]
+
+    def wait_for_training(self):
+        """Let the load make progress, so that faults fall on saved work and use up no restart limit."""
+
+        def saved():
+            return {(gang["run"], gang["saved_step"]) for gang in self.status["gangs"] if gang["saved_step"]}
+
+        before, deadline = saved(), time.monotonic() + PATIENCE
+        while saved() <= before:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"No checkpoint was saved on a whole cluster: {self.status}")
+            self.recover()
+
+    def inject(self, faults):
+        """Each fault is `ACTION:ROLE` or `ACTION:ROLE:DISK`."""
+        for machine in self.machines.values():
+            machine.back_up()
+        for fault in faults:
+            self.wait_for_training()
+            action, role, *disk = fault.split(":")
+            machine = self.target(role)
+            note(self.record, "fault", what=fault, target=machine.name)
+            getattr(self, action)(machine, *disk)
+            self.recover()
+            if self.random.random() < 0.3:
+                self.random.choice([*self.machines.values()]).back_up()
+
+    def linger(self):
+        time.sleep(self.random.choice([0.3, 1.5, 2.2, 3, 6]))  # On both sides of the 2 s of silence.
+
+    def kill(self, machine, disk="intact"):
+        machine.kill()
+        machine.spoil(disk)
+        self.linger()
+
+    def blackout(self, machine, disk="intact"):
+        for step in (lambda m: m.signal(signal.SIGSTOP)), Machine.kill:
+            for each in self.machines.values():
+                step(each)
+        gangs = [gang for gang in self.status["gangs"] if gang["saved_step"]]
+        saved = {gang["name"]: gang["saved_step"] for gang in sorted(gangs, key=lambda g: g["saved_step"])}
+        disks = {name: list(each.bundles()) for name, each in self.machines.items()}
+        note(self.record, "disks", saved=saved, disks=disks)
+        machine.spoil(disk)
+
+    def pause(self, machine):
+        machine.signal(signal.SIGSTOP)
+        self.linger()
+        machine.signal(signal.SIGCONT)
+
+    def cut(self, machine, others=None, hooks=("input", "output")):
+        for hook in hooks:
+            machine.drop(hook, others or ["10.9.0.100", *self.neighbours(machine)])
+        self.linger()
+        self.linger()
+        machine.heal()
+
+    def neighbours(self, machine):
+        return [other.address for other in self.machines.values() if other is not machine]
+
+    def isolate(self, machine):
+        """Cut a machine off from the others, while programs and commands still reach it."""
+        self.cut(machine, self.neighbours(machine))
+
+    def deafen(self, machine):
+        self.cut(machine, hooks=["input"])
+
+    def unlink(self, machine):
+        self.cut(machine, [self.random.choice(self.neighbours(machine))], ["input"])
+
+    def crash(self, machine):
+        """Kill one process, whichever it is."""
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(self.random.choice([*machine.processes()]), signal.SIGKILL)
+        self.linger()
+
+    def freeze(self, machine):
+        """Stop one process, whichever it is."""
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(self.random.choice([*machine.processes()]), signal.SIGSTOP)
+        self.linger()
+        machine.signal(signal.SIGCONT)
+
+
+def random_faults(seed, seconds):
+    """Every kind of fault in a shuffled order, again and again, until the time is up."""
+    chance, deadline = random.Random(seed), time.monotonic() + seconds
+    kinds = [
+        f"{action}:{{}}" for action in ("pause", "cut", "isolate", "deafen", "unlink", "crash", "freeze")
+    ]
+    kinds += [f"{a}:{{}}:{d}" for a in ("kill", "blackout") for d in ("intact", "empty", "old", "corrupt")]
+    while True:
+        for kind in chance.sample(kinds, len(kinds)):
+            if time.monotonic() > deadline:
+                return
+            yield kind.format(chance.choice(["leader", "member", "holder", "driver"]))

@@ -1,0 +1,120 @@
+"""One short run under faults must keep every promise, and its record, once doctored, must not."""
+
+import copy
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.independent import check
+
+FAULTS = ["kill:driver:empty", "pause:leader", "blackout:holder:old"]
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("independent")
+    words = [sys.executable, "-m", "tests.independent", "local", folder, "--faults", *FAULTS]
+    done = subprocess.run(words, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return check.read(folder / "record")
+
+
+def test_every_promise_holds_under_faults(record):
+    assert check.breaches(record) == {}
+    assert [fault["what"] for fault in record["fault"] if ":" in fault["what"]] == FAULTS
+    assert check.summary(record)["restarts from a checkpoint"] > 0
+
+
+def first(record, kind, condition=lambda entry: True):
+    return next(entry for entry in record[kind] if condition(entry))
+
+
+def shift(container, key, amount=1):
+    container[key] += amount
+
+
+def batch(record, step):
+    return record["result"][0]["values"][1]["trail"][step][2]
+
+
+def restart(record):
+    return first(record, "restored", lambda start: start["makers"] and start["generation"] >= check.RESUMED)
+
+
+def sum_without_one_rank(record):
+    key = first(record, "got", lambda entry: entry["step"] == 1)
+    for got in record["got"]:
+        if all(got[field] == key[field] for field in ("run", "generation", "step")):
+            got["secrets"][2] = 0
+
+
+def hold_half_a_gang(record):
+    status = first(record, "status", lambda status: status["gangs"])
+    for gang in status["gangs"]:
+        gang["slots_held"] = 3
+    record["status"] = [status, {**status, "asked": status["time"] + 11}]
+
+
+def forget_a_commit(record):
+    for gang in record["status"][-1]["gangs"]:
+        gang["saved_step"] -= 1
+
+
+def acknowledge_one_copy(record):
+    event = {"kind": "checkpoint saved", "subject": "r1", "text": "step 5, on m1"}
+    record["event"].append({"event": event})
+
+
+def run_an_ended_run_again(record):
+    start = first(record, "restored", lambda start: "submitted" in start["run"])
+    record["restored"].append({**start, "generation": 99})
+
+
+def repeat_an_actor_call(record):
+    record["actor"].insert(0, first(record, "actor", lambda call: "answer" in call))
+
+
+def keep_one_disk(record):
+    record["disks"][0]["disks"] = {"m0": record["disks"][0]["disks"]["m0"]}
+
+
+DOCTORED = {
+    "a sum that lacks a rank": ("exact_members", sum_without_one_rank),
+    "a frame of another generation": ("exact_members", lambda r: shift(r["sent"][0], "secret")),
+    "a wrong float sum": ("exact_members", lambda r: shift(r["sent"][0]["floats"], 0, 1e-6)),
+    "a wrong long sum": ("exact_members", lambda r: first(r, "got", lambda e: "wide" in e).update(wide="")),
+    "two processes for one rank": ("exact_members", lambda r: r["restored"].append(r["restored"][0])),
+    "aborted work in a checkpoint": ("no_aborted_work", lambda r: shift(r["loaded"][0]["makers"], -1)),
+    "a dropped row": ("each_row_once", lambda r: batch(r, 3).pop()),
+    "a repeated row": ("each_row_once", lambda r: batch(r, 3).append(batch(r, 4)[0])),
+    "one acknowledged copy": ("saved_on_two_machines", acknowledge_one_copy),
+    "one copy on disk": ("saved_on_two_machines", keep_one_disk),
+    "an older checkpoint": ("resumes_from_newest", lambda r: restart(r).update(makers=[])),
+    "a damaged state": ("resumes_from_newest", lambda r: restart(r).update(state="")),
+    "a forgotten commit": ("no_stale_answers", forget_a_commit),
+    "an ended run that runs again": ("results_last", run_an_ended_run_again),
+    "a lost final checkpoint": ("results_last", lambda r: r["loaded"].clear()),
+    "half a gang for 11 s": ("all_slots_or_none", hold_half_a_gang),
+    "an overfull store": (
+        "bounded_stores",
+        lambda r: shift(r["status"][0]["nodes"][0], "store_bytes", 2**30),
+    ),
+    "rows lost in a spill": ("bounded_stores", lambda r: shift(r["bulk"][0]["answer"], 0, -1)),
+    "a leaked slot": ("bounded_stores", lambda r: r["end"][0].update(held={"m0": [1, 0, 0]})),
+    "other bits": ("same_bits", lambda r: r["got"][-1].update(state="")),
+    "a wrong task result": ("right_answers", lambda r: shift(r["task"][0], "seed")),
+    "a wrong query result": ("right_answers", lambda r: r["query"][0].update(answer="")),
+    "an actor's call made twice": ("actors_in_order", repeat_an_actor_call),
+    "a hung program": ("only_time_is_lost", lambda r: r["exit"][0].update(code="hung")),
+    "an empty record": ("only_time_is_lost", lambda r: r.clear()),
+}
+
+
+@pytest.mark.parametrize("name", DOCTORED)
+def test_a_doctored_record_is_rejected(record, name):
+    promise, doctor = DOCTORED[name]
+    doctored = copy.deepcopy(record)
+    doctor(doctored)
+    assert list(getattr(check, promise)(doctored))
