@@ -10,7 +10,7 @@ import numpy as np
 import polars as pl
 
 import drumline as dl
-from tests.independent.program import digest, note
+from tests.independent.program import connect, digest, note
 
 VALUES = 40_000  # Over 100 KB, so that the value lives in a store.
 TABLE_ROWS, GROUPS = 60_000, 101
@@ -108,7 +108,7 @@ def small_gang(workers, queue_timeout):
 
 if __name__ == "__main__":
     role, record = sys.argv[1:]
-    with dl.connect():
+    with connect():
         for _ in {"calls": calls, "datasets": datasets}[role](record):
             if Path(record, "stop").exists():
                 break

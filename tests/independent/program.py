@@ -4,6 +4,7 @@ It is submitted as a single file, so it imports nothing from beside it.
 """
 
 import argparse
+import contextlib
 import functools
 import hashlib
 import json
@@ -35,6 +36,14 @@ def digest(array):
     return hashlib.sha1(np.ascontiguousarray(array).tobytes()).hexdigest()[:16]
 
 
+def connect():
+    """A cluster that is down may refuse a new program. Nothing after that is tried twice."""
+    while True:
+        with contextlib.suppress(dl.ClusterUnavailableError):
+            return dl.connect()
+        time.sleep(1)
+
+
 def slowly(frame):
     time.sleep(0.03)  # Leaves time for a fault to fall in preprocessing.
     return frame
@@ -48,9 +57,9 @@ def training_rows():
     return rows.sort("value", "id").repartition(12).map_batches(slowly, schema=rows.schema)
 
 
-def fit(record, run, resumed, gang):
-    generation = gang.generation + RESUMED * resumed
-    say = functools.partial(note, record, run=run, generation=generation, rank=gang.rank)
+def fit(options, run, gang):
+    generation = gang.generation + RESUMED * options.resume
+    say = functools.partial(note, options.record, run=run, generation=generation, rank=gang.rank)
     weights = np.zeros(40_000)  # Large enough to be stored in a file of its own.
     trail, ended_epochs = [], []  # The trail says which generation made each step of this state.
     gang.track(weights=weights, trail=trail, ended_epochs=ended_epochs)
@@ -72,7 +81,7 @@ def fit(record, run, resumed, gang):
             weights[3 + step] = sum(ids)  # Each rank's state differs, so that a swap would show.
             trail.append([generation, epoch.index, ids, values, digest(weights)])
             say("got", step=step, state=digest(weights), **got)
-            time.sleep(0.015)
+            time.sleep(3600 if step == options.stall_at else 0.015)
         ended_epochs.append(epoch.index)
     return {"trail": trail, "ended_epochs": ended_epochs, "state": digest(weights)}
 
@@ -83,12 +92,13 @@ def main():
     parser.add_argument("runs", nargs="+")
     parser.add_argument("--resume", action="store_true")
     parser.add_argument("--every", type=int)
+    parser.add_argument("--stall-at", type=int, help="a step at which to wait to be killed")
     options = parser.parse_args()
-    dl.connect()
+    connect()
     for run in options.runs:
         note(options.record, "train", run=run, resume=options.resume)
         result = dl.train(
-            functools.partial(fit, options.record, run, options.resume),
+            functools.partial(fit, options, run),
             training_rows(),
             workers=WORKERS,
             name=run,

@@ -1,6 +1,7 @@
 """One short run under faults must keep every promise, and its record, once doctored, must not."""
 
-import copy
+import pickle
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -8,12 +9,17 @@ from pathlib import Path
 import pytest
 
 from tests.independent import check
+from tests.independent.rig import UNSHARE
 
 FAULTS = ["kill:driver:empty", "pause:leader", "blackout:holder:old"]
 
 
 @pytest.fixture(scope="module")
 def record(tmp_path_factory):
+    if not all(map(shutil.which, ["etcd", "ip", "unshare", "nsenter"])):
+        pytest.skip("needs etcd, iproute2 and util-linux")
+    if subprocess.run([*UNSHARE, "ip", "link", "add", "name", "switch", "type", "bridge"]).returncode:
+        pytest.skip("needs the right to make network namespaces")
     folder = tmp_path_factory.mktemp("independent")
     words = [sys.executable, "-m", "tests.independent", "local", folder, "--faults", *FAULTS]
     done = subprocess.run(words, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=False)
@@ -37,6 +43,10 @@ def shift(container, key, amount=1):
 
 def batch(record, step):
     return record["result"][0]["values"][1]["trail"][step][2]
+
+
+def clean_input(record):
+    return first(record, "sent", lambda entry: entry["run"].endswith("-clean"))
 
 
 def restart(record):
@@ -82,11 +92,11 @@ def keep_one_disk(record):
 
 DOCTORED = {
     "a sum that lacks a rank": ("exact_members", sum_without_one_rank),
-    "a frame of another generation": ("exact_members", lambda r: shift(r["sent"][0], "secret")),
-    "a wrong float sum": ("exact_members", lambda r: shift(r["sent"][0]["floats"], 0, 1e-6)),
+    "a frame of another generation": ("exact_members", lambda r: shift(clean_input(r), "secret")),
+    "a wrong float sum": ("exact_members", lambda r: shift(clean_input(r)["floats"], 0, 1e-6)),
     "a wrong long sum": ("exact_members", lambda r: first(r, "got", lambda e: "wide" in e).update(wide="")),
     "two processes for one rank": ("exact_members", lambda r: r["restored"].append(r["restored"][0])),
-    "aborted work in a checkpoint": ("no_aborted_work", lambda r: shift(r["loaded"][0]["makers"], -1)),
+    "aborted work in a checkpoint": ("no_aborted_work", lambda r: shift(restart(r)["makers"], -1)),
     "a dropped row": ("each_row_once", lambda r: batch(r, 3).pop()),
     "a repeated row": ("each_row_once", lambda r: batch(r, 3).append(batch(r, 4)[0])),
     "one acknowledged copy": ("saved_on_two_machines", acknowledge_one_copy),
@@ -115,6 +125,6 @@ DOCTORED = {
 @pytest.mark.parametrize("name", DOCTORED)
 def test_a_doctored_record_is_rejected(record, name):
     promise, doctor = DOCTORED[name]
-    doctored = copy.deepcopy(record)
+    doctored = pickle.loads(pickle.dumps(record))  # Far quicker than deepcopy.
     doctor(doctored)
     assert list(getattr(check, promise)(doctored))

@@ -1,8 +1,10 @@
 """Loads whichever cluster the environment names, and records what it answers. It judges nothing."""
 
+import contextlib
 import itertools
 import json
 import os
+import re
 import subprocess
 import sys
 import time
@@ -67,9 +69,9 @@ class Workload:
         with (self.record / f"{name}.log").open("a") as log:
             return subprocess.Popen([sys.executable, *map(str, words)], stdout=log, stderr=log)
 
-    def finish(self, name, process):
+    def finish(self, name, process, patience=PATIENCE):
         try:
-            code = process.wait(PATIENCE)
+            code = process.wait(patience)
         except subprocess.TimeoutExpired:
             process.kill()
             code = "hung"
@@ -86,13 +88,18 @@ class Workload:
         for number in self.rounds():
             name = f"{self.prefix}-submitted{number}"
             words = ["submit", program.__file__, "--", self.record, f"{name}a", f"{name}b"]
-            self.finish(name, self.start(name, "-m", "drumline", *words))
+            process = self.start(name, "-m", "drumline", *words)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(PATIENCE)
+            # A cluster that is down may refuse a new job. One that it did start must still give results.
+            if not re.match("error: the cluster at .* is down", (self.record / f"{name}.log").read_text()):
+                self.finish(name, process, patience=0)
 
     def kill_and_resume(self):
         for number in self.rounds():
             name = f"{self.prefix}-resumed{number}"
             words = [program.__file__, self.record, name, "--every", 5]
-            process = self.start(name, *words)
+            process = self.start(name, *words, "--stall-at", 100)
             deadline = time.monotonic() + PATIENCE
             while process.poll() is None and time.monotonic() < deadline:
                 if any(gang["name"] == name and gang["saved_step"] for gang in self.own_gangs()):
