@@ -32,7 +32,10 @@ different step on each, and the gang pays for all of them.
 
 Rows of plain numbers are copied a batch at a time, straight from the pinned hand. It halves the p99 step and
 brings stalls under 1% of training time. **It did not make the mean step shorter**, which I had expected: a
-random row costs 50 to 100 ns of memory latency whenever it is read. The time between steps is still about 5% of
-training, as it is in the MPI script. A lower figure needs a less random order, which `shuffle=True` rules out.
+random row costs 50 to 100 ns of memory latency whenever it is read.
+
+That left 51 µs in every step, so the copy became `_pick.c`: one pass, with prefetching and no temporary. The time
+between steps fell from 83–93 µs to 61–71 µs in four runs of the whole job on a busy host, where the MPI script
+takes 74–94 µs. A much lower figure needs a less random order, which `shuffle=True` rules out.
 
 Rows with text or lists are still arranged a hand at a time, since decoding dominates there.

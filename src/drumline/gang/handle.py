@@ -11,7 +11,6 @@ from drumline.gang.arguments import whole_number
 from drumline.gang.checkpoints.format import Position
 from drumline.gang.checkpoints.snapshots import Snapshots
 from drumline.gang.collectives.group import Group
-from drumline.gang.cores import CoreWatch
 from drumline.gang.driver_link import DriverLink
 from drumline.gang.messages import Launch
 from drumline.gang.reporter import Reporter
@@ -62,7 +61,6 @@ class Gang:
         self.batch_rows: int | None = None
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
         self._reporter = Reporter(link, group)
-        self._cores = None if group.crowded else CoreWatch()
         self._loaders = {name: Loader(ticket, self.rank) for name, ticket in launch.recipe.tickets.items()}
         self._start, self._batch_size = start, start.batch_size
         self._next_epoch, self._next_batch = start.epoch, start.batch
@@ -161,7 +159,7 @@ class Gang:
         self._enter("batches", restore=True)
         group.batch = self._next_batch = self._next_batch or 0
         for batch, rows in self._read("data", epoch.index, reporter.epochs, size, group.batch):
-            calls, began = group.calls, monotonic() - group.waited_s
+            calls = group.calls
             self.batch_rows = rows
             yield batch
             if self._epoch is not epoch:
@@ -171,10 +169,7 @@ class Gang:
             self.step += 1
             group.batch = self._next_batch = group.batch + 1
             reporter.rows += rows
-            now = monotonic()
-            if self._cores:
-                self._cores.stepped(now - group.waited_s - began)
-            if now >= reporter.send_at:
+            if monotonic() >= reporter.send_at:
                 reporter.send(self.step)
             if group.agreed_flags or (snapshots.every_steps and self.step % snapshots.every_steps == 0):
                 group.flags = 0

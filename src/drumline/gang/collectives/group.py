@@ -49,10 +49,10 @@ class Group:
         self.flags = self.agreed_flags = 0
         self.waited_s = 0.0
         # A member that polls on a crowded host keeps the one it waits for off the core.
-        self.crowded = sum(peer.host == peers[rank].host for peer in peers) > len(os.sched_getaffinity(0))
+        crowded = sum(peer.host == peers[rank].host for peer in peers) > len(os.sched_getaffinity(0))
         hubs = arrange(peers)
         needed = list({*partners(rank, self.size).all, *(hubs.partners(rank) if hubs else ())})
-        spin_s = 0 if self.crowded else SPIN_S
+        spin_s = 0 if crowded else SPIN_S
         self._links = connect(listener, rank, peers, needed, generation, spin_s)
         self._scratch = np.empty(SEGMENT_BYTES, np.uint8)
         self._levels_inside_nodes = levels_inside_nodes([peer.node for peer in peers])
