@@ -30,19 +30,31 @@ def commands(args: argparse.Namespace, seed: int) -> dict[str, list]:
     def peer_job(script: str) -> list:
         return peer(script, logs, "--expect", answer["rows"], answer["fingerprint"])
 
+    def script(name: str, *options: str) -> list:
+        return [sys.executable, HERE / name, *options]
+
+    gang = ["--workers=16", "--repeats=1"]
     return {
         "mpi": peer_job("limit_job.py"),
         "host": ours("--size=host", "--fault=kill"),
         "spark": peer_job("spark_job.py"),
         "ray": peer_job("ray_job.py"),
         "baseline": ours("--size=host", folder=args.baseline / "benchmarks"),
-        "pause": ours("--size=host", "--fault=pause", "--epochs=5", "--materialize"),
-        "rough": ours("--size=rough"),
-        "all_reduce": [sys.executable, HERE / "all_reduce.py", "--seconds=1"],
+        "prep": ours("--size=host", "--epochs=0"),
+        "host_6": ours("--size=host", "--epochs=6"),
+        "tight": ours("--size=tight", "--epochs=6"),
+        "rough": ours("--size=rough", "--epochs=6"),
+        "pause": ours("--size=host", "--fault=pause", "--epochs=2", "--materialize"),
+        "all_reduce": script("all_reduce.py", "--seconds=1"),
         "mpich": peer("allreduce.py", "mpich-tcp", "--seconds=1"),
-        "gloo": peer("allreduce.py", "gloo-stock", "--seconds=1", "--ranks=16"),
-        "tasks": [sys.executable, HERE / "tasks.py"],
+        "gloo": peer("allreduce.py", "gloo-stock", "--seconds=1", "--ranks", 16, 11),
+        "tasks": script("tasks.py"),
         "ray_tasks": peer("ray_core.py"),
+        "small_model": script("checkpoints.py", *gang),
+        "large_model": script(
+            "checkpoints.py", *gang, "--model-mb=100", "--epochs=1", "--epoch-steps=70", "--often=2"
+        ),
+        "second_job": script("second_job.py", f"--data={args.data}", f"--seed={seed}", "--epochs=1"),
     }
 
 
@@ -54,14 +66,21 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one round for each")
     parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
     args = parser.parse_args()
+    failed = False
     for seed in args.seeds:
         known = commands(args, seed)
         for case in args.cases or known:
             source = {"PYTHONPATH": str(args.baseline.resolve() / "src")} if case == "baseline" else {}
-            output = subprocess.check_output(list(map(str, known[case])), env=os.environ | source, text=True)
-            for line in output.splitlines():
-                if line.startswith("{"):
-                    print(json.dumps({"case": case, "seed": seed} | json.loads(line)), flush=True)
+            run = subprocess.run(
+                list(map(str, known[case])), env=os.environ | source, stdout=subprocess.PIPE, text=True
+            )
+            lines = [json.loads(line) for line in run.stdout.splitlines() if line.startswith("{")]
+            if run.returncode:
+                failed = True
+                lines.append({"exit_code": run.returncode})
+            for figures in lines:
+                print(json.dumps({"case": case, "seed": seed} | figures), flush=True)
+    sys.exit(failed)
 
 
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ class Actor:
         pass
 
 
-def rates(call: Callable[[], dl.ObjectRef[None]], in_flight: int, seconds: float = 2) -> list[int]:
+def rates(call: Callable[[], dl.ObjectRef[None]], in_flight: int, seconds: float = 0.7) -> list[int]:
     """Return calls a second, three times, after one round to warm up."""
     results = []
     for _ in range(4):
