@@ -1,6 +1,9 @@
 """Drumline: preprocess huge data and train on it with a lockstep gang, on one cluster runtime."""
 
+import gc
+import sys
 from importlib import import_module
+from types import ModuleType
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -15,8 +18,22 @@ __version__ = "0.1.0"
 _PUBLIC_MODULES = ("errors", "core.api", "data.api", "gang.api")
 
 
+def _load(path: str) -> ModuleType:
+    """Imports make many objects that all live on, so looking for garbage among them is wasted time."""
+    name = f"drumline.{path}"
+    if name in sys.modules or not gc.isenabled() or gc.get_freeze_count():
+        return import_module(name)
+    gc.disable()
+    try:
+        return import_module(name)
+    finally:
+        gc.freeze()
+        gc.unfreeze()  # All are now in the oldest generation, so the work is not merely put off.
+        gc.enable()
+
+
 def _public_names() -> list[str]:
-    return [name for module in _PUBLIC_MODULES for name in import_module(f"drumline.{module}").__all__]
+    return [name for path in _PUBLIC_MODULES for name in _load(path).__all__]
 
 
 if not TYPE_CHECKING:
@@ -28,7 +45,7 @@ if not TYPE_CHECKING:
             return import_module("drumline.torch")
         if not name.startswith("_"):
             for path in _PUBLIC_MODULES:
-                module = import_module(f"drumline.{path}")
+                module = _load(path)
                 if name in module.__all__:
                     globals()[name] = getattr(module, name)
                     return globals()[name]

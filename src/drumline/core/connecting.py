@@ -12,7 +12,6 @@ from drumline.core.failures import fatal_error, shorten_uncaught_errors
 from drumline.core.session import Session
 from drumline.errors import Error
 from drumline.launch.discovery import find_cluster
-from drumline.launch.private import PrivateCluster
 from drumline.wire.nouns import Caller
 
 sessions: list[Session] = []  # Innermost last.
@@ -66,6 +65,8 @@ def _submitted_as() -> Caller | None:
 
 
 def _start_private(nodes: int | None, slots: int | None, memory: str | int | None) -> Session:
+    from drumline.launch.private import PrivateCluster  # A program that joins a cluster is spared these.
+
     with contextlib.ExitStack() as unless_connected:
         cluster = PrivateCluster(nodes, slots, memory)
         unless_connected.callback(cluster.close)

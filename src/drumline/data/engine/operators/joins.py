@@ -123,9 +123,12 @@ class _Indexed:
         self._spec, self._side, self._frame = spec, side, frame.rechunk()
         self._held = _Held(spec, side, self._frame)
         self._index = KeyIndex.of(frame, spec.keys[side], spec.nulls_equal)
+        self._empty: dict[object, pl.DataFrame] = {}  # The result's columns, for each passing schema.
 
     def join(self, passing: pl.DataFrame) -> Frames:
-        empty = self._spec.run(self._side, self._frame.clear(), passing.clear())
+        if (schema := (*passing.columns, *passing.dtypes)) not in self._empty:
+            self._empty[schema] = self._spec.run(self._side, self._frame.clear(), passing.clear())
+        empty = self._empty[schema]
         ours, theirs = self._keys(self._side, self._frame), self._keys(1 - self._side, passing)
         if self._index is None or [key.dtype for key in ours] != [key.dtype for key in theirs]:
             yield from self._held.join(passing)
@@ -143,8 +146,9 @@ class _Indexed:
         rows = pl.Series(index.candidates(hash_keys(passing, spec.keys[1 - side])))
         partners = self._frame[rows]
         pairs = zip(self._keys(side, partners), self._keys(1 - side, passing), strict=True)
-        is_equal = (a.eq_missing(b) if spec.nulls_equal else (a == b).fill_null(False) for a, b in pairs)
-        matched = reduce(operator.and_, is_equal)
+        matched = reduce(operator.and_, (a.eq_missing(b) if spec.nulls_equal else a == b for a, b in pairs))
+        if matched.has_nulls():
+            matched = matched.fill_null(False)
         if spec.how in ("semi", "anti"):
             return passing.filter(matched if spec.how == "semi" else ~matched)
         if not matched.all() and spec.how == "inner":

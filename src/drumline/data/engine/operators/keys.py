@@ -26,7 +26,8 @@ def _hash_values(column: pl.Series) -> Hashes:
     if column.dtype.is_decimal():
         column = column.cast(pl.String).str.replace(r"\.0*$|(\.\d*?[1-9])0*$", "$1")
     column = column.cast(_widest(column.dtype), strict=False, wrap_numerical=True)
-    return (column if column.dtype == pl.Int64 else column.hash(1)).fill_null(0).to_numpy().view(np.uint64)
+    numbers = column if column.dtype == pl.Int64 else column.hash(1)
+    return (numbers.fill_null(0) if numbers.has_nulls() else numbers).to_numpy().view(np.uint64)
 
 
 def _hash_lists(column: pl.Series) -> Hashes:
