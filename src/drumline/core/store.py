@@ -6,7 +6,7 @@ import os
 import socket
 import time
 import weakref
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, TypeAlias
 
@@ -31,7 +31,7 @@ FULL_DISK_PATIENCE_S = 20.0
 FULL_DISK_RETRY_S = 0.25
 REMOTE_CHUNK_BYTES = 4 * 2**20
 MAX_READS_IN_PLACE = 4  # Each costs a call to the node, so many small pieces are cheaper as one copy.
-PADDING = bytes(8)
+PADDING = memoryview(bytes(8))
 
 
 def _as_bytes(buffer: Buffer) -> memoryview:
@@ -108,7 +108,10 @@ class Store:
 
     def put(self, name: str, buffers: Sequence[Buffer], keep: Keep) -> ObjectInfo:
         """Store the buffers back to back. If the name is taken, that object stays and is returned."""
-        views, pins = [view for view in map(_as_bytes, buffers) if view], self._pins
+        return self._put(name, map(_as_bytes, buffers), keep)
+
+    def _put(self, name: str, parts: Iterable[memoryview], keep: Keep) -> ObjectInfo:
+        views, pins = list(filter(None, parts)), self._pins
         size, deadline = sum(map(len, views)), time.monotonic() + FULL_DISK_PATIENCE_S
         while True:
             for memory_only in (False, True):
@@ -131,15 +134,17 @@ class Store:
 
     def put_buckets(self, name: str, buckets: Sequence[Sequence[Buffer]], keep: Keep) -> ObjectInfo:
         """Store an indexed object, whose buckets `read_buckets` can read by range."""
-        views = [[_as_bytes(buffer) for buffer in bucket] for bucket in buckets]
-        sizes = [sum(map(len, bucket)) for bucket in views]
-        index = layout.build_index(sizes)
-        buffers: list[Buffer] = [index, PADDING[: -len(index) % 8]]
-        for bucket, size in zip(views, sizes, strict=True):
-            buffers += bucket
+        views, sizes = [], []
+        for bucket in buckets:
+            size = 0
+            for buffer in bucket:
+                views.append(view := _as_bytes(buffer))
+                size += len(view)
             if size % 8:
-                buffers.append(PADDING[: -size % 8])
-        return self.put(name, buffers, keep)
+                views.append(PADDING[: -size % 8])
+            sizes.append(size)
+        index = memoryview(layout.build_index(sizes))
+        return self._put(name, [index, PADDING[: -len(index) % 8], *views], keep)
 
     def annotate(self, name: str, note: bytes) -> None:
         """Leave a note on an object, for whoever lists it. Does not wait."""

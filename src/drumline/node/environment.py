@@ -16,7 +16,7 @@ _ALLOCATORS = {
     "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
     "MALLOC_TRIM_THRESHOLD_": str(64 * 2**20),
     # Polars' and Arrow's jemalloc. A background thread would not survive the fork anyway.
-    "_RJEM_MALLOC_CONF": "background_thread:false,narenas:1,oversize_threshold:0",
+    "_RJEM_MALLOC_CONF": "background_thread:false,narenas:1,oversize_threshold:0,dirty_decay_ms:5000",
     "ARROW_DEFAULT_MEMORY_POOL": "system",  # Its own mimalloc gives pages back between two tasks.
     "JE_ARROW_MALLOC_CONF": "background_thread:false",
 }

@@ -39,7 +39,7 @@ def index_bytes(first_entry: bytes) -> int:
 def data_range(entries: bytes) -> tuple[int, int]:
     """The offset and length of the buckets that these entries describe."""
     ends = array("I", entries)
-    return aligned(ends[0]), aligned(ends[-1]) - aligned(ends[0])
+    return (start := (ends[0] + 7) & ~7), ((ends[-1] + 7) & ~7) - start
 
 
 def bucket_sizes(entries: bytes) -> list[int]:
@@ -48,5 +48,7 @@ def bucket_sizes(entries: bytes) -> list[int]:
 
 def split(entries: bytes, data: memoryview) -> list[memoryview]:
     ends = array("I", entries)
-    base = aligned(ends[0])
+    base = (ends[0] + 7) & ~7
+    if len(ends) == 2:  # The usual case, and it comes once for each map and reducer.
+        return [data[: ends[1] - base]]
     return [data[((before + 7) & ~7) - base : end - base] for before, end in pairwise(ends)]

@@ -3,7 +3,6 @@
 import socket
 from collections.abc import Iterator, Sequence
 from functools import partial
-from typing import NamedTuple
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
@@ -15,23 +14,21 @@ from drumline.wire.store_messages import Range, ReadBuckets, ReadRanges, Unreada
 # A paused reader must not keep its pins for ever.
 STALLED_READER_S = 60.0
 
-
-class Piece(NamedTuple):
-    extent: Extent
-    offset: int
-    length: int
+# With its offset and length. A shuffle makes two for each map and reducer, and a named tuple is slow to make.
+Piece = tuple[Extent, int, int]
 
 
 def pieces_of(catalog: Catalog, ranges: Sequence[Range], extents: Sequence[Extent]) -> list[Piece]:
     pieces = [
-        Piece(e, r.offset, e.size if r.length < 0 else r.length) for r, e in zip(ranges, extents, strict=True)
+        (e, r.offset, e.size if r.length < 0 else r.length) for r, e in zip(ranges, extents, strict=True)
     ]
     return _checked(catalog, pieces)
 
 
 def _checked(catalog: Catalog, pieces: list[Piece]) -> list[Piece]:
-    if any(offset < 0 or length < 0 or offset + length > extent.size for extent, offset, length in pieces):
-        raise UnreadableError(f"{catalog.address} was asked for bytes beyond the end of an object")
+    for extent, offset, length in pieces:
+        if offset < 0 or length < 0 or offset + length > extent.size:
+            raise UnreadableError(f"{catalog.address} was asked for bytes beyond the end of an object")
     return pieces
 
 
@@ -43,25 +40,25 @@ def copy_pieces(catalog: Catalog, pieces: Sequence[Piece], targets: Sequence[mem
 
 async def read_pieces(catalog: Catalog, pieces: Sequence[Piece]) -> list[memoryview]:
     """In place, but for those on disk."""
-    spilled = [piece for piece in pieces if piece.extent.offset is None]
-    copies = [memoryview(bytearray(piece.length)) for piece in spilled]
-    await catalog.space.off_loop((p.extent for p in spilled), partial(copy_pieces, catalog, spilled, copies))
+    spilled = [(e, offset, length) for e, offset, length in pieces if e.offset is None]
+    copies = [memoryview(bytearray(length)) for _, _, length in spilled]
+    await catalog.space.off_loop((e for e, _, _ in spilled), partial(copy_pieces, catalog, spilled, copies))
     copy, in_arena = iter(copies), catalog.space.in_arena
-    return [next(copy) if piece.extent.offset is None else in_arena(*piece) for piece in pieces]
+    return [next(copy) if e.offset is None else in_arena(e, offset, length) for e, offset, length in pieces]
 
 
 def _sends(pieces: Sequence[Piece]) -> Iterator[list[Piece]]:
     """Groups that each take a bounded amount from disk. There is at least one."""
     group: list[Piece] = []
     room = STAGING_BYTES
-    for piece in pieces:
-        if piece.extent.offset is None:
-            while piece.length > room:
-                yield [*group, piece._replace(length=room)]
-                piece = Piece(piece.extent, piece.offset + room, piece.length - room)
+    for extent, offset, length in pieces:
+        if extent.offset is None:
+            while length > room:
+                yield [*group, (extent, offset, room)]
+                offset, length = offset + room, length - room
                 group, room = [], STAGING_BYTES
-            room -= piece.length
-        group.append(piece)
+            room -= length
+        group.append((extent, offset, length))
     yield group
 
 
@@ -83,14 +80,15 @@ async def _answer(catalog: Catalog, sock: socket.socket, header: frames.Header, 
         ranges = frames.decode(ReadRanges, body).ranges
         with catalog.reading(wanted.name for wanted in ranges) as extents:
             pieces = pieces_of(catalog, ranges, extents)
-            await _send(catalog, sock, frames.reply_frame(header.call_id, [p.length for p in pieces]), pieces)
+            lengths = [length for _, _, length in pieces]
+            await _send(catalog, sock, frames.reply_frame(header.call_id, lengths), pieces)
     elif header.code == frames.code_of(ReadBuckets):
         request = frames.decode(ReadBuckets, body)
         with catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
             offset, length = buckets.index_range(request.start, request.stop)
-            indexes = _checked(catalog, [Piece(e, offset, length) for e in extents])
+            indexes = _checked(catalog, [(e, offset, length) for e in extents])
             entries = list(map(bytes, await read_pieces(catalog, indexes)))
-            pieces = [Piece(e, *buckets.data_range(own)) for e, own in zip(extents, entries, strict=True)]
+            pieces = [(e, *buckets.data_range(own)) for e, own in zip(extents, entries, strict=True)]
             pieces = [] if request.index_only else _checked(catalog, pieces)
             await _send(catalog, sock, frames.reply_frame(header.call_id, entries), pieces)
     else:
