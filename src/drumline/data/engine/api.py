@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import polars as pl
 
 from drumline.core.session import Session, current_session
-from drumline.data.engine import codec, publish
+from drumline.data.engine import codec
 from drumline.data.engine.explain import explain
 from drumline.data.engine.flow import StoredBlocks, schema_of
 from drumline.data.engine.lowered import Materialized
@@ -105,6 +105,8 @@ def materialize(plan: Plan) -> Plan:
 
 
 def write_parquet(plan: Plan, folder: str, overwrite: bool, storage_options: Mapping[str, Any]) -> None:
+    from drumline.data.engine import publish  # It loads Arrow's cloud clients, which would delay every start.
+
     _run(plan, lambda query: publish.write_parquet(query, folder, overwrite, storage_options))
 
 
