@@ -1,4 +1,4 @@
-"""Fernhollow's counts with tiny rows: 160,000 splits, a shuffle, and 100,000 blocks into a gang of 64.
+"""A 40 TB job's counts with tiny rows: 160,000 splits, a shuffle, and 100,000 blocks into a gang of 64.
 
 Each share of that size runs as a new program on one cluster, and prints what the driver and the controller
 spent. Messages are counted by the kernel, as reads and writes, so the system's own counters play no part.

@@ -34,16 +34,17 @@ And for one lost machine it is 0.6 s faster.
 ## Why map outputs stay all the same
 
 - **The second copy fails badly.** Any two machines share some blocks, and one such block means reading
-  everything again. At Fernhollow that is an hour, and machines fail together. With map outputs, the cost follows
+  everything again. With 40 TB on 300 machines that is an hour, and machines fail together. With map outputs, the cost follows
   the share lost, however many are.
 - **It cannot stand alone.** Until the last row is copied, and for rows that are read once and released, only
   the map outputs can remake anything. So the peak is no lower, and it is a second mechanism on top of the first.
 - **Map outputs are cold.** They go to disk first and are read only after a loss. A second copy sends every row
-  over the network, 6 TB at Fernhollow, in each run that loses nothing.
+  over the network, 6 TB in that job, in each run that loses nothing.
 - **"Both" gains 0.6 s for each lost machine,** which did not show in the whole run's time, and map outputs alone
   meet the goal of 1 s at 8 nodes. A random `map_batches` or a changed file would also be reported after some
   losses and not after others.
 
 The gap is the time to redo one machine's share on the others. It was 1.3 s with 4 nodes on the same cores, and
-1.3 s with 8 nodes whose 128 MB stores spill, one run each. Both miss the goal. It grows with the data on each machine: by extrapolation, some tens of seconds at Fernhollow. If machines were
+1.3 s with 8 nodes whose 128 MB stores spill, one run each. Both miss the goal.
+It grows with the data on each machine: by extrapolation, some tens of seconds in the 40 TB job. If machines were
 lost every few minutes, "both" would be the design to bring back.

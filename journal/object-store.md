@@ -31,7 +31,7 @@ refuses writes too, and gives `OutOfSpaceError` after 20 s.
   process, and on a full disk it raises `SIGBUS`. One code path now serves the arena and spill files.
 - **No `sendfile`.** The socket would keep references to arena pages after the call returns, and a freed
   extent could be overwritten before a slow reader had copied it.
-- **No cache of feature rows on trainers' nodes.** Fernhollow's rows cannot fit there, so the uncached path
+- **No cache of feature rows on trainers' nodes.** 6 TB of rows cannot fit there, so the uncached path
   has to be fast anyway. With one path, the one-host benchmarks measure the path that matters.
 - **Pins belong to a connection that views keep alive.** The first draft released all pins in
   `Store.close()`. An array from `dl.get` that outlived its `with dl.connect()` block would then have been

@@ -60,7 +60,7 @@ ranges changes.
   rows are all kept anyway, so those windows are 256 wide (`3976791`). That made dealing a window too slow for
   the driver, which is why a window is cut into strips that can be worked out one rank at a time.
 - **The first epoch is narrow**: a twentieth of the partitions, from 8 to 256. Rows of ten times the stores then
-  pass without spilling, and training starts early. Fernhollow's 100,000 blocks get the full 256, about 15 GB.
+  pass without spilling, and training starts early. A 40 TB job's 100,000 blocks get the full 256, about 15 GB.
 - **32 runs of 64 KB.** Eight mix nearly as well and 128 mix no better. 32 cost 12% more node CPU than eight.
 - **Hands of 2 MB.** Larger ones are cheaper for the nodes, but a member reads four ahead, and a 32 MB store
   must be able to serve one.

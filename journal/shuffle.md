@@ -2,7 +2,7 @@
 
 ## The problem
 
-Fernhollow has 160,000 input splits and 100,000 feature blocks. With an object for each pair, as in Ray
+The target, a job of 40 TB, has 160,000 input splits and 100,000 feature blocks. With an object for each pair, as in Ray
 Data's default shuffle, the driver would track 16 billion. Losing one machine must also cost about that
 machine's share, and the rows must come back in the same order.
 
@@ -37,7 +37,7 @@ Reads and writes are the kernel's counts for the process. One run each. docs/sca
 | 160,000 | 100,000 | 1,026 x 1,024 | 8.7 | 251 | 4.0 | 8,716 | 43 | 0.21 | 1,508 |
 
 Tiny splits share tasks, and so do tiny blocks, so both rows have a million pairs of map and reducer. That proves
-little about pairs, so `--tasks 10000 5000` forces Fernhollow's own ratio of tasks, here at 0.1, 0.2 and 0.4 of
+little about pairs, so `--tasks 10000 5000` forces the target's own ratio of tasks, here at 0.1, 0.2 and 0.4 of
 the size. Pairs grow 16 times, and nothing in the driver or the controller more than 4:
 
 | Maps x reducers | Time, s | Driver: memory, MB | CPU, s | Reads and writes | Bytes, MB | Controller: CPU, s | Reads and writes |
@@ -48,7 +48,7 @@ the size. Pairs grow 16 times, and nothing in the driver or the controller more 
 
 `--task-per-block` cuts the shuffled rows again, so that each block is a task. From 10,000 such tasks to 100,000,
 the time goes from 7.2 to 52.8 s, and the driver's memory from 149 to 286 MB. The driver is then the limit, at
-about 2,200 tasks a second. Fernhollow needs some tens.
+about 2,200 tasks a second. The target needs some tens.
 
 ## What still grows with maps times reducers
 

@@ -56,7 +56,8 @@ async def _load_etcd(etcd, dump):
 def keep(store):
     with tempfile.TemporaryDirectory() as root, contextlib.closing(Cluster(root)) as cluster:
         cluster.up(**SIZE, controllers=CONTROLLERS[store])
-        assert "stopped after step 20" in cluster.run(PROGRAM, "fail", check=False).stderr
+        program = shutil.copy(PROGRAM, root)  # The run's record keeps a traceback, with its path.
+        assert "stopped after step 20" in cluster.run(Path(program), "fail", check=False).stderr
         cluster.wait_for_status(lambda status: len(status["gangs"][0]["saved_on"]) == 3)
         if store == "etcd":
             with _etcd_of(cluster) as etcd:

@@ -6,9 +6,9 @@ from typer import Argument, Option
 
 from drumline.cli.common import Dir, ask
 from drumline.cli.output import counted, size
+from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import LocalCluster, Wishes
-from drumline.launch.sizes import LaunchError
 from drumline.wire.control_messages import RemoveNode
 from drumline.wire.status_messages import GetStatus
 

@@ -7,9 +7,9 @@ from pathlib import Path
 from msgspec import Struct
 
 from drumline.errors import ClusterUnavailableError
+from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.processes import Daemon
-from drumline.launch.sizes import LaunchError
 
 
 class Endpoint(Struct, frozen=True):

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from drumline.durable import make_folder, replace_file
-from drumline.launch.sizes import LaunchError
+from drumline.launch.failures import LaunchError
 
 FORMAT_VERSION = 1
 DEFAULT_DIR = "~/.drumline"

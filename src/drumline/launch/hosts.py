@@ -13,9 +13,9 @@ from drumline.control.records.interface import find_etcd
 from drumline.durable import replace_file
 from drumline.launch import sizes
 from drumline.launch.discovery import given_token, parse_addresses
+from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Wishes, daemon_command, daemon_environment
-from drumline.launch.sizes import LaunchError
 from drumline.node.config import NodeConfig
 from drumline.wire.sockets import own_host_towards, split_address
 

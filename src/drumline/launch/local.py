@@ -13,10 +13,10 @@ from drumline.control.records import ControllerPeer
 from drumline.control.records.interface import find_etcd
 from drumline.launch import ports, processes, sizes
 from drumline.launch.discovery import Endpoint
+from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder, Shape
 from drumline.launch.processes import Daemon
 from drumline.launch.readiness import wait_until_ready
-from drumline.launch.sizes import LaunchError
 from drumline.node.config import NodeConfig
 
 CONTROLLER_COUNTS = (1, 3)

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from drumline.control.records.interface import PORTS_PER_CONTROLLER
-from drumline.launch.sizes import LaunchError
+from drumline.launch.failures import LaunchError
 from drumline.wire.sockets import LOOPBACK, split_address
 
 LOWEST_PORT = 10_000

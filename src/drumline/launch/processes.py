@@ -12,7 +12,7 @@ from typing import NamedTuple, Self
 import msgspec
 from msgspec import Struct
 
-from drumline.launch.sizes import LaunchError
+from drumline.launch.failures import LaunchError
 
 GRACE_S = 5.0
 KILL_PATIENCE_S = 60.0

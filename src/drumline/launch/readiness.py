@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 from drumline.launch.discovery import Endpoint
+from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.processes import Daemon
-from drumline.launch.sizes import LaunchError
 from drumline.wire.control_messages import RemoveNode
 from drumline.wire.leader import LeaderLink
 from drumline.wire.status_messages import GetStatus, Status

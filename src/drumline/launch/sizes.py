@@ -4,16 +4,12 @@ import os
 import re
 from pathlib import Path
 
-from drumline.errors import Error
+from drumline.launch.failures import LaunchError
 
 UNITS = {"": 1, "k": 2**10, "m": 2**20, "g": 2**30, "t": 2**40}
 MIN_STORE_BYTES = 16 * 2**20
 MAX_DEFAULT_STORE_BYTES = 32 * 2**30
 STORES_SHARE_OF_MEMORY = 0.3
-
-
-class LaunchError(Error):
-    """A cluster cannot be started or stopped as asked."""
 
 
 def parse_memory(memory: str | int) -> int:

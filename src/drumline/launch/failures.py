@@ -1,0 +1,7 @@
+"""The launcher's error."""
+
+from drumline.errors import Error
+
+
+class LaunchError(Error):
+    """A cluster cannot be started or stopped as asked."""
