@@ -1,0 +1,90 @@
+# Real machines: what the network changed
+
+Until these runs, every Drumline cluster had been on one host. [docs/machines.md](../docs/machines.md) has the
+current figures and the hardware. Figures here are single runs on shared virtual machines, and the same case
+varied by a tenth or more within minutes.
+
+We expected bugs in addressing, start-up and recovery. There were none: the first job ran unchanged, and so did
+power loss and a partition. What did change was where the time goes.
+
+## 1. Six rounds of all-reduce were the whole step
+
+A round trip took 1.5 ms, against 15 µs on loopback. With a gang of 64, `baseline` spent 91% of a 13 ms step in
+the all-reduce, with the cores mostly idle. A round of pairwise exchanges ends with its slowest pair, so it cost
+about 1.4 ms, not half a round trip.
+
+`benchmarks/schedules.py` (ce98a84, "Compare all-reduce schedules on a real network") tried the alternatives over
+plain sockets. 42 KB, 32 ranks on 16 machines, mean ms:
+
+| Between machines | Its name there | Polling | Blocking |
+|---|---|---|---|
+| Four rounds of pairs, as we had | `s2-x2-x2-x2-x2` | 6.1 | 7.6 |
+| Two rounds in groups of four | `s2-x4-x4` | 5.2 | 5.4 |
+| One round, all to all | `s2-x16` | 7.7 | 7.0 |
+| Scatter to all, and gather from all | `g2-s16` | 7.1 | 6.6 |
+| A tree of two levels, up and down | `g2-g4-x4` | 8.6 | 9.1 |
+| **Everything to one machine and back** | `g2-g16`, `s2-g16` | 4.7, 4.9 | 5.9, 4.1 |
+
+The guess was that all-to-all would win, with the fewest rounds and an even load. It lost. It sends the most
+packets, each passes through a tunnel process, and the slowest of hundreds of messages sets the time.
+
+So small vectors now go to hubs (`gang/collectives/hubs.py`). In the product, 64 ranks on 28 machines, ms:
+
+| | 42 KB, blocking | Polling for 2 ms | Polling throughout | 4 bytes, polling for 2 ms |
+|---|---|---|---|---|
+| Pairs | 8.8 | 8.4 | 7.6 | 5.9 |
+| One hub | 6.9 | 5.9 | 5.7 | 3.5 |
+| **Two hubs** | 4.9 | 4.9 | 4.8 | 3.6 |
+| Four hubs | 5.9 | 6.2 | 5.7 | 4.3 |
+
+A hub adds in the same tree as the pairs do, so the bits are those of `baseline`. A hub's work grows with the gang,
+which on a fast network would cost more than the rounds that it saves. So members ask the kernel for their links'
+shortest round trips when they connect, agree on the mean, and use hubs only if they pay. Gangs on fewer than
+eight hosts skip even that question. Where the choice turns was not measured: we had only this network and loopback.
+
+One trap: a rank that makes another call than the rest would wait for its partner while they wait for the hub, and
+nobody would see the mismatch. So with hubs, every call passes through the first hub, and large ones then go on in pairs.
+
+## 2. Polling
+
+Polling for 2 ms was about as good as blocking or a little better, on an idle network. We tried polling for eight
+round trips (8a350ba, "Use fewer hubs, and poll for a few round trips"). It saved up to 0.4 ms of an idle
+all-reduce. But while rows streamed at full rate it delivered 42 MB/s a worker, against 44 with 2 ms and 47 with
+none, so it was removed. The 2 ms stay, at a cost of about 6% in that case.
+
+## 3. Rows and gradients queue in one pipe: not removed
+
+The network carries 184 MB/s to each of 56 workers, and 119 to the slowest, but the loader delivers about half
+of the 75 MB/s that is wanted. The node's process was 28% busy, and members spent under 1 ms a step on their
+batches. The time shows in the all-reduce, which grows from 5 to 13 ms: all ranks fetch their next 2 MB at the same
+step, and the gradients wait behind those bursts. Transfer and all-reduce add up, where they should overlap.
+
+| Tried, at 8,192 rows a step | MB/s a worker |
+|---|---|
+| As it is | 44 |
+| Reading 12 hands ahead, not 4 (blocking: 47 before) | 35 |
+| A gradient of 4 bytes (blocking: 47 before) | 53 |
+| Asking 2 stores at once, not 16 | 49 |
+
+The last is within the noise, and would slow any read that latency limits, so it was not kept. More reading ahead
+only made the bursts larger. What is left to try is pacing the reads at the rate of consumption, and staggering the
+ranks' hands. The same bursts are the likely cause of the nightly job's p99 step.
+
+## 4. Copies of the input
+
+Planning these runs showed a wrong answer. A file with another modification time was accepted as a copy if its size
+matched and the host had another name. So a lookup table with one corrected digit was read stale, silently, and cloned
+hosts with one name refused good copies.
+
+| Option | |
+|---|---|
+| Demand equal times | Safe, but `cp` and `scp` do not keep them |
+| Compare a few samples | Misses a correction in the middle |
+| Hash all input when listing it | Every job pays, also on a shared file system |
+| **If only the time differs, compare the bytes that were read with the program's copy** | Exact, and free when times are kept. Otherwise the program's host reads the input once, and says so |
+
+## 5. Nothing had tested an fsync
+
+Killing a process keeps the page cache. `tests/faults/test_hardware.py` now gives each machine an ext4 image, and
+after a power loss mounts only what had reached it. With the node's fsync removed, the job there never resumes
+and the test fails.
