@@ -4,8 +4,8 @@ Until these runs, every Drumline cluster had been on one host. [docs/machines.md
 current figures and the hardware. Figures here are single runs on shared virtual machines, and the same case
 varied by a tenth or more within minutes.
 
-We expected bugs in addressing, start-up and recovery. There were none: the first job ran unchanged, and so did
-power loss and a partition. What did change was where the time goes.
+We expected bugs in addressing, start-up and recovery. The first job ran unchanged, and so did power loss and a
+partition. A destroyed machine showed one: the program blamed an innocent member, whose lease the abort had ended. What did change was where the time goes.
 
 ## 1. Six rounds of all-reduce were the whole step
 
@@ -37,7 +37,8 @@ So small vectors now go to hubs (`gang/collectives/hubs.py`). In the product, 64
 | **Two hubs** | 4.9 | 4.9 | 4.8 | 3.6 |
 | Four hubs | 5.9 | 6.2 | 5.7 | 4.3 |
 
-A hub adds in the same tree as the pairs do, so the bits are those of `baseline`. A hub's work grows with the gang,
+A hub adds in the same tree as the pairs do, so the bits are those of `baseline`, which took 276 s for the job. With
+hubs, and the other changes since, three runs took 161, 180 and 164 s. A hub's work grows with the gang,
 which on a fast network would cost more than the rounds that it saves. So members ask the kernel for their links'
 shortest round trips when they connect, agree on the mean, and use hubs only if they pay. Gangs on fewer than
 eight hosts skip even that question. Where the choice turns was not measured: we had only this network and loopback.
@@ -54,7 +55,7 @@ none, so it was removed. The 2 ms stay, at a cost of about 6% in that case.
 
 ## 3. Rows and gradients queue in one pipe: not removed
 
-The network carries 184 MB/s to each of 56 workers, and 119 to the slowest, but the loader delivers about half
+The network carries 184 MB/s to each of 56 workers, and 119 to the slowest, but the loader delivers 39 to 49
 of the 75 MB/s that is wanted. The node's process was 28% busy, and members spent under 1 ms a step on their
 batches. The time shows in the all-reduce, which grows from 5 to 13 ms: all ranks fetch their next 2 MB at the same
 step, and the gradients wait behind those bursts. Transfer and all-reduce add up, where they should overlap.
