@@ -5,7 +5,10 @@ current figures and the hardware. Figures here are single runs on shared virtual
 varied by a tenth or more within minutes.
 
 We expected bugs in addressing, start-up and recovery. The first job ran unchanged, and so did power loss and a
-partition. A destroyed machine showed one: the program blamed an innocent member, whose lease the abort had ended. What did change was where the time goes.
+partition. A destroyed machine showed one: the program blamed an innocent member, whose lease the abort had ended.
+Such an end now waits briefly for the cause that the controller gives. That race has no test, and was not tried again.
+
+What did change was where the time goes.
 
 ## 1. Six rounds of all-reduce were the whole step
 

@@ -126,7 +126,10 @@ class Generation:
         try:
             await self._actors[rank].call("run", launch)
         except ActorDiedError as error:
-            self._lose(GenerationLostError(str(error)))
+            # An abort ends every member's lease, and the controller's notice names the real cause.
+            ended = self._actors[rank].ended
+            is_bystander = not ended.cancelled() and ended.result().cause == "lease ended"
+            (self._lose_soon if is_bystander else self._lose)(GenerationLostError(str(error)))
         except ConnectionLostError as error:
             self._lose(GenerationLostError(f"{self._name(rank)} was cut off: {error}"))
 
