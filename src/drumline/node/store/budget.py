@@ -91,6 +91,8 @@ class Budget:
 
     def unpin(self, extent: Extent) -> list[Effect]:
         extent.pins -= 1
+        if extent.named and not extent.on_disk and not self._waiting:  # Once for each map and reducer.
+            return []
         return self._reclaim(extent) + self._advance()
 
     def delete(self, extent: Extent) -> list[Effect]:

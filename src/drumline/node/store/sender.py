@@ -88,9 +88,9 @@ async def _answer(catalog: Catalog, sock: socket.socket, header: frames.Header, 
             offset, length = buckets.index_range(request.start, request.stop)
             indexes = _checked(catalog, [(e, offset, length) for e in extents])
             entries = list(map(bytes, await read_pieces(catalog, indexes)))
-            pieces = [(e, *buckets.data_range(own)) for e, own in zip(extents, entries, strict=True)]
-            pieces = [] if request.index_only else _checked(catalog, pieces)
-            await _send(catalog, sock, frames.reply_frame(header.call_id, entries), pieces)
+            ranges_of = zip(extents, map(buckets.data_range, entries), strict=True)
+            pieces = [] if request.index_only else [(e, at, size) for e, (at, size) in ranges_of if size]
+            await _send(catalog, sock, frames.reply_frame(header.call_id, entries), _checked(catalog, pieces))
     else:
         raise frames.ConnectionLostError("the peer sent an unknown request")
 
