@@ -118,9 +118,6 @@ class Agenda:
     def _queue(self, entry: _Entry) -> None:
         stage, index = entry.task
         near = next((source.holders[task] for source, task in stage.needs[index].tasks), None)
-        if near and stage.name.endswith("rows"):
-            others = sorted(set(filter(None, stage.needs[index].tasks[0][0].holders)) - {near}) or [near]
-            near = others[index % len(others)]
         self._ready_count += 1
         heapq.heappush(self._ready, entry)
         heapq.heappush(self._ready_near[near], entry)
