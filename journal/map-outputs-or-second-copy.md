@@ -48,3 +48,23 @@ The gap is the time to redo one machine's share on the others. It was 1.3 s with
 1.3 s with 8 nodes whose 128 MB stores spill, one run each. Both miss the goal.
 It grows with the data on each machine: by extrapolation, some tens of seconds in the 40 TB job. If machines were
 lost every few minutes, "both" would be the design to bring back.
+
+## Making rows away from their input
+
+Why does a lost machine make the input be read again at all? The last stage runs beside its stored input, so a node
+holds both, and that input needs the node's map outputs too. Commit 257853f, "Try making rows away from the blocks that they
+come from", puts each partition of rows on another node than its input. One loss then reruns only the last stage.
+
+The nightly job on 4 GB, 8 nodes of 2 slots, on 16 cores of a busy host. The weights were the same in all.
+
+| Seconds | Beside the input | Away from it |
+|---|---|---|
+| The next step after a machine is killed | 0.91, 0.90, 0.82, 0.84 | 0.45, 0.63 |
+| The last stage, in every run | 0.99, 1.02, 1.01, 1.02 | 1.13, 1.17 |
+
+It lost for the same reason as the second copy. It gains 0.3 s for each lost machine, and every run pays 0.14 s and
+sends its largest intermediate over the network, which doubles preprocessing's traffic. It does nothing for a last
+stage that reads a shuffle, as the second job's does. Real machines were not tried.
+
+What remains is processor time. In one trace of 0.87 s: 0.08 until the loss is known, 0.03 to start executors,
+0.37 to read the input again, 0.32 for the later stages, and 0.06 for the first step.

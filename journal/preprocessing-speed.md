@@ -43,10 +43,42 @@ it was about 1.35. The second pipeline took 3.3 s against 2.8 s, in one run.
 - **Smaller chunks, to stay in the cache.** For a 33 MB file: 126 to 162 ms in chunks of 8 MB, 188 to 200 ms in
   chunks of 2 MB. Each call into Polars has a fixed cost. Putting the filter in the scan's own query changed nothing.
 - **Pausing the garbage collector during imports.** It only put the work off, and cost more: 0.13 to 0.15 s in
-  the collector against 0.09 to 0.10 s, on a loaded host.
+  the collector against 0.09 to 0.10 s, on a loaded host. The second round, below, found what was missing.
 
 Not tried: admitting the gang before its first window is made. Making rows and the first epoch already fill
 the cores together, so it would gain only the members' idle start, which I put at 0.05 s.
+
+## A second round
+
+I expected fresh store pages and the barriers to be the cost. Writing into the stores was 4% of the executors' CPU,
+and the small stages in the middle 0.08 s. What had been missed was executors faulting in their *own* pages again
+and again.
+
+| Bottleneck | Change | Effect, on a loaded host |
+|---|---|---|
+| jemalloc gave pages back after 0.5 s | 5 s: see worker-allocators.md | 60% fewer page faults in both pipelines |
+| Each executor indexes a broadcast side before its first row, so the first step and every recovery wait for it | Sort hashes that end in their own place, and count in 32 bits, in place | 470,000 keys: 85-144 ms to 32-59 ms. The stage's first task: 123-172 ms to 72-81 ms |
+| The collector searched the objects that imports make | Pause it, then `gc.freeze()` and `gc.unfreeze()`, which move them to the oldest generation unsearched | 57-98 ms to none |
+| The launcher and Arrow's cloud clients loaded in every program | They load on use | About 20 ms, from `-X importtime` |
+| Python's cost for each piece of a shuffle | See shuffle.md | About a fifth less |
+
+Old and new alternately, on 16 cores, with the host's other 16 overloaded. The weights were the same in all.
+
+| Seconds | Before | After |
+|---|---|---|
+| Nightly job on 4 GB, 8 nodes: to the first step | 4.37, 4.31, 4.08 | 3.94, 3.85, 4.20 |
+| The next step after a machine is killed | 0.96, 0.86, 0.99 | 0.91, 0.90, 0.82 |
+| The whole run, of two epochs | 10.8, 10.7, 10.6 | 10.2, 9.7, 10.0 |
+| Second job's preprocessing, and Polars' | 3.39 and 2.93, 3.39 and 2.98 | 2.85 and 3.00, 6.24 and 4.80 |
+
+The host became much busier during the last of those runs.
+
+**Lowering executors' priority,** so that members start sooner, did nothing. From materialized rows to the first step took
+0.21 and 0.24 s as it is, 0.23 and 0.22 s with `nice 5`, and 0.26 s with `SCHED_BATCH`. With two slots for each core it took
+0.43 s in one run: 0.07 for the first window, 0.23 to start members beside busy executors, and 0.13 to fetch rows and step.
+
+What is left before the first task is about 0.2 s of Drumline's and Arrow's imports, spread over some 200 modules, and
+0.12 s to connect, check the plan and list the files.
 
 ## A slow machine
 

@@ -52,10 +52,24 @@ about 2,200 tasks a second. The target needs some tens.
 
 ## What still grows with maps times reducers
 
-The pieces do: nodes look each one up, and reducers decode it. That is why the reducers' stage took
-1.9, 3.9 and 11.4 s in the second table. The work is spread over the cluster, and costs about 20 µs a piece.
-The number of buckets is held down so that a piece is 16 KB or more,
-until reducers would grow too large.
+The pieces do: maps write each one, nodes look it up, and reducers decode it. That is why the reducers' stage took
+1.9, 3.9 and 11.4 s in the second table. The work is spread over the cluster.
+
+The first account, 20 µs a piece, left out the maps, and that most of this benchmark's pieces are empty. Here is all
+the CPU time at 1,500 x 750, where seven pairs in ten have no row. Old and new ran side by side, twice, on 4 nodes
+and a loaded host. Each task's fixed cost is included.
+
+| CPU, s | Maps | Nodes | Reducers | For each pair, µs |
+|---|---|---|---|---|
+| Before | 9.3, 9.1 | 12.1, 15.3 | 11.7, 15.1 | 29, 35 |
+| Plain tuples, one pass over a map's buffers, no empty sends, and a short way to unpin | 7.0, 7.1 | 9.5, 10.6 | 11.2, 12.8 | 25, 27 |
+
+A piece with rows in ten columns also costs Arrow about 11 µs to write and 15 to 20 µs to decode. Decoding 256 pieces
+as one Arrow stream took 3.2 ms against 3.8 for large ones, but 2.9 against 2.3 for small ones, and Polars' own
+reader was no better. A format without a header for each piece would avoid that cost. But the pieces' sizes decide
+how blocks are cut, so it would be a new version of the checkpoint's record.
+
+The number of buckets is held down so that a piece is 16 KB or more, until reducers would grow too large.
 
 At 40 TB that rule gives way, and this is the first bottleneck to expect. It is an extrapolation: an executor
 holds 16 MB at a time, so about 7.5 TB of arrivals become 470,000 objects rather than 10,000. With 8,192

@@ -17,8 +17,8 @@ sampled after each file, so a peak inside a query is missed. glibc 2.36, Polars 
 |---|---|---|---|---|
 | Default | 1.91–2.29 | 152–157 k | 46–50 | 34–44 |
 | One arena, no background thread | 2.10–2.63 | 147–148 k | 38–40 | 37–38 |
-| **and `oversize_threshold:0`** | 1.51–1.99 | 55–63 k | 69–75 | 37–64 |
-| and that, with a 5 s decay | 1.79–1.97 | 23–38 k | 79–88 | 68–88 |
+| and `oversize_threshold:0` | 1.51–1.99 | 55–63 k | 69–75 | 37–64 |
+| **and that, with a 5 s decay** | 1.79–1.97 | 23–38 k | 79–88 | 68–88 |
 | One arena, never decay | 1.53–1.69 | 26 k | 97 | 97 |
 | One arena, `thp:always` | 1.70–2.06 | 6–9 k | 40–43 | 32–37 |
 | The same, `oversize_threshold:0`, 1 s decay | 1.62–2.00 | 14–16 k | 88–89 | 37–82 |
@@ -44,4 +44,19 @@ sampled after each file, so a peak inside a query is missed. glibc 2.36, Polars 
 
 Arrow was later moved from its own mimalloc to glibc too: see preprocessing-speed.md.
 
-**Not measured:** the effect on the whole nightly job.
+## On whole jobs, the decay time did matter
+
+The probe repeats one query, so it reuses its pages at once. An executor goes from one kind of work to another, and
+Polars sets jemalloc to give back whatever lies unused for half a second. The probe had shown no gain in time
+from a 5 s decay, but whole jobs did. Preprocessing only, with 8 executors on a loaded host, one run each. The new rows also have the
+smaller changes of preprocessing-speed.md. Memory is the highest private memory of any executor after a task.
+
+| | Executors' page faults | Their CPU, s | Memory, MB |
+|---|---|---|---|
+| Nightly job on 4 GB, 0.5 s | 680 k | 42.1 | 99 |
+| **5 s** | 259 k | 35.3 | 85 |
+| Second job, 0.5 s | 1,363 k | 41.2 | 111 |
+| **5 s** | 569 k | 38.5 | 106 |
+
+Huge pages in both allocators lost again, in two runs each: 46 and 49 s of CPU against 49 and 47. They also made an
+executor's first task take 245 to 271 ms instead of 135 to 149, and that task is what a recovery waits for.
