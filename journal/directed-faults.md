@@ -37,9 +37,7 @@ other directly. A leader that knows an id which the records do not list waits as
 it. An ordinary failover waits for nobody. When a holder returns, the leader says that its records are old, and serves
 nothing.
 
-**What is left.** The leader waits for the nodes that its old records believe alive. If every holder of the newer
-checkpoint is away, and was dead or unknown to those records, nothing can tell it. And a leader that knows its records to
-be old does not repair them: the checkpoint stays on the nodes' disks, and no command reads it from there.
+That left out holders that the old records believed dead or never knew: see [old-records.md](old-records.md).
 
 ### A third of a single epoch spilled while most stores stood empty
 
@@ -78,7 +76,6 @@ the rows again, and the third goes on if the link returns and otherwise names bo
 
 ## Not covered
 
-- Bytes that change inside a spill file are not noticed: rows are read by range, and digests are of whole blocks.
 - A worker killed for memory is a worker that gets SIGKILL. No test makes the kernel run out.
 - Power loss is SIGKILL for every process, which keeps the page cache.
 - The clock of etcd does not jump, since Go does not ask the C library for the time.

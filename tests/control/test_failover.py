@@ -68,7 +68,7 @@ def test_a_slow_write_does_not_count_against_a_joining_node():
 
 def test_a_node_that_was_told_to_rest_may_do_so_though_its_neighbours_have_gone():
     bench = Bench(nodes=2000, slots=1)
-    rest_s = bench.send(messages.Heartbeat(0, 0), bench.nodes["n0"].peer).result()
+    rest_s = bench.send(messages.Heartbeat(0, 0), bench.nodes["n0"].peer).result().rest_s
     assert rest_s == pytest.approx(2, abs=0.01)
     bench.nodes["n0"].is_silent = True
     for index in range(1, 2000):

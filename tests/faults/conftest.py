@@ -33,9 +33,10 @@ def make_hosts(tmp_path_factory):
         pytest.skip("needs iproute2, nftables and the right to make network namespaces")
     with contextlib.ExitStack() as stack:
 
-        def make(**options):
+        def make(up=True, **options):
             hosts = Hosts(tmp_path_factory.mktemp("test"), **SMALL | options)
-            return stack.enter_context(contextlib.closing(hosts)).up()
+            stack.enter_context(contextlib.closing(hosts))
+            return hosts.up() if up else hosts
 
         yield make
 

@@ -150,7 +150,7 @@ class Node:
             raise FencedError("declared dead")
         self.heard.append(request)
         if isinstance(request, control.Heartbeat):
-            return 0.0
+            return control.Heard(0.0, 0)
         return asyncio.Event().wait() if self.deaf and isinstance(request, control.DriverEnded) else None
 
     def hears(self, request):

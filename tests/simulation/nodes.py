@@ -5,7 +5,15 @@ import contextlib
 from msgspec.structs import replace
 
 from drumline.node.leases import LeaseTable
-from drumline.wire.control_messages import Copy, CopyLost, DriverEnded, Heartbeat, LeaseEnded, Register
+from drumline.wire.control_messages import (
+    Copy,
+    CopyLost,
+    DriverEnded,
+    Heartbeat,
+    LeaseEnded,
+    Register,
+    Witness,
+)
 from drumline.wire.frames import FencedError
 from drumline.wire.node_messages import Assign, CopyBundle, NoteCommit, PruneBundles, UnnotedCopies
 from tests.simulation.leaders import Client
@@ -17,7 +25,7 @@ UNNOTED_REPORT_S = 2.0
 
 class NodeDisk:
     def __init__(self):
-        self.cluster, self.term = None, 0
+        self.cluster, self.term, self.witness = None, 0, None
         self.copies = {}  # Each bundle's revision, or None until its commit is noted.
 
 
@@ -47,7 +55,7 @@ class Node(Client):
         copies = [Copy(bundle, revision) for bundle, revision in disk.copies.items()]
         leases = list(self.leases.held.values())
         incarnation = yield Register(
-            self.info, 0, "", {}, disk.cluster, disk.term, leases, list(self.drivers), copies
+            self.info, 0, "", {}, disk.cluster, disk.term, leases, list(self.drivers), copies, disk.witness
         )
         if not follows:
             self.link.cut()
@@ -115,7 +123,9 @@ class Node(Client):
 
     def _heartbeat(self):
         try:
-            yield Heartbeat(0, 0)
+            heard = yield Heartbeat(0, 0)
+            before = self.disk.witness.revision if self.disk.witness else 0
+            self.disk.witness = Witness(self.info.id, max(heard.saved_revision, before))
             self._is_beating = False
         except FencedError:
             self.link.cut()

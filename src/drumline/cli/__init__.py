@@ -44,6 +44,7 @@ _checkpoints = typer.Typer(no_args_is_help=True)
 app.add_typer(_checkpoints, name="checkpoints", help="List, export and delete saved checkpoints.")
 _checkpoints.command("list")(checkpoints.list_checkpoints)
 _checkpoints.command()(checkpoints.export)
+_checkpoints.command()(checkpoints.salvage)
 _checkpoints.command()(checkpoints.delete)
 
 

@@ -2,13 +2,14 @@
 
 import os
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
 
 from typer import Argument, Option
 
 from drumline.cli.common import Dir, Json, ask, endpoint_of
-from drumline.cli.exports import WRITERS
+from drumline.cli.exports import WRITERS, State
 from drumline.cli.output import print_json, print_table, printable
 from drumline.durable import sync
 from drumline.errors import Error
@@ -16,6 +17,8 @@ from drumline.wire.control_messages import DeleteCheckpoint
 from drumline.wire.status_messages import GangStatus, GetStatus
 
 Name = Annotated[str, Argument(metavar="NAME", help="A run's name, or its id.")]
+File = Annotated[Path, Argument(metavar="FILE", help="Ends in .npz, .pt or .pkl, which picks the format.")]
+Overwrite = Annotated[bool, Option("--overwrite", help="Replace the file if it exists.")]
 FIELDS = ("run", "name", "job", "state", "saved_step", "saved_on")
 
 
@@ -60,30 +63,57 @@ def _only_match(name: str, saved: list[GangStatus]) -> str:
 
 def export(
     name: Name,
-    file: Annotated[
-        Path, Argument(metavar="FILE", help="Ends in .npz, .pt or .pkl, which picks the format.")
-    ],
-    overwrite: Annotated[bool, Option("--overwrite", help="Replace the file if it exists.")] = False,
+    file: File,
+    overwrite: Overwrite = False,
     dir: Dir = None,
 ) -> None:
     """Write rank 0's tracked state from the newest saved checkpoint to a file."""
+
+    def load() -> tuple[int, State]:
+        endpoint = endpoint_of(dir)
+        os.environ.pop("DRUMLINE_JOB", None)  # Or, run by a submitted program, this would pass for it.
+        os.environ.update(DRUMLINE_ADDRESS=",".join(endpoint.addresses), DRUMLINE_TOKEN=endpoint.token)
+        from drumline.gang.api import load_checkpoint  # Loads NumPy and Polars, which others do without.
+
+        checkpoint = load_checkpoint(name)
+        return checkpoint.step, checkpoint.state
+
+    _write_state(name, load, file, overwrite)
+
+
+def salvage(
+    folders: Annotated[list[Path], Argument(metavar="FOLDER...", help="Nodes' folders, or copies of them.")],
+    run: Annotated[str | None, Option(metavar="ID", help="The run to export.")] = None,
+    to: Annotated[Path | None, Option(metavar="FILE", help="Where to export it, as `export` does.")] = None,
+    overwrite: Overwrite = False,
+) -> None:
+    """List the saved checkpoints in nodes' folders, or export one, with no controller."""
+    from drumline.gang.checkpoints.salvage import saved_in, state_of
+
+    if (run is None) != (to is None):
+        raise Error("--run and --to go together")
+    found = saved_in(folders)
+    if run is None or to is None:
+        rows = [(c.bundle.owner, c.bundle.step, c.bundle.final, str(c.path.parents[1])) for c in found]
+        return print_table(["run", "step", "final", "folder"], rows)
+    if not (newest := next((copy for copy in found if copy.bundle.owner == run), None)):
+        raise Error(f"these folders hold no saved checkpoint of the run {run!r}")
+    _write_state(run, lambda: (newest.bundle.step, state_of(newest)), to, overwrite)
+
+
+def _write_state(name: str, load: Callable[[], tuple[int, State]], file: Path, overwrite: bool) -> None:
     if file.suffix not in WRITERS:
         raise Error(f"cannot tell the format of {file}: end its name in .npz, .pt or .pkl")
     if file.exists() and not overwrite:
         raise Error(f"{file} exists: pass --overwrite to replace it")
     if not file.parent.is_dir():
         raise Error(f"there is no folder {file.parent}")
-    endpoint = endpoint_of(dir)
-    os.environ.pop("DRUMLINE_JOB", None)  # Or, run by a submitted program, this would pass for it.
-    os.environ.update(DRUMLINE_ADDRESS=",".join(endpoint.addresses), DRUMLINE_TOKEN=endpoint.token)
-    from drumline.gang.api import load_checkpoint  # Loads NumPy and Polars, which other commands do without.
-
     sys.path.append(os.getcwd())
     draft = file.with_name(f".{file.name}.{os.getpid()}")
     try:
-        checkpoint = load_checkpoint(name)
+        step, state = load()
         with open(draft, "wb") as output:
-            WRITERS[file.suffix](checkpoint.state, output)
+            WRITERS[file.suffix](state, output)
             output.flush()
             os.fsync(output.fileno())
         draft.replace(file)
@@ -92,4 +122,4 @@ def export(
         raise Error(f"exporting needs the module {error.name}: install it, or run this beside it") from None
     finally:
         draft.unlink(missing_ok=True)
-    print(printable(f"Wrote step {checkpoint.step} of {name} to {file}."))
+    print(printable(f"Wrote step {step} of {name} to {file}."))

@@ -227,7 +227,8 @@ class Controller:
         self._cluster.stale = (
             f"the controller's disk is old or was emptied: node {report.node.id} knows more, as {proof}. "
             "It serves nothing, lest it go back on a saved checkpoint. Put its newest folder back, "
-            "or start a new cluster in another folder"
+            "or take models out of the nodes' folders with `drumline checkpoints salvage`, and start a new "
+            "cluster in another folder"
         )
         schema.save(self._outbox, self._cluster)
         self._retry_waiting()

@@ -79,6 +79,10 @@ class Jobs:
             raise FencedError(f"job {caller.job} has been started again, as attempt {job.record.attempt}")
         return job
 
+    def confirm(self, caller: Caller) -> None:
+        self.current(caller)
+        schema.confirm_term(self._outbox, self._cluster)
+
     def is_current(self, caller: Caller) -> bool:
         return caller.job in self.running and self.running[caller.job].record.attempt == caller.attempt
 

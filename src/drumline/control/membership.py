@@ -10,7 +10,7 @@ from drumline.control import schema
 from drumline.control.history import EventLog
 from drumline.control.outbox import Outbox
 from drumline.control.schema import NodeRecord
-from drumline.wire.control_messages import Heartbeat, Register, Shortage
+from drumline.wire.control_messages import Heard, Heartbeat, Register, Shortage
 from drumline.wire.nouns import NodeInfo
 
 SILENCE_S = 2.0
@@ -52,6 +52,8 @@ class Membership:
         self._removed = {record.id for record in records if record.state == "removed"}
         self._by_last_heard: OrderedDict[str, MemberNode] = OrderedDict()
         self._rotation: OrderedDict[str, MemberNode] = OrderedDict()
+        self.saved_revision = 0  # At the newest commit that this leader has made.
+        self._first_revision = outbox.revision
         self._longest_gap_s = 0.0
         self._report_wait_s = REPORT_WAIT_S + SILENCE_PER_NEIGHBOUR_S * len(records)
         self._report_by = self._report_wait_s
@@ -80,6 +82,12 @@ class Membership:
     def is_continuing(self, node: NodeInfo) -> bool:
         record = self.records.get(node.id)
         return record is not None and record.state == "alive" and record.info == node
+
+    def last_told(self, record: NodeRecord) -> int:
+        """The newest revision that a node can know. Unlike the current one, no later write raises it."""
+        if record.id in self.expected:
+            return self._first_revision
+        return self._outbox.revision if record.last_told is None else record.last_told
 
     def rotate(self) -> Iterator[MemberNode]:
         """The live nodes, beginning with the one that has gone longest without a turn."""
@@ -118,8 +126,7 @@ class Membership:
         member.is_ready, member.heard_at = True, self._outbox.now
         self._by_last_heard[member.info.id] = member
 
-    def hear(self, member: MemberNode, beat: Heartbeat) -> float:
-        """Returns how long the node may rest."""
+    def hear(self, member: MemberNode, beat: Heartbeat) -> Heard:
         member.store_bytes, member.spilled_bytes = beat.store_bytes, beat.spilled_bytes
         member.shortages = beat.shortages
         if member.is_ready:
@@ -127,7 +134,7 @@ class Membership:
             member.heard_at = self._outbox.now
             self._by_last_heard.move_to_end(member.info.id)
         member.rest_s = REST_PER_NEIGHBOUR_S * (self.hosts[member.info.host] - 1)
-        return member.rest_s
+        return Heard(member.rest_s, self.saved_revision)
 
     def silent(self, elapsed_s: float) -> list[str]:
         """The nodes to declare dead. Late heartbeats from live nodes make the limit longer for a while."""
@@ -144,7 +151,7 @@ class Membership:
 
     def declare_dead(self, id: str, cause: str) -> None:
         record = self.records[id]
-        record.state = "dead"
+        record.state, record.last_told = "dead", self.last_told(record)
         if self._in_doubt and id in self.expected:
             record.state = "unheard"
             self.unheard.add(id)

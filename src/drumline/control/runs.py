@@ -313,7 +313,12 @@ class Runs:
         if bundle.final:  # One write both saves the result and ends the run.
             record.state, record.live = "finished", False
         schema.save(self._outbox, record)
-        self._outbox.when_durable(lambda: self._copies.keep(bundle, request.holders))
+
+        def announce() -> None:
+            self._membership.saved_revision = self._outbox.revision
+            self._copies.keep(bundle, request.holders)
+
+        self._outbox.when_durable(announce)
         self._events.add(CHECKPOINT_SAVED, record.id, f"step {bundle.step}, on {', '.join(request.holders)}")
         self._jobs.note_checkpoint(self._jobs.running[record.job])
         if bundle.final:

@@ -34,6 +34,7 @@ class NodeRecord(Record):
     versions: dict[str, str]
     # Unheard: dead, and not seen since the records came into doubt. Removed: not expected to return.
     state: Literal["alive", "dead", "unheard", "removed"]
+    last_told: int | None = None  # Once it is dead, the newest revision that it can have heard of.
 
 
 class JobRecord(Record):

@@ -59,6 +59,7 @@ class ProgramService:
             messages.OpenJob: jobs.open,
             messages.Submit: jobs.submit,
             messages.Attach: self._attach,
+            messages.ConfirmAttempt: answering(lambda request: jobs.confirm(request.caller)),
             messages.CloseJob: answering(self._close_job),
             messages.CancelJob: answering(self._cancel_job),
             messages.WantLeases: self._want_leases,

@@ -34,9 +34,23 @@ def newer_knowledge(
         if copy.revision is None:
             continue
         if gang and gang.record.saved and gang.owns_checkpoint:
-            is_newer = bundle.order > gang.record.saved.order
+            # A run that went on from these records has a later generation, but steps never go back.
+            is_newer = bundle.order > gang.record.saved.order or bundle.step > gang.record.saved.step
         else:  # Even for a run that has ended: this leader may have ended it, on old records.
             is_newer = not gang.record.deleted if gang else runs.is_unissued(bundle.owner)
         if is_newer or copy.revision > revision:
             return f"it holds the saved step {bundle.step} of {bundle.owner}"
+    if _heard_of_unrecorded_commit(report, membership):
+        return "it has heard of a saved checkpoint that the records lack"
     return None
+
+
+def _heard_of_unrecorded_commit(report: Register, membership: Membership) -> bool:
+    """Any node can tell, though all holders are away, and however far the old records have gone on since."""
+    if (witness := report.witness) is None:
+        return False
+    heard = [witness.revision]
+    if witness.node == report.node.id:  # A folder may have passed to another id.
+        heard += [copy.revision or 0 for copy in report.copies]
+    record = membership.records.get(witness.node)
+    return max(heard) > (membership.last_told(record) if record else 0)

@@ -125,6 +125,7 @@ class Node:
             leases=self._workers.leases,
             drivers=self._drivers.callers,
             copies=self._vault.copies,
+            witness=self._folder.allegiance.witness,
         )
 
     def on_registered(self, request: Register, incarnation: int) -> None:
@@ -139,7 +140,8 @@ class Node:
     def heartbeat(self) -> Heartbeat:
         return Heartbeat(self._store.stored_bytes, self._store.spilled_bytes, self._store.shortages.by_job())
 
-    def on_heartbeat_answered(self) -> None:
+    def on_heartbeat_answered(self, saved_revision: int) -> None:
+        self._folder.witness(self._config.id, saved_revision)
         if self._attempts.forget_unannounced(time.monotonic()):
             self._drop_ended_jobs()
 

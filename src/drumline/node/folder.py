@@ -1,22 +1,28 @@
-"""A node's folder: its lock, its layout, and the record of which cluster and term it has seen."""
+"""A node's folder: its lock, its layout, and the record of which cluster, term and commit it has seen."""
 
+import asyncio
 import fcntl
 import logging
 import os
 import shutil
+import time
 from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from drumline.durable import make_folder, replace_file
 from drumline.errors import Error
 from drumline.node import disk
+from drumline.wire.control_messages import Witness
+from drumline.wire.rpc import spawn
 
 log = logging.getLogger(__name__)
 
 FORMAT = 1
+WITNESS_WRITE_GAP_S = 10.0  # Every node hears of every commit, and many nodes may share a disk.
 
 
 class _Versioned(Struct):
@@ -26,6 +32,7 @@ class _Versioned(Struct):
 class Allegiance(_Versioned):
     cluster: str | None = None
     highest_term: int = 0
+    witness: Witness | None = None
 
 
 class NodeFolder:
@@ -38,7 +45,8 @@ class NodeFolder:
             fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise Error(f"another node is running in {path}") from None
-        self.allegiance = self._read_allegiance()
+        self.allegiance = self._written = self._read_allegiance()
+        self._writing, self._next_witness_write = asyncio.Lock(), 0.0
         self._jobs_with_scratch: set[str] = set()
         self.clear_scratch()
 
@@ -55,13 +63,26 @@ class NodeFolder:
             disk.off_loop(shutil.rmtree, self._scratch / job, True)
 
     async def follow(self, cluster: str, term: int) -> None:
-        if (allegiance := Allegiance(FORMAT, cluster, term)) == self.allegiance:
-            return
-        self.allegiance = allegiance
-        try:
-            await disk.off_loop(replace_file, self._record, msgspec.json.encode(allegiance))
-        except OSError as error:  # A node with a full disk must still offer its checkpoints.
-            log.warning("could not record term %d in %s: %s", term, self._record, error)
+        if (allegiance := replace(self.allegiance, cluster=cluster, highest_term=term)) != self.allegiance:
+            self.allegiance = allegiance
+            await self._write_allegiance()
+
+    def witness(self, node: str, revision: int) -> None:
+        """Call it at each heartbeat. It reaches the disk later, so nothing waits for it."""
+        before = self.allegiance.witness
+        witness = Witness(node, max(revision, before.revision if before else 0))
+        self.allegiance = replace(self.allegiance, witness=witness)
+        if witness != self._written.witness and time.monotonic() >= self._next_witness_write:
+            self._next_witness_write = time.monotonic() + (WITNESS_WRITE_GAP_S if witness.revision else 0)
+            spawn(self._write_allegiance())
+
+    async def _write_allegiance(self) -> None:
+        self._written = self.allegiance
+        async with self._writing:
+            try:
+                await disk.off_loop(replace_file, self._record, msgspec.json.encode(self._written))
+            except OSError as error:  # A node with a full disk must still offer its checkpoints.
+                log.warning("could not write %s: %s", self._record, error)
 
     def _read_allegiance(self) -> Allegiance:
         try:

@@ -22,7 +22,7 @@ class Registrant(Protocol):
     def registration(self) -> Register: ...
     def on_registered(self, request: Register, incarnation: int) -> None: ...
     def heartbeat(self) -> Heartbeat: ...
-    def on_heartbeat_answered(self) -> None: ...
+    def on_heartbeat_answered(self, saved_revision: int) -> None: ...
 
 
 class _HeartbeatLink(LeaderLink):
@@ -114,14 +114,14 @@ class Membership:
 
     async def _beat(self, connection: Connection) -> float:
         try:
-            rest_s = await connection.call(self._node.heartbeat())
+            heard = await connection.call(self._node.heartbeat())
         except (ConnectionLostError, NotLeaderError):
             raise
         except Error as error:
             log.warning("registering again: %s", error)
             raise ConnectionLostError(str(error)) from None
-        self._node.on_heartbeat_answered()
-        return rest_s
+        self._node.on_heartbeat_answered(heard.saved_revision)
+        return heard.rest_s
 
     async def _wait_out(self, refusal: str) -> None:
         if refusal != self._last_refusal:

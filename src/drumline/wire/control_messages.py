@@ -32,6 +32,13 @@ class Copy(Struct, frozen=True):
     revision: int | None  # None until its commit is noted.
 
 
+class Witness(Struct, frozen=True):
+    """What a node last heard of saved checkpoints, whether or not it holds them."""
+
+    node: str  # Its id at the time.
+    revision: int  # Of the records, at the newest commit.
+
+
 class Register(Request[int]):
     """Returns the node's incarnation. If that is not `node.incarnation`, the node was dead: it ends its
     workers and drivers, and keeps its objects and copies. A new process presents incarnation 0.
@@ -48,17 +55,20 @@ class Register(Request[int]):
     leases: list[Lease]
     drivers: list[Caller]
     copies: list[Copy]
+    witness: Witness | None = None
 
 
 # What a producer waits for: a disk that takes its object, or spills that are making room in the store.
 Shortage = Literal["disk", "store"]
 
 
-class Heartbeat(Request[float]):
-    """Returns the seconds to add to the usual wait before the next one.
+class Heard(Struct, array_like=True):
+    rest_s: float  # To add to the usual wait before the next heartbeat.
+    saved_revision: int  # For the node's `Witness`. It is 0 until this leader has made a commit.
 
-    Raises `FencedError` if the node has been declared dead: it then registers again.
-    """
+
+class Heartbeat(Request[Heard]):
+    """Raises `FencedError` if the node has been declared dead: it then registers again."""
 
     store_bytes: int
     spilled_bytes: int
@@ -100,6 +110,12 @@ class Attach(Request[list[NodeInfo]]):
     caller: Caller
     is_driver: bool  # Workers that start tasks attach too.
     versions: dict[str, str] = {}  # A submitted driver's. A mismatch with any node's fails the job.
+
+
+class ConfirmAttempt(Request[None]):
+    """Raises `FencedError` if the caller's job has ended, or has a later attempt."""
+
+    caller: Caller
 
 
 class CloseJob(Request[None]):

@@ -1,0 +1,25 @@
+# Old records whose newer checkpoint is on nodes that they do not wait for
+
+**Problem.** A restarted leader waits for all but one of the nodes that its records believe alive. If the holders of a
+lost commit joined after the records were copied, nobody waits for them, and the run goes on from an older checkpoint.
+Reading the code showed worse. That run gets a later generation, and copies were compared by generation first, so a
+holder that returned had its step 200 pruned in favour of step 150. And a run's id could be given out twice, so that one
+model was pruned in favour of another. Revisions did not catch either, as the old records overtake them.
+
+| Option | Verdict |
+|---|---|
+| Wait for dead nodes too | Two long-dead nodes would stop every commit after any restart, and unknown nodes are still missed |
+| Count commits in the records | Overtaken as soon as the old records commit |
+| Refuse noted copies on a node that has no record | A folder that passes to a new id would stop a healthy cluster |
+| **Tell every node of each commit, and record what each dead node can have heard** | Chosen |
+
+The reply to a heartbeat carries the revision of the newest commit. A node keeps it with the id under which it heard
+it, and writes it at most every 10 s, off the commit's path. When a node is declared dead, its record gets the newest
+revision that it can know. No later write raises that, so a node that knows more is proof however late it returns. For a
+node with no record the bound is 0. A holder's commit notes count too, as they are durable at once.
+
+**What is left.** While every node that heard of the commit is away or rolled back, no process knows of it. A node that
+holds no copy forgets up to 10 s of commits in a power cut.
+
+**Recovery.** A commit note has a run's id and step, but not its name, terms or job, so the records cannot be rebuilt.
+`drumline checkpoints salvage` reads the model from the nodes' folders instead.
