@@ -34,6 +34,25 @@ Only the last was built (`operators/groups.py`). The key's rows are in the store
 `benchmarks/awkward_inputs.py` measures these cases from outside.
 
 **Still open.** A node of one slot and a 64 MB store should stay within 214 MB. Most of these cases reach 225 to
-290 MB, and `sort` gave 259, 310 and 372 MB in three runs. We have not found where the sort's extra goes. Cases share
+290 MB, and `sort` gave 259, 310 and 372 MB in three runs. The sort's extra is explained below. Cases share
 executors, whose allocators keep freed memory for a while, so one that follows a large case reads too high:
 100,000 tiny CSV files showed 569 MB after the huge row group, and 113 MB apart from it.
+
+**Where the sort's extra goes.** Not to the hot key, nor to sorting. Sampled over time, the executor reaches its peak in
+the first stage, where an expression widens 4 MB of numbers to 29 MB that are then stored, and it never comes down. The
+rest is freed memory that two allocators keep and cannot lend each other. One run each, on four nodes:
+
+| Allocators | Node, MB | Executor's anonymous pages, MB |
+|---|---|---|
+| As shipped | 264 | 186 |
+| jemalloc gives back at once | 262 | 185 |
+| glibc gives back above 1 MB | 195 | 100 |
+| Both | 167 | 82 |
+
+The settings stay, since glibc's is worth a factor of nine in a training step (worker-allocators.md), and executors
+and members fork from one parent. Setting it for executors alone was not tried.
+
+**Expansion.** `explode` knows from the lists' lengths what each row will give. An expression that makes lists is tried
+on 64 rows, which can miss a few huge ones. A frame whose result would pass 32 MiB is cut so that each part gives about
+8 MiB, and any other is passed whole, so ordinary blocks are cut as before. Frames that the user chose are never cut,
+because a later function may rely on having all rows of a key.

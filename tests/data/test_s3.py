@@ -20,6 +20,7 @@ from pyarrow import fs
 
 import drumline as dl
 from drumline.data.sources.source import Tally
+from tests.data import paused_writer
 from tests.data.reading import read
 from tests.support.waiting import wait_for
 
@@ -100,22 +101,36 @@ def s3(tmp_path_factory):
 
 @pytest.fixture
 def flaky(s3):
-    """A proxy that refuses, drops or breaks off a share of the replies."""
+    """A proxy that refuses or drops a share of the requests, and breaks off or loses some replies."""
     turns, faults = itertools.count(), []
 
     class Handler(BaseHTTPRequestHandler):
+        def read_body(self):
+            """As it was sent, with the framing of any chunks."""
+            if self.headers.get("Transfer-Encoding") != "chunked":
+                return self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            body = b""
+            while True:
+                size = int(line := self.rfile.readline(), 16)
+                body += line + self.rfile.read(size + 2)
+                if not size:
+                    return body
+
         def forward(self):
             fault = {1: "busy", 2: "drop", 3: "break off"}.get(next(turns) % 7)
             faults.append(fault)
+            sent = self.read_body()
             if fault == "busy":
                 return self.send_error(503)
             if fault == "drop":
                 return None
             upstream = http.client.HTTPConnection("127.0.0.1", s3.port)
-            upstream.request(self.command, self.path, headers=dict(self.headers))
+            upstream.request(self.command, self.path, sent or None, dict(self.headers))
             reply = upstream.getresponse()
             body = reply.read()
             upstream.close()
+            if fault and self.command not in ("GET", "HEAD"):
+                return None  # The write has taken effect, and its client cannot know.
             self.send_response_only(reply.status)
             for name, value in reply.getheaders():
                 if name.lower() != "transfer-encoding":
@@ -125,7 +140,7 @@ def flaky(s3):
             self.end_headers()
             self.wfile.write(body[: len(body) // 2] if fault else body)
 
-        do_GET = do_HEAD = forward
+        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
 
         def log_message(self, *arguments):
             pass
@@ -173,6 +188,24 @@ def test_rows_are_written_once_though_executors_die(s3, connected, tmp_path):
         dl.range(5).write_parquet(folder, **options)
     dl.range(5).write_parquet(folder, overwrite=True, **options)
     assert dl.read_parquet(folder, **options).count() == 5
+
+
+def written_ids(s3, folder):
+    names = [entry.base_name for entry in s3.client.get_file_info(fs.FileSelector(folder)) if entry.is_file]
+    assert all(name.startswith("part-") for name in names)
+    return dl.read_parquet(f"s3://{folder}", storage_options=s3.options()).collect()["id"].to_list()
+
+
+def test_rows_are_written_once_despite_failing_requests(s3, flaky, connected):
+    s3.put("retried/old.parquet", b"old")
+    dl.range(1000, 2).write_parquet("s3://logs/retried", overwrite=True, storage_options=flaky)
+    assert written_ids(s3, "logs/retried") == list(range(1000))
+
+
+@pytest.mark.parametrize("before", ["write", "move"])
+def test_a_paused_driver_wakes_after_its_successor_has_finished(s3, connected, make_cluster, before):
+    paused_writer.run(make_cluster(nodes=3, slots=1), f"s3://logs/paused-{before}", before, s3.options())
+    assert written_ids(s3, f"logs/paused-{before}") == paused_writer.IDS
 
 
 def test_the_drivers_variables_reach_executors(s3, connected, monkeypatch):

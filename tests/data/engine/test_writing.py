@@ -4,6 +4,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from tests.data import paused_writer
 from tests.support.waiting import wait_for
 
 SLOW_WRITE = """
@@ -26,18 +27,18 @@ dl.range(6000, 9).repartition(24, by="id").map_batches(held_back).write_parquet(
 KILLED_WHILE_PUBLISHING = """
 import os, pathlib, signal, sys
 import drumline as dl
-from drumline.data.engine import publish
+from drumline.data.engine.operators.destination import Destination
 
 HERE = pathlib.Path(sys.argv[1])
-sync = publish.sync
+sync = Destination.sync
 
-def dies_once_new_files_are_in(filesystem, path):
+def dies_once_new_files_are_in(destination, path):
     if len(list((HERE / "out").glob("part-*"))) > 1 and not (HERE / "died").exists():
         (HERE / "died").touch()
         os.killpg(0, signal.SIGKILL) if "--machine" in sys.argv else os._exit(9)
-    sync(filesystem, path)
+    sync(destination, path)
 
-publish.sync = dies_once_new_files_are_in
+Destination.sync = dies_once_new_files_are_in
 dl.connect()
 dl.range(100, 4).write_parquet(HERE / "out", overwrite=True)
 """
@@ -79,3 +80,11 @@ def test_a_submitted_program_finishes_the_write_on_another_machine(cluster):
     cluster.cli("submit", cluster.write(KILLED_WHILE_PUBLISHING), "--", cluster.work, "--machine")
     assert (cluster.work / "died").exists()
     assert ids_in(cluster.work / "out") == list(range(100))
+
+
+@pytest.mark.parametrize("before", paused_writer.OPERATIONS)
+def test_a_paused_driver_wakes_after_its_successor_has_finished(make_cluster, before):
+    cluster = make_cluster(nodes=3, slots=1)
+    write_old_rows(cluster)
+    paused_writer.run(cluster, cluster.work / "out", before)
+    assert ids_in(cluster.work / "out") == paused_writer.IDS

@@ -19,6 +19,7 @@ from drumline.wire.store_messages import Keep, UnreadableError
 # What programs are made of. Imported here, each is loaded once for the node, and not by every executor.
 for _module in (
     "engine.lowered",
+    "engine.operators.expansion",
     "engine.operators.joins",
     "engine.operators.sorting",
     "sources.csv",

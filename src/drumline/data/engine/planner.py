@@ -13,8 +13,8 @@ from drumline.data import plan as nodes
 from drumline.data.engine import aggregates, random_split, sizes
 from drumline.data.engine.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.engine.lowered import DRAW, Draw, Materialized, Project, Read, function_label, operation
-from drumline.data.engine.operators import blocks, exchange, groups, joins, sorting, steps
-from drumline.data.engine.operators.context import Reader, Sink
+from drumline.data.engine.operators import blocks, exchange, expansion, groups, joins, sorting, steps
+from drumline.data.engine.operators.context import Reader, Sink, Step
 from drumline.data.engine.operators.exchange import BucketRange, Shuffled
 from drumline.data.engine.operators.joins import LEFT, RIGHT
 from drumline.data.engine.optimizer import Wanted, consumers, optimize
@@ -323,12 +323,21 @@ class _NodePlanner:
 def _by_row(node: Plan, flow: Flow, after: pl.Schema | None) -> Flow:
     before = flow.schema
     estimate = flow.estimated_bytes * len(after) // len(before) if before and after else flow.estimated_bytes
-    return flow.fuse(
+    step: Step = steps.Fused((operation(node),))
+    if node.operator == "explode" and not flow.keep_frames:
+        step = expansion.Expand(operation(node), expansion.by_list_lengths)
+    elif before and after and _adds_lists(before, after) and not flow.keep_frames:
+        step = expansion.Expand(operation(node), expansion.by_sample)
+    return flow.then(
         None if isinstance(node, Project) else node.operator,
-        operation(node),
+        step,
         estimated_bytes=estimate // FILTER_GUESS if isinstance(node, nodes.Filter) else estimate,
         may_grow=flow.may_grow or node.operator in ("explode", "with_columns", "select"),
     )
+
+
+def _adds_lists(before: pl.Schema, after: pl.Schema) -> bool:
+    return any(isinstance(dtype, pl.List) and before.get(name) != dtype for name, dtype in after.items())
 
 
 def _rows_by_partition(stored: Flow) -> list[int]:

@@ -98,20 +98,23 @@ class S3Storage:
             if (now := self.find(file.path)) != file:
                 raise changed(file, now)
 
-    def _call(self, path: str, request: Callable[[], T]) -> T:
+    def retry(self, request: Callable[[], T]) -> T:
         """Retries here, since Arrow's client waits for seconds between its attempts."""
-        for attempt in range(self._retries + 1):
+        for attempt in range(self._retries):
             try:
                 return request()
-            except (OSError, ValueError) as error:
-                cause = str(error)
-                if isinstance(error, FileNotFoundError | ValueError) or any(
-                    a in cause for a in _FINAL_ANSWERS
-                ):
-                    break
-            if attempt < self._retries:
-                time.sleep(min(0.05 * 2**attempt, 2))
-        raise InputError(f"{path}: {cause} (check the endpoint, region and keys in storage_options).")
+            except OSError as error:
+                if isinstance(error, FileNotFoundError) or any(a in str(error) for a in _FINAL_ANSWERS):
+                    raise
+            time.sleep(min(0.05 * 2**attempt, 2))
+        return request()
+
+    def _call(self, path: str, request: Callable[[], T]) -> T:
+        try:
+            return self.retry(request)
+        except (OSError, ValueError) as error:
+            advice = "check the endpoint, region and keys in storage_options"
+            raise InputError(f"{path}: {error} ({advice}).") from None
 
 
 class _Ranges(io.RawIOBase):

@@ -1,0 +1,52 @@
+"""Row-wise operations that may give many times what they are given, and so take a frame in parts."""
+
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from drumline.data.engine import codec, sizes
+from drumline.data.engine.operators.context import Context, Frames
+from drumline.data.engine.operators.keys import scramble
+from drumline.data.engine.operators.steps import Fused, Operation, collect
+
+WHOLE_BYTES = 2 * sizes.FRAME_BYTES  # A result that is expected to be no larger is made at once.
+SAMPLE_ROWS = 64
+
+
+@dataclass(frozen=True)
+class Expand:
+    operation: Operation
+    expected_bytes: Callable[[Operation, pl.DataFrame], NDArray[Any]]  # Of each row's result.
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        return Fused((self.operation,))(context, (part for frame in frames for part in self._parts(frame)))
+
+    def _parts(self, frame: pl.DataFrame) -> list[pl.DataFrame]:
+        with contextlib.suppress(pl.exceptions.PolarsError):  # The operation itself will raise it.
+            expected = self.expected_bytes(self.operation, frame) if frame.height > 1 else np.zeros(0)
+            if expected.sum() > WHOLE_BYTES:
+                cuts = np.flatnonzero(np.diff(np.cumsum(expected) // sizes.BLOCK_BYTES)) + 1
+                return [frame[start:stop] for start, stop in pairwise([0, *cuts.tolist(), frame.height])]
+        return [frame]
+
+
+def by_list_lengths(explode: Operation, frame: pl.DataFrame) -> NDArray[Any]:
+    """The other columns are repeated for each element."""
+    after = explode.apply(frame.lazy()).collect_schema()
+    if not (exploded := [name for name, dtype in frame.schema.items() if after[name] != dtype]):
+        return np.zeros(frame.height)
+    first = frame[exploded[0]]
+    lengths = (first.arr if isinstance(first.dtype, pl.Array) else first.list).len().fill_null(1).to_numpy()
+    element_bytes = codec.size_of(frame[exploded]) / max(lengths.sum(), 1)
+    return np.asarray(lengths * (element_bytes + codec.size_of(frame.drop(exploded)) / frame.height))
+
+
+def by_sample(operation: Operation, frame: pl.DataFrame) -> NDArray[Any]:
+    rows = np.unique(scramble(np.arange(SAMPLE_ROWS, dtype=np.uint64)) % np.uint64(frame.height))
+    return np.full(frame.height, codec.size_of(collect(operation.apply(frame[rows].lazy()))) / len(rows))

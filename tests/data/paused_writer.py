@@ -1,0 +1,41 @@
+"""A submitted program whose first attempt stops, with its machine, in the middle of `write_parquet`."""
+
+import json
+import os
+import signal
+
+from tests.support.processes import is_running
+from tests.support.waiting import wait_for
+
+OPERATIONS = ["entries", "make_folder", "write", "move", "delete"]
+IDS = list(range(100, 160))  # Of the successor's last write.
+
+PROGRAM = """
+import json, os, pathlib, signal, sys
+import polars as pl
+import drumline as dl
+from drumline.data.engine.operators.destination import Destination
+
+note, folder, operation, options = pathlib.Path(sys.argv[1]), *sys.argv[2:]
+options = {"overwrite": True, "storage_options": json.loads(options)}
+perform = getattr(Destination, operation)
+
+def stop_first(*arguments, **keywords):
+    if not note.exists():
+        note.write_text(str(os.getpid()))
+        os.killpg(0, signal.SIGSTOP)
+    return perform(*arguments, **keywords)
+
+setattr(Destination, operation, stop_first)
+dl.connect()
+dl.range(100, 4).write_parquet(folder, **options)
+dl.range(60, 3).select(pl.col("id") + 100).write_parquet(folder, **options)
+"""
+
+
+def run(cluster, folder, before, options=None):
+    """Returns once the successor has finished, and the first attempt has woken and ended."""
+    note = cluster.work / "paused"
+    cluster.cli("submit", cluster.write(PROGRAM), "--", note, folder, before, json.dumps(options))
+    os.kill(pid := int(note.read_text()), signal.SIGCONT)  # Alone, or its node would end it at once.
+    wait_for(lambda: not is_running(pid), "the first attempt to end")
