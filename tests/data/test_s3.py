@@ -6,11 +6,9 @@ import itertools
 import json
 import os
 import shutil
-import socket
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import polars as pl
@@ -20,6 +18,8 @@ from pyarrow import fs
 
 import drumline as dl
 from drumline.data.sources.source import Tally
+from drumline.launch.ports import choose_addresses
+from drumline.wire.sockets import split_address
 from tests.data import paused_writer
 from tests.data.reading import read
 from tests.support.waiting import wait_for
@@ -68,10 +68,7 @@ def s3(tmp_path_factory):
     identity = {"name": "test", "credentials": keys, "actions": ["Admin", "Read", "Write", "List"]}
     (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
     names = [f"{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
-    with ExitStack() as stack:
-        ports = {
-            n: stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for n in names
-        }
+    ports = dict(zip(names, (split_address(each)[1] for each in choose_addresses(len(names))), strict=True))
     command = ["weed", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", "-s3.config=s3.json"]
     command += ["-master.telemetry=false", "-master.peers=none", "-s3.port.iceberg=0", "-volume.max=30"]
     command += ["-master.volumeSizeLimitMB=64", *(f"-{name}={port}" for name, port in ports.items())]
