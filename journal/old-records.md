@@ -8,18 +8,24 @@ model was pruned in favour of another. Revisions did not catch either, as the ol
 
 | Option | Verdict |
 |---|---|
-| Wait for dead nodes too | Two long-dead nodes would stop every commit after any restart, and unknown nodes are still missed |
+| Wait for dead nodes too | For a lone controller, two long-dead nodes would stop every commit after any restart. Unknown nodes are still missed |
 | Count commits in the records | Overtaken as soon as the old records commit |
 | Refuse noted copies on a node that has no record | A folder that passes to a new id would stop a healthy cluster |
 | **Tell every node of each commit, and record what each dead node can have heard** | Chosen |
 
 The reply to a heartbeat carries the revision of the newest commit. A node keeps it with the id under which it heard
-it, and writes it at most every 10 s, off the commit's path. When a node is declared dead, its record gets the newest
+it, and writes it at most every 2 s, off the commit's path. When a node is declared dead, its record gets the newest
 revision that it can know. No later write raises that, so a node that knows more is proof however late it returns. For a
 node with no record the bound is 0. A holder's commit notes count too, as they are durable at once.
 
+**That was not enough.** A directed test then resumed from step 100 in one run. By the logs, a leader had been cut off
+while the other two saved step 200, and its log won after the power cut, which came before the witnesses had written what
+they had heard. The likely reason that it did not wait: it had taken the silent nodes for dead, and that write, never
+acknowledged, was committed with the rest of its log. So three controllers that have lost their quorum, which is rare,
+now wait for dead nodes too. The gap between a witness's writes was also 10 s at first.
+
 **What is left.** While every node that heard of the commit is away or rolled back, no process knows of it. A node that
-holds no copy forgets up to 10 s of commits in a power cut.
+holds no copy forgets the last few seconds of commits in a power cut.
 
 **Recovery.** A commit note has a run's id and step, but not its name, terms or job, so the records cannot be rebuilt.
 `drumline checkpoints salvage` reads the model from the nodes' folders instead.

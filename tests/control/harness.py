@@ -109,9 +109,9 @@ class Bench:
     def program(self):
         return Program(self, f"program{next(self.numbers)}")
 
-    def restart_controller(self, records=None, reporting=None):
+    def restart_controller(self, records=None, reporting=None, restarts=frozenset()):
         self.records = dict(self.records if records is None else records)
-        self._start()
+        self._start(restarts)
         for node in self.nodes.values():
             node.peer = None
         for id in self.nodes if reporting is None else reporting:
@@ -169,10 +169,10 @@ class Bench:
         for event in self._perform(self._stuck_write):
             self.feed(event)
 
-    def _start(self):
+    def _start(self, restarts=frozenset()):
         self.term += 1
         self.machine = Controller(
-            self.term, self.revision, self.records, True, f"{self.term}nonce", lambda: 0
+            self.term, self.revision, self.records, True, f"{self.term}nonce", lambda: 0, restarts
         )
         self.feed(Ticked(0))
 

@@ -160,6 +160,20 @@ def test_a_lone_controller_waits_for_all_nodes_but_one_even_across_restarts():
     assert asking.result().bundle.step == 1
 
 
+def test_after_a_lost_quorum_the_leader_waits_for_nodes_that_its_records_call_dead():
+    bench = Bench()
+    program, run, _ = train(bench)
+    program.commit(run, 1).result()
+    bench.kill("n0"), bench.kill("n1")
+    bench.restart_controller(reporting=["n2", "n3"], restarts=frozenset({"power cut"}))
+    bench.wait(5)
+    asking = bench.send(messages.FindCheckpoint("nightly"))
+    bench.wait(5)
+    assert not asking.done
+    bench.send(messages.RemoveNode("n0")).result()
+    assert asking.result().bundle.step == 1
+
+
 def test_a_node_of_another_cluster_does_not_stop_one_that_is_in_use():
     bench = Bench()
     program, run, _ = train(bench, workers=1)

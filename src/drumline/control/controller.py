@@ -66,8 +66,11 @@ class Controller:
         self._cluster = cluster = next(iter(schema.load(stored, ClusterRecord)), ClusterRecord(nonce))
         schema.save(outbox, cluster)
         self._events = events = EventLog(outbox, schema.load(stored, EventRecord), wall_clock)
-        in_doubt = lone or not restarts <= cluster.checked_restarts
-        self._membership = membership = Membership(outbox, events, schema.load(stored, NodeRecord), in_doubt)
+        lost_quorum = not restarts <= cluster.checked_restarts
+        node_records = schema.load(stored, NodeRecord)
+        self._membership = membership = Membership(outbox, events, node_records, lone or lost_quorum)
+        if lost_quorum:
+            membership.await_the_dead()
         self._allocator = allocator = Allocator(outbox, membership, lease_prefix=f"{term}.{nonce[:6]}")
         self._copies = copies = Copies(outbox, membership, term)
         job_records = schema.load(stored, JobRecord)

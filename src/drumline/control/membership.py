@@ -159,6 +159,10 @@ class Membership:
         self._events.add("node died", id, cause)
         self._forget(id)
 
+    def await_the_dead(self) -> None:
+        """The log that won may be a cut-off leader's, which took live nodes for dead."""
+        self.unheard |= self._absent
+
     def stop_awaiting(self) -> None:
         """The records are known to be current, so a node that stayed silent has nothing to add."""
         while self.unheard:

@@ -20,7 +20,7 @@ from drumline.node.vault import Vault
 from drumline.node.warm_parent import Fork
 from drumline.node.workers import Workers
 from drumline.wire.auth import Gate
-from drumline.wire.control_messages import CopyLost, Heartbeat, LeaseEnded, Register
+from drumline.wire.control_messages import CopyLost, Heard, Heartbeat, LeaseEnded, Register
 from drumline.wire.node_messages import (
     Assign,
     CopyBundle,
@@ -140,8 +140,8 @@ class Node:
     def heartbeat(self) -> Heartbeat:
         return Heartbeat(self._store.stored_bytes, self._store.spilled_bytes, self._store.shortages.by_job())
 
-    def on_heartbeat_answered(self, saved_revision: int) -> None:
-        self._folder.witness(self._config.id, saved_revision)
+    def on_heartbeat_answered(self, heard: Heard) -> None:
+        self._folder.witness(self._config.id, heard)
         if self._attempts.forget_unannounced(time.monotonic()):
             self._drop_ended_jobs()
 

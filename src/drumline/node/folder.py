@@ -16,13 +16,14 @@ from msgspec.structs import replace
 from drumline.durable import make_folder, replace_file
 from drumline.errors import Error
 from drumline.node import disk
-from drumline.wire.control_messages import Witness
+from drumline.wire.control_messages import Heard, Witness
 from drumline.wire.rpc import spawn
 
 log = logging.getLogger(__name__)
 
 FORMAT = 1
-WITNESS_WRITE_GAP_S = 10.0  # Every node hears of every commit, and many nodes may share a disk.
+WITNESS_WRITE_GAP_S = 2.0
+WITNESS_WRITE_GAP_RESTS = 20  # Longer on a crowded host, since all of its nodes hear of every commit.
 
 
 class _Versioned(Struct):
@@ -67,13 +68,14 @@ class NodeFolder:
             self.allegiance = allegiance
             await self._write_allegiance()
 
-    def witness(self, node: str, revision: int) -> None:
+    def witness(self, node: str, heard: Heard) -> None:
         """Call it at each heartbeat. It reaches the disk later, so nothing waits for it."""
         before = self.allegiance.witness
-        witness = Witness(node, max(revision, before.revision if before else 0))
+        witness = Witness(node, max(heard.saved_revision, before.revision if before else 0))
         self.allegiance = replace(self.allegiance, witness=witness)
         if witness != self._written.witness and time.monotonic() >= self._next_witness_write:
-            self._next_witness_write = time.monotonic() + (WITNESS_WRITE_GAP_S if witness.revision else 0)
+            gap_s = WITNESS_WRITE_GAP_S + WITNESS_WRITE_GAP_RESTS * heard.rest_s
+            self._next_witness_write = time.monotonic() + (gap_s if witness.revision else 0)
             spawn(self._write_allegiance())
 
     async def _write_allegiance(self) -> None:

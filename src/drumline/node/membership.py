@@ -8,7 +8,7 @@ from typing import Any, Protocol
 from drumline.errors import Error
 from drumline.node.folder import NodeFolder
 from drumline.wire.auth import WrongKeyError
-from drumline.wire.control_messages import Heartbeat, Leader, NotLeaderError, Register
+from drumline.wire.control_messages import Heard, Heartbeat, Leader, NotLeaderError, Register
 from drumline.wire.frames import ConnectionLostError, FencedError, R, Request
 from drumline.wire.leader import LeaderLink
 from drumline.wire.rpc import Connection, Routes
@@ -22,7 +22,7 @@ class Registrant(Protocol):
     def registration(self) -> Register: ...
     def on_registered(self, request: Register, incarnation: int) -> None: ...
     def heartbeat(self) -> Heartbeat: ...
-    def on_heartbeat_answered(self, saved_revision: int) -> None: ...
+    def on_heartbeat_answered(self, heard: Heard) -> None: ...
 
 
 class _HeartbeatLink(LeaderLink):
@@ -120,7 +120,7 @@ class Membership:
         except Error as error:
             log.warning("registering again: %s", error)
             raise ConnectionLostError(str(error)) from None
-        self._node.on_heartbeat_answered(heard.saved_revision)
+        self._node.on_heartbeat_answered(heard)
         return heard.rest_s
 
     async def _wait_out(self, refusal: str) -> None:
