@@ -26,13 +26,15 @@ def local(options):
         os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, "-m", "tests.independent", *sys.argv[1:]])
     record = options.folder.resolve() / "record"
     record.mkdir(parents=True)
-    rig = Rig(record.parent, record, options.seed)
-    Workload(record).run(lambda: rig.inject(options.faults or random_faults(options.seed, options.seconds)))
+    workload = Workload(record, shared=record.parent)
+    rig = Rig(record.parent, workload, options.seed)
+    faults = options.faults or random_faults(options.seed, options.seconds)
+    workload.run(lambda: rig.inject(faults))
     return judge(check.read(record))
 
 
 def load(options):
-    Workload(options.record).run(lambda: time.sleep(options.seconds))
+    Workload(options.record, options.shared).run(lambda: time.sleep(options.seconds))
 
 
 def check_folders(options):
@@ -54,6 +56,7 @@ command.set_defaults(run=local)
 command = commands.add_parser("load", help="load a running cluster, while you inject the faults")
 command.add_argument("record", type=Path, help="an empty folder, which every host has at this path")
 command.add_argument("--seconds", type=float, default=300)
+command.add_argument("--shared", type=Path, help="a folder that all hosts share, to read and write files in")
 command.set_defaults(run=load)
 
 command = commands.add_parser("check", help="check the record folders that were gathered from the hosts")

@@ -164,7 +164,8 @@ def no_stale_answers(record):
                     yield f"{answer['run']}: {field} {answer[field]} was answered after {best}"
     for before, after in itertools.pairwise(record["status"]):
         saved = {gang["name"] for gang in before["gangs"] if gang["saved_step"]}
-        if forgotten := saved - {gang["name"] for gang in after["gangs"]} - ended_in(before):
+        forgotten = saved - {gang["name"] for gang in after["gangs"]} - ended_in(before)
+        if forgotten and before["time"] < after["asked"]:
             yield f"status forgot {sorted(forgotten)}"
 
 

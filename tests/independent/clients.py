@@ -81,7 +81,7 @@ def frame_digest(frame):
     return digest(frame.to_numpy())
 
 
-def datasets(record):
+def datasets(record, shared=None):
     def read_all(bulk):
         frames = (frame.select(pl.len(), pl.all().sum()).row(0) for frame in bulk.iter_batches())
         return [sum(column) for column in zip(*frames, strict=True)]
@@ -90,8 +90,17 @@ def datasets(record):
         columns = {f"c{n}": pl.col("id") * n for n in range(2, BULK_COLUMNS + 2)}
         return read_all(dl.range(BULK_ROWS, blocks=50).with_columns(**columns).materialize())
 
+    def through_files():
+        source, folder = Path(shared, "table.csv"), Path(shared, "written")
+        if not source.exists():
+            pl.DataFrame({"id": range(TABLE_ROWS)}).write_csv(source)
+        table_answers(dl.read_csv(source))["join"].repartition(20).write_parquet(folder, overwrite=True)
+        return frame_digest(pl.read_parquet(sorted(folder.glob("*.parquet"))))
+
     while True:
         ask(record, "bulk", bulk_sums)
+        if shared:
+            ask(record, "query", through_files, name="join")
         for name, query in table_answers(dl.range(TABLE_ROWS, blocks=10)).items():
             ask(record, "query", lambda query=query: frame_digest(query.collect()), name=name)
         for workers, timeout in (100_000, None), (10, 0.01):
@@ -107,8 +116,8 @@ def small_gang(workers, queue_timeout):
 
 
 if __name__ == "__main__":
-    role, record = sys.argv[1:]
+    role, record, *options = sys.argv[1:]
     with connect():
-        for _ in {"calls": calls, "datasets": datasets}[role](record):
+        for _ in {"calls": calls, "datasets": datasets}[role](record, *options):
             if Path(record, "stop").exists():
                 break

@@ -18,7 +18,7 @@ from pathlib import Path
 import psutil
 
 from tests.independent.program import note
-from tests.independent.workload import DRUMLINE, PATIENCE, command
+from tests.independent.workload import DRUMLINE, PATIENCE
 
 UNSHARE = ["unshare", "--user", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 CONTROLLERS = ",".join(f"10.9.0.{n + 1}:7450" for n in range(3))
@@ -113,14 +113,14 @@ class Machine:
 
 
 class Rig:
-    def __init__(self, folder, record, seed):
+    def __init__(self, folder, workload, seed):
         os.environ.update(DRUMLINE_ADDRESS=CONTROLLERS, DRUMLINE_TOKEN=secrets.token_hex(32))
         shell("""
             ip link set dev lo up
             ip link add name switch type bridge
             ip address add 10.9.0.100/24 dev switch
             ip link set dev switch up""")
-        self.record, self.random = record, random.Random(seed)
+        self.record, self.sample, self.random = workload.record, workload.sample, random.Random(seed)
         self.machines = {f"m{index}": Machine(index, Path(folder)) for index in range(5)}
         self.recover()
 
@@ -130,7 +130,7 @@ class Rig:
         for machine in self.machines.values():
             machine.start()
         while time.monotonic() < deadline:
-            self.status = status = command("status")
+            self.status = status = self.sample()
             if (
                 status
                 and len(status["controllers"]) == 3
@@ -196,6 +196,15 @@ class Rig:
         note(self.record, "disks", saved=saved, disks=disks)
         machine.spoil(disk)
 
+    def overlap(self, machine, disk="intact"):
+        """Pause a second machine while the loss of the first is being repaired."""
+        self.kill(machine, disk)
+        other = self.random.choice([each for each in self.machines.values() if each is not machine])
+        other.signal(signal.SIGSTOP)
+        machine.start()
+        self.linger()
+        other.signal(signal.SIGCONT)
+
     def pause(self, machine):
         machine.signal(signal.SIGSTOP)
         self.linger()
@@ -241,7 +250,11 @@ def random_faults(seed, seconds):
     kinds = [
         f"{action}:{{}}" for action in ("pause", "cut", "isolate", "deafen", "unlink", "crash", "freeze")
     ]
-    kinds += [f"{a}:{{}}:{d}" for a in ("kill", "blackout") for d in ("intact", "empty", "old", "corrupt")]
+    kinds += [
+        f"{a}:{{}}:{d}"
+        for a in ("kill", "overlap", "blackout")
+        for d in ("intact", "empty", "old", "corrupt")
+    ]
     while True:
         for kind in chance.sample(kinds, len(kinds)):
             if time.monotonic() > deadline:

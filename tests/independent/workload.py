@@ -34,7 +34,8 @@ def command(*words):
 
 
 class Workload:
-    def __init__(self, record):
+    def __init__(self, record, shared=None):
+        self.shared = [shared] if shared else []
         self.record = Path(record).resolve()
         self.prefix = self.record.name
         self.latest = {"gangs": []}
@@ -46,7 +47,10 @@ class Workload:
         with ThreadPoolExecutor(8) as threads, dl.connect():
             watchers = [threads.submit(watch) for watch in (self.watch_status, self.watch_checkpoints)]
             loads = [threads.submit(self.submit_jobs), threads.submit(self.kill_and_resume)]
-            loads += [threads.submit(self.client, role) for role in ("calls", "datasets")]
+            loads += [
+                threads.submit(self.client, "calls"),
+                threads.submit(self.client, "datasets", *self.shared),
+            ]
             try:
                 note(self.record, "ready")
                 print("The clean run is done. Faults may begin.", flush=True)
@@ -78,8 +82,8 @@ class Workload:
         output = (self.record / f"{name}.log").read_text()[-1500:]
         note(self.record, "exit", name=name, code=code, output=output)
 
-    def client(self, role):
-        process = self.start(role, "-m", "tests.independent.clients", role, self.record)
+    def client(self, role, *options):
+        process = self.start(role, "-m", "tests.independent.clients", role, self.record, *options)
         for _ in self.rounds():
             time.sleep(0.2)
         self.finish(role, process)
@@ -113,8 +117,9 @@ class Workload:
                 time.sleep(0.05)
             self.finish(name, process)
 
-    def own_gangs(self):
-        return [gang for gang in self.latest["gangs"] if (gang["name"] or "").startswith(f"{self.prefix}-")]
+    def own_gangs(self, status=None):
+        gangs = (status or self.latest)["gangs"]
+        return [gang for gang in gangs if (gang["name"] or "").startswith(f"{self.prefix}-")]
 
     def unended_runs(self):
         return [gang["name"] for gang in self.own_gangs() if gang["state"] not in ("finished", "failed")]
@@ -123,7 +128,7 @@ class Workload:
         asked = time.time()
         if status := command("status"):
             self.latest = status
-            note(self.record, "status", asked=asked, nodes=status["nodes"], gangs=self.own_gangs())
+            note(self.record, "status", asked=asked, nodes=status["nodes"], gangs=self.own_gangs(status))
         return status
 
     def watch_status(self):
