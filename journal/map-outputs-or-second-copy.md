@@ -64,7 +64,8 @@ The nightly job on 4 GB, 8 nodes of 2 slots, on 16 cores of a busy host. The wei
 
 It lost for the same reason as the second copy. It gains 0.3 s for each lost machine, and every run pays 0.14 s and
 sends its largest intermediate over the network, which doubles preprocessing's traffic. It does nothing for a last
-stage that reads a shuffle, as the second job's does. Real machines were not tried.
+stage that reads a shuffle, as the second job's does. With 4 nodes it took 1.96 and 1.16 s against 1.41 and 1.37 s,
+but in runs that other load made 70% longer. Real machines were not tried.
 
 What remains is processor time. In one trace of 0.87 s: 0.08 until the loss is known, 0.03 to start executors,
 0.37 to read the input again, 0.32 for the later stages, and 0.06 for the first step.

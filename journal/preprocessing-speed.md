@@ -73,6 +73,11 @@ Old and new alternately, on 16 cores, with the host's other 16 overloaded. The w
 
 The host became much busier during the last of those runs.
 
+With 4 nodes of 4 slots, preprocessing now took 3.40, 3.29 and 3.28 s, and Polars just before each 2.34, 2.22 and 2.05 s.
+That is 1.45, 1.48 and 1.60 times, so the goal is met only at times. The old code took 3.62 s between the first two. With all
+cores overloaded, six more pairs gave 0.8 to 1.8 times. After one of the four nodes was killed, the next step came in
+1.41 and 1.37 s, against 1.65 s before, which still misses 1 s.
+
 **Lowering executors' priority,** so that members start sooner, did nothing. From materialized rows to the first step took
 0.21 and 0.24 s as it is, 0.23 and 0.22 s with `nice 5`, and 0.26 s with `SCHED_BATCH`. With two slots for each core it took
 0.43 s in one run: 0.07 for the first window, 0.23 to start members beside busy executors, and 0.13 to fetch rows and step.
