@@ -72,3 +72,12 @@ Two things looked like leaks and were not. A node's threads went from 5 to 7, an
 as the busiest moment needs, up to a fixed size. And a refused program's copy stayed on a node for five minutes, which is how
 long the controller waits for a `Submit` that may still come. The first hour's run was stopped after 25 minutes for the
 `submit` fix, and started again from the beginning.
+
+That hour (commit 06e4082) passed, but two curves were still rising at its end, so each was looked at on its own.
+
+- **The nodes' heaps,** by about 1 KB a job. `tracemalloc` in a node, over two spells of 125 jobs without faults, showed live objects
+  growing by about 150 bytes a job. A third is the ids of ended jobs, of which 1,024 are kept. Another third is 67-byte strings
+  made when a text file is opened, which I take to be held by CPython's method cache, of fixed size. The rest of the 1 KB is not in
+  Python objects. Fragmentation is my guess, and only a longer run would show that it stops.
+- **etcd's memory,** from 55 to 72 MB. It keeps Raft's entries until a snapshot. Under 12,500 quick writes it rose from 42 to 59 MB
+  at the 10,000th, and then fell to 55.
