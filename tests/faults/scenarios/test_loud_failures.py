@@ -1,11 +1,13 @@
 """What cannot be put right is an error that names its cause."""
 
 import os
+import time
 
 import numpy as np
 import pytest
 
 import drumline as dl
+from tests.support.waiting import wait_for
 
 TRAINS_ON_FILES = """
     import os, random, sys, time
@@ -32,14 +34,23 @@ TRAINS_ON_FILES = """
 """
 
 
+def settled_store_bytes(cluster):
+    """By node, once the heartbeats have told of all 120,000 rows of 16 bytes, and of nothing new."""
+    readings = []
+    for _ in range(2):
+        time.sleep(0.5)
+        readings.append({node["id"]: node["store_bytes"] for node in cluster.status()["nodes"]})
+    return readings[0] == readings[1] and sum(readings[0].values()) >= 120_000 * 16 and readings[0]
+
+
 def lose_rows(cluster, options, meanwhile=lambda paths: None):
     """Train for an epoch, lose a machine with rows, and return the program's last line."""
     lines = "".join(f"{id},1000\n" for id in range(20_000))
     paths = [cluster.write("id,x\n" + lines, f"in/day-{day}.csv") for day in range(6)]
     program = cluster.start(TRAINS_ON_FILES, *options).wait_for_output("holding")
     meanwhile(paths)
-    busiest = max(cluster.status()["nodes"], key=lambda node: node["store_bytes"])
-    cluster.wipe(busiest["id"])
+    stored = wait_for(lambda: settled_store_bytes(cluster))
+    cluster.wipe(max(stored, key=stored.get))
     assert program.wait(check=False).returncode != 0
     return program.stderr.splitlines()[-1]
 
