@@ -21,8 +21,9 @@ by the checker named for it.
 | 1 of the first 20,000 | A replaced leader that did not know it yet told drivers "no such job", and they exited. Reads of checkpoints were already behind a write; refusals were not | Every refusal waits for a write, which a replaced leader cannot make |
 | Seeds 55042, 66415 | **Data loss.** On an old disk, a job was ended before any node reported. Its run then counted as over with no checkpoint, so a node's newer saved checkpoint was pruned instead of proving the disk old. The revision check missed it, since the old disk's own writes had overtaken it | A noted copy is proof unless its checkpoint was deleted on purpose |
 | Seed 99822 | `CopyLost` arrived between a node's `Register` and the write that completes it. The older report then put the copy back, and it was never replaced | A node's news waits until its report is applied |
+| Seed 28385 | A node was sent a copy before its rejoining was durable, and a power cut lost that write. The node then knew a revision newer than its recorded death, so the next leader took its own sound disk for an old one, and served nothing | Copies go only to nodes whose `Register` has been answered |
 
-Three of these four seeds lay beyond the first 50,000, so the 1,000 in CI are no substitute for the long run.
+Three of these five seeds lay beyond the first 50,000, so the 1,000 in CI are no substitute for the long run.
 
 ## Where the simulator itself was wrong
 

@@ -22,7 +22,7 @@ def test_seeds_pass(share):
     assert list(filter(None, map(failure_of, seeds))) == []
 
 
-@pytest.mark.parametrize("seed", [12182, 18382, 18699, 49319, 55042, 66415, 99822])
+@pytest.mark.parametrize("seed", [12182, 18382, 18699, 28385, 49319, 55042, 66415, 99822])
 def test_seeds_that_once_failed(seed):
     simulate(seed)
 

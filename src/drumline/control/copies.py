@@ -185,7 +185,9 @@ class Copies:
             return None
         heirs = [live[kept.heir]] if kept.heir in live else []
         for member in itertools.chain(heirs, self._membership.rotate()):
-            if member.info.id not in kept.holders and not (new_host and member.info.host in hosts):
+            is_wanted = member.info.id not in kept.holders and not (new_host and member.info.host in hosts)
+            # Until its return is durable, a revision that it learnt would pass for proof of an old disk.
+            if is_wanted and member.is_ready:
                 return member
         return None
 
