@@ -5,24 +5,31 @@ python benchmarks/compare.py --peers PEERS_VENV/bin/python --baseline BASELINE_C
 
 import argparse
 import json
-import os
 import subprocess
 import sys
 from pathlib import Path
 
-from harness import nightly_logs
+from harness import NIGHTLY, nightly_logs
 
 HERE = Path(__file__).resolve().parent
 # Some of the peers' servers listen on every interface, so they get a network with only loopback.
 ISOLATED = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+TIME_POLARS = """
+import json, sys, time
+sys.path.append(sys.argv[1])
+import reference
+started = time.time()
+reference.feature_rows(reference.Path(sys.argv[2]))
+print(json.dumps({"prep_s": round(time.time() - started, 3)}))
+"""
 
 
 def commands(args: argparse.Namespace, seed: int) -> dict[str, list]:
     logs = nightly_logs(args.data, 8, seed)
     answer = json.loads((logs / "reference.json").read_text())
 
-    def ours(*options: str, folder: Path = HERE) -> list:
-        return [sys.executable, folder / "nightly.py", "--data", args.data, "--seed", seed, *options]
+    def ours(*options: str, python: Path | str = sys.executable, folder: Path = HERE) -> list:
+        return [python, folder / "nightly.py", "--data", args.data, "--seed", seed, *options]
 
     def peer(script: str, *options: object) -> list:
         return [*ISOLATED, args.peers, HERE / "peers" / script, *options]
@@ -39,8 +46,11 @@ def commands(args: argparse.Namespace, seed: int) -> dict[str, list]:
         "host": ours("--size=host", "--fault=kill"),
         "spark": peer_job("spark_job.py"),
         "ray": peer_job("ray_job.py"),
-        "baseline": ours("--size=host", folder=args.baseline / "benchmarks"),
+        "baseline": ours(
+            "--size=host", python=args.baseline / ".venv/bin/python", folder=args.baseline / "benchmarks"
+        ),
         "prep": ours("--size=host", "--epochs=0"),
+        "polars": [sys.executable, "-c", TIME_POLARS, NIGHTLY, logs],
         "host_6": ours("--size=host", "--epochs=6"),
         "tight": ours("--size=tight", "--epochs=6"),
         "rough": ours("--size=rough", "--epochs=6"),
@@ -62,7 +72,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cases", nargs="*", help="all, by default")
     parser.add_argument("--peers", default=sys.executable, help="a Python that has peers/requirements.txt")
-    parser.add_argument("--baseline", type=Path, default=Path("baseline"), help="a checkout of that tag")
+    parser.add_argument("--baseline", type=Path, default=Path("baseline"), help="that tag, with a .venv")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one round for each")
     parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
     args = parser.parse_args()
@@ -70,10 +80,7 @@ def main() -> None:
     for seed in args.seeds:
         known = commands(args, seed)
         for case in args.cases or known:
-            source = {"PYTHONPATH": str(args.baseline.resolve() / "src")} if case == "baseline" else {}
-            run = subprocess.run(
-                list(map(str, known[case])), env=os.environ | source, stdout=subprocess.PIPE, text=True
-            )
+            run = subprocess.run(list(map(str, known[case])), stdout=subprocess.PIPE, text=True)
             lines = [json.loads(line) for line in run.stdout.splitlines() if line.startswith("{")]
             if run.returncode:
                 failed = True
