@@ -334,3 +334,16 @@ def test_a_driver_that_is_always_killed_fails_its_job():
         bench.send(messages.DriverEnded(Caller(job, attempt), None), bench.nodes[node].peer).result()
         bench.wait(0.2)
     assert "10 restarts with no progress" in bench.status().jobs[0].error
+
+
+def test_a_leader_that_cannot_write_takes_no_lease_from_a_program():
+    bench = Bench()
+    program = bench.program()
+    program.want(8, kind="actor")
+    bench.disk_is_stuck = True  # As when it is cut off from the other machines, but not from the program.
+    for id in "n1", "n2", "n3":
+        bench.nodes[id].is_silent = True
+    bench.wait(3)
+    assert len(program.pool().leases) == 8
+    bench.unstick_disk()
+    assert {lease.node for lease in program.pool().leases} == {"n0"}

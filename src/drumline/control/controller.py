@@ -98,6 +98,7 @@ class Controller:
         self._unowned: list[tuple[MemberNode, Copy]] = []
         self._uninformed: list[str] = []
         self._assign_version = 0
+        self._unwritten_deaths: list[str] = []
         events.add("leader elected", cluster.id, f"term {term}")
         outbox.when_durable(self._announce)
 
@@ -280,6 +281,8 @@ class Controller:
 
     def _node_died(self, id: str, cause: str) -> None:
         self._membership.declare_dead(id, cause)
+        self._unwritten_deaths.append(id)
+        self._outbox.when_durable(self._unwritten_deaths.pop)
         self._jobs.tell_all(NodesChanged([], [id]))
         self._copies.node_died(id)
         if machine := self._allocator.table.machines.get(id):
@@ -339,7 +342,9 @@ class Controller:
         self._runs.start_ready()
         self._allocator.pools.grant()
         self._send_assignments()
-        self._allocator.pools.publish()
+        # To a leader that is cut off, every node seems dead. Only the write shows that it still leads.
+        if not self._unwritten_deaths:
+            self._allocator.pools.publish()
 
     def _drop_unowned(self) -> None:
         """Have nodes delete what ended or was deleted while they were away."""

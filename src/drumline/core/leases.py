@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from collections import deque
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Literal
 
@@ -11,6 +12,8 @@ from drumline.wire.rpc import Connection
 
 if TYPE_CHECKING:
     from drumline.core.session import Session
+
+GONE_LEASES_REMEMBERED = 4096
 
 
 class LeasePool:
@@ -31,6 +34,7 @@ class LeasePool:
         self._listed: dict[str, Lease] = {}  # As the controller last listed them.
         self._revoked: set[str] = set()
         self._released: set[str] = set()
+        self._gone: deque[str] = deque(maxlen=GONE_LEASES_REMEMBERED)
         self._told: WantLeases | None = None
         self._closed = False
 
@@ -69,10 +73,12 @@ class LeasePool:
             if lease.id not in self._listed:
                 self._revoked.discard(lease.id)
                 self._released.discard(lease.id)
+                self._gone.append(lease.id)
                 self._session.workers.on_lease_gone(lease)
         for lease in change.leases:
             if lease.id not in before:
-                if self._closed:
+                # A new leader lists a lease again if the last one's order to end it never reached its node.
+                if self._closed or lease.id in self._gone:
                     self.release(lease)
                 else:
                     self._on_grant(lease)
