@@ -59,6 +59,8 @@ def test_an_etcd_members_folder(tmp_path, lasts):
 
 
 def test_written_parquet_files(tmp_path, lasts):
-    _Folder(str(tmp_path / "a/b"), "tag", 0, False, {}).publish([], {"x": int})
+    folder = _Folder(str(tmp_path / "a/b"), "tag", 0, False, {})
+    folder.begin([])
+    folder.publish(folder.finish_staging([], {"x": int}), [])
     (part,) = tmp_path.glob("a/b/*.parquet")
     assert lasts(part)
