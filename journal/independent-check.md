@@ -29,7 +29,7 @@ of those with a controller, and one for the programs. Their power loss drops uns
 | 888f2cc | Machines | 6 power losses (4 of all five; 3 followed by an empty or old disk), 4 partitions, 3 pauses, packet loss with slow disks | 42, 24 | All held |
 | 888f2cc | Machines | A controller's machine destroyed, then power lost on a node and on both other controllers, then a replacement | 46, 25 | All held |
 | 380593b | Host, seed 5 | 55 | 56, 68 | **A program that used tasks hung** |
-| 1980d3c | Host, seeds 5 and 6 | 80, of 19 kinds | 71, 82 | All held |
+| 1980d3c | Host, seeds 5 and 6 | 76, of 19 kinds | 71, 82 | All held |
 | 1980d3c | Machines | 4 power losses (3 of all five; 2 followed by an empty or old disk), 4 partitions, 2 pauses | 40, 22 | All held |
 | 1980d3c | Machines | A node's machine destroyed, then power lost on the other four | 10, 5 | All held |
 

@@ -109,7 +109,7 @@ DOCTORED = {
     "half a gang for 11 s": ("all_slots_or_none", hold_half_a_gang),
     "an overfull store": (
         "bounded_stores",
-        lambda r: shift(r["status"][0]["nodes"][0], "store_bytes", 2**30),
+        lambda r: shift(r["status"][-1]["nodes"][0], "store_bytes", 2**30),
     ),
     "rows lost in a spill": ("bounded_stores", lambda r: shift(r["bulk"][0]["answer"], 0, -1)),
     "a leaked slot": ("bounded_stores", lambda r: r["end"][0].update(held={"m0": [1, 0, 0]})),
