@@ -44,6 +44,20 @@ daemon's log fails the seed too, since a restart of the daemon would otherwise h
 
 None gave a wrong bit or lost a checkpoint. The directed tests, which aim at one instant, are in `directed-faults.md`.
 
+## The long runs
+
+Seeds 0 to 199 at 20 epochs, one pass each, on a 32-core host that had other work. In both, 740 faults landed while
+the job ran: about 435 in training, 135 in preprocessing, 80 in the final commit and 70 in a recovery.
+
+| Commit | With the clean run's bits | Generations | Longest stall | Time |
+|---|---|---|---|---|
+| `09d0d34` | 200 of 200 | 505 | 18.9 s | 668 s |
+| `1980d3c` | 200 of 200 | 492 | 16.9 s | 590 s |
+
+Between those commits [the independent check](independent-check.md) found that a cut-off leader could kill healthy
+actors, and the simulator found a sound disk taken for an old one. The first pass had seen neither, so 200 seeds are no
+substitute for a second workload.
+
 ## Where the suite itself was wrong
 
 - **A whole gang counted as partial.** (5 of 183 seeds, all with a cut link. One was traced through its samples.)
