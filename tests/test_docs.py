@@ -22,7 +22,6 @@ from tests.support.processes import Program
 
 ROOT = Path(__file__).parents[1]
 PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
-BEING_MEASURED = {"machines.md", "performance.md", "scaling.md", "sizing.md"}  # Not yet written.
 FENCED = re.compile(r"^```(.*?)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 
 
@@ -82,8 +81,6 @@ def test_links_lead_somewhere(page):
     text = re.sub(r"`[^`\n]*`", "", prose(page))
     for path, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", text):
         target = page.parent / path if path else page
-        if not target.exists() and target.name in BEING_MEASURED:
-            continue
         assert target.exists(), path
         if anchor:
             headings = re.findall(r"^#+ (.*)", prose(target), re.MULTILINE)
