@@ -6,7 +6,9 @@ varied by a tenth or more within minutes.
 
 We expected bugs in addressing, start-up and recovery. The first job ran unchanged, and so did power loss and a
 partition. A destroyed machine showed one: the program blamed an innocent member, whose lease the abort had ended.
-Such an end now waits briefly for the cause that the controller gives. That race has no test, and was not tried again.
+Such an end now waits briefly for the cause that the controller gives. That race has no test, and **the wait did not cure it**:
+on 1980d3c two machines were destroyed, in two runs, and both times the message named a member on a healthy machine. The
+recovery and the bits were right.
 
 What did change was where the time goes.
 
@@ -56,12 +58,12 @@ round trips (8a350ba, "Use fewer hubs, and poll for a few round trips"). It save
 all-reduce. But while rows streamed at full rate it delivered 42 MB/s a worker, against 44 with 2 ms and 47 with
 none, so it was removed. The 2 ms stay, at a cost of about 6% in that case.
 
-## 3. Rows and gradients queue in one pipe: not removed
+## 3. Rows arrive at half the network's rate: not removed
 
 The network carries 184 MB/s to each of 56 workers, and 119 to the slowest, but the loader delivers 39 to 49
 of the 75 MB/s that is wanted. The node's process was 28% busy, and members spent under 1 ms a step on their
-batches. The time shows in the all-reduce, which grows from 5 to 13 ms: all ranks fetch their next 2 MB at the same
-step, and the gradients wait behind those bursts. Transfer and all-reduce add up, where they should overlap.
+batches. The time shows in the all-reduce, which grows from 5 to 13 ms. All ranks fetch their next 2 MB at the same
+step, so we guessed that the gradients wait behind those bursts.
 
 | Tried, at 8,192 rows a step | MB/s a worker |
 |---|---|
@@ -71,8 +73,52 @@ step, and the gradients wait behind those bursts. Transfer and all-reduce add up
 | Asking 2 stores at once, not 16 | 49 |
 
 The last is within the noise, and would slow any read that latency limits, so it was not kept. More reading ahead
-only made the bursts larger. What is left to try is pacing the reads at the rate of consumption, and staggering the
-ranks' hands. The same bursts are the likely cause of the nightly job's p99 step.
+only made the bursts larger.
+
+**That guess does not explain the miss: with no all-reduce in the steps, the rate is the same.** The all-reduce is where
+the ranks wait for whichever of them is short of rows. We saw this while trying pacing, on 1980d3c with throwaway switches,
+62 workers and 31 machines. The variants took turns in one job, for four epochs each with the first not counted and a
+barrier after each. Every epoch's rows were checked. Figures are MB/s a worker. Those in brackets fell in a spell in which
+everything ran at about half speed. We did not find its cause, and they compare with nothing.
+
+| Variant | First turn | Second turn |
+|---|---|---|
+| As it is | 47 | 50 |
+| No all-reduce | 48 | 45 |
+| A gradient of 4 bytes | 45 | 50 |
+| A hand's requests spread over the time that a hand lasts | 46 | 52 |
+| Spread over twice that | 44 | 46 |
+| At most 4 requests in flight for a node | 39 | 31 |
+| At most 8 | 41 | 50 |
+| At most 16 | 53 | (28) |
+| At most 8, and the stores in random order | 51 | (27) |
+| Ranks ask for their next hands at different steps | 41 | (26) |
+| `SO_MAX_PACING_RATE` of 10 MB/s on each store connection | 41 | (24) |
+| The same, 30 MB/s | 43 | (24) |
+| `SO_RCVBUF` of 32 KB, set after connecting | 45 | (23) |
+| No polling | 43 | (30) |
+| Spread, random order and no polling | 52 | (32) |
+
+Packets here hold 60,000 bytes, so a 64 KB run is two of them, and the kernel has little to pace. Next we tried larger
+runs, in two alternating jobs for each row. These change the order of rows, and so the weights.
+
+| Hands | As it is | At most 4 requests | Spread, random order and no polling |
+|---|---|---|---|
+| 2 MB in 32 runs, as now | 48, 52 | 35, 35 | 53, 56 |
+| 2 MB in 8 runs | 48, 52 | 49, 51 | 56, 53 |
+| 8 MB in 32 runs | 50, 55 | 51, 60 | 57, 59 |
+
+An earlier job with 8 runs, at the end of the slow spell, gave 34 and 35 as it is, 34 and 38 with no all-reduce, 31 and 35
+spread, and 40 and 47 with at most 3 requests.
+
+Nothing came near 75. The last column gains about a tenth, which is also the drift, and it gives up the polling that
+one host needs. So nothing was kept.
+
+`network.py` flatters the network: it streams to three partners, and gave 176 MB/s here, with 93 for the slowest rank. Over
+plain sockets in the loader's pattern, with each rank asking every other machine for one piece after another, the slowest
+rank got 99 and 97 MB/s with pieces of 64 KB, 125 and 137 with 256 KB, and 99 and 144 with 1 MB. So the loader reaches
+half of what its pattern allows. One suspect is untested: every hand needs nearly every store, so the busiest sets the
+pace, and in the nightly job the fullest store held 1.4 times the mean, shuffled rows included.
 
 ## 4. Copies of the input
 
@@ -92,3 +138,11 @@ hosts with one name refused good copies.
 Killing a process keeps the page cache. `tests/faults/test_hardware.py` now gives each machine an ext4 image, and
 after a power loss mounts only what had reached it. With the node's fsync removed, the job there never resumes
 and the test fails.
+
+## 6. No gain seen from the C loop
+
+On a second set of machines, 1980d3c took 217 s for the job on 31, and 184 s on 32 with a loss, against 161 to 180 s for the
+older code on the first 28. Round trips were alike, at 1.6 ms against 1.5. The slowest rank's stream was 93 MB/s against 119,
+and within the clean run the mean step drifted from 12 ms to 9. The second run shared its first minutes with the set-up of 86
+more machines. So the machines are the likely cause, but the two versions never ran side by side, and a slowdown in the code
+is not ruled out.
