@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import socket
 import time
 
 import msgspec
@@ -34,7 +33,7 @@ from drumline.wire.node_messages import (
 from drumline.wire.nouns import Bundle, Caller, Lease, NodeInfo
 from drumline.wire.pool import ConnectionPool
 from drumline.wire.rpc import Connection, Routes, serve, spawn
-from drumline.wire.sockets import split_address
+from drumline.wire.sockets import own_host_towards
 
 # Beside a store this large, a warm parent's memory is of no account.
 STAY_WARM_STORE_BYTES = 128 * 10**6
@@ -44,9 +43,7 @@ UNNOTED_COPY_S = 10.0
 def _advertised_host(config: NodeConfig) -> str:
     if config.advertise or config.host != "0.0.0.0":
         return config.advertise or config.host
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:  # Sends nothing: it only picks the route.
-        probe.connect(split_address(config.controllers[0]))
-        return str(probe.getsockname()[0])
+    return own_host_towards(config.controllers[0])
 
 
 class Node:
