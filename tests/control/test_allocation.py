@@ -117,6 +117,16 @@ def test_a_pair_that_could_not_talk_is_avoided_if_possible():
     assert not {"n0", "n1"} <= nodes
 
 
+@pytest.mark.parametrize("dead", ["n0", "n1"])
+def test_a_node_is_not_avoided_because_it_could_not_talk_to_a_dead_one(dead):
+    bench = Bench(nodes=5, slots=2)
+    program = bench.program()
+    run = program.open_run(4)
+    bench.kill(dead)
+    nodes = {lease.node for lease in program.admit(run, avoid=[("n0", "n1")]).result().leases}
+    assert nodes == bench.nodes.keys() - {dead}
+
+
 def test_two_gangs_of_64_on_80_slots_under_a_flood():
     bench = Bench(nodes=20, slots=4)
     flood, first, second = bench.program(), bench.program(), bench.program()

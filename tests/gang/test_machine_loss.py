@@ -1,9 +1,14 @@
 """Whole machines fail under a running gang."""
 
+import contextlib
 import json
 import os
+import re
 import signal
+import sqlite3
+import time
 
+import psutil
 import pytest
 
 from tests.gang.programs import REPOSITORY
@@ -60,6 +65,24 @@ def test_losing_a_machine_gives_the_same_bits(cluster, clean, fault):
     assert (result["values"], result["steps"]) == (clean["values"], clean["steps"])
     assert result["generations"] > 1
     assert "restarts from step 20" in program.stderr
+
+
+def test_a_silent_machine_is_blamed_however_late_its_death_is_recorded(cluster, clean):
+    program = cluster.start(PROGRAM, gate := cluster.work / "go")
+    program.wait_for_output("holding")
+    *others, victim = held_gang(cluster)["members"]
+    [records] = cluster.disk("c0").rglob("records.sqlite")
+    with contextlib.closing(sqlite3.connect(records)) as slow_disk:
+        slow_disk.execute("BEGIN IMMEDIATE")
+        cluster.pause(victim["node"])
+        survivors = [member["pid"] for member in others if member["node"] != victim["node"]]
+        wait_for(lambda: not any(map(psutil.pid_exists, survivors)), "the abort")
+        time.sleep(1)
+    gate.touch()
+    assert result_of(program) == clean | {"generations": 2}
+    assert re.findall(r"restarts from .* on node (\w+) (.*)", program.stderr) == [
+        (victim["node"], "was lost with its node: it fell silent")
+    ]
 
 
 def test_training_goes_on_while_no_controller_leads(cluster, clean):

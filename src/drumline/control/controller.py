@@ -367,7 +367,8 @@ class Controller:
         for id in table.outdated | jobs.outdated:
             if (machine := table.machines.get(id)) and (member := self._membership.live[id]).is_ready:
                 leases = [held.lease for held in machine.leases.values() if held.visible]
-                assign = Assign(self._term, self._assign_version, leases, jobs.orders_for(id), attempts)
+                drivers, reasons, machine.abort_reasons = jobs.orders_for(id), machine.abort_reasons, {}
+                assign = Assign(self._term, self._assign_version, leases, drivers, attempts, reasons)
                 self._outbox.at_once((Order if id in table.to_ask else Notify)(member.peer, assign))
         table.outdated.clear()
         table.to_ask.clear()

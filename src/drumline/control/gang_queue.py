@@ -211,10 +211,13 @@ def _spread(ticket: Ticket, machines: Iterable[Machine]) -> list[Machine]:
     roomy = sorted(
         (m for m in machines if m.firm >= ticket.slots_per_worker), key=lambda m: (-m.firm, -m.free)
     )
+    # Members may find a machine silent before the controller does. That says nothing against their own.
+    usable = {machine.info.id for machine in roomy}
+    pairs = [pair for pair in ticket.request.avoid_pairs if usable.issuperset(pair)]
     # A node with a broken link tends to appear in many pairs, so it is the one to leave out.
-    blame = Counter(node for pair in ticket.request.avoid_pairs for node in pair)
+    blame = Counter(node for pair in pairs for node in pair)
     shunned = set(ticket.request.avoid)
-    for pair in ticket.request.avoid_pairs:
+    for pair in pairs:
         if pair[0] != pair[1] and shunned.isdisjoint(pair):
             shunned.add(max(pair, key=lambda node: blame[node]))
     for candidates in [machine for machine in roomy if machine.info.id not in shunned], roomy:

@@ -165,6 +165,8 @@ class Runs:
     def abort(self, gang: GangRun, generation: int, reason: str) -> None:
         if not gang.is_live(generation):
             return
+        for held in gang.members.values():
+            held.machine.abort_reasons[held.lease.id] = reason
         self._end_generation(gang)
         gang.abort_reason = reason
         self._queue.keep_place(gang.record.id)

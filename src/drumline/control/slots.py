@@ -15,6 +15,7 @@ class Machine:
     firm: int  # What would be free if all batch work were revoked and all lent slots taken back.
     asked_at: float | None = None  # Since when it owes a sign of life.
     leases: "dict[str, Held]" = field(default_factory=dict)
+    abort_reasons: dict[str, str] = field(default_factory=dict)  # By lease, until the node is told.
 
 
 @dataclass(eq=False, slots=True)

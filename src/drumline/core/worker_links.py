@@ -56,6 +56,8 @@ class WorkerLink:
 
     def death(self) -> str:
         assert self.end
+        if self.end.cause == "aborted":
+            return self.end.detail
         return f"{self.label or 'a worker'} on node {self.node.id} died: {self.end.detail or self.end.cause}"
 
 
@@ -243,5 +245,5 @@ class WorkerLinks:
         if opening and not opening.cancel() and not opening.cancelled() and (connection := opening.result()):
             connection.abort()
         for link in [link for link in self._links.values() if link.node.id == node_id]:
-            self._finish(WorkerEnded(link.lease.id, "lease ended", detail))
+            self._finish(WorkerEnded(link.lease.id, "machine lost", detail))
             self.stop(link.lease)

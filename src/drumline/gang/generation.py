@@ -30,7 +30,9 @@ from drumline.wire.nouns import Bundle
 from drumline.wire.rpc import spawn
 from drumline.wire.status_messages import GangProgress, MemberStatus
 
-BETTER_CAUSE_WAIT_S = 0.05
+DETAIL_WAIT_S = 0.05  # For a member's own node, which says more of its end than the controller can.
+# For a sign that names a member but not the cause. The cause is on its way, unless a link was merely reset.
+CAUSE_WAIT_S = 2.0
 OUTPUT_WAIT_S = 1.0
 
 
@@ -83,9 +85,9 @@ class Generation:
         if not (self._saver and self._saver.has_final):
             self.end(loss)
 
-    def _lose_soon(self, loss: GenerationLostError) -> None:
-        """For what others see of a death. The member's own node usually says more, a moment later."""
-        asyncio.get_running_loop().call_later(BETTER_CAUSE_WAIT_S, self._lose, loss)
+    def _lose_after(self, wait_s: float, reason: str) -> None:
+        """Unless a better account comes first."""
+        asyncio.get_running_loop().call_later(wait_s, self._lose, GenerationLostError(reason))
 
     def _supervise(self, work: Coroutine[Any, Any, None]) -> None:
         def on_done(task: asyncio.Task[None]) -> None:
@@ -119,17 +121,23 @@ class Generation:
             self._actors[rank] = actor
             self._progress.members[rank].pid = actor.pid
             return Peer(await actor.call("address"), actor.node.id, actor.node.host)
-        except (ActorDiedError, ConnectionLostError, FencedError) as error:
+        except ActorDiedError as error:
+            raise GenerationLostError(str(error)) from None
+        except (ConnectionLostError, FencedError) as error:
             raise GenerationLostError(f"{self._name(rank)} did not start: {error}") from None
 
     async def _run_member(self, rank: int, launch: Launch) -> None:
         try:
             await self._actors[rank].call("run", launch)
         except ActorDiedError as error:
-            # An abort ends every member's lease, and the controller's notice names the real cause.
             ended = self._actors[rank].ended
-            is_bystander = not ended.cancelled() and ended.result().cause == "lease ended"
-            (self._lose_soon if is_bystander else self._lose)(GenerationLostError(str(error)))
+            match None if ended.cancelled() else ended.result().cause:
+                case "aborted":
+                    self._lose_after(DETAIL_WAIT_S, str(error))
+                case "lease ended":
+                    self._lose_after(CAUSE_WAIT_S, str(error))
+                case _:
+                    self._lose(GenerationLostError(str(error)))
         except ConnectionLostError as error:
             self._lose(GenerationLostError(f"{self._name(rank)} was cut off: {error}"))
 
@@ -160,19 +168,19 @@ class Generation:
             case CheckpointUnreadable(detail=detail):
                 self.end(GenerationLostError(detail, checkpoint_unreadable=True))
             case GenerationAborted(reason=reason):
-                self._lose_soon(GenerationLostError(reason))
+                self._lose_after(DETAIL_WAIT_S, reason)
         return None
 
     def _on_cut_off(self, message: MemberCutOff) -> None:
         rank, peer = message.sender.rank, message.peer
         if peer is None:
-            self._lose_soon(GenerationLostError(f"{self._name(rank)} was cut off: {message.detail}"))
+            self._lose_after(DETAIL_WAIT_S, f"{self._name(rank)} was cut off: {message.detail}")
         elif message.silent:
             one, other = sorted((self._leases[rank].node, self._leases[peer].node))
             reason = f"{self._name(rank)} could not talk to {self._name(peer)}"
             self._lose(GenerationLostError(reason, (one, other) if one != other else None))
         else:
-            self._lose_soon(GenerationLostError(f"{self._name(peer)} was lost: {message.detail}"))
+            self._lose_after(CAUSE_WAIT_S, f"{self._name(peer)} was lost: {message.detail}")
 
     def _show_members(self) -> None:
         progress, before = self._progress, self._progress.members

@@ -156,7 +156,7 @@ class Node:
             return
         self._last_assignment = order.term, order.version
         self._attempts.announce(order.attempts)
-        self._workers.assign(order.leases)
+        self._workers.assign(order.leases, order.abort_reasons)
         self._drivers.assign(order.drivers)
         self._drop_ended_jobs()
 

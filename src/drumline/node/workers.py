@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Literal
 
@@ -40,6 +40,13 @@ class _Worker:
         self.listener = listener
         self.started: asyncio.Future[WorkerInfo] = asyncio.get_running_loop().create_future()
         self.process: Process | None = None
+        self.abort_reason: str | None = None
+
+    def report_end(self, outcome: Exit) -> None:
+        if outcome.cause == "lease ended" and self.abort_reason:
+            self.listener.notify(WorkerEnded(self.lease.id, "aborted", self.abort_reason))
+        else:
+            self.listener.notify(WorkerEnded(self.lease.id, outcome.cause, outcome.describe()))
 
     def open_output(self, stream: Stream, cleanup: contextlib.ExitStack) -> int:
         """Return the end that the worker writes."""
@@ -79,7 +86,9 @@ class Workers:
         routes.add(StopWorker, self._stop)
         routes.add(SignalWorker, self._signal)
 
-    def assign(self, leases: Iterable[Lease]) -> None:
+    def assign(self, leases: Iterable[Lease], abort_reasons: Mapping[str, str]) -> None:
+        for lease_id in abort_reasons.keys() & self._running.keys():
+            self._running[lease_id].abort_reason = abort_reasons[lease_id]
         withdrawn, already_ended = self._table.assign(leases, time.monotonic())
         for lease_id in withdrawn + already_ended:
             self._vacate(lease_id)
@@ -149,8 +158,7 @@ class Workers:
 
     async def _run(self, worker: _Worker) -> None:
         try:
-            outcome = await self._run_process(worker)
-            worker.listener.notify(WorkerEnded(worker.lease.id, outcome.cause, outcome.describe()))
+            worker.report_end(await self._run_process(worker))
         except OSError as error:
             message = f"node {worker.lease.node} could not start a worker: {error}"
             worker.started.set_exception(WorkerCrashedError(message))

@@ -27,6 +27,7 @@ class Assign(Request[None]):
     leases: list[Lease]
     drivers: list[DriverOrder]
     attempts: dict[str, int]  # Each running job's current attempt. Other jobs' objects are deleted.
+    abort_reasons: dict[str, str] = {}  # By lease, for the members' leases that have just been left out.
 
 
 class NoteCommit(Request[None]):
@@ -106,7 +107,8 @@ class WorkerOutput(Request[None]):
     lines: list[str]
 
 
-EndCause = Literal["exited", "memory", "stopped", "lease ended"]
+# With "aborted", its gang's generation ended, and the detail says why.
+EndCause = Literal["exited", "memory", "stopped", "lease ended", "aborted", "machine lost"]
 
 
 class WorkerEnded(Request[None]):
