@@ -24,6 +24,11 @@ they had heard. The likely reason that it did not wait: it had taken the silent 
 acknowledged, was committed with the rest of its log. So three controllers that have lost their quorum, which is rare,
 now wait for dead nodes too. The gap between a witness's writes was also 10 s at first.
 
+**The bound must also hold on sound records.** A holder could die and return while a commit's write was under way. It was
+told the commit's revision before its return was durable, so after a power cut it knew more than its record allowed, and a
+sound controller refused to serve. 100,000 seeds never found that order, which needs three writes queued behind each other.
+`tests/simulation/test_directed.py` makes it. Such a node now learns of the commit once its return is durable.
+
 **What is left.** While every node that heard of the commit is away or rolled back, no process knows of it. A node that
 holds no copy forgets the last few seconds of commits in a power cut.
 

@@ -65,3 +65,22 @@ admission before a run's first step from 120 ms to 10 ms.
 The driver often hears of a death before the controller does, so a new generation could be placed on the dead node
 and use up a restart. Admission therefore asks each chosen node for a sign of life. In one run with
 `max_restarts=1`, 20 machines killed and 5 paused gave exactly 25 restarts.
+
+## Naming the right machine
+
+When a real machine was destroyed, the restart message named a healthy member: "its lease ended". The controller ends an
+aborted gang's leases at once, but tells the driver why only when the abort is durable. On one host that write beat the
+members' deaths. With etcd on real disks it did not, and waiting 50 ms for it did not help. Holding SQLite's lock for a
+second shows the same on one host.
+
+| Option | Verdict |
+|---|---|
+| Wait longer for the controller's notice | Still a race, and every restart would wait for the write |
+| End the leases only once the abort is durable | Still a race, between two connections |
+| Ask the controller for its reason afterwards | The driver's own stopping of the members can reach the controller first, and become that reason |
+| **Send the reason with the order that ends each lease** | Chosen. The node reports it as the worker's end |
+
+A member that sees its peer's socket close knows no cause either, so that sign now yields to the peer's own end, for up
+to 2 s. The wrong name never changed the count of restarts, nor placement. But members that found a machine silent before
+the controller did left a pair to avoid, and half the time the healthy end of it was shunned. A pair now counts only while both
+ends could be chosen.

@@ -67,7 +67,8 @@ class Copies:
         self._kept[bundle.owner] = kept
         self._unfinished[bundle.owner] = None
         for node in holders:
-            if member := self._membership.live.get(node):
+            # One that has just returned must learn no revision yet (see `_target`). Its report has its copy.
+            if (member := self._membership.live.get(node)) and member.is_ready:
                 self._add_holder(kept, member, noted=False)
 
     def reply_when_saved(self, owner: str, call: Call, value: object = None) -> None:
