@@ -12,7 +12,7 @@ if TYPE_CHECKING:
     from drumline.errors import *  # noqa: F403
     from drumline.gang.api import *  # noqa: F403
 
-__version__ = "0.1.0"
+__version__ = "0.2.0"
 
 # Lowest layer first, so that a name loads only the layers that it needs.
 _PUBLIC_MODULES = ("errors", "core.api", "data.api", "gang.api")

@@ -1,4 +1,52 @@
-"""A real node whose Polars claims another version."""
+"""Real processes whose Polars claims another version, or whose Drumline has other code."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+import drumline as dl
+from tests.support.waiting import wait_for
+
+REFUSAL = "the controller runs Drumline"
+
+
+@pytest.fixture
+def other_code(tmp_path):
+    """An environment whose Drumline has this one's version number, and one message changed."""
+    package = shutil.copytree(Path(dl.__file__).parent, tmp_path / "other" / "drumline")
+    messages = package / "wire" / "control_messages.py"
+    messages.write_text(
+        messages.read_text().replace("class Heartbeat(", "class Pulse(") + "Heartbeat = Pulse\n"
+    )
+    return {"PYTHONPATH": str(package.parent)}
+
+
+def test_nodes_programs_and_commands_with_other_code_are_refused(cluster, other_code):
+    node = ("node", "--dir=late", f"--controllers={cluster.address}", "--slots=1", "--memory=32MB")
+    for process in (
+        cluster.start_cli(*node, env=other_code | {"DRUMLINE_TOKEN": cluster.token}),
+        cluster.start("import drumline as dl; dl.connect()", env=other_code),
+        cluster.start_cli("status", env=other_code),
+        cluster.start_cli("up", env=other_code),
+    ):
+        assert process.wait(30, check=False).returncode == 1
+        assert process.stderr.count(REFUSAL) == 1
+    status = cluster.status()
+    assert (len(status["nodes"]), status["jobs"]) == (3, [])
+    cluster.cli("down", env=other_code)
+
+
+def test_nodes_wait_out_a_controller_with_other_code(cluster, other_code):
+    nodes = {node["pid"] for node in cluster.status()["nodes"]}
+    cluster.kill("c0")
+    up = cluster.start_cli("up", env=other_code)
+    wait_for(lambda: all(REFUSAL in cluster.log(id) for id in ("n0", "n1", "n2")), "the refusals")
+    up.kill()
+    cluster.kill("c0")
+    cluster.up()
+    assert {node["pid"] for node in cluster.status()["nodes"]} == nodes
+    assert cluster.log("n0").count(REFUSAL) == 1
 
 
 def test_a_late_node_with_other_versions_joins_only_when_no_job_runs(cluster):

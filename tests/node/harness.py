@@ -20,6 +20,7 @@ from drumline.node.config import NodeConfig
 from drumline.wire import control_messages as control
 from drumline.wire import node_messages as messages
 from drumline.wire.auth import Gate
+from drumline.wire.build import BUILD
 from drumline.wire.frames import FencedError
 from drumline.wire.nouns import Bundle, Caller, Lease
 from drumline.wire.pool import ConnectionPool
@@ -60,7 +61,7 @@ class Rig:
         self.nodes = {}
         self.incarnations = itertools.count(1)
         routes = Routes()
-        routes.add(control.FindLeader, lambda *_: control.Leader(self.cluster, self.term))
+        routes.add(control.FindLeader, lambda *_: control.Leader(self.cluster, self.term, BUILD))
         routes.add(
             control.Register, lambda link, request: self.nodes[request.node.id].register(link, request)
         )

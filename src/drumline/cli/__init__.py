@@ -4,11 +4,11 @@ import sys
 
 import typer
 
-from drumline import __version__
 from drumline.cli import checkpoints, cluster, dashboard, demo, hosts, jobs, status
 from drumline.cli.common import Dir
 from drumline.cli.output import printable
 from drumline.errors import Error
+from drumline.wire.build import BUILD
 
 app = typer.Typer(
     help="Preprocess huge data and train on it with a lockstep gang, on one cluster runtime.",
@@ -21,7 +21,7 @@ app = typer.Typer(
 
 def _show_version(asked: bool) -> None:
     if asked:
-        print(f"drumline {__version__}")
+        print(f"drumline {BUILD}")
         raise typer.Exit
 
 

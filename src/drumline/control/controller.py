@@ -34,6 +34,7 @@ from drumline.control.staleness import newer_knowledge
 from drumline.control.status import StatusBoard
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire import control_messages as messages
+from drumline.wire.build import BUILD
 from drumline.wire.control_messages import Copy, Leader, NodesChanged, NotLeaderError, Register
 from drumline.wire.frames import FencedError
 from drumline.wire.node_messages import Assign, CopyBundle, NoteCommit, UnnotedCopies
@@ -143,14 +144,14 @@ class Controller:
         if isinstance(request, messages.Heartbeat) and (member := self._membership.by_peer.get(call.peer)):
             return Reply(call, self._membership.hear(member, request))
         if isinstance(request, messages.FindLeader) and self._is_announced:
-            return Reply(call, Leader(self._cluster.id, self._term))
+            return Reply(call, Leader(self._cluster.id, self._term, BUILD))
         return None
 
     def _receive(self, event: Received) -> None:
         call, request = event.call, event.request
         try:
             if isinstance(request, messages.FindLeader):
-                self._outbox.reply(call, Leader(self._cluster.id, self._term))
+                self._outbox.reply(call, Leader(self._cluster.id, self._term, BUILD))
             elif self.stale:  # Nodes go on trying, and leave their workers and copies alone.
                 is_program = type(request) in self._program_handlers
                 raise (ClusterUnavailableError if is_program else NotLeaderError)(self.stale)

@@ -31,9 +31,10 @@ from drumline.control.effects import (
     Written,
 )
 from drumline.control.records import Records, Term, TermLostError
-from drumline.errors import Error
+from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire import control_messages, frames, node_messages, status_messages
-from drumline.wire.control_messages import NotLeaderError
+from drumline.wire.build import BUILD, build_mismatch
+from drumline.wire.control_messages import FindLeader, NotLeaderError
 from drumline.wire.frames import Header, Request
 from drumline.wire.rpc import Connection, spawn
 from drumline.wire.status_messages import ControllerStatus
@@ -101,6 +102,8 @@ class Shell:
     def receive(self, link: Link, call_id: int, request: Request[Any]) -> None:
         if not self._machine:
             return link.refuse(call_id, NotLeaderError(f"controller {self._config.id} does not lead"))
+        if isinstance(request, FindLeader) and request.build != BUILD:
+            return link.refuse(call_id, ClusterUnavailableError(build_mismatch(BUILD, request.build)))
         if link.peer not in self._links:
             self._links[link.peer] = link
             link.on_close(partial(self._closed, link.peer))

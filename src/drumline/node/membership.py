@@ -5,9 +5,8 @@ import logging
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Protocol
 
-from drumline.errors import Error
+from drumline.errors import ClusterUnavailableError, Error
 from drumline.node.folder import NodeFolder
-from drumline.wire.auth import WrongKeyError
 from drumline.wire.control_messages import Heard, Heartbeat, Leader, NotLeaderError, Register
 from drumline.wire.frames import ConnectionLostError, FencedError, R, Request
 from drumline.wire.leader import LeaderLink
@@ -64,12 +63,12 @@ class Membership:
             try:
                 if self._link:
                     return await self._link.call(request, patience_s=None)
-            except WrongKeyError:
+            except ClusterUnavailableError:
                 pass
             await asyncio.sleep(REFUSED_RETRY_S)
 
     async def keep(self) -> None:
-        """Runs until cancelled, unless the token is wrong from the start."""
+        """Runs until cancelled, unless the token or the build is wrong from the start."""
         while True:
             self._link = link = _HeartbeatLink(self._controllers, self._key, self._orders, self._register)
             link.beat = self._beat
@@ -78,7 +77,7 @@ class Membership:
                     closed = asyncio.Event()
                     (await link.wait(patience_s=None)).on_close(closed.set)
                     await closed.wait()
-            except WrongKeyError as error:
+            except ClusterUnavailableError as error:
                 if not self._has_joined:
                     raise
                 await self._wait_out(str(error))

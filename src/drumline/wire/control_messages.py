@@ -13,13 +13,23 @@ class NotLeaderError(Error):
     """This controller stands by, or has lost its term."""
 
 
+# Every release must be able to read these two, to refuse the others clearly. The first named no build.
+FIRST_BUILD = "0.1.0"
+
+
 class Leader(Struct, frozen=True):
     cluster: str  # Made with the first record, so it tells an empty disk from a new cluster.
     term: int
+    build: str = FIRST_BUILD
 
 
 class FindLeader(Request[Leader]):
-    """The first request on a connection, and its ping. Raises `NotLeaderError`."""
+    """The first request on a connection, and its ping.
+
+    Raises `NotLeaderError`, or from a leader of another build `ClusterUnavailableError`.
+    """
+
+    build: str = FIRST_BUILD
 
 
 # From nodes.

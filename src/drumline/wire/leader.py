@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire.auth import WrongKeyError
+from drumline.wire.build import BUILD, build_mismatch
 from drumline.wire.control_messages import FindLeader, Leader, NotLeaderError
 from drumline.wire.frames import ConnectionLostError, R, Request
 from drumline.wire.rpc import Connection, Routes, connect, spawn
@@ -124,7 +125,7 @@ class LeaderLink:
 
     async def _ping(self, connection: Connection) -> float:
         """Returns the seconds to add to the usual wait before the next."""
-        await connection.call(FindLeader())
+        await connection.call(FindLeader(BUILD))
         return 0
 
     async def _search(self, above_term: int) -> tuple[Connection, Leader] | None:
@@ -148,7 +149,9 @@ class LeaderLink:
         try:
             async with asyncio.timeout(PING_TIMEOUT_S):
                 connection = await connect(address, self._key, self._routes)
-                leader = await connection.call(FindLeader())
+                leader = await connection.call(FindLeader(BUILD))
+            if leader.build != BUILD:
+                raise ClusterUnavailableError(build_mismatch(leader.build, BUILD))
             found = (connection, leader) if leader.term > above_term else None
         except WrongKeyError:
             raise
