@@ -12,6 +12,7 @@ import os
 import tempfile
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 import polars as pl
@@ -73,6 +74,27 @@ def cases(folder: Path, rows: int) -> dict:
     def expand(frame):
         return table(frame.select(id=pl.int_ranges(c("id") * 1000, c("id") * 1000 + 1000)).explode("id"))
 
+    def exploded(seeds):
+        return seeds.with_columns(id=pl.int_ranges(c("id") * 1000, c("id") * 1000 + 1000)).explode("id")
+
+    def multiplied(seeds):
+        pairs = seeds.with_columns(key=0).join(dl.range(1000).select(low="id").with_columns(key=0), on="key")
+        return pairs.with_columns(id=c("id") * 1000 + c("low"))
+
+    def in_parts(frame):
+        return map(expand, frame.iter_slices(100))
+
+    seeds = dl.range(rows // 1000)
+    by_key = seeds.with_columns(seed="id").repartition(by="seed")
+    expansions = {
+        "explode after blocks=": exploded(dl.range(rows // 1000, blocks=1)),
+        "explode after repartition": exploded(seeds.repartition(1)),
+        "explode after by=": exploded(by_key),
+        "explode between by= and a function": exploded(by_key).map_batches(lambda frame: frame),
+        "explode after a function": exploded(seeds.map_batches(lambda frame: frame)),
+        "multiplying join after by=": multiplied(by_key),
+        "yielding function after by=": by_key.map_batches(in_parts),
+    }
     others = dl.range(rows + 1).select(key=c("id") - 1, other=c("id"))
     ids, expanded = sum(range(rows)), rows // 1000 * 1000
     return {
@@ -92,10 +114,8 @@ def cases(folder: Path, rows: int) -> dict:
         "huge row group": (lambda: total(dl.read_parquet(folder / "one_group.parquet")), ids),
         "tiny csv": (lambda: total(dl.read_csv(folder / "csv")), sum(range(TINY_FILES))),
         "tiny parquet": (lambda: total(dl.read_parquet(folder / "parquet")), sum(range(TINY_FILES))),
-        "expand": (
-            lambda: total(dl.range(rows // 1000).map_batches(expand).repartition(by="id")),
-            sum(range(expanded)),
-        ),
+        "expand": (lambda: total(seeds.map_batches(expand).repartition(by="id")), sum(range(expanded))),
+        **{name: (partial(total, each), sum(range(expanded))) for name, each in expansions.items()},
     }
 
 

@@ -37,8 +37,8 @@ class Inputs:
         """What a resumed run must share. Other validation rows change no step, so they are left out."""
         if "data" not in self._plans:
             return {"data": "none"}
-        plan_alone = await asyncio.to_thread(fingerprint, self._plans["data"], ())
-        return {"data": plan_alone, FILES_TERM: self._services["data"].fingerprint}
+        pinned = self._services["data"].pinned
+        return {"data": await asyncio.to_thread(fingerprint, pinned.plan, ()), FILES_TERM: pinned.fingerprint}
 
     @property
     def tickets(self) -> dict[str, RowTicket]:

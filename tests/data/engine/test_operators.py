@@ -162,6 +162,47 @@ def test_statistics_of_keys_too_large_for_a_frame_are_exact():
     assert_frame_equal(got.collect().sort("k"), expected.sort("k"), check_exact=True)
 
 
+SELECTIONS = [
+    c("v").top_k(5).sort(),
+    c("f").bottom_k(3).sum() / pl.len(),
+    c("s").top_k(2).min(),
+    c("v").filter(c("v") < 0).top_k(2),
+    c("v").filter(c("id") < 9).top_k(20).sort(),
+    c("s").top_k_by(["v", "id"], 4, reverse=[True, False]).sort(),
+    c("v").bottom_k_by("id", 30).null_count(),
+    c("v").head(7),
+    c("s").cast(pl.Categorical).tail(3),
+    pl.concat_list("v", "id").head(2),
+    pl.struct("v", "s").tail(2),
+    c("v").sort().head(3),
+    c("f").sort(descending=True, nulls_last=True).tail(3),
+    c("s").sort_by(c("v") % 3).head(4),
+    c("id").sort_by("v", descending=True, maintain_order=True).tail(4),
+    (c("v") % 9).unique().sort(),
+    (c("id") // 90_000).unique(maintain_order=True),
+]
+
+
+def test_a_few_rows_of_a_hot_key_are_chosen_frame_by_frame():
+    got, expected = both(
+        1_500_000,
+        12,
+        k=pl.when(c("id") % 20 > 0).then(0).otherwise(c("id") % 99),
+        v=pl.when(c("id") % 7 > 0).then((c("id").hash() % 9000).cast(pl.Int32)),
+        f=pl.when(c("id") % 11 > 0).then(c("id").sin()).otherwise(float("nan")),
+        s=c("id").cast(pl.String),
+    )
+    for each in SELECTIONS:
+        assert aggregates.split(["k"], [each], expected.schema, may_select=True) is not None, each
+    others = [
+        c("id").slice(1, 2),
+        c("v").top_k(2).min() + c("id").head(pl.len()).max(),
+    ]
+    aggregate = [each.alias(str(at)) for at, each in enumerate(SELECTIONS + others)]
+    got, expected = (each.group_by("k").agg(aggregate) for each in (got, expected))
+    assert_frame_equal(got.collect().sort("k"), expected.sort("k"))
+
+
 def test_rows_are_not_grouped_before_the_shuffle_if_keys_hardly_repeat():
     got, expected = both(
         120_000,

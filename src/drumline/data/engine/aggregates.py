@@ -1,6 +1,7 @@
 """Splits aggregates into a partial step before the shuffle and a merge after it, where that is exact."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -37,10 +38,14 @@ class Halves:
 
 
 def split(
-    keys: Sequence[str], aggregates: Sequence[pl.Expr], schema: pl.Schema | None, may_reread: bool = False
+    keys: Sequence[str],
+    aggregates: Sequence[pl.Expr],
+    schema: pl.Schema | None,
+    may_reread: bool = False,
+    may_select: bool = False,
 ) -> Halves | None:
     """None if any aggregate cannot be split. Some, such as means, can be only if the schema is known."""
-    splitter = _Splitter(schema, may_reread)
+    splitter = _Splitter(schema, may_reread, may_select)
     try:
         merge = tuple(splitter.merge_of(one) for each in aggregates for one in _expand(each, keys, schema))
     except (_IndivisibleError, RecursionError, pl.exceptions.PolarsError, ValueError):
@@ -81,10 +86,10 @@ def _expand(aggregate: pl.Expr, keys: Sequence[str], schema: pl.Schema | None) -
 
 
 class _Splitter:
-    def __init__(self, schema: pl.Schema | None, may_reread: bool) -> None:
+    def __init__(self, schema: pl.Schema | None, may_reread: bool, may_select: bool) -> None:
         self.partials: dict[str, pl.Expr] = {}
         self.by_passes: dict[str, DistinctCount | Quantile] = {}
-        self._schema, self._may_reread = schema, may_reread
+        self._schema, self._may_reread, self._may_select = schema, may_reread, may_select
 
     def merge_of(self, aggregate: pl.Expr) -> pl.Expr:
         tree = to_tree(aggregate)
@@ -95,6 +100,9 @@ class _Splitter:
     def _rewrite(self, node: Tree) -> Tree:
         """Above the aggregates, a tree works on one value for each group, so it stays as it is."""
         kind, body = tagged(node)
+        if self._may_select:
+            with contextlib.suppress(_IndivisibleError):
+                return self._of_selections(node)
         if (count := self._count(node)) is not None:
             return to_tree(count.cast(pl.get_index_type()))
         if self._may_reread and (statistic := self._statistic(node)) is not None:
@@ -119,6 +127,62 @@ class _Splitter:
                 return {kind: body | {"input": [to_tree(self._partial(from_tree(node)))]}}
             return {kind: body | {"input": [self._rewrite(operand) for operand in body["input"]]}}
         raise _IndivisibleError
+
+    def _of_selections(self, node: Tree) -> Tree:
+        """For a tree that sees its group only through `top_k` and the like."""
+        if node == "Len" or (isinstance(node, dict) and node.keys() & {"Column", "Selector"}):
+            raise _IndivisibleError
+        if isinstance(node, list):
+            return [self._of_selections(item) for item in node]
+        if not isinstance(node, dict):
+            return node
+        return self._selection(node) or {key: self._of_selections(value) for key, value in node.items()}
+
+    def _selection(self, node: Tree) -> Tree | None:
+        """The rows that these select from a group are among those that they select from its blocks."""
+        match node:
+            case {"Function": {"input": [values, *others], "function": {"TopK": _} | {"TopKBy": _}} as call}:
+                count, *by = others
+                if "Literal" not in count:
+                    return None
+                return self._reselect(
+                    lambda v, *by: {"Function": call | {"input": [v, count, *by]}}, values, *by
+                )
+            case {"Function": {"input": [values], "function": {"Unique": _}} as call}:
+                return self._reselect(lambda v: {"Function": call | {"input": [v]}}, values)
+            case {
+                "Slice": {
+                    "input": rows,
+                    "offset": {"Literal": {"Dyn": {"Int": offset}}},
+                    "length": {"Literal": {"Dyn": {"Int": length}}},
+                } as ends
+            } if offset in (0, -length):
+                pass
+            case _:
+                return None
+        kind, sort = tagged(rows)
+        if kind not in ("Sort", "SortBy"):
+            return self._reselect(lambda v: {"Slice": ends | {"input": v}}, rows)
+        return self._reselect(
+            lambda v, *by: {
+                "Slice": ends | {"input": {kind: sort | {"expr": v} | ({"by": by} if by else {})}}
+            },
+            sort["expr"],
+            *sort.get("by", ()),
+        )
+
+    def _reselect(self, select: Callable[..., Tree], values: Tree, *by: Tree) -> Tree:
+        if by:
+            self._check_order(values, *by)
+        else:
+            self._values(values)
+        lists = (self._partial(from_tree(select(each, *by))) for each in (values, *by))
+        return select(*(to_tree(each.explode(empty_as_null=False, keep_nulls=False)) for each in lists))
+
+    def _check_order(self, values: Tree, *by: Tree) -> None:
+        self._check_row_wise([values, *by])
+        if any(self._type_of(from_tree(key)).is_nested() for key in by):
+            raise _IndivisibleError  # Within groups, Polars' order of these is not a stable one.
 
     def _count(self, node: Tree) -> pl.Expr | None:
         kind, body = tagged(node)
@@ -161,9 +225,7 @@ class _Splitter:
 
             case _:
                 return None
-        self._check_row_wise(operands)
-        if any(self._type_of(from_tree(key)).is_nested() for key in operands[1:]):
-            raise _IndivisibleError  # Within groups, Polars' order of these is not a stable one.
+        self._check_order(*operands)
         return choose(*(to_tree(self._partial(from_tree(choose(each, *operands[1:])))) for each in operands))
 
     def _aggregate(self, node: Tree) -> pl.Expr:

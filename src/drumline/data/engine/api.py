@@ -3,7 +3,7 @@
 import contextlib
 import weakref
 from collections.abc import Awaitable, Callable, Generator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, TypeVar
 
 import polars as pl
@@ -14,9 +14,11 @@ from drumline.data.engine.explain import explain
 from drumline.data.engine.flow import StoredBlocks, schema_of
 from drumline.data.engine.lowered import Materialized
 from drumline.data.engine.operators.blocks import WriteBlocks, count_rows
-from drumline.data.engine.pinning import pin
+from drumline.data.engine.optimizer import rebuild
+from drumline.data.engine.pinning import Pinned, pin
 from drumline.data.engine.planner import plan_last_stage
 from drumline.data.engine.query import Query, version_of
+from drumline.data.engine.record import QueryRecord
 from drumline.data.engine.results import Results
 from drumline.data.plan import Plan
 from drumline.wire.store_messages import Keep
@@ -64,7 +66,7 @@ def schema(plan: Plan) -> pl.Schema:
 
 def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
     session = current_session()
-    query = _open(session, plan)
+    query = _open(session, pin(plan))
     try:
         frames = session.run(Results.open(query)).stream()
 
@@ -85,15 +87,31 @@ class _Keeper:
 
 
 def materialize(plan: Plan) -> Plan:
-    session = current_session()
-    query = _open(session, plan)
+    return _materialize(current_session(), pin(plan))
+
+
+def rematerialized(plan: Plan, version: int) -> Plan:
+    """The plan, with its materialized inputs made again in the blocks that this version of the record cut."""
+
+    def change(old: Plan, node: Plan) -> Plan:
+        if not isinstance(node, Materialized):
+            return node
+        query: Query = node.keeper.query
+        pinned = replace(query.pinned, plan=rematerialized(query.pinned.plan, version))
+        return _materialize(query.runtime.session, pinned, QueryRecord(version))
+
+    return rebuild(plan, change)
+
+
+def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = None) -> Plan:
+    query = _open(session, pinned, saved)
 
     async def work() -> StoredBlocks:
-        flow = await plan_last_stage(query)
+        flow = await plan_last_stage(query, is_kept=True)
         stage = await query.add_stage("last", flow, WriteBlocks(Keep.VALUE, flow.keep_frames), "materialize")
         await query.measure(stage)
         query.warn_of_bad_records()
-        return StoredBlocks(stage, schema_of(stage) or plan.schema, flow.keep_frames)
+        return StoredBlocks(stage, schema_of(stage) or pinned.plan.schema, flow.keep_frames)
 
     try:
         keeper = _Keeper(query, session.run(work()))
@@ -118,11 +136,9 @@ def _concat(frames: list[pl.DataFrame], schema: pl.Schema) -> pl.DataFrame:
     )
 
 
-def _open(session: Session, plan: Plan) -> Query:
-    pinned = pin(plan)
-
+def _open(session: Session, pinned: Pinned, saved: QueryRecord | None = None) -> Query:
     async def make() -> Query:
-        return Query(session, pinned)
+        return Query(session, pinned, saved=saved)
 
     return session.run(make())
 

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from drumline.core.session import Session
 from drumline.data.engine import record
+from drumline.data.engine.api import rematerialized
 from drumline.data.engine.operators.blocks import Encoder, WriteEncoded
 from drumline.data.engine.pinning import Pinned, pin
 from drumline.data.engine.planner import plan_last_stage
@@ -38,6 +39,8 @@ def open_feed(session: Session, plan: Plan, encode: Encoder, name: str, saved: b
     With `saved`, the saved inputs and choices are used, and each block must match its saved digest.
     """
     known = None if saved is None else record.decode(saved)
+    if known is not None and known.version != record.VERSION:
+        plan = rematerialized(plan, known.version)
     return Feed(session, pin(plan, None if known is None else known.pins), encode, name, known)
 
 
@@ -47,7 +50,7 @@ class Feed:
     def __init__(
         self, session: Session, pinned: Pinned, encode: Encoder, name: str, saved: record.QueryRecord | None
     ) -> None:
-        self.fingerprint = pinned.fingerprint
+        self.pinned = pinned
         self._make_query = partial(Query, session, pinned, name, saved)
         self._encode = encode
         self._starting: asyncio.Task[Stage] | None = None
@@ -115,12 +118,13 @@ class Feed:
     def record(self) -> list[bytes]:
         """Joined, these are `saved`. A piece changes only when its own tasks have run."""
         query, last = self._query, self._stage
+        encode = partial(record.encode_piece, query.saved.version)
         earlier = {key: stage for key, stage in query.stages.items() if stage is not last}
 
         def before_last() -> bytes:
             outputs = [entry for key, stage in earlier.items() for entry in _made(key, stage, 0, None)]
             outputs += [(key, *made) for key, each in query.saved.outputs.items() for made in each.items()]
-            return record.encode_piece(outputs, list(query.pinned.pins.values()), query.bucket_sizes)
+            return encode(outputs, list(query.pinned.pins.values()), query.bucket_sizes)
 
         state = [stage.unknown for stage in earlier.values()], len(query.bucket_sizes), last is None
         pieces = [self._piece(-1, state, before_last)]
@@ -129,7 +133,7 @@ class Feed:
             stop = start + PARTITIONS_PER_PIECE
             made = _made(LAST, last, start, stop)
             unknown = last.unknown and sum(output is None for output in last.outputs[start:stop])
-            pieces.append(self._piece(start, unknown, partial(record.encode_piece, made)))
+            pieces.append(self._piece(start, unknown, partial(encode, made)))
         return pieces
 
     async def close(self) -> None:

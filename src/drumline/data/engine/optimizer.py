@@ -27,7 +27,7 @@ def consumers(plan: Plan) -> Counter[Plan]:
     return Counter(child for node in walk(plan) for child in node.inputs)
 
 
-def _rebuild(plan: Plan, change: Callable[[Plan, Plan], Plan]) -> Plan:
+def rebuild(plan: Plan, change: Callable[[Plan, Plan], Plan]) -> Plan:
     """From the sources on. `change` gets each node, and the same node on its new inputs."""
     rebuilt: dict[Plan, Plan] = {}
     for node in walk(plan):
@@ -50,7 +50,7 @@ def _lower(plan: Plan) -> Plan:
     def set_apart(node: Plan) -> Plan:
         """A copy that nothing else uses, so that its rows' places do not depend on the rest of the query."""
         if node not in apart:
-            apart[node] = _rebuild(node, lambda old, new: replace(new) if new is old else new)
+            apart[node] = rebuild(node, lambda old, new: replace(new) if new is old else new)
         return apart[node]
 
     def lower(old: Plan, node: Plan) -> Plan:
@@ -70,7 +70,7 @@ def _lower(plan: Plan) -> Plan:
                 return _as_select(node)
         return node
 
-    return _rebuild(plan, lower)
+    return rebuild(plan, lower)
 
 
 def _as_select(node: nodes.Reshape) -> Plan:
@@ -150,7 +150,7 @@ def _push_filters(plan: Plan) -> Plan:
             shared.add(node)
         return node
 
-    return _rebuild(plan, change)
+    return rebuild(plan, change)
 
 
 def _sides_that_decide(node: Plan, names: frozenset[str]) -> Sequence[int]:
@@ -162,11 +162,8 @@ def _sides_that_decide(node: Plan, names: frozenset[str]) -> Sequence[int]:
             return [0]
         case nodes.Aggregate(keys=keys) | nodes.Unique(subset=tuple(keys)) if names <= set(keys):
             return [0]
-        case nodes.Select() | nodes.WithColumns() if made := _expressions_by_output(node):
-            unchanged = all(
-                name not in made or made[name].meta.undo_aliases().meta.eq(pl.col(name)) for name in names
-            )
-            return [0] if unchanged else []
+        case nodes.Select() | nodes.WithColumns() if leaves_alone(node, names):
+            return [0]
         case nodes.Join(inputs=(left, right)) if left.schema is not None and right.schema is not None:
             assert node.schema is not None
             if node.how not in ("right", "full") and all(left.schema.get(n) == node.schema[n] for n in names):
@@ -174,6 +171,14 @@ def _sides_that_decide(node: Plan, names: frozenset[str]) -> Sequence[int]:
             if node.how == "inner" and names <= right.schema.keys() - {*left.schema, *node.right_on}:
                 return [1]
     return []
+
+
+def leaves_alone(node: nodes.Select | nodes.WithColumns, names: Iterable[str]) -> bool:
+    """Whether it is known to put no other values under these names."""
+    made = _expressions_by_output(node)
+    return bool(made) and all(
+        name not in made or made[name].meta.undo_aliases().meta.eq(pl.col(name)) for name in names
+    )
 
 
 def _expressions_by_output(node: nodes.Select | nodes.WithColumns | nodes.Aggregate) -> dict[str, pl.Expr]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, TypeVar
@@ -19,7 +19,9 @@ from drumline.data.engine.operators.exchange import BucketRange, Shuffled
 from drumline.data.engine.operators.joins import LEFT, RIGHT
 from drumline.data.engine.optimizer import Wanted, consumers, optimize
 from drumline.data.engine.query import Query
+from drumline.data.engine.record import BOUNDED_SINCE
 from drumline.data.engine.stage import Stage
+from drumline.data.engine.whole_keys import WholeKeys, whole_keys
 from drumline.data.plan import Plan, walk
 from drumline.errors import PlanError
 from drumline.wire.store_messages import Keep
@@ -40,16 +42,18 @@ async def together(work: Sequence[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
-async def plan_last_stage(query: Query, wanted: Wanted = None, limit: int | None = None) -> Flow:
+async def plan_last_stage(
+    query: Query, wanted: Wanted = None, limit: int | None = None, is_kept: bool = False
+) -> Flow:
     """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
     plan = optimize(query.pinned.plan, wanted)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
-    top = plan
+    keys, top = whole_keys(plan, is_kept), plan
     while isinstance(top, nodes.Select | nodes.WithColumns | Project) and uses[top.inputs[0]] == 1:
         top = top.inputs[0]
 
     async def build(number: int, node: Plan) -> Flow:
-        planner = _NodePlanner(query, str(number), node, limit if node is top else None)
+        planner = _NodePlanner(query, str(number), node, limit if node is top else None, keys)
         inputs = [await flows[child] for child in node.inputs]
         schema = node.schema or planner.check(*(flow.schema for flow in inputs))
         flow = replace(await planner.build(inputs, schema), schema=schema)
@@ -74,6 +78,11 @@ class _NodePlanner:
     key: str
     node: Plan
     limit: int | None
+    whole_keys: Mapping[Plan, WholeKeys]
+
+    @property
+    def _is_bounded(self) -> bool:
+        return self.query.saved.version >= BOUNDED_SINCE
 
     async def build(self, inputs: list[Flow], schema: pl.Schema | None) -> Flow:
         match node := self.node:
@@ -85,7 +94,7 @@ class _NodePlanner:
                     raise PlanError("this dataset was materialized in a session that has ended")
                 return stored.flow()
             case nodes.ByRow():
-                return _by_row(node, inputs[0], schema)
+                return _by_row(node, inputs[0], schema, self._row_wise_step(inputs[0], schema))
             case nodes.MapBatches():
                 [flow] = inputs
                 label = function_label(node)
@@ -180,6 +189,17 @@ class _NodePlanner:
         estimate //= 1 if node.predicate is None else FILTER_GUESS
         return Flow((branch,), (node.operator,), estimate, keep_frames=source.fixed_blocks)
 
+    def _row_wise_step(self, flow: Flow, after: pl.Schema | None) -> Step:
+        node, before = self.node, flow.schema
+        keys = self.whole_keys[node.inputs[0]] if flow.keep_frames else ()
+        if keys is not None and (self._is_bounded or not flow.keep_frames):
+            if node.operator == "explode":
+                return expansion.Expand(operation(node), expansion.by_list_lengths, keys)
+            may_add_lists = self._is_bounded and isinstance(node, nodes.Select | nodes.WithColumns)
+            if expansion.adds_lists(before, after) if before and after else may_add_lists:
+                return expansion.Expand(operation(node), expansion.by_sample, keys)
+        return steps.Fused((operation(node),))
+
     async def _with_row_index(self, node: nodes.WithRowIndex, flow: Flow) -> Flow:
         read = node.inputs[0]
         if isinstance(read, Read) and read.source.is_columnar and flow.stored is None:
@@ -237,7 +257,9 @@ class _NodePlanner:
             )
             flow = flow.then(node.operator, groups.Combine(node.keys, shrink, otherwise))
         reader = partial(
-            groups.ReadAggregates, expressions=node.aggregates if halves is None else halves.merge
+            groups.ReadAggregates,
+            expressions=node.aggregates if halves is None else halves.merge,
+            may_select=self._is_bounded,
         )
         return replace(await self._by_key(flow, node.keys, reader), labels=(node.operator,))
 
@@ -320,24 +342,15 @@ class _NodePlanner:
         return Flow((branch,), ("join",), sum(totals), may_grow=True)
 
 
-def _by_row(node: Plan, flow: Flow, after: pl.Schema | None) -> Flow:
+def _by_row(node: Plan, flow: Flow, after: pl.Schema | None, step: Step) -> Flow:
     before = flow.schema
     estimate = flow.estimated_bytes * len(after) // len(before) if before and after else flow.estimated_bytes
-    step: Step = steps.Fused((operation(node),))
-    if node.operator == "explode" and not flow.keep_frames:
-        step = expansion.Expand(operation(node), expansion.by_list_lengths)
-    elif before and after and _adds_lists(before, after) and not flow.keep_frames:
-        step = expansion.Expand(operation(node), expansion.by_sample)
     return flow.then(
         None if isinstance(node, Project) else node.operator,
         step,
         estimated_bytes=estimate // FILTER_GUESS if isinstance(node, nodes.Filter) else estimate,
         may_grow=flow.may_grow or node.operator in ("explode", "with_columns", "select"),
     )
-
-
-def _adds_lists(before: pl.Schema, after: pl.Schema) -> bool:
-    return any(isinstance(dtype, pl.List) and before.get(name) != dtype for name, dtype in after.items())
 
 
 def _rows_by_partition(stored: Flow) -> list[int]:

@@ -148,7 +148,7 @@ class Query:
     def _group(self, key: str, needs: Sequence[Needs]) -> str:
         """Named after its inputs' digests, so that outputs made from other versions are never adopted."""
         inputs = {stage: None for each in needs for stage in (*each.whole, *(s for s, _ in each.tasks))}
-        state = xxhash.xxh3_64(f"{self.name}/{self.pinned.fingerprint}/{key}".encode())
+        state = xxhash.xxh3_64(f"{self.name}/{self.pinned.fingerprint}/{self.saved.version}/{key}".encode())
         for stage in inputs:
             state.update(
                 self._versions.get(stage) or self._versions.setdefault(stage, version_of(stage).encode())

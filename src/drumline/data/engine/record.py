@@ -10,7 +10,10 @@ from drumline.data.engine.work import Output, Part
 from drumline.errors import ResumeError
 
 # Raise it when the planner cuts stages or blocks differently, as well as when the layout changes.
-VERSION = 1
+# A resumed run keeps the version that it began with, and the planner cuts its blocks as that version did.
+VERSION = 2
+# Since this one, large expansions are cut everywhere, and a hot key's `top_k` is found frame by frame.
+BOUNDED_SINCE = 2
 _LENGTH_BYTES = 8
 
 # Rows, size, digest, schema, blocks and layout. The schema and layout are positions in `texts`.
@@ -31,12 +34,14 @@ class _Versioned(Struct):
 
 @dataclass
 class QueryRecord:
+    version: int = VERSION
     pins: list[bytes] = field(default_factory=list)
     bucket_sizes: dict[str, list[int]] = field(default_factory=dict)
     outputs: dict[str, dict[int, Output]] = field(default_factory=dict)
 
 
 def encode_piece(
+    version: int,
     outputs: Iterable[tuple[str, int, Output]],
     pins: Sequence[bytes] = (),
     bucket_sizes: dict[str, list[int]] | None = None,
@@ -50,7 +55,7 @@ def encode_piece(
         return part.rows, part.size, part.digest, number(part.schema), part.blocks, number(part.layout)
 
     packed = [(key, task, output.bad_records, [*map(pack, output.parts)]) for key, task, output in outputs]
-    body = msgspec.msgpack.encode(_Piece(VERSION, list(pins), bucket_sizes or {}, list(texts), packed))
+    body = msgspec.msgpack.encode(_Piece(version, list(pins), bucket_sizes or {}, list(texts), packed))
     return len(body).to_bytes(_LENGTH_BYTES, "little") + body
 
 
@@ -59,11 +64,13 @@ def decode(pieces: bytes) -> QueryRecord:
     while rest:
         end = _LENGTH_BYTES + int.from_bytes(rest[:_LENGTH_BYTES], "little")
         body, rest = rest[_LENGTH_BYTES:end], rest[end:]
-        if (version := msgspec.msgpack.decode(body, type=_Versioned).version) != VERSION:
+        if (version := msgspec.msgpack.decode(body, type=_Versioned).version) > VERSION:
             raise ResumeError(
-                f"the checkpoint describes its dataset in format {version}, and this Drumline reads {VERSION}"
+                f"the checkpoint describes its dataset in format {version}, "
+                f"and this Drumline reads up to {VERSION}"
             )
         piece = msgspec.msgpack.decode(body, type=_Piece)
+        record.version = version
         record.pins += piece.pins
         record.bucket_sizes |= piece.bucket_sizes
         for key, task, bad_records, packed in piece.outputs:

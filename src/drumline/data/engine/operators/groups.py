@@ -78,6 +78,7 @@ class ReadAggregates:
 
     shuffled: Shuffled
     expressions: tuple[pl.Expr, ...]
+    may_select: bool
 
     @property
     def _keys(self) -> tuple[str, ...]:
@@ -101,7 +102,8 @@ class ReadAggregates:
 
     def _of_large_key(self, share: Share, expression: pl.Expr, is_alone: bool) -> pl.DataFrame:
         """Unless the key `is_alone`, another one has the same hash."""
-        if (halves := aggregates.split(self._keys, [expression], share.schema, is_alone)) is None:
+        halves = aggregates.split(self._keys, [expression], share.schema, is_alone, self.may_select)
+        if halves is None:
             # Polars needs all of its values at once, but not the other columns.
             used = column_names([expression])
             names = [name for name in share.schema if used is None or name in used or name in self._keys]
