@@ -1,16 +1,21 @@
 """A run that began with version 1 of the dataset's record keeps that version's blocks.
 
-`dataset-record-1.bin` is what `record_of(rows())` gave in release 0.1.0. Changing `rows` outdates it.
+`dataset-record-1.bin` is what `record_of(rows().plan)` gave in release 0.1.0. Changing `rows` outdates it.
 """
 
 import asyncio
+import contextlib
+import time
+from functools import partial
 from pathlib import Path
 
+import numpy as np
 import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.engine import record
+from drumline.data.engine import query, record
+from drumline.data.engine.api import rematerialized
 from drumline.data.engine.feed import open_feed
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -36,9 +41,9 @@ def rows():
     )
 
 
-def record_of(dataset, saved=None):
+def record_of(plan, saved=None):
     session = dl.connect()
-    feed = open_feed(session, dataset.plan, lambda frame: ([frame["id"].to_numpy()], b""), "rows", saved)
+    feed = open_feed(session, plan, lambda frame: ([frame["id"].to_numpy()], b""), "rows", saved)
 
     async def make_all():
         try:
@@ -56,10 +61,35 @@ def record_of(dataset, saved=None):
 
 def test_an_old_record_gets_its_own_blocks_and_stays_old():
     saved = Path(__file__).with_name("dataset-record-1.bin").read_bytes()
-    old, new = record.decode(saved), record.decode(record_of(rows()))
-    assert record.decode(record_of(rows(), saved)) == old
+    old, new = record.decode(saved), record.decode(record_of(rows().plan))
+    assert record.decode(record_of(rematerialized(rows().plan), saved)) == old
     assert (old.version, new.version) == (1, record.VERSION)
     assert new.outputs != old.outputs
+
+
+def test_an_old_run_on_materialized_rows_resumes(monkeypatch):
+    def fit(gang, stops):
+        began_at, state = gang.step, np.zeros(1, np.int64)
+        gang.track(state=state)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(500_000):
+                while stops and gang.step == 11:
+                    with contextlib.suppress(dl.ResumeError):
+                        raise RuntimeError(f"stopped after step {dl.load_checkpoint('old').step} was saved")
+                    time.sleep(0.05)
+                state[:] = state * 31 + batch["id"] @ np.arange(len(batch["id"]))
+        return began_at, state.item()
+
+    def train(name, stops=False, resume=False):
+        options = {"workers": 1, "name": name, "checkpoint_every": 10, "resume": resume}
+        return dl.train(partial(fit, stops=stops), rows().materialize(), **options).values
+
+    with monkeypatch.context() as patch:
+        patch.setattr(query, "QueryRecord", partial(record.QueryRecord, version=1))
+        [(_, straight)] = train("straight")
+        with pytest.raises(dl.Error, match="stopped after step 10"):
+            train("old", stops=True)
+    assert train("old", resume=True) == [(10, straight)]
 
 
 def test_a_later_record_is_refused():

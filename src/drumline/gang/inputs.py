@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 
 from drumline.core.session import Session
+from drumline.data.engine.api import rematerialized
 from drumline.data.engine.fingerprint import fingerprint
 from drumline.data.plan import Plan
 from drumline.errors import Error
@@ -37,8 +38,21 @@ class Inputs:
         """What a resumed run must share. Other validation rows change no step, so they are left out."""
         if "data" not in self._plans:
             return {"data": "none"}
-        pinned = self._services["data"].pinned
-        return {"data": await asyncio.to_thread(fingerprint, pinned.plan, ()), FILES_TERM: pinned.fingerprint}
+        plan_alone = await asyncio.to_thread(fingerprint, self._plans["data"], ())
+        return {"data": plan_alone, FILES_TERM: self._services["data"].fingerprint}
+
+    async def rematerialize(self) -> bool:
+        """The terms name materialized rows by their blocks, which an earlier release may have cut otherwise.
+
+        Reopens the inputs with such blocks. False if there are no materialized rows.
+        """
+        plans = {name: await asyncio.to_thread(rematerialized, plan) for name, plan in self._plans.items()}
+        if plans == self._plans:
+            return False
+        self._plans = plans
+        await self.close()
+        await self.open({})
+        return True
 
     @property
     def tickets(self) -> dict[str, RowTicket]:

@@ -74,7 +74,12 @@ class Coordinator:
     async def run(self) -> Ending:
         try:
             await self._inputs.open({})
-            run = await self._open_run()
+            try:
+                run = await self._open_run()
+            except ResumeError as error:
+                if "data was" not in str(error) or not await self._inputs.rematerialize():
+                    raise
+                run = await self._open_run()
             if run.state == "failed":
                 raise rebuild_error(run.error or "the run has failed")
             if run.state == "open":

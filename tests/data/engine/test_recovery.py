@@ -210,7 +210,7 @@ rows = pipeline()
 feed = session.run(make(None, [3, 1]))
 assert not feed.ready(0) and feed.known(0) is None
 (HERE / "saved").write_bytes(b"".join(feed.record()))
-(HERE / "seen").write_text(f"{feed.pinned.fingerprint} {feed.known(3)[0].digest}")
+(HERE / "seen").write_text(f"{feed.fingerprint} {feed.known(3)[0].digest}")
 """,
     ).wait()
     start(
@@ -219,7 +219,7 @@ assert not feed.ready(0) and feed.known(0) is None
         + """
 rows, saved = pipeline(), (HERE / "saved").read_bytes()
 feed = session.run(make(saved, [3, 0]))
-assert (HERE / "seen").read_text() == f"{feed.pinned.fingerprint} {feed.known(3)[0].digest}"
+assert (HERE / "seen").read_text() == f"{feed.fingerprint} {feed.known(3)[0].digest}"
 assert feed.known(1) and not feed.ready(1)
 session.run(feed.close())
 

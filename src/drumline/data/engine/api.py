@@ -90,15 +90,15 @@ def materialize(plan: Plan) -> Plan:
     return _materialize(current_session(), pin(plan))
 
 
-def rematerialized(plan: Plan, version: int) -> Plan:
-    """The plan, with its materialized inputs made again in the blocks that this version of the record cut."""
+def rematerialized(plan: Plan) -> Plan:
+    """The plan, with any materialized inputs made again in the blocks that the record's first version cut."""
 
     def change(old: Plan, node: Plan) -> Plan:
         if not isinstance(node, Materialized):
             return node
         query: Query = node.keeper.query
-        pinned = replace(query.pinned, plan=rematerialized(query.pinned.plan, version))
-        return _materialize(query.runtime.session, pinned, QueryRecord(version))
+        pinned = replace(query.pinned, plan=rematerialized(query.pinned.plan))
+        return _materialize(query.runtime.session, pinned, QueryRecord(version=1))
 
     return rebuild(plan, change)
 

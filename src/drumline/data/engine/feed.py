@@ -8,7 +8,6 @@ from msgspec import Struct
 
 from drumline.core.session import Session
 from drumline.data.engine import record
-from drumline.data.engine.api import rematerialized
 from drumline.data.engine.operators.blocks import Encoder, WriteEncoded
 from drumline.data.engine.pinning import Pinned, pin
 from drumline.data.engine.planner import plan_last_stage
@@ -39,8 +38,6 @@ def open_feed(session: Session, plan: Plan, encode: Encoder, name: str, saved: b
     With `saved`, the saved inputs and choices are used, and each block must match its saved digest.
     """
     known = None if saved is None else record.decode(saved)
-    if known is not None and known.version != record.VERSION:
-        plan = rematerialized(plan, known.version)
     return Feed(session, pin(plan, None if known is None else known.pins), encode, name, known)
 
 
@@ -50,7 +47,7 @@ class Feed:
     def __init__(
         self, session: Session, pinned: Pinned, encode: Encoder, name: str, saved: record.QueryRecord | None
     ) -> None:
-        self.pinned = pinned
+        self.fingerprint = pinned.fingerprint
         self._make_query = partial(Query, session, pinned, name, saved)
         self._encode = encode
         self._starting: asyncio.Task[Stage] | None = None

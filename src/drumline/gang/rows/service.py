@@ -8,7 +8,6 @@ from weakref import WeakValueDictionary
 
 from drumline.core.session import Session
 from drumline.data.engine.feed import Block, Feed, open_feed
-from drumline.data.engine.pinning import Pinned
 from drumline.data.plan import Plan
 from drumline.errors import Error, ResumeError
 from drumline.gang.rows.blocks import encode
@@ -78,8 +77,8 @@ class RowService:
             session.routes.add(request_type, _dispatch)
 
     @property
-    def pinned(self) -> Pinned:
-        return self._feed.pinned
+    def fingerprint(self) -> str:
+        return self._feed.fingerprint
 
     def record(self) -> list[bytes]:
         """What a checkpoint must hold. The pieces, joined, are a successor's `saved`."""
