@@ -1,15 +1,17 @@
 """A 40 TB job's counts with tiny rows: 160,000 splits, a shuffle, and 100,000 blocks into a gang of 64.
 
-Each share of that size runs as a new program on one cluster, and prints what the driver and the controller
-spent. Messages are counted by the kernel, as reads and writes, so the system's own counters play no part.
+Each share of that size runs on a new cluster, and prints what the driver, the controller, the nodes and their
+workers spent. Everything is counted by the kernel, messages as reads and writes.
 """
 
 import argparse
+import contextlib
 import json
 import resource
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -18,6 +20,7 @@ from harness import local_cluster, print_figures, status
 import drumline as dl
 
 SPLITS, BLOCKS, ROWS_PER_SPLIT = 160_000, 100_000, 16
+SAMPLE_S = 0.25
 
 
 def fit(gang: dl.Gang) -> list[int]:
@@ -63,6 +66,38 @@ def run_job(args: argparse.Namespace, share: float) -> None:
     print(json.dumps(figures))
 
 
+def store_bytes(node: dict) -> int:
+    """Every page of the arena that was ever used, and what is on disk now."""
+    files = [
+        path for path in Path(f"/proc/{node['pid']}/fd").iterdir() if "memfd:drumline" in str(path.resolve())
+    ]
+    files = [*files[:1], *Path(node["dir"]).glob("**/spill/*")]
+    return sum(path.stat().st_blocks * 512 for path in files)
+
+
+def watch_cluster(job: subprocess.Popen, nodes: list[dict]) -> dict:
+    """CPU time, and the peak of the memory that processes do not share, until the job ends."""
+    daemons = [psutil.Process(node["pid"]) for node in nodes]
+    before, cpu_s, peaks = None, {}, np.zeros(4)
+    while job.poll() is None:
+        own = {}
+        for process in (each for daemon in daemons for each in (daemon, *daemon.children(recursive=True))):
+            with contextlib.suppress(psutil.Error):
+                cpu_s[process], memory = sum(process.cpu_times()[:2]), process.memory_info()
+                own[process] = memory.rss - memory.shared
+        before = before or dict(cpu_s)
+        with contextlib.suppress(OSError):  # A spill file may go while it is counted.
+            of_nodes = [own.pop(daemon) for daemon in daemons]
+            now = max(of_nodes), sum(of_nodes), sum(own.values()), sum(map(store_bytes, nodes))
+            peaks = np.maximum(peaks, now)
+        time.sleep(SAMPLE_S)
+    used = {process: seconds - (before or {}).get(process, 0) for process, seconds in cpu_s.items()}
+    figures = {"nodes_cpu_s": sum(map(used.pop, daemons)), "workers_cpu_s": sum(used.values())}
+    return figures | dict(
+        zip(("largest_node_mb", "nodes_mb", "workers_mb", "stores_mb"), peaks / 2**20, strict=True)
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--shares", type=float, nargs="+", default=[0.1, 1])
@@ -75,9 +110,14 @@ def main() -> None:
     args = parser.parse_args()
     if args.job:
         return run_job(args, args.job)
-    with local_cluster(args.nodes, args.slots, "256MB"):
-        for share in args.shares:
-            print_figures(json.loads(subprocess.check_output([sys.executable, *sys.argv, f"--job={share}"])))
+    for share in args.shares:
+        with local_cluster(args.nodes, args.slots, "256MB"):
+            nodes = status()["nodes"]
+            job = subprocess.Popen([sys.executable, *sys.argv, f"--job={share}"], stdout=subprocess.PIPE)
+            cluster = watch_cluster(job, nodes)
+            if job.returncode:
+                sys.exit(job.returncode)
+            print_figures(json.loads(job.communicate()[0]) | cluster)
 
 
 if __name__ == "__main__":

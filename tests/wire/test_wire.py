@@ -3,6 +3,7 @@
 import asyncio
 import random
 import socket
+from unittest import mock
 
 import pytest
 from hypothesis import given, settings
@@ -98,17 +99,23 @@ def test_no_two_requests_share_a_code():
 
 
 @seeded
-@given(st.lists(st.binary(max_size=20)), st.data())
+@given(st.dictionaries(st.tuples(st.integers(0, 12), st.integers(0, 5)), st.binary(max_size=20)), st.data())
 def test_any_range_of_buckets_reads_back(contents, data):
-    whole = buckets.build_index([len(content) for content in contents])
-    for content in contents:
-        whole += bytes(-len(whole) % 8) + content
-    start = data.draw(st.integers(0, len(contents)))
-    stop = data.draw(st.integers(start, len(contents)))
-    offset, length = buckets.index_range(start, stop)
-    entries = whole[offset : offset + length]
+    pieces = [(*place, content) for place, content in sorted(contents.items())]
+    start = data.draw(st.integers(0, 14))
+    stop = data.draw(st.integers(start, 14))
+    stride, head = data.draw(st.sampled_from([1, 3, 512])), data.draw(st.sampled_from([8, 64, 2**14]))
+    with mock.patch.multiple(buckets, STRIDE=stride, HEAD_BYTES=head):
+        index = buckets.build_index(len(pieces), [(*place, len(content)) for *place, content in pieces])
+        whole = memoryview(
+            b"".join([*index, *(content + bytes(-len(content) % 8) for *_, content in pieces)])
+        )
+        entries = buckets.find(lambda offset, length: whole[offset:][:length], len(whole), start, stop)
     offset, length = buckets.data_range(entries)
-    assert buckets.split(entries, memoryview(whole)[offset : offset + length]) == contents[start:stop]
+    found = zip(
+        buckets.ENTRY.iter_unpack(entries), buckets.split(entries, whole[offset:][:length]), strict=True
+    )
+    assert [(*entry[:2], piece) for entry, piece in found] == [p for p in pieces if start <= p[0] < stop]
 
 
 def test_errors_keep_their_class_and_the_connection():

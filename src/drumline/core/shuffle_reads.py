@@ -4,20 +4,31 @@ import contextlib
 import random
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import TypeVar
+from functools import partial
+from itertools import accumulate
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from drumline.wire import buckets
 from drumline.wire.auth import dial
 from drumline.wire.channel import Channel
+from drumline.wire.frames import R, Request
 from drumline.wire.idle import IdleSockets
 from drumline.wire.sockets import receive_into
-from drumline.wire.store_messages import SILENT_SOURCE_S, ReadBuckets, UnreadableError
+from drumline.wire.store_messages import SILENT_SOURCE_S, Range, ReadBuckets, ReadRanges, UnreadableError
 
+K = TypeVar("K")
 T = TypeVar("T")
 Keys = Mapping[str, Sequence[str]]
 REQUESTS_AHEAD = 8
+
+
+class Found(NamedTuple):
+    """What one object holds in a range of buckets."""
+
+    entries: bytes
+    pieces: list[memoryview]
 
 
 @contextlib.contextmanager
@@ -37,61 +48,68 @@ class BucketReader:
     def close(self) -> None:
         self._idle.close()
 
-    def read(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, list[memoryview]]:
+    def read(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, Found]:
         return self._ask_all(
-            keys_by_source, lambda keys: ReadBuckets(group, keys, start, stop), _receive_data
+            keys_by_source, lambda keys: ReadBuckets(group, keys, start, stop), _receive_pieces
         )
 
-    def measure(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, int]:
+    def find(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, bytes]:
         return self._ask_all(
             keys_by_source,
             lambda keys: ReadBuckets(group, keys, start, stop, index_only=True),
-            lambda _, indexes: [sum(buckets.bucket_sizes(entries)) for entries in indexes],
+            lambda _, indexes: indexes,
         )
+
+    def read_ranges(self, ranges: Sequence[Range]) -> list[memoryview]:
+        by_source: dict[str, list[Range]] = {}
+        for wanted in ranges:
+            by_source.setdefault(wanted.source, []).append(wanted)
+        found = self._ask_all(by_source, ReadRanges, _receive)
+        return [found[wanted] for wanted in ranges]
 
     def _ask_all(
         self,
-        keys_by_source: Keys,
-        request_for: Callable[[list[str]], ReadBuckets],
-        receive: Callable[[Channel, list[bytes]], list[T]],
-    ) -> dict[str, T]:
+        wanted: Mapping[str, Sequence[K]],
+        request_for: Callable[[list[K]], Request[R]],
+        receive: Callable[[Channel, R], list[T]],
+    ) -> dict[K, T]:
         # In one order, all reducers would ask the same node at the same time.
-        sources = [source for source, keys in keys_by_source.items() if keys]
+        sources = [source for source, keys in wanted.items() if keys]
         self._random.shuffle(sources)
-        asked: deque[tuple[str, Channel, int]] = deque()
-        found: dict[str, T] = {}
+        asked: deque[tuple[str, Channel, Callable[[], R]]] = deque()
+        found: dict[K, T] = {}
         try:
             while sources or asked:
                 while sources and len(asked) < REQUESTS_AHEAD:
                     source = sources.pop()
-                    asked.append(self._ask(source, request_for(list(keys_by_source[source]))))
-                source, channel, call_id = asked[0]
+                    asked.append(self._ask(source, request_for(list(wanted[source]))))
+                source, channel, reply = asked[0]
                 with _blaming(source):
-                    values = receive(channel, channel.finish(ReadBuckets, call_id))
-                found.update(zip(keys_by_source[source], values, strict=True))
+                    values = receive(channel, reply())
+                found.update(zip(wanted[source], values, strict=True))
                 self._idle.give(source, asked.popleft()[1].sock)
         finally:
             for _, channel, _ in asked:
                 channel.close()
         return found
 
-    def _ask(self, source: str, request: ReadBuckets) -> tuple[str, Channel, int]:
+    def _ask(self, source: str, request: Request[R]) -> tuple[str, Channel, Callable[[], R]]:
         with _blaming(source):
             channel = Channel(self._idle.take(source) or dial(source, self._key, SILENT_SOURCE_S))
             channel.sock.settimeout(SILENT_SOURCE_S)
-            return source, channel, channel.begin(request)
+            return source, channel, partial(channel.finish, type(request), channel.begin(request))
 
 
-def _receive_data(channel: Channel, indexes: list[bytes]) -> list[list[memoryview]]:
-    lengths = [buckets.data_range(entries)[1] for entries in indexes]
+def _receive(channel: Channel, lengths: list[int]) -> list[memoryview]:
     receive_into(channel.sock, data := np.empty(sum(lengths), np.uint8).data)
-    pieces, at = [], 0
-    for entries, length in zip(indexes, lengths, strict=True):
-        pieces.append(buckets.split(entries, data[at : (at := at + length)]))
-    return pieces
+    return [data[end - length : end] for end, length in zip(accumulate(lengths), lengths, strict=True)]
 
 
-def buckets_of(read: Callable[[int, int], memoryview], start: int, stop: int) -> list[memoryview]:
-    """`read` takes an offset and a length in the object."""
-    entries = bytes(read(*buckets.index_range(start, stop)))
-    return buckets.split(entries, read(*buckets.data_range(entries)))
+def _receive_pieces(channel: Channel, indexes: list[bytes]) -> list[Found]:
+    data = _receive(channel, [buckets.data_range(entries)[1] for entries in indexes])
+    return list(map(Found, indexes, map(buckets.split, indexes, data)))
+
+
+def buckets_of(read: buckets.Read, size: int, start: int, stop: int) -> Found:
+    entries = buckets.find(read, size, start, stop)
+    return Found(entries, buckets.split(entries, read(*buckets.data_range(entries))))

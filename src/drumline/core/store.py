@@ -12,7 +12,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from drumline.core.shuffle_reads import BucketReader, buckets_of
+from drumline.core.shuffle_reads import BucketReader, Found, buckets_of
 from drumline.errors import OutOfSpaceError
 from drumline.node.store import spill_files
 from drumline.wire import buckets as layout
@@ -132,19 +132,15 @@ class Store:
                 )
             time.sleep(FULL_DISK_RETRY_S)
 
-    def put_buckets(self, name: str, buckets: Sequence[Sequence[Buffer]], keep: Keep) -> ObjectInfo:
-        """Store an indexed object, whose buckets `read_buckets` can read by range."""
-        views, sizes = [], []
-        for bucket in buckets:
-            size = 0
-            for buffer in bucket:
-                views.append(view := _as_bytes(buffer))
-                size += len(view)
-            if size % 8:
-                views.append(PADDING[: -size % 8])
-            sizes.append(size)
-        index = memoryview(layout.build_index(sizes))
-        return self._put(name, [index, PADDING[: -len(index) % 8], *views], keep)
+    def put_buckets(self, name: str, buckets: Mapping[int, Buffer], keep: Keep) -> ObjectInfo:
+        """Store an indexed object, which `read_buckets` can read by range. Give the buckets in order."""
+        views, pieces = [], []
+        for bucket, buffer in buckets.items():
+            views.append(view := _as_bytes(buffer))
+            pieces.append((bucket, 0, len(view)))
+            if len(view) % 8:
+                views.append(PADDING[: -len(view) % 8])
+        return self._put(name, [*layout.build_index(len(pieces), pieces), *views], keep)
 
     def annotate(self, name: str, note: bytes) -> None:
         """Leave a note on an object, for whoever lists it. Does not wait."""
@@ -160,7 +156,7 @@ class Store:
 
     def read_buckets(
         self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int
-    ) -> dict[str, list[memoryview]]:
+    ) -> dict[str, Found]:
         """Read buckets `start` to `stop - 1` of each object, with one request to each source."""
         remote = dict(keys_by_source)
         few_here = len(remote.get(self.address, ())) <= MAX_READS_IN_PLACE and self._pins.arena_fd is not None
@@ -168,11 +164,15 @@ class Store:
         found = {key: self._buckets_here(f"{group}/{key}", start, stop) for key in local}
         return found | self._buckets.read(group, remote, start, stop)
 
-    def measure_buckets(
+    def find_buckets(
         self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int
-    ) -> dict[str, int]:
-        """The bytes that each object holds in those buckets."""
-        return self._buckets.measure(group, keys_by_source, start, stop)
+    ) -> dict[str, bytes]:
+        """Each object's index entries for those buckets."""
+        return self._buckets.find(group, keys_by_source, start, stop)
+
+    def read_ranges(self, ranges: Sequence[Range]) -> list[memoryview]:
+        """Into this process's memory, with one request to each source."""
+        return self._buckets.read_ranges(ranges)
 
     def gather(self, ranges: Sequence[Range]) -> Gathering:
         """Have the node read these ranges, back to back, into one temporary buffer."""
@@ -245,9 +245,9 @@ class Store:
             return False
         return True
 
-    def _buckets_here(self, name: str, start: int, stop: int) -> list[memoryview]:
-        with self._reading(self._call(m.Pin(self._pins.client, name, [], Keep.CACHED))) as read:
-            return buckets_of(read, start, stop)
+    def _buckets_here(self, name: str, start: int, stop: int) -> Found:
+        with self._reading(place := self._call(m.Pin(self._pins.client, name, [], Keep.CACHED))) as read:
+            return buckets_of(read, place.size, start, stop)
 
     def _view(self, place: m.Place) -> memoryview:
         with self._reading(place) as read:

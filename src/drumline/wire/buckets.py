@@ -1,54 +1,81 @@
-"""The layout of an indexed object: where the index and each bucket end, then the buckets.
+"""The layout of an indexed object: a count, the fences, an entry for each piece, and then the pieces.
 
-Each bucket starts at the first multiple of 8 after the end before it. The index is inside the object,
-so that nothing is kept elsewhere for each pair of map task and reducer.
+A piece is what one map wrote for one bucket. Pieces are ordered by bucket, and then by member: a map's own
+object has only member 0, and a merged one has a member for each object that went into it. An empty bucket
+takes no room. A fence is the bucket of every `STRIDE`th entry, so a large index need not be read whole.
 """
 
+import struct
 from array import array
-from collections.abc import Sequence
-from itertools import pairwise
+from bisect import bisect_left
+from collections.abc import Callable, Iterable
 
 from drumline.errors import Error
 
-ENTRY_BYTES = 4
+ENTRY = struct.Struct("4I")  # Bucket, member, offset and length.
+STRIDE = 512
+HEAD_BYTES = 16 * 2**10  # The least that a read from disk takes. It holds all of most indexes.
 MAX_OBJECT_BYTES = 2**32 - 8
+ALL = 0, 2**32  # The start and stop of every bucket.
+
+Read = Callable[[int, int], memoryview]  # Takes an offset and a length in the object.
 
 
 def aligned(offset: int) -> int:
+    """Each piece is padded to this."""
     return (offset + 7) & ~7
 
 
-def build_index(bucket_bytes: Sequence[int]) -> bytes:
-    ends = [ENTRY_BYTES * (len(bucket_bytes) + 1)]
-    for size in bucket_bytes:
-        ends.append(aligned(ends[-1]) + size)
-    if ends[-1] > MAX_OBJECT_BYTES:
-        raise Error(f"one task's shuffle output is {ends[-1]:,} bytes; the limit is {MAX_OBJECT_BYTES:,}")
-    return array("I", ends).tobytes()
+def _entries_at(count: int) -> int:
+    return aligned(4 + 4 * -(-count // STRIDE))
 
 
-def index_range(start: int, stop: int) -> tuple[int, int]:
-    """The offset and length of the entries that describe these buckets."""
-    return ENTRY_BYTES * start, ENTRY_BYTES * (stop - start + 1)
+def index_bytes(count: int) -> int:
+    return _entries_at(count) + count * ENTRY.size
 
 
-def index_bytes(first_entry: bytes) -> int:
-    return array("I", first_entry)[0]
+def build_index(count: int, pieces: Iterable[tuple[int, int, int]]) -> list[memoryview]:
+    """From each piece's bucket, member and length, in order."""
+    entries, offset = array("I"), index_bytes(count)
+    for bucket, member, length in pieces:
+        if (end := offset + aligned(length)) > MAX_OBJECT_BYTES:
+            raise Error(f"one task's shuffle output is over the limit of {MAX_OBJECT_BYTES:,} bytes")
+        entries.extend((bucket, member, offset, length))
+        offset = end
+    head = (array("I", [count]) + entries[:: 4 * STRIDE]).tobytes()
+    return [memoryview(head.ljust(_entries_at(count), b"\0")), memoryview(entries).cast("B")]
+
+
+def find(read: Read, size: int, start: int, stop: int) -> bytes:
+    """The entries of these buckets, in an object of `size` bytes."""
+    head = read(0, min(size, HEAD_BYTES))
+    first, last = 0, head[:4].cast("I")[0]
+    base = _entries_at(last)
+
+    def words(begin: int, end: int) -> memoryview:
+        return (head[begin:end] if end <= len(head) else read(begin, end - begin)).cast("I")
+
+    if last > STRIDE:
+        fences = words(4, 4 + 4 * -(-last // STRIDE))
+        first = max(bisect_left(fences, start) - 1, 0) * STRIDE
+        last = min(bisect_left(fences, stop) * STRIDE, last)
+    entries = words(base + first * ENTRY.size, base + last * ENTRY.size)
+    buckets = entries[::4]
+    return entries[4 * bisect_left(buckets, start) : 4 * bisect_left(buckets, stop)].tobytes()
 
 
 def data_range(entries: bytes) -> tuple[int, int]:
-    """The offset and length of the buckets that these entries describe."""
-    ends = array("I", entries)
-    return (start := (ends[0] + 7) & ~7), ((ends[-1] + 7) & ~7) - start
-
-
-def bucket_sizes(entries: bytes) -> list[int]:
-    return [end - ((before + 7) & ~7) for before, end in pairwise(array("I", entries))]
+    """The offset and length of the pieces that these entries describe."""
+    if not entries:
+        return 0, 0
+    start = ENTRY.unpack_from(entries)[2]
+    _, _, offset, length = ENTRY.unpack_from(entries, -ENTRY.size)
+    return start, aligned(offset + length) - start
 
 
 def split(entries: bytes, data: memoryview) -> list[memoryview]:
-    ends = array("I", entries)
-    base = (ends[0] + 7) & ~7
-    if len(ends) == 2:  # The usual case, and it comes once for each map and reducer.
-        return [data[: ends[1] - base]]
-    return [data[((before + 7) & ~7) - base : end - base] for before, end in pairwise(ends)]
+    at, pieces = 0, []
+    for _, _, _, length in ENTRY.iter_unpack(entries):
+        pieces.append(data[at : at + length])
+        at += (length + 7) & ~7
+    return pieces

@@ -13,6 +13,7 @@ from drumline.wire.frames import Request
 from drumline.wire.nouns import Caller
 
 SILENT_SOURCE_S = 3.0
+MERGE_BUFFER_BYTES = 8 * 2**20  # Shared by the members of a merge.
 
 
 class Keep(IntEnum):
@@ -56,6 +57,15 @@ class SumBuckets(Request[list[int]]):
     """The bytes in each bucket, over these indexed objects of a group."""
 
     group: str
+    keys: list[str]
+    count: int
+
+
+class MergeBuckets(Request[bool | None]):
+    """Copy these indexed objects into one, named `key`. False if that cannot be done, and None if not yet."""
+
+    group: str
+    key: str
     keys: list[str]
 
 

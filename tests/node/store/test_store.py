@@ -19,10 +19,11 @@ from drumline.core.store import Store
 from drumline.node.store.service import StoreService
 from drumline.node.store.space import Space
 from drumline.wire.auth import Gate
+from drumline.wire.buckets import ENTRY
 from drumline.wire.channel import Channel
 from drumline.wire.nouns import Caller, NodeInfo
 from drumline.wire.rpc import Routes, serve
-from drumline.wire.store_messages import Keep, ListObjects, Range, SumBuckets, UnreadableError
+from drumline.wire.store_messages import Keep, ListObjects, MergeBuckets, Range, SumBuckets, UnreadableError
 
 KEY, CALLER, MB = b"key", Caller("j1", 0), 2**20
 
@@ -73,24 +74,88 @@ def test_objects_past_the_capacity_spill_and_read_back_from_any_node(start_node)
     eventually(lambda: not os.listdir(a.dir / "spill"))
 
 
+def put_maps(node, maps):
+    for key, pieces in maps.items():
+        node.store.put_buckets(f"j1/s/{key}", {at: p for at, p in enumerate(pieces) if p}, Keep.INTERMEDIATE)
+
+
 def test_buckets_are_summed_and_read_by_range(start_node):
     nodes, rng = [start_node("a", MB), start_node("b")], random.Random(1)
     maps = {str(i): [rng.randbytes(rng.choice([0, 3, 50_000])) for _ in range(9)] for i in range(20)}
     keys = {node.store.address: list(maps)[i::2] for i, node in enumerate(nodes)}
     for node in nodes:
         mine = keys[node.store.address]
-        for key in mine:
-            node.store.put_buckets(f"j1/s/{key}", [[b] if b else [] for b in maps[key]], Keep.INTERMEDIATE)
-        sums = Channel.open(node.info.address, KEY).call(SumBuckets("j1/s", mine))
+        put_maps(node, {key: maps[key] for key in mine})
+        sums = Channel.open(node.info.address, KEY).call(SumBuckets("j1/s", mine, 9))
         assert sums == [sum(len(maps[key][bucket]) for key in mine) for bucket in range(9)]
     for start, stop in [(0, 9), (3, 4), (8, 9), (2, 2)]:
         read = nodes[0].store.read_buckets("j1/s", keys, start, stop)
-        assert read == {key: pieces[start:stop] for key, pieces in maps.items()}
-        sizes = nodes[0].store.measure_buckets("j1/s", keys, start, stop)
-        assert sizes == {key: sum(map(len, pieces)) for key, pieces in read.items()}
-        assert nodes[0].store.read_buckets("j1/s", {nodes[0].store.address: ["2"]}, start, stop) == {
-            "2": read["2"]
-        }
+        expected = {key: list(filter(None, pieces[start:stop])) for key, pieces in maps.items()}
+        assert {key: found.pieces for key, found in read.items()} == expected
+        entries = nodes[0].store.find_buckets("j1/s", keys, start, stop)
+        assert entries == {key: found.entries for key, found in read.items()}
+        in_place = nodes[0].store.read_buckets("j1/s", {nodes[0].store.address: ["2"]}, start, stop)
+        assert in_place == {"2": read["2"]}
+
+
+def merge(node, keys):
+    channel, is_made = Channel.open(node.info.address, KEY), None
+    while is_made is None:
+        is_made = channel.call(MergeBuckets("j1/s", "merged", list(keys)))
+    return is_made
+
+
+@pytest.mark.parametrize("capacity", [MB, 16 * MB, 64 * MB])
+def test_a_merged_object_has_every_piece_by_bucket_and_then_member(start_node, capacity):
+    node, rng = start_node("a", capacity), random.Random(2)
+    maps = {str(i): [rng.randbytes(rng.choice([0, 0, 3, 800])) for _ in range(900)] for i in range(40)}
+    maps["7"][5], maps["8"] = rng.randbytes(3 * MB), []
+    put_maps(node, maps)
+    assert merge(node, maps) and merge(node, maps)
+    for start, stop in [(0, 900), (5, 6), (400, 431), (899, 900), (900, 999)]:
+        [found] = node.store.read_buckets("j1/s", {node.store.address: ["merged"]}, start, stop).values()
+        got = [
+            (*entry[:2], piece)
+            for entry, piece in zip(ENTRY.iter_unpack(found.entries), found.pieces, strict=True)
+        ]
+        every = ((at, int(key), piece) for key, pieces in maps.items() for at, piece in enumerate(pieces))
+        assert got == sorted(each for each in every if each[2] and start <= each[0] < stop)
+
+
+def test_a_damaged_or_missing_member_is_not_merged(start_node):
+    node = start_node("a", MB)
+    put_maps(node, {"0": [b"x"], "1": [b"y" * MB, b"z" * MB]})
+    assert not merge(node, ["0", "missing"])
+    [file] = (node.dir / "spill").iterdir()
+    with open(file, "r+b") as spilled:
+        spilled.seek(MB + MB // 2)
+        spilled.write(b"?")
+    assert not merge(node, ["0", "1"])
+    assert list(listed(node)) == ["j1/s/0"]
+    eventually(lambda: node.service.spilled_bytes == 0)
+
+
+def test_a_merge_whose_members_are_deleted_leaves_nothing(start_node, monkeypatch):
+    node, is_deleted, read_into = start_node("a", MB), threading.Event(), Space.read_into
+    put_maps(node, maps := {key: [bytes(MB)] for key in "01"})
+    monkeypatch.setattr(Space, "read_into", lambda *given: is_deleted.wait() and read_into(*given))
+    try:
+        assert Channel.open(node.info.address, KEY).call(MergeBuckets("j1/s", "merged", list(maps))) is None
+        node.store.delete([f"j1/s/{key}" for key in maps])
+    finally:
+        is_deleted.set()
+    assert not merge(node, maps)
+    eventually(lambda: node.service.stored_bytes == node.service.spilled_bytes == 0)
+
+
+def test_merged_objects_give_way_when_the_disk_is_full(start_node):
+    node = start_node("a")
+    put_maps(node, maps := {key: [bytes(MB // 2)] for key in "01"})
+    assert merge(node, maps)
+    shutil.rmtree(node.dir / "spill")
+    node.store.put("j1/g/rows", [bytes(3 * MB // 2)], Keep.ROWS)
+    assert not merge(node, maps)
+    assert set(listed(node)) == {"j1/s/0", "j1/s/1", "j1/g/rows"}
 
 
 def test_a_view_outlives_deletion_and_its_closed_store(start_node):

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from drumline.core.leased_actor import LeasedActor
+from drumline.data.engine.merges import merge
 from drumline.data.engine.stage import Stage
 from drumline.data.engine.stores import Stores
 from drumline.data.engine.work import Place, Table
@@ -25,6 +26,7 @@ class Places:
     def __init__(self, stores: Stores, attempt: int) -> None:
         self._stores, self._attempt = stores, attempt
         self._tables: dict[Stage, _Published] = {}
+        self._merging: dict[Stage, asyncio.Lock] = {}
         self._serials = itertools.count()
 
     def of_broadcast(self, side: Stage) -> Place:
@@ -36,13 +38,14 @@ class Places:
         nodes = [*side.copies[turn : turn + 1], holder]
         return Place(f"{side.group}/{key}", tuple(map(self._stores.address, nodes)))
 
-    def of_table(self, stage: Stage, reader: LeasedActor) -> asyncio.Task[Place | None]:
-        """The first executor to need a version stores it on its own node. None if that one was lost."""
+    def of_table(self, stage: Stage, reader: LeasedActor, readers: int) -> asyncio.Task[Place | None]:
+        """The first executor to need a version stores it on its own node. None means to ask again."""
         table = self._tables.get(stage)
         if table is None or table.version != stage.version or (table.place.done() and not _is_stored(table)):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
             place = Place(name, (reader.node.store_address,))
-            storing = spawn(_store(reader, place, self._encode(stage)))
+            turn = self._merging.setdefault(stage, asyncio.Lock())
+            storing = spawn(self._publish(stage, stage.version, turn, readers, reader, place))
             table = self._tables[stage] = _Published(stage.version, reader.node.store_address, storing)
         return table.place
 
@@ -51,26 +54,47 @@ class Places:
 
     def forget_stage(self, stage: Stage) -> None:
         self._tables.pop(stage, None)
+        self._merging.pop(stage, None)
+
+    async def _publish(
+        self,
+        stage: Stage,
+        version: int,
+        turn: asyncio.Lock,
+        readers: int,
+        executor: LeasedActor,
+        place: Place,
+    ) -> Place | None:
+        async with turn:
+            if stage.version == version:
+                await merge(self._stores, stage, readers)
+        if stage.version != version:
+            return None
+        try:
+            await executor.call("store_table", place.name, self._encode(stage))
+        except (ActorDiedError, ConnectionLostError):
+            return None
+        return place
 
     def _encode(self, stage: Stage) -> bytes:
         sources: dict[str, int] = {}
         schemas: dict[bytes, int] = {}
-        pieces = [
-            (key, sources.setdefault(holder, len(sources)), schemas.setdefault(part.schema, len(schemas)))
-            for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True))
-            if output and holder
-            for key, part in output.objects(task)
+        schema_of: list[int] = []
+        alone: dict[str, tuple[int, int]] = {}
+        for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True)):
+            if output and holder:
+                for key, part in output.objects(task):
+                    alone[key] = sources.setdefault(holder, len(sources)), len(schema_of)
+                    schema_of.append(schemas.setdefault(part.schema, len(schemas)))
+        objects = [
+            (each.key, sources[holder], [alone.pop(key)[1] for key in each.members])
+            for holder, merged in stage.merged.items()
+            for each in merged
         ]
-        return msgspec.msgpack.encode(Table(list(map(self._stores.address, sources)), list(schemas), pieces))
+        objects += [(key, source, [position]) for key, (source, position) in alone.items()]
+        addresses = list(map(self._stores.address, sources))
+        return msgspec.msgpack.encode(Table(addresses, list(schemas), schema_of, objects))
 
 
 def _is_stored(table: _Published) -> bool:
     return not table.place.exception() and table.place.result() is not None
-
-
-async def _store(executor: LeasedActor, place: Place, table: bytes) -> Place | None:
-    try:
-        await executor.call("store_table", place.name, table)
-    except (ActorDiedError, ConnectionLostError):
-        return None
-    return place

@@ -18,12 +18,13 @@ from drumline.data.engine.record import QueryRecord
 from drumline.data.engine.runtime import Work, runtime_of
 from drumline.data.engine.stage import NOWHERE, Needs, Stage
 from drumline.data.engine.stores import GROUP_PREFIX
-from drumline.data.engine.work import Partition
+from drumline.data.engine.work import Part, Partition
 from drumline.errors import Error, ResumeError
 from drumline.wire.status_messages import StageProgress
 from drumline.wire.store_messages import DemoteGroup, SumBuckets
 
 FIRST_ATTEMPT = 0
+PIECES_PER_SUM = 2**19  # So that a node answers long before it would count as silent.
 
 
 class Query:
@@ -117,20 +118,24 @@ class Query:
         while key not in self.bucket_sizes:
             self.demand(stage, range(len(stage.needs)))
             await self.until(lambda: not stage.missing)
-            keys: dict[str, list[str]] = {}
+            held: dict[str, list[tuple[str, Part]]] = {}
             for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True)):
                 if output and holder:
-                    keys.setdefault(holder, []).extend(key for key, _ in output.objects(task))
+                    held.setdefault(holder, []).extend(output.objects(task))
             totals = np.zeros(count, np.int64)
-            if all(await asyncio.gather(*(self._add_up(stage, *held, totals) for held in keys.items()))):
+            if all(await asyncio.gather(*(self._add_up(stage, *each, totals) for each in held.items()))):
                 self.bucket_sizes[key] = totals.tolist()
         self.withdraw(stage)
         return self.bucket_sizes[key]
 
-    async def _add_up(self, stage: Stage, node: str, keys: list[str], totals: np.ndarray) -> bool:
+    async def _add_up(
+        self, stage: Stage, node: str, held: list[tuple[str, Part]], totals: np.ndarray
+    ) -> bool:
         stores = self.runtime.stores
         try:
-            totals += await stores.ask(node, SumBuckets(stage.group, keys))
+            for run in sizes.runs([part.most_pieces for _, part in held], PIECES_PER_SUM):
+                keys = [key for key, _ in held[run.start : run.stop]]
+                totals += await stores.ask(node, SumBuckets(stage.group, keys, len(totals)))
         except Error:
             if node in self.runtime.session.nodes:
                 await stores.unreadable(stores.address(node))

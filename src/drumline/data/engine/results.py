@@ -71,7 +71,7 @@ class Results:
         runtime, coder = self._query.runtime, codec.codec_of(part.schema)
 
         def read(source: str) -> list[pl.DataFrame]:
-            pieces = runtime.reader.read(self._stage.group, {source: [key]}, 0, part.blocks)[key]
+            pieces = runtime.reader.read(self._stage.group, {source: [key]}, 0, part.blocks)[key].pieces
             return [coder.decode([piece]) for piece in pieces] if keep_frames else [coder.decode(pieces)]
 
         while True:

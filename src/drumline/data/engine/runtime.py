@@ -210,7 +210,7 @@ class Runtime:
         }
         places = {side.group: self._places.of_broadcast(side) for side in needs.whole if side.is_broadcast}
         tables = {
-            side.group: self._places.of_table(side, hired.actor)
+            side.group: self._places.of_table(side, hired.actor, len(work.stage.needs))
             for side in needs.whole
             if not side.is_broadcast
         }
@@ -230,7 +230,7 @@ class Runtime:
         try:
             for group, table in tables.items():
                 if (place := await asyncio.shield(table)) is None:
-                    raise ConnectionLostError("the executor that was storing a location table is gone")
+                    raise ConnectionLostError("a location table was lost or outdated before it was stored")
                 task.places[group] = place
             forget = [group for group in hired.programs if group not in self._work]
             program = None if task.group in hired.programs else work.program

@@ -41,6 +41,9 @@ class Stores:
     def address(self, node: str) -> str:
         return self._addresses[node]
 
+    def is_in_use(self, node: str) -> bool:
+        return node in self._session.nodes and node not in self.shunned
+
     async def ask(self, node: str, request: Request[R]) -> R:
         """Raises `ConnectionLostError` if the node is gone or silent."""
         if node not in self._session.nodes:
@@ -96,6 +99,7 @@ class Stores:
     async def _audit(self, node: str) -> bool | None:
         """Whether the node holds all that it should, or None if it does not answer."""
         expected = self._scheduler.held_by(node)
+        merged = [(stage, each.key) for stage in self._stages.values() for each in stage.merged.get(node, ())]
         try:
             names = {info.name for info in await self.ask(node, ListObjects(self._prefix))}
         except Error:
@@ -108,12 +112,15 @@ class Stores:
             if (output := stage.outputs[task]) and not _is_all_there(stage.group, task, output, names)
         ]
         self._scheduler.outputs_lost(node, lost)
+        lost_copies = [(stage, key) for stage, key in merged if f"{stage.group}/{key}" not in names]
+        for stage, key in lost_copies:
+            stage.lose_merged(node, key)
         self._changed()
-        return not lost
+        return not lost and not lost_copies
 
     def _shun(self, node: str, duration_s: float) -> None:
         others = self._session.nodes.keys() - self.shunned - {node}
-        if node in self._session.nodes and node not in self.shunned and others:
+        if self.is_in_use(node) and others:
             self.shunned.add(node)
             self._scheduler.node_lost(node)
             self._changed()
@@ -134,7 +141,7 @@ class Stores:
             self._offer(node, await self.ask(node, ListObjects(prefix)))
 
     def _offer(self, node: str, listed: list[ObjectInfo]) -> None:
-        if node not in self._session.nodes or node in self.shunned:
+        if not self.is_in_use(node):
             return
         names = {info.name for info in listed}
         for info in listed:

@@ -18,6 +18,10 @@ class Part(Struct, frozen=True, array_like=True, gc=False):
     blocks: int = 1
     layout: bytes = b""  # The sink's own note on how to read it.
 
+    @property
+    def most_pieces(self) -> int:
+        return min(self.rows, self.blocks)
+
 
 class Output(Struct, frozen=True, array_like=True, gc=False):
     """All that a task made. Every attempt at the task must give an equal one."""
@@ -57,11 +61,14 @@ class Place(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Table(Struct, frozen=True, array_like=True):
-    """Where a shuffle's map outputs are, in map order."""
+    """Where a shuffle's map outputs are: each alone, or merged with others of its node."""
 
     sources: list[str]
     schemas: list[bytes]
-    pieces: list[tuple[str, int, int]]  # A key, and positions in the two lists above.
+    schema_of: list[int]  # For each map output, a position in `schemas`.
+    objects: list[
+        tuple[str, int, list[int]]
+    ]  # A key, a position in `sources`, and its members' in map order.
 
 
 class Partition(Struct, frozen=True, array_like=True, gc=False):

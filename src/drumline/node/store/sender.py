@@ -6,6 +6,7 @@ from functools import partial
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
+from drumline.node.store.indexes import entries_in
 from drumline.node.store.space import STAGING_BYTES
 from drumline.wire import buckets, frames
 from drumline.wire.sockets import receive_frame_async, send_async
@@ -14,7 +15,7 @@ from drumline.wire.store_messages import Range, ReadBuckets, ReadRanges, Unreada
 # A paused reader must not keep its pins for ever.
 STALLED_READER_S = 60.0
 
-# With its offset and length. A shuffle makes two for each map and reducer, and a named tuple is slow to make.
+# With its offset and length. A shuffle makes many, and a named tuple is slow to make.
 Piece = tuple[Extent, int, int]
 
 
@@ -85,9 +86,7 @@ async def _answer(catalog: Catalog, sock: socket.socket, header: frames.Header, 
     elif header.code == frames.code_of(ReadBuckets):
         request = frames.decode(ReadBuckets, body)
         with catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
-            offset, length = buckets.index_range(request.start, request.stop)
-            indexes = _checked(catalog, [(e, offset, length) for e in extents])
-            entries = list(map(bytes, await read_pieces(catalog, indexes)))
+            entries = await entries_in(catalog.space, extents, request.start, request.stop)
             ranges_of = zip(extents, map(buckets.data_range, entries), strict=True)
             pieces = [] if request.index_only else [(e, at, size) for e, (at, size) in ranges_of if size]
             await _send(catalog, sock, frames.reply_frame(header.call_id, entries), _checked(catalog, pieces))

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import operator
 import socket
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
@@ -12,9 +11,10 @@ from pathlib import Path
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.fetcher import Fetcher, part_of
+from drumline.node.store.indexes import sum_buckets
+from drumline.node.store.merger import Merger
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
-from drumline.wire import buckets
 from drumline.wire import store_messages as m
 from drumline.wire.auth import Gate
 from drumline.wire.frames import FencedError
@@ -50,6 +50,7 @@ class StoreService:
         self._catalog = Catalog(dir / "spill", capacity, self.address)
         self._space = self._catalog.space
         self._fetcher = Fetcher(self._catalog, key)
+        self._merger = Merger(self._catalog)
         self._server = Server(gate, partial(serve_reader, self._catalog))
         self._clients: dict[int, _Client] = {}
         self._ids = itertools.count(1)
@@ -73,6 +74,7 @@ class StoreService:
         routes.add(m.WritePlace, self._write)
         routes.add(m.ReadPlace, self._read)
         routes.add(m.SumBuckets, self._sum_buckets)
+        routes.add(m.MergeBuckets, lambda _, request: self._merger.merge(request))
         routes.add(m.DeleteObjects, self._delete)
         routes.add(m.ListObjects, lambda _, request: self._catalog.list(request.prefix))
         routes.add(m.Annotate, lambda _, request: self._catalog.annotate(request.name, request.note))
@@ -112,6 +114,8 @@ class StoreService:
     async def _reserve(self, connection: Connection, request: m.Reserve) -> m.Place | None:
         if not (client := self._clients.get(request.client)):
             raise FencedError("the store's client has gone")
+        if request.memory_only:
+            self._merger.make_room()
         with self.shortages.waiting(client.caller.job):
             extent = await self._space.reserve(request.size, request.keep, request.memory_only)
         if extent is None:  # Only a producer whose disk has refused it asks for memory alone.
@@ -190,17 +194,8 @@ class StoreService:
         )
 
     async def _sum_buckets(self, _: Connection, request: m.SumBuckets) -> list[int]:
-        totals: list[int] = []
         with self._catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
-            for extent in extents:
-                sizes = await self._space.off_loop([extent], partial(self._bucket_sizes, extent))
-                totals = list(map(operator.add, totals, sizes)) if totals else sizes
-                await asyncio.sleep(0)  # Heartbeats share this loop.
-        return totals
-
-    def _bucket_sizes(self, extent: Extent) -> list[int]:
-        length = buckets.index_bytes(self._space.read(extent, 0, buckets.ENTRY_BYTES))
-        return buckets.bucket_sizes(self._space.read(extent, 0, length))
+            return await sum_buckets(self._space, extents, request.count)
 
     def _delete(self, _: Connection, request: m.DeleteObjects) -> None:
         self._check_caller(request.caller)

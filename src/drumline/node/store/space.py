@@ -34,7 +34,7 @@ class Space:
         on_damage: Callable[[Extent], None],
     ) -> None:
         self.budget = Budget(capacity)
-        self._folder, self._address, self._on_forget = folder.absolute(), address, on_forget
+        self.folder, self.address, self._on_forget = folder.absolute(), address, on_forget
         self._loop, self._on_damage = asyncio.get_running_loop(), on_damage
         # The names and digests of an earlier process's spill files went with it.
         shutil.rmtree(folder, ignore_errors=True)
@@ -51,7 +51,7 @@ class Space:
 
     def close(self) -> None:
         self._disk.shutdown(wait=False, cancel_futures=True)
-        shutil.rmtree(self._folder, ignore_errors=True)
+        shutil.rmtree(self.folder, ignore_errors=True)
 
     async def reserve(self, size: int, keep: Keep | None, memory_only: bool = False) -> Extent | None:
         """Return a pinned extent. Must not be cancelled."""
@@ -83,7 +83,7 @@ class Space:
         self._perform(self.budget.delete(extent))
 
     def file_of(self, extent: Extent) -> str:
-        return f"{self._folder}/{self.label}-{extent.id}"
+        return f"{self.folder}/{self.label}-{extent.id}"
 
     def in_arena(self, extent: Extent, offset: int, length: int) -> memoryview:
         assert extent.offset is not None
@@ -99,7 +99,7 @@ class Space:
         except OSError as error:
             if spill_files.is_damage(error):
                 self._loop.call_soon_threadsafe(self._on_damage, extent)
-            raise UnreadableError(f"{self._address} cannot read a spill file: {error}") from None
+            raise UnreadableError(f"{self.address} cannot read a spill file: {error}") from None
 
     def read(self, extent: Extent, offset: int, length: int) -> bytes:
         self.read_into(extent, offset, memoryview(data := bytearray(length)))

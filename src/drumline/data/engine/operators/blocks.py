@@ -45,7 +45,7 @@ class WriteBlocks:
             buffers = [coder.batch(block).serialize() for block in blocks]
             rows, size = sum(map(len, blocks)), sum(buffer.size for buffer in buffers)
             part = Part(rows, size, codec.digest(blocks), coder.id, len(blocks))
-            context.emit_buckets(part, [[buffer] for buffer in buffers], self.keep)
+            context.emit_buckets(part, dict(enumerate(buffers)), self.keep)
 
 
 class BlockRef(Struct, frozen=True, array_like=True, gc=False):

@@ -35,12 +35,13 @@ class Context:
         self, group: str, sources: Mapping[str, str], start: int, stop: int
     ) -> dict[str, list[memoryview]]:
         """Buckets of the objects whose keys `sources` maps to their stores."""
-        return self.store.read_buckets(group, by_source(sources), start, stop)
+        found = self.store.read_buckets(group, by_source(sources), start, stop)
+        return {key: each.pieces for key, each in found.items()}
 
     def emit(self, part: Part, buffers: Sequence[Buffer], keep: Keep) -> None:
         self.store.put(self._next_name(part), buffers, keep)
 
-    def emit_buckets(self, part: Part, buckets: Sequence[Sequence[Buffer]], keep: Keep) -> None:
+    def emit_buckets(self, part: Part, buckets: Mapping[int, Buffer], keep: Keep) -> None:
         self.store.put_buckets(self._next_name(part), buckets, keep)
 
     def _next_name(self, part: Part) -> str:

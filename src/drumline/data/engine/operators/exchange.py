@@ -1,13 +1,12 @@
 """The indexed shuffle: a map writes objects that are ordered by bucket, and a reducer reads a range."""
 
-import itertools
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
-import msgspec
 import numpy as np
 import polars as pl
 from msgspec import Struct
@@ -16,8 +15,9 @@ from numpy.typing import NDArray
 from drumline.core.store import Buffer
 from drumline.data.engine import codec, sizes
 from drumline.data.engine.operators.batching import rebatched
-from drumline.data.engine.operators.context import Context, Frames, by_source
+from drumline.data.engine.operators.context import Context, Frames
 from drumline.data.engine.operators.keys import hash_keys, scramble, spread
+from drumline.data.engine.operators.pieces import Locations, Pieces, changes
 from drumline.data.engine.work import Part, Table
 from drumline.data.expressions import plan_errors
 from drumline.errors import OutOfSpaceError
@@ -27,18 +27,20 @@ Keys = tuple[str, ...] | None
 MAX_FAN_OUT = 256
 
 
-def _scatter(frame: pl.DataFrame, targets: NDArray[Any], count: int) -> tuple[Part, list[list[Buffer]]]:
+def _scatter(frame: pl.DataFrame, targets: NDArray[Any], count: int) -> tuple[Part, dict[int, Buffer]]:
     coder = codec.codec_for(frame)
     narrow = targets.astype(np.uint16 if count <= 2**16 else np.uint32)  # NumPy radix-sorts 16 bits.
     frame = coder.portable(frame)
     if count > 1:
-        frame = frame.rechunk()[np.argsort(narrow, kind="stable")]
-    batch, start, size = coder.batch(frame), 0, 0
-    buckets: list[list[Buffer]] = []
-    for rows in np.bincount(narrow, minlength=count).tolist():
-        buckets.append([piece := batch.slice(start, rows).serialize()] if rows else [])
-        start += rows
-        size += piece.size if rows else 0
+        order = np.argsort(narrow, kind="stable")
+        frame, narrow = frame.rechunk()[order], narrow[order]
+    starts = changes(narrow).tolist()
+    batch, runs = (
+        coder.batch(frame),
+        zip(narrow[starts].tolist(), starts, [*starts[1:], frame.height], strict=True),
+    )
+    buckets = {bucket: batch.slice(start, stop - start).serialize() for bucket, start, stop in runs}
+    size = sum(piece.size for piece in buckets.values())
     return Part(frame.height, size, codec.digest([frame]), coder.id, count), buckets
 
 
@@ -83,10 +85,9 @@ class Share:
     """A range of buckets in some indexed objects, which can be read any number of times."""
 
     context: Context
-    group: str
     schema: pl.Schema
-    sources: dict[str, str]  # By key, in map order.
-    schemas: dict[str, bytes]
+    locations: Locations
+    maps: range  # Fewer than all only if the range does not fit.
     start: int
     stop: int
     size: int
@@ -97,29 +98,21 @@ class Share:
         return self.size <= sizes.FRAME_BYTES
 
     def whole(self) -> pl.DataFrame:
-        return self._read(self.sources) if self.fits else codec.merge(list(self.frames()))
+        return codec.merge(list(self.frames()))
 
     def frames(self) -> Frames:
+        wanted = self.context.store, self.start, self.stop, self.size
         if self.fits:
-            yield self._read(self.sources)
+            yield self._decode(self.locations.read(*wanted) if self.size else [])
             return
-        size_of = self.context.store.measure_buckets(
-            self.group, by_source(self.sources), self.start, self.stop
-        )
-        keys = [key for key in self.sources if size_of[key]]
-        if not keys:
-            yield pl.DataFrame(schema=self.schema)
-        for run in sizes.runs([size_of[key] for key in keys], sizes.BLOCK_BYTES):
-            yield self._read({key: self.sources[key] for key in keys[run.start : run.stop]})
+        frames = map(self._decode, self.locations.stream(*wanted, self.maps))
+        yield next(frames, self._decode([]))
+        yield from frames
 
-    def _read(self, sources: dict[str, str]) -> pl.DataFrame:
-        if not self.size or not sources:
+    def _decode(self, pieces: Pieces) -> pl.DataFrame:
+        if not pieces:
             return pl.DataFrame(schema=self.schema)
-        pieces = self.context.read(self.group, sources, self.start, self.stop)
-        frames = [
-            codec.codec_of(schema).decode(piece for key in keys for piece in pieces.pop(key))
-            for schema, keys in itertools.groupby(sources, self.schemas.__getitem__)
-        ]
+        frames = [codec.codec_of(schema).decode(run) for schema, run in pieces]
         return codec.merge([codec.conform(frame, self.schema) for frame in frames])
 
 
@@ -132,21 +125,9 @@ class Shuffled:
     keys: Keys
 
     def share(self, context: Context, wanted: BucketRange) -> Share:
-        sources, schemas = context.shared(self.group, _load_table)
-        if wanted.shares > 1:
-            first, last = (len(sources) * (wanted.share + end) // wanted.shares for end in (0, 1))
-            sources = dict(itertools.islice(sources.items(), first, last))
-        return Share(
-            context, self.group, self.schema, sources, schemas, wanted.start, wanted.stop, wanted.size
-        )
-
-
-def _load_table(data: memoryview) -> tuple[dict[str, str], dict[str, bytes]]:
-    table = msgspec.msgpack.decode(data, type=Table)
-    return (
-        {key: table.sources[source] for key, source, _ in table.pieces},
-        {key: table.schemas[schema] for key, _, schema in table.pieces},
-    )
+        locations = context.shared(self.group, partial(Locations.load, self.group))
+        maps = range(*(len(locations.maps) * (wanted.share + end) // wanted.shares for end in (0, 1)))
+        return Share(context, self.schema, locations, maps, wanted.start, wanted.stop, wanted.size)
 
 
 def subdivide(
@@ -201,18 +182,22 @@ def _rewrite(
     cleanup: ExitStack,
 ) -> tuple[Share, NDArray[np.int64]]:
     store, group = side.context.store, side.context.task.group
-    schemas: dict[str, bytes] = {}
+    keys_made: list[str] = []
     by_bucket = np.zeros(count, np.int64)
-    cleanup.callback(lambda: store.delete([f"{group}/{key}" for key in schemas]))
+    cleanup.callback(lambda: store.delete([f"{group}/{key}" for key in keys_made]))
+    schemas: dict[bytes, int] = {}
+    table = Table([store.address], [], [], [])
     for frame in side.frames():
         if frame.height:
             part, buckets = _scatter(frame, route(frame, keys), count)
-            schemas[key := f"scratch.{uuid.uuid4().hex}"] = part.schema
+            keys_made.append(key := f"scratch.{uuid.uuid4().hex}")
             store.put_buckets(f"{group}/{key}", buckets, Keep.INTERMEDIATE)
-            by_bucket += [bucket[0].size if bucket else 0 for bucket in buckets]
-    return replace(
-        side, group=group, sources=dict.fromkeys(schemas, store.address), schemas=schemas
-    ), by_bucket
+            table.objects.append((key, 0, [len(table.objects)]))
+            table.schema_of.append(schemas.setdefault(part.schema, len(schemas)))
+            by_bucket[list(buckets)] += [piece.size for piece in buckets.values()]
+    table.schemas.extend(schemas)
+    locations = Locations(group, table)
+    return replace(side, locations=locations, maps=locations.maps), by_bucket
 
 
 @dataclass(frozen=True)

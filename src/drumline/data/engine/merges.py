@@ -1,0 +1,75 @@
+"""Has nodes merge their map outputs where the pieces are small. It changes the cost of reads, never a row."""
+
+import asyncio
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import xxhash
+
+from drumline.data.engine.stage import Merged, Stage
+from drumline.data.engine.stores import Stores
+from drumline.data.engine.work import Part
+from drumline.wire.frames import ConnectionLostError
+from drumline.wire.store_messages import MERGE_BUFFER_BYTES, MergeBuckets
+
+# If an object holds more than this for each reader, copying it would cost more than looking into it does.
+SMALL_READ_BYTES = 8 * 2**10
+MIN_READS_SAVED = 2000
+# These bound what a merge takes of its node's memory.
+MAX_MEMBER_BYTES = 32 * 2**20
+MAX_MEMBERS = 4096
+MAX_PIECES = 2**19
+MAX_MERGED_BYTES = 2**30
+
+
+class Member(NamedTuple):
+    task: int
+    key: str
+    part: Part
+
+
+def plan_merges(held: Sequence[Member], readers: int) -> list[list[Member]]:
+    """Which of one node's objects to merge with which. They come in map order."""
+    limit = min(readers * SMALL_READ_BYTES, MAX_MEMBER_BYTES)
+    runs = _runs([member for member in held if member.part.size <= limit], readers)
+    return [run for run in runs if (len(run) - 1) * readers >= MIN_READS_SAVED]
+
+
+def _runs(members: Sequence[Member], readers: int) -> Iterator[list[Member]]:
+    run: list[Member] = []
+    size = pieces = 0
+    for member in members:
+        size, pieces = size + member.part.size, pieces + member.part.most_pieces
+        # The members share one buffer. Past this, the merge would make more reads than the readers do.
+        most_bytes = min(readers * MERGE_BUFFER_BYTES // (len(run) + 1), MAX_MERGED_BYTES)
+        if run and (size > most_bytes or pieces > MAX_PIECES or len(run) == MAX_MEMBERS):
+            yield run
+            run, size, pieces = [], member.part.size, member.part.most_pieces
+        run.append(member)
+    yield run
+
+
+async def merge(stores: Stores, stage: Stage, readers: int) -> None:
+    """Adds to `stage.merged`. What a node refuses or loses is not tried again, and is read as it is."""
+    held: dict[str, list[Member]] = {}
+    for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True)):
+        if output and holder and task not in stage.settled:
+            held.setdefault(holder, []).extend(Member(task, *each) for each in output.objects(task))
+            stage.settled.add(task)
+    plans = {node: plan_merges(members, readers) for node, members in held.items()}
+    await asyncio.gather(*(_merge_on(stores, stage, node, runs) for node, runs in plans.items() if runs))
+
+
+async def _merge_on(stores: Stores, stage: Stage, node: str, runs: list[list[Member]]) -> None:
+    for run in runs:
+        keys, tasks = [member.key for member in run], frozenset(member.task for member in run)
+        # Named after its members, so that a successor of the driver finds it made.
+        key = f"merged.{xxhash.xxh3_128_hexdigest(' '.join(keys).encode())}"
+        is_made = None
+        while is_made is None and stores.is_in_use(node):
+            try:
+                is_made = await stores.ask(node, MergeBuckets(stage.group, key, keys))
+            except ConnectionLostError:
+                await stores.unreadable(stores.address(node))
+        if is_made and tasks <= stage.settled:
+            stage.merged.setdefault(node, []).append(Merged(key, keys, tasks))

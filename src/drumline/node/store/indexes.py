@@ -1,0 +1,39 @@
+"""Looks into the indexes of pinned objects that are ordered by bucket."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from functools import partial
+
+from drumline.node.store.budget import Extent
+from drumline.node.store.space import Space
+from drumline.wire import buckets
+from drumline.wire.store_messages import UnreadableError
+
+
+def _find(space: Space, extent: Extent, start: int, stop: int) -> bytes:
+    def read(offset: int, length: int) -> memoryview:
+        if not 0 < offset + length <= extent.size:
+            raise UnreadableError(f"{space.address} holds {extent.name}, but it has no index")
+        if extent.offset is None:
+            return memoryview(space.read(extent, offset, length))
+        return space.in_arena(extent, offset, length)
+
+    return buckets.find(read, extent.size, start, stop)
+
+
+async def entries_in(space: Space, extents: Sequence[Extent], start: int, stop: int) -> list[bytes]:
+    return await space.off_loop(extents, lambda: [_find(space, extent, start, stop) for extent in extents])
+
+
+async def whole_indexes(space: Space, extents: Sequence[Extent]) -> AsyncIterator[bytes]:
+    for extent in extents:
+        yield await space.off_loop([extent], partial(_find, space, extent, *buckets.ALL))
+        await asyncio.sleep(0)  # Heartbeats share this loop.
+
+
+async def sum_buckets(space: Space, extents: Sequence[Extent], count: int) -> list[int]:
+    totals = [0] * count
+    async for entries in whole_indexes(space, extents):
+        for bucket, _, _, length in buckets.ENTRY.iter_unpack(entries):
+            totals[bucket] += length
+    return totals
