@@ -48,3 +48,22 @@ were left, and each has a test:
   second pipe, and the sweeper waits for that to close.
 
 If the sweeper is killed together with the program, the daemons still end, but the folder stays.
+
+## Under real systemd
+
+The guide was followed on four `systemd-nspawn` containers (Debian 12, systemd 252), each with its own network. A submitted
+job kept its bits through `stop`, `restart` and `kill -9` of nodes, controllers and etcd, the reboot of one host and of all four,
+and a boot with the address 25 s late. The units had been checked before only by running their commands as root. That hid two bugs:
+
+- A program submitted from a folder that the service's user may not enter, such as a home, failed to start ten times.
+- systemd signals a unit's processes all at once. A program that exits with 0 on SIGTERM counted as finished if its node was
+  slow enough to see that exit. Six plain restarts never showed it, and pausing the node did. A stopping node now reports no
+  ends, and its unit has `KillMode=mixed`.
+
+The containers had no memory controller, so `OOMPolicy` is untested.
+
+## Bounding a program's log
+
+Trimming the file in place, as the daemons do, moves the offsets that `logs --follow` holds. Punching holes keeps them, but needs
+the file system's help, and bounds nothing between two checks. So the program writes to a pipe, and a thread of the node
+copies it to files that are named by their first offset.

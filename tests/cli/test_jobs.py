@@ -138,3 +138,32 @@ def test_a_program_is_stored_again_if_a_holder_dies_before_the_controller_hears(
         jobs.submit(cluster.write("print('it ran')"), dir=cluster.dir)
     assert ending.value.exit_code == 0
     assert "it ran" in capfd.readouterr().out
+
+
+def test_a_long_log_keeps_its_newest_part_and_can_be_followed(cluster):
+    source = """
+        import os, sys, time
+        print("first", flush=True)
+        while not os.path.exists(sys.argv[1]):
+            time.sleep(0.02)
+        for number in range(100_000):
+            print(f"{number:0999}")
+        print("flooded", flush=True)
+        while os.path.exists(sys.argv[1]):
+            time.sleep(0.02)
+        print("last")
+    """
+    gate = cluster.work / "go"
+    job = cluster.cli("submit", "--detach", cluster.write(source), "--", gate).stdout.strip()
+    follower = cluster.start_cli("logs", "--follow", job)
+    follower.wait_for_output("first")
+    gate.touch()
+    follower.wait_for_output("flooded")
+    assert sum(path.stat().st_size for path in cluster.dir.glob("nodes/*/logs/*")) <= 64 * 2**20
+    gate.unlink()
+    assert follower.wait().stdout.endswith("099999\nflooded\nlast\n")
+
+    late = cluster.cli("logs", job)
+    whole = "first\n" + "".join(f"{number:0999}\n" for number in range(100_000)) + "flooded\nlast\n"
+    assert len(late.stdout) >= 32 * 2**20 and whole.endswith(late.stdout)
+    assert f"{len(whole) - len(late.stdout):,} bytes" in late.stderr

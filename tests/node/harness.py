@@ -103,12 +103,12 @@ class Node:
         self.declared_dead = self.deaf = False
         self._versions = itertools.count(1)
 
-    def launch(self, token=TOKEN, **options):
+    def launch(self, token=TOKEN, prefix=(), **options):
         path = self.dir.with_suffix(".json")
         path.write_bytes(msgspec.json.encode(self.config))
         with self.log.open("ab") as log:
             self.process = subprocess.Popen(
-                [sys.executable, "-m", "drumline.node", path],
+                [*prefix, sys.executable, "-m", "drumline.node", path],
                 env=os.environ | {"DRUMLINE_TOKEN": token},
                 stderr=log,
                 start_new_session=True,

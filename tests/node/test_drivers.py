@@ -5,6 +5,7 @@ import zipfile
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from drumline.wire.control_messages import DriverEnded
 from drumline.wire.node_messages import DriverOrder, HoldBundle, ReadLog
@@ -42,9 +43,10 @@ open("runs", "a").write("x"); sys.exit("failed")"""
     await node.assign(drivers=[order])
     assert (await rig.change_leader(node, 2)).drivers == []
     await node.assign(attempts={})
-    log = await node.call(ReadLog(CALLER, 0))
+    log = (await node.call(ReadLog(CALLER, 0))).data
     assert log.decode() == f"hello ['a b', '$HOME'] {rig.folder} j1 1 n0\nfailed\n"
-    assert await node.call(ReadLog(CALLER, len(log))) == await node.call(ReadLog(Caller("j9", 0), 0)) == b""
+    for past_the_end in ReadLog(CALLER, len(log)), ReadLog(Caller("j9", 0), 0):
+        assert (await node.call(past_the_end)).data == b""
     assert (rig.folder / "runs").read_text() == "x"
 
 
@@ -73,6 +75,38 @@ async def test_a_program_is_restarted_unless_it_crashed_by_itself(rig, number, c
     await until(lambda: is_gone(driver) and is_gone(child))
 
 
+@pytest.mark.parametrize("inside", ["", "inner"])
+@with_rig
+async def test_a_program_from_a_folder_that_the_node_may_not_enter_runs_in_its_own(rig, inside):
+    (rig.folder / "private" / "inner").mkdir(parents=True)
+    as_a_user = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    node = await rig.start()
+    order = await order_for(node, "open('main.py')")
+    node.kill()
+    await node.start(prefix=as_a_user)
+    program = replace(order.program, working_dir=str(rig.folder / "private" / inside))
+    (rig.folder / "private").chmod(0)
+    try:
+        await node.assign(drivers=[DriverOrder(CALLER, program, [node.info])])
+        await node.hears(DriverEnded(CALLER, 0))
+    finally:
+        (rig.folder / "private").chmod(0o700)
+
+
+@with_rig
+async def test_a_program_that_is_stopped_with_its_node_has_not_finished(rig):
+    node = await rig.start()
+    source = f"import os, signal; signal.signal(signal.SIGTERM, lambda *_: os._exit(0)); {WAITING}"
+    await node.assign(drivers=[await order_for(node, source)])
+    driver, _ = await driver_and_child(node)
+    node.process.send_signal(signal.SIGSTOP)  # As if it were slow to get a core.
+    node.signal_all(signal.SIGTERM)
+    await until(lambda: psutil.Process(driver).status() == psutil.STATUS_ZOMBIE)
+    node.process.send_signal(signal.SIGCONT)
+    await until(lambda: node.link.closed)
+    assert DriverEnded(CALLER, 0) not in node.heard
+
+
 @with_rig
 async def test_a_withdrawn_program_is_killed(rig):
     node = await rig.start()
@@ -88,4 +122,4 @@ async def test_a_program_that_cannot_be_fetched_says_so_in_its_log(rig):
     order = await order_for(node, "pass")
     await node.assign(drivers=[DriverOrder(CALLER, order.program, [])])
     await node.hears(DriverEnded(CALLER, None))
-    assert b"no holder is alive" in await node.call(ReadLog(CALLER, 0))
+    assert b"no holder is alive" in (await node.call(ReadLog(CALLER, 0))).data

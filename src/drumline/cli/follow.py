@@ -7,7 +7,7 @@ from drumline.cli.common import ClusterLink
 from drumline.cli.output import note
 from drumline.errors import Error
 from drumline.wire.leader import PATIENCE_S
-from drumline.wire.node_messages import ReadLog
+from drumline.wire.node_messages import LogChunk, ReadLog
 from drumline.wire.nouns import Caller
 from drumline.wire.status_messages import GetStatus, JobStatus, Status
 
@@ -37,8 +37,12 @@ async def relay_output(
             node = job.attempt_nodes[attempt]
             address = next((n.address for n in status.nodes if n.id == node and n.state == "alive"), None)
             while chunk := address and await _read(client, address, ReadLog(Caller(id, attempt), offset)):
-                write(attempt, chunk)
-                offset += len(chunk)
+                if not chunk.data:
+                    break
+                if chunk.offset > offset:
+                    note(f"drumline: {chunk.offset - offset:,} bytes of older output are no longer kept")
+                write(attempt, chunk.data)
+                offset = chunk.offset + len(chunk.data)
             if chunk is None and is_last_read:
                 if address and (failures := failures + 1) < LAST_READ_TRIES:
                     continue
@@ -52,7 +56,7 @@ async def relay_output(
             await asyncio.sleep(POLL_INTERVAL_S * (1 + len(status.nodes) / 100))
 
 
-async def _read(client: ClusterLink, address: str, request: ReadLog) -> bytes | None:
+async def _read(client: ClusterLink, address: str, request: ReadLog) -> LogChunk | None:
     try:
         async with asyncio.timeout(NODE_SILENCE_S):
             return await client.nodes.call(address, request)

@@ -19,7 +19,7 @@ from drumline.node.vault import Vault
 from drumline.node.warm_parent import Fork
 from drumline.node.workers import Workers
 from drumline.wire.auth import Gate
-from drumline.wire.control_messages import CopyLost, Heard, Heartbeat, LeaseEnded, Register
+from drumline.wire.control_messages import CopyLost, DriverEnded, Heard, Heartbeat, LeaseEnded, Register
 from drumline.wire.node_messages import (
     Assign,
     CopyBundle,
@@ -47,9 +47,17 @@ def _advertised_host(config: NodeConfig) -> str:
 
 
 class Node:
-    def __init__(self, config: NodeConfig, folder: NodeFolder, key: bytes, versions: dict[str, str]) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        folder: NodeFolder,
+        key: bytes,
+        versions: dict[str, str],
+        stopping: asyncio.Event,
+    ) -> None:
         self._config, self._folder, self._versions = config, folder, versions
         self._advertise = _advertised_host(config)
+        self._stopping = stopping
         self._attempts = Attempts()
         self._last_assignment = (-1, -1)
         self._membership = membership = Membership(self, folder, config.controllers, key)
@@ -69,7 +77,7 @@ class Node:
         self._vault = Vault(
             folder.vault, self._store.read_into, pool, lambda bundle: membership.notify(CopyLost(bundle))
         )
-        self._drivers = Drivers(config, folder, self._processes, pool, membership.call)
+        self._drivers = Drivers(config, folder, self._processes, pool, self._report_driver_end)
 
         membership.obey(Assign, self._assign)
         membership.obey(NoteCommit, lambda order: self._vault.note_commit(order.bundle, order.revision))
@@ -141,6 +149,11 @@ class Node:
         self._folder.witness(self._config.id, heard)
         if self._attempts.forget_unannounced(time.monotonic()):
             self._drop_ended_jobs()
+
+    async def _report_driver_end(self, end: DriverEnded) -> None:
+        # Whatever stops the node signals its programs too. One that then exits with 0 has not finished.
+        if not self._stopping.is_set():
+            await self._membership.call(end)
 
     async def _report_unnoted_copies(self) -> None:
         """A writer that died, or a holder that lost a race, leaves a copy unknown to the controller."""

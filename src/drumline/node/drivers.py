@@ -3,30 +3,30 @@
 import asyncio
 import contextlib
 import logging
+import os
 import shutil
 import signal
 import sys
 from collections.abc import Awaitable, Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from drumline.errors import Error
-from drumline.node import disk, linux
+from drumline.node import disk, linux, program_log
 from drumline.node.bundle_client import read_part
 from drumline.node.config import NodeConfig
 from drumline.node.environment import driver_environment
 from drumline.node.folder import NodeFolder
 from drumline.node.processes import Exit, Process, Processes
 from drumline.wire.control_messages import DriverEnded
-from drumline.wire.node_messages import DriverOrder, ReadLog
+from drumline.wire.node_messages import DriverOrder, LogChunk, ReadLog
 from drumline.wire.nouns import Caller
 from drumline.wire.pool import ConnectionPool
 from drumline.wire.rpc import Connection, Routes, spawn
 
 log = logging.getLogger(__name__)
 
-LOG_CHUNK_BYTES = 2**20
-LOGS_KEPT = 200
-LOG_BYTES_KEPT = 2**30
+LAST_OUTPUT_WAIT_S = 10.0
 FAILED_START_PAUSE_S = 1.0
 _OUTSIDE_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
 
@@ -44,26 +44,8 @@ def _unpack(archive: bytes, target: Path) -> None:
     shutil.unpack_archive(packed, target)  # Unlike `zipfile`, it costs an idle node no memory.
 
 
-def _read_log(path: Path, offset: int) -> bytes:
-    try:
-        with path.open("rb") as file:
-            file.seek(offset)
-            return file.read(LOG_CHUNK_BYTES)
-    except FileNotFoundError:
-        return b""
-
-
-def _begin_log(path: Path, in_use: set[Path]) -> None:
-    path.parent.mkdir(exist_ok=True)
-    with contextlib.suppress(FileNotFoundError):  # Another driver's start is trimming them too.
-        ended = sorted(set(path.parent.iterdir()) - in_use, key=lambda p: -p.stat().st_mtime)
-        newer_bytes = 0
-        for count, old in enumerate(ended):
-            if count >= LOGS_KEPT or newer_bytes > LOG_BYTES_KEPT:
-                old.unlink()
-            else:
-                newer_bytes += old.stat().st_size
-    path.write_bytes(b"")
+def _may_enter(folder: str) -> bool:
+    return os.path.isdir(folder) and os.access(folder, os.X_OK)
 
 
 class _Driver:
@@ -109,8 +91,8 @@ class Drivers:
     def _log_of(self, caller: Caller) -> Path:
         return self._folder.logs / Path(f"{caller.job}.{caller.attempt}.log").name
 
-    def _read_log(self, _: Connection, request: ReadLog) -> Awaitable[bytes]:
-        return disk.off_loop(_read_log, self._log_of(request.caller), request.offset)
+    def _read_log(self, _: Connection, request: ReadLog) -> Awaitable[LogChunk]:
+        return disk.off_loop(program_log.read, self._log_of(request.caller), request.offset)
 
     async def _run(self, order: DriverOrder, driver: _Driver) -> None:
         try:
@@ -129,19 +111,26 @@ class Drivers:
     async def _run_process(self, order: DriverOrder, driver: _Driver) -> int | None:
         caller, program, log_path = order.caller, order.program, self._log_of(order.caller)
         home = self._folder.scratch_of(caller.job) / f"program.{caller.attempt}"
-        await disk.off_loop(_begin_log, log_path, set(map(self._log_of, self._assigned)))
+        await disk.off_loop(program_log.begin, log_path, set(map(self._log_of, self._assigned)))
         archive = await read_part(self._pool, order.holders, program.bundle, program.bundle.root)
         await disk.off_loop(_unpack, archive, home)
         if self._assigned.get(caller) is not driver:
             await disk.off_loop(shutil.rmtree, home, True)
             return None
-        with log_path.open("ab") as output:
+        ours, theirs = os.pipe()
+        # On a thread of its own, so that the program's prints wait behind no checkpoint's fsync.
+        thread = ThreadPoolExecutor(1, "log")
+        recorded = asyncio.wrap_future(thread.submit(program_log.record, ours, log_path))
+        thread.shutdown(wait=False)
+        with open(theirs, "wb") as output:
             driver.process = self._processes.start(
                 [sys.executable, str(home / program.script), *program.arguments],
-                cwd=program.working_dir if Path(program.working_dir).is_dir() else home,
+                cwd=program.working_dir if _may_enter(program.working_dir) else home,
                 env=driver_environment(self._config.controllers, self._config.id, caller),
                 stdout=output,
                 stderr=output,
                 preexec_fn=linux.adopt_orphans,
             )
-        return _reported_code(await driver.process.ended)
+        outcome = await driver.process.ended
+        await asyncio.wait([recorded], timeout=LAST_OUTPUT_WAIT_S)  # Readers take an ended log for whole.
+        return _reported_code(outcome)

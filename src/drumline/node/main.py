@@ -50,7 +50,7 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
     if (lifeline := config.lifeline_fd) is not None:
         loop.add_reader(lifeline, stop.set)
     keep_log_short(config.log_file)
-    node = Node(config, NodeFolder(Path(config.dir).resolve()), key, versions)
+    node = Node(config, NodeFolder(Path(config.dir).resolve()), key, versions, stop)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop.set())
     await stop.wait()

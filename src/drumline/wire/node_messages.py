@@ -148,8 +148,13 @@ class ReadPart(Request[bytes]):
     length: int
 
 
-class ReadLog(Request[bytes]):
-    """A submitted driver's output from `offset` on. Empty if there is no more yet."""
+class LogChunk(Struct, frozen=True):
+    offset: int  # Past the one asked for, if that part is no longer kept.
+    data: bytes  # Empty if there is no more yet.
+
+
+class ReadLog(Request[LogChunk]):
+    """A submitted driver's output from `offset` on."""
 
     caller: Caller
     offset: int
