@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import fcntl
+import mmap
 import os
 import signal
 from pathlib import Path
@@ -28,6 +29,13 @@ def end_group_with_this_process() -> None:
 def adopt_orphans() -> None:
     """Become the parent of any descendant whose own parent ends. This lasts across `exec`."""
     _libc.prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+
+
+def anonymous_bytes() -> int:
+    """This process's resident memory, without files and shared memory."""
+    with open("/proc/self/statm", "rb") as statm:
+        _, resident, shared, *_ = statm.read().split()
+    return (int(resident) - int(shared)) * mmap.PAGESIZE
 
 
 def return_free_memory() -> None:

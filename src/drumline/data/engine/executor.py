@@ -14,6 +14,7 @@ from drumline.data.engine import codec
 from drumline.data.engine.operators.context import Context, Frames, StageProgram
 from drumline.data.engine.work import MissingInputError, Output, Part, Receipt, Task
 from drumline.errors import Error
+from drumline.node import linux
 from drumline.wire.store_messages import Keep, UnreadableError
 
 # What programs are made of. Imported here, each is loaded once for the node, and not by every executor.
@@ -29,6 +30,8 @@ for _module in (
 ):
     import_module(f"drumline.data.{_module}")
 
+KEPT_BYTES = 96 * 2**20  # An executor that has grown by more gives back what it has freed.
+
 
 class Executor:
     def __init__(self) -> None:
@@ -36,6 +39,7 @@ class Executor:
         self._programs: dict[str, StageProgram] = {}
         self._cached_for = ""
         self._cache: dict[str, Any] = {}
+        self._crowded_bytes = linux.anonymous_bytes() + KEPT_BYTES
 
     def store_table(self, name: str, table: bytes) -> None:
         self._store.put(name, [table], Keep.VALUE)
@@ -50,7 +54,7 @@ class Executor:
             self._cached_for, self._cache = task.group, {}
         context, loaded = Context(self._store, task, self._cache), self._programs[task.group]
         try:
-            loaded.sink(context, _frames_with_rows(context, loaded))
+            loaded.sink(context, map(self._make_room, _frames_with_rows(context, loaded)))
         except UnreadableError as error:
             raise MissingInputError(error.source) from None
         except Error:
@@ -61,6 +65,12 @@ class Executor:
         for key, _ in islice(output.objects(task.index), 1):
             self._store.annotate(f"{task.group}/{key}", msgspec.msgpack.encode(Receipt(task.index, output)))
         return output
+
+    def _make_room(self, frame: pl.DataFrame) -> pl.DataFrame:
+        """Polars cannot reuse what NumPy and Arrow have freed. Fresh pages are slow, so this is rare."""
+        if linux.anonymous_bytes() > self._crowded_bytes:
+            linux.return_free_memory()
+        return frame
 
 
 def _frames_with_rows(context: Context, program: StageProgram) -> Frames:
