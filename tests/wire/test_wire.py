@@ -105,12 +105,12 @@ def test_any_range_of_buckets_reads_back(contents, data):
     start = data.draw(st.integers(0, 14))
     stop = data.draw(st.integers(start, 14))
     stride, head = data.draw(st.sampled_from([1, 3, 512])), data.draw(st.sampled_from([8, 64, 2**14]))
-    with mock.patch.multiple(buckets, STRIDE=stride, HEAD_BYTES=head):
+    with mock.patch.object(buckets, "STRIDE", stride):
         index = buckets.build_index(len(pieces), [(*place, len(content)) for *place, content in pieces])
         whole = memoryview(
             b"".join([*index, *(content + bytes(-len(content) % 8) for *_, content in pieces)])
         )
-        entries = buckets.find(lambda offset, length: whole[offset:][:length], len(whole), start, stop)
+        entries = buckets.find(whole[:head], lambda offset, length: whole[offset:][:length], start, stop)
     offset, length = buckets.data_range(entries)
     found = zip(
         buckets.ENTRY.iter_unpack(entries), buckets.split(entries, whole[offset:][:length]), strict=True

@@ -6,9 +6,10 @@ from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import accumulate
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import numpy as np
+from msgspec import Struct
 
 from drumline.wire import buckets
 from drumline.wire.auth import dial
@@ -24,7 +25,7 @@ Keys = Mapping[str, Sequence[str]]
 REQUESTS_AHEAD = 8
 
 
-class Found(NamedTuple):
+class Found(Struct, gc=False):
     """What one object holds in a range of buckets."""
 
     entries: bytes
@@ -60,12 +61,11 @@ class BucketReader:
             lambda _, indexes: indexes,
         )
 
-    def read_ranges(self, ranges: Sequence[Range]) -> list[memoryview]:
+    def read_ranges(self, ranges: Sequence[Range]) -> dict[Range, memoryview]:
         by_source: dict[str, list[Range]] = {}
         for wanted in ranges:
             by_source.setdefault(wanted.source, []).append(wanted)
-        found = self._ask_all(by_source, ReadRanges, _receive)
-        return [found[wanted] for wanted in ranges]
+        return self._ask_all(by_source, ReadRanges, _receive)
 
     def _ask_all(
         self,
@@ -111,5 +111,5 @@ def _receive_pieces(channel: Channel, indexes: list[bytes]) -> list[Found]:
 
 
 def buckets_of(read: buckets.Read, size: int, start: int, stop: int) -> Found:
-    entries = buckets.find(read, size, start, stop)
+    entries = buckets.find(read(0, min(size, buckets.HEAD_BYTES)), read, start, stop)
     return Found(entries, buckets.split(entries, read(*buckets.data_range(entries))))

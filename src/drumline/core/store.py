@@ -159,8 +159,9 @@ class Store:
     ) -> dict[str, Found]:
         """Read buckets `start` to `stop - 1` of each object, with one request to each source."""
         remote = dict(keys_by_source)
-        few_here = len(remote.get(self.address, ())) <= MAX_READS_IN_PLACE and self._pins.arena_fd is not None
-        local = remote.pop(self.address, ()) if few_here else ()
+        local = (
+            remote.pop(self.address, ()) if self._reads_in_place(len(remote.get(self.address, ()))) else ()
+        )
         found = {key: self._buckets_here(f"{group}/{key}", start, stop) for key in local}
         return found | self._buckets.read(group, remote, start, stop)
 
@@ -171,8 +172,14 @@ class Store:
         return self._buckets.find(group, keys_by_source, start, stop)
 
     def read_ranges(self, ranges: Sequence[Range]) -> list[memoryview]:
-        """Into this process's memory, with one request to each source."""
-        return self._buckets.read_ranges(ranges)
+        """With one request to each source."""
+        local = [wanted for wanted in ranges if wanted.source == self.address]
+        found = {}
+        for wanted in local if self._reads_in_place(len(local)) else ():
+            with self._reading(self._pin_here(wanted.name)) as read:
+                found[wanted] = read(wanted.offset, wanted.length)
+        found |= self._buckets.read_ranges([wanted for wanted in ranges if wanted not in found])
+        return [found[wanted] for wanted in ranges]
 
     def gather(self, ranges: Sequence[Range]) -> Gathering:
         """Have the node read these ranges, back to back, into one temporary buffer."""
@@ -245,8 +252,14 @@ class Store:
             return False
         return True
 
+    def _reads_in_place(self, count: int) -> bool:
+        return count <= MAX_READS_IN_PLACE and self._pins.arena_fd is not None
+
+    def _pin_here(self, name: str) -> m.Place:
+        return self._call(m.Pin(self._pins.client, name, [], Keep.CACHED))
+
     def _buckets_here(self, name: str, start: int, stop: int) -> Found:
-        with self._reading(place := self._call(m.Pin(self._pins.client, name, [], Keep.CACHED))) as read:
+        with self._reading(place := self._pin_here(name)) as read:
             return buckets_of(read, place.size, start, stop)
 
     def _view(self, place: m.Place) -> memoryview:

@@ -46,22 +46,22 @@ def build_index(count: int, pieces: Iterable[tuple[int, int, int]]) -> list[memo
     return [memoryview(head.ljust(_entries_at(count), b"\0")), memoryview(entries).cast("B")]
 
 
-def find(read: Read, size: int, start: int, stop: int) -> bytes:
-    """The entries of these buckets, in an object of `size` bytes."""
-    head = read(0, min(size, HEAD_BYTES))
-    first, last = 0, head[:4].cast("I")[0]
-    base = _entries_at(last)
-
-    def words(begin: int, end: int) -> memoryview:
-        return (head[begin:end] if end <= len(head) else read(begin, end - begin)).cast("I")
-
+def find(head: memoryview, read: Read, start: int, stop: int) -> bytes:
+    """The entries of these buckets. `read` is called only for what lies beyond `head`, the first bytes."""
+    words = head.cast("I")
+    first, last = 0, words[0]
+    base = _entries_at(last) // 4
     if last > STRIDE:
-        fences = words(4, 4 + 4 * -(-last // STRIDE))
+        fences = _words(words, read, 1, 1 + -(-last // STRIDE))
         first = max(bisect_left(fences, start) - 1, 0) * STRIDE
         last = min(bisect_left(fences, stop) * STRIDE, last)
-    entries = words(base + first * ENTRY.size, base + last * ENTRY.size)
+    entries = _words(words, read, base + 4 * first, base + 4 * last)
     buckets = entries[::4]
     return entries[4 * bisect_left(buckets, start) : 4 * bisect_left(buckets, stop)].tobytes()
+
+
+def _words(head: memoryview, read: Read, start: int, stop: int) -> memoryview:
+    return head[start:stop] if stop <= len(head) else read(4 * start, 4 * (stop - start)).cast("I")
 
 
 def data_range(entries: bytes) -> tuple[int, int]:
@@ -70,10 +70,12 @@ def data_range(entries: bytes) -> tuple[int, int]:
         return 0, 0
     start = ENTRY.unpack_from(entries)[2]
     _, _, offset, length = ENTRY.unpack_from(entries, -ENTRY.size)
-    return start, aligned(offset + length) - start
+    return start, ((offset + length + 7) & ~7) - start
 
 
 def split(entries: bytes, data: memoryview) -> list[memoryview]:
+    if len(entries) == ENTRY.size:  # The usual case.
+        return [data[: ENTRY.unpack(entries)[3]]]
     at, pieces = 0, []
     for _, _, _, length in ENTRY.iter_unpack(entries):
         pieces.append(data[at : at + length])

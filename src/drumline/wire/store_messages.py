@@ -62,11 +62,12 @@ class SumBuckets(Request[list[int]]):
 
 
 class MergeBuckets(Request[bool | None]):
-    """Copy these indexed objects into one, named `key`. False if that cannot be done, and None if not yet."""
+    """Copy these indexed objects into one, named `key`. False if it will not be, and None if not yet."""
 
     group: str
     key: str
     keys: list[str]
+    only_if_spilled: bool = False
 
 
 class DeleteObjects(Request[None]):

@@ -8,7 +8,7 @@ import pytest
 import drumline as dl
 from drumline.core.shuffle_reads import Found
 from drumline.data.engine import merges
-from drumline.data.engine.merges import Member, plan_merges
+from drumline.data.engine.merges import Member, is_sparse, plan_merges
 from drumline.data.engine.operators.pieces import Locations
 from drumline.data.engine.work import Part, Table
 from drumline.wire.buckets import ENTRY
@@ -27,6 +27,7 @@ def test_only_many_small_pieces_are_merged():
     assert plan_merges(members(5, 1000, 10, 32), 32) == []
     assert plan_merges([], 5000) == []
     assert plan_merges(tiny := members(625, 40_000, 256, 5000), 5000) == [tiny]
+    assert is_sparse(tiny, 5000) and not is_sparse(tiny, 300)
 
 
 @pytest.mark.parametrize(("size", "rows"), [(200, 1), (40_000, 256), (MIB, 10**4), (16 * MIB, 10**5)])
@@ -61,6 +62,7 @@ def test_a_reducer_takes_each_piece_once_in_map_order():
 
 
 MAPS = 96
+SPARSE, LARGE = 100, 5000  # Rows in each map: few for the reducers, or many for the stores.
 SHUFFLE = f"""
 from drumline.data.engine.stores import Stores
 
@@ -94,10 +96,10 @@ def reducer(frame):
                 time.sleep(0.02)
     return frame
 
-Stores.ask = ask
-rows = dl.range({MAPS} * 5000, {MAPS}).map_batches(noted).repartition(300, by="id").map_batches(reducer)
+Stores.ask, count = ask, {MAPS} * int(sys.argv[3])
+rows = dl.range(count, {MAPS}).map_batches(noted).repartition(300, by="id").map_batches(reducer)
 ids = rows.collect()["id"]
-assert ids.sort().to_list() == list(range({MAPS} * 5000))
+assert ids.sort().to_list() == list(range(count))
 assert (ids.diff() < 0).sum() == 299, "a block is not in map order"
 """
 
@@ -118,7 +120,7 @@ def held(cluster):
 )
 def test_a_node_lost_around_its_merge_costs_only_its_own_maps(make_cluster, point, fault):
     cluster = make_cluster(nodes=4, slots=1)
-    program = cluster.start(PRELUDE + SHUFFLE, cluster.work, point)
+    program = cluster.start(PRELUDE + SHUFFLE, cluster.work, point, SPARSE)
     victim = held(cluster)
     before = scans(cluster)
     getattr(cluster, fault)(victim)
@@ -130,7 +132,7 @@ def test_a_node_lost_around_its_merge_costs_only_its_own_maps(make_cluster, poin
 
 def test_a_damaged_merged_object_costs_no_map(make_cluster):
     cluster = make_cluster(nodes=2, slots=1, memory="16MB")
-    program = cluster.start(PRELUDE + SHUFFLE, cluster.work, "made")
+    program = cluster.start(PRELUDE + SHUFFLE, cluster.work, "made", LARGE)
     victim = held(cluster)
     before = scans(cluster)
     largest = max(cluster.disk(victim).glob("**/spill/*"), key=os.path.getsize)
@@ -147,7 +149,7 @@ def test_a_damaged_merged_object_costs_no_map(make_cluster):
 
 def test_a_successor_adopts_maps_that_were_merged(make_cluster):
     cluster = make_cluster(nodes=4, slots=1)
-    submit = cluster.start_cli("submit", cluster.write(PRELUDE + SHUFFLE), "--", cluster.work, "read")
+    submit = cluster.start_cli("submit", cluster.write(PRELUDE + SHUFFLE), "--", cluster.work, "read", SPARSE)
     held(cluster)
     [job] = cluster.status()["jobs"]
     before, first = scans(cluster), merged(cluster)

@@ -98,19 +98,20 @@ def test_buckets_are_summed_and_read_by_range(start_node):
         assert in_place == {"2": read["2"]}
 
 
-def merge(node, keys):
+def merge(node, keys, **options):
     channel, is_made = Channel.open(node.info.address, KEY), None
     while is_made is None:
-        is_made = channel.call(MergeBuckets("j1/s", "merged", list(keys)))
+        is_made = channel.call(MergeBuckets("j1/s", "merged", list(keys), **options))
     return is_made
 
 
-@pytest.mark.parametrize("capacity", [MB, 16 * MB, 64 * MB])
+@pytest.mark.parametrize("capacity", [MB, 12 * MB, 20 * MB, 64 * MB])
 def test_a_merged_object_has_every_piece_by_bucket_and_then_member(start_node, capacity):
     node, rng = start_node("a", capacity), random.Random(2)
     maps = {str(i): [rng.randbytes(rng.choice([0, 0, 3, 800])) for _ in range(900)] for i in range(40)}
     maps["7"][5], maps["8"] = rng.randbytes(3 * MB), []
     put_maps(node, maps)
+    assert merge(node, maps, only_if_spilled=True) == (capacity < 16 * MB)
     assert merge(node, maps) and merge(node, maps)
     for start, stop in [(0, 900), (5, 6), (400, 431), (899, 900), (900, 999)]:
         [found] = node.store.read_buckets("j1/s", {node.store.address: ["merged"]}, start, stop).values()

@@ -1,10 +1,10 @@
-"""Has nodes merge their map outputs where the pieces are small. It changes the cost of reads, never a row."""
+"""Has nodes merge their map outputs where pieces are small. That changes what reads cost, never a row."""
 
 import asyncio
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple
 
 import xxhash
+from msgspec import Struct
 
 from drumline.data.engine.stage import Merged, Stage
 from drumline.data.engine.stores import Stores
@@ -22,7 +22,7 @@ MAX_PIECES = 2**19
 MAX_MERGED_BYTES = 2**30
 
 
-class Member(NamedTuple):
+class Member(Struct, frozen=True, gc=False):
     task: int
     key: str
     part: Part
@@ -33,6 +33,11 @@ def plan_merges(held: Sequence[Member], readers: int) -> list[list[Member]]:
     limit = min(readers * SMALL_READ_BYTES, MAX_MEMBER_BYTES)
     runs = _runs([member for member in held if member.part.size <= limit], readers)
     return [run for run in runs if (len(run) - 1) * readers >= MIN_READS_SAVED]
+
+
+def is_sparse(run: Sequence[Member], readers: int) -> bool:
+    """Most readers would find nothing. Otherwise, in memory, they find a piece faster than it is merged."""
+    return 2 * sum(member.part.most_pieces for member in run) <= len(run) * readers
 
 
 def _runs(members: Sequence[Member], readers: int) -> Iterator[list[Member]]:
@@ -57,18 +62,20 @@ async def merge(stores: Stores, stage: Stage, readers: int) -> None:
             held.setdefault(holder, []).extend(Member(task, *each) for each in output.objects(task))
             stage.settled.add(task)
     plans = {node: plan_merges(members, readers) for node, members in held.items()}
-    await asyncio.gather(*(_merge_on(stores, stage, node, runs) for node, runs in plans.items() if runs))
+    await asyncio.gather(*(_merge_on(stores, stage, *plan, readers) for plan in plans.items()))
 
 
-async def _merge_on(stores: Stores, stage: Stage, node: str, runs: list[list[Member]]) -> None:
+async def _merge_on(stores: Stores, stage: Stage, node: str, runs: list[list[Member]], readers: int) -> None:
     for run in runs:
         keys, tasks = [member.key for member in run], frozenset(member.task for member in run)
         # Named after its members, so that a successor of the driver finds it made.
         key = f"merged.{xxhash.xxh3_128_hexdigest(' '.join(keys).encode())}"
         is_made = None
         while is_made is None and stores.is_in_use(node):
+            will_spill = 2 * stage.bytes_on[node] > stores.capacity(node)  # When the readers' rows come.
+            request = MergeBuckets(stage.group, key, keys, not (will_spill or is_sparse(run, readers)))
             try:
-                is_made = await stores.ask(node, MergeBuckets(stage.group, key, keys))
+                is_made = await stores.ask(node, request)
             except ConnectionLostError:
                 await stores.unreadable(stores.address(node))
         if is_made and tasks <= stage.settled:

@@ -41,6 +41,9 @@ class Stores:
     def address(self, node: str) -> str:
         return self._addresses[node]
 
+    def capacity(self, node: str) -> int:
+        return self._session.nodes[node].store_capacity
+
     def is_in_use(self, node: str) -> bool:
         return node in self._session.nodes and node not in self.shunned
 

@@ -12,13 +12,13 @@ from drumline.wire.store_messages import UnreadableError
 
 def _find(space: Space, extent: Extent, start: int, stop: int) -> bytes:
     def read(offset: int, length: int) -> memoryview:
-        if not 0 < offset + length <= extent.size:
+        if offset + length > extent.size:
             raise UnreadableError(f"{space.address} holds {extent.name}, but it has no index")
-        if extent.offset is None:
-            return memoryview(space.read(extent, offset, length))
-        return space.in_arena(extent, offset, length)
+        return memoryview(space.read(extent, offset, length))
 
-    return buckets.find(read, extent.size, start, stop)
+    if extent.offset is None:
+        return buckets.find(read(0, min(extent.size, buckets.HEAD_BYTES)), read, start, stop)
+    return buckets.find(space.in_arena(extent, 0, extent.size), read, start, stop)
 
 
 async def entries_in(space: Space, extents: Sequence[Extent], start: int, stop: int) -> list[bytes]:

@@ -36,7 +36,7 @@ class Merger:
         if self._catalog.find(name := f"{request.group}/{request.key}"):
             return True
         if name not in self._running:
-            self._running[name] = spawn(self._try(name, [f"{request.group}/{key}" for key in request.keys]))
+            self._running[name] = spawn(self._try(name, request))
         done, _ = await asyncio.wait([self._running[name]], timeout=ANSWER_S)
         return done.pop().result() if done else None
 
@@ -45,10 +45,12 @@ class Merger:
         while self._made:
             self._catalog.delete(self._made.pop())
 
-    async def _try(self, name: str, names: list[str]) -> bool:
+    async def _try(self, name: str, request: m.MergeBuckets) -> bool:
         try:
             async with self._turn:
-                with self._catalog.reading(names) as members:
+                with self._catalog.reading(f"{request.group}/{key}" for key in request.keys) as members:
+                    if request.only_if_spilled and not any(member.on_disk for member in members):
+                        return False
                     await self._merge(name, members)
         except (m.UnreadableError, OutOfSpaceError):
             return False

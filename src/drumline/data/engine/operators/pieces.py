@@ -71,7 +71,7 @@ class Locations:
         index = index.cut(*np.searchsorted(index.position, [maps.start, maps.stop]))
         firsts = changes(index.position)
         cuts = np.append(firsts, len(index.position))
-        for run in sizes.runs(np.add.reduceat(index.length, firsts).tolist(), sizes.BLOCK_BYTES):
+        for run in list(sizes.runs(np.add.reduceat(index.length, firsts).tolist(), sizes.BLOCK_BYTES)):
             part = index.cut(cuts[run.start], cuts[run.stop])
             starts = changes(self._schema_of[part.position])
             yield self._cut(part.position[starts], starts, self._fetch(store, part))
