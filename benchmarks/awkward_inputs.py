@@ -65,6 +65,12 @@ def cases(folder: Path, rows: int) -> dict:
             last, count = frame["key", "id"].row(-1), count + frame.height
         return count == rows
 
+    def sorted_by_length():
+        """One row in 500 has nearly all the bytes, and they sort together."""
+        length = pl.when(c("id") % 500 == 0).then(20_000).otherwise(1)
+        texts = dl.range(rows // 2, rows // 40_000).with_columns(text=pl.lit("x").str.pad_start(length, "x"))
+        return total(texts.sort(length))
+
     def refusal():
         try:
             return data.repartition(by="key").map_batches(lambda frame: frame.head(1)).count()
@@ -105,6 +111,7 @@ def cases(folder: Path, rows: int) -> dict:
         "hot n_unique": (lambda: of_hot_key(c("text").n_unique()), hot_rows),
         "hot top_k": (lambda: of_hot_key(c("id").top_k(2).min()), (hot_rows - 2) * 3),
         "hot sort": (is_sorted, True),
+        "wide sort": (sorted_by_length, sum(range(rows // 2))),
         "hot unique": (lambda: total(data.unique("key")), ids - sum(range(0, rows, 3))),
         "hot unique none": (lambda: total(data.unique("key", keep="none")), ids - sum(range(0, rows, 3))),
         "hot repartition": (refusal, True),

@@ -271,6 +271,30 @@ def test_sort_is_stable_across_partitions(by, descending, nulls_last):
     assert_frame_equal(got.head(7), expected.head(7))
 
 
+@pytest.mark.parametrize(
+    ("by", "descending"), [(["f"], False), (["f"], True), (["is_wide"], False), (["s", "f"], [True, False])]
+)
+def test_sort_splits_a_range_of_wide_rows_again(by, descending):
+    is_wide = c("id") % 400 == 0
+    got, expected = both(
+        1_000_000,
+        10,
+        is_wide=is_wide,
+        f=pl.when(~is_wide).then(c("id").sin()).when(c("id") % 3 > 0).then(2 + c("id") % 11),
+        s=(c("id") % 7).cast(pl.String).str.pad_start(pl.when(is_wide).then(30_000).otherwise(1), "x"),
+    )
+    got, expected = (each.sort(by, descending=descending, maintain_order=True) for each in (got, expected))
+    assert_frame_equal(got.collect(), expected)
+    largest = got.select(
+        size=c("s").str.len_bytes().map_batches(bytes_of_frame, pl.Int64, is_elementwise=True)
+    )
+    assert largest.collect()["size"].max() <= sizes.FRAME_BYTES
+
+
+def bytes_of_frame(row_bytes):
+    return pl.repeat(row_bytes.sum(), len(row_bytes), dtype=pl.Int64, eager=True)
+
+
 @pytest.mark.parametrize("keep", ["first", "last", "none"])
 def test_unique_follows_input_order(keep):
     got, expected = both(500_000, 6, k=c("id").hash() % 300_000)

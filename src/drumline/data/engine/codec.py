@@ -122,6 +122,14 @@ def merge(frames: Sequence[pl.DataFrame]) -> pl.DataFrame:
     return frames[0] if len(frames) == 1 else pl.concat(frames, rechunk=True)
 
 
+def detached(frame: pl.DataFrame) -> pl.DataFrame:
+    """A copy. Even one row of a frame can keep all the bytes that the frame was read from."""
+    if frame.is_empty():
+        return pl.DataFrame(schema=frame.schema)
+    coder = codec_for(frame)
+    return coder.decode([memoryview(coder.batch(coder.portable(frame)).serialize())])
+
+
 def common_schema(schemas: Iterable[pl.Schema], operator: str) -> pl.Schema:
     """The blocks of a dataset may differ only in the order of columns, and where one is all null."""
     first, *others = schemas

@@ -290,7 +290,8 @@ class _NodePlanner:
             "shuffle", flow, exchange.WriteBuckets(count, sorting.ByRange(order, bounds))
         )
         ranges = sizes.runs(shuffle.bucket_sizes, sizes.BLOCK_BYTES // 2)
-        return _reduce(shuffle, ranges, node.by, sorting.ReadRange).fuse(node.operator, sort)
+        reader = partial(sorting.ReadRange, order=order, may_split=self._is_bounded)
+        return _reduce(shuffle, ranges, node.by, reader).fuse(node.operator, sort)
 
     async def _join(self, node: nodes.Join, left: Flow, right: Flow) -> Flow:
         spec = joins.JoinSpec(operation(node), node.how, (node.left_on, node.right_on), node.nulls_equal)

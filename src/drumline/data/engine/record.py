@@ -12,7 +12,7 @@ from drumline.errors import ResumeError
 # Raise it when the planner cuts stages or blocks differently, as well as when the layout changes.
 # A resumed run keeps the version that it began with, and the planner cuts its blocks as that version did.
 VERSION = 2
-# Since this one, large expansions are cut everywhere, and a hot key's `top_k` is found frame by frame.
+# Since this one, large expansions and sort ranges are cut, and a hot key's `top_k` is found frame by frame.
 BOUNDED_SINCE = 2
 _LENGTH_BYTES = 8
 

@@ -152,7 +152,7 @@ def subdivide(
 
     with ExitStack() as cleanup:
         split = [
-            _rewrite(side, side_keys, route, count + 1, cleanup)
+            rewrite(side, side_keys, route, count + 1, cleanup)
             for side, side_keys in zip(sides, keys, strict=True)
         ]
         totals = sum(by_bucket for _, by_bucket in split)
@@ -174,7 +174,7 @@ def subdivide(
                 yield from subdivide(parts, keys, small_enough, depth + 1)
 
 
-def _rewrite(
+def rewrite(
     side: Share,
     keys: Keys,
     route: Callable[[pl.DataFrame, Keys], NDArray[Any]],

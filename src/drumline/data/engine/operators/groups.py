@@ -69,7 +69,7 @@ class ReadCandidates:
                 continue
             key = pl.struct(pl.all() if keys is None else pl.selectors.by_name(keys))
             is_end = key.is_first_distinct() | key.is_last_distinct()
-            yield codec.merge([_detached(frame.filter(is_end)) for frame in share.frames()])
+            yield codec.merge([codec.detached(frame.filter(is_end)) for frame in share.frames()])
 
 
 @dataclass(frozen=True)
@@ -98,7 +98,7 @@ class ReadAggregates:
         return collect(aggregate(self._keys, expressions, rows.rechunk().lazy()))
 
     def _by_frame(self, share: Share, expressions: tuple[pl.Expr, ...]) -> pl.DataFrame:
-        return codec.merge([_detached(self._aggregate(frame, expressions)) for frame in share.frames()])
+        return codec.merge([codec.detached(self._aggregate(frame, expressions)) for frame in share.frames()])
 
     def _of_large_key(self, share: Share, expression: pl.Expr, is_alone: bool) -> pl.DataFrame:
         """Unless the key `is_alone`, another one has the same hash."""
@@ -107,20 +107,12 @@ class ReadAggregates:
             # Polars needs all of its values at once, but not the other columns.
             used = column_names([expression])
             names = [name for name in share.schema if used is None or name in used or name in self._keys]
-            frames = [_detached(frame[names]) for frame in share.frames()]
+            frames = [codec.detached(frame[names]) for frame in share.frames()]
             return self._aggregate(codec.merge(frames), (expression,))
         statistics = {
             name: pl.lit(_statistic(share, each)).first() for name, each in halves.by_passes.items()
         }
         return self._aggregate(self._by_frame(share, halves.partial).with_columns(**statistics), halves.merge)
-
-
-def _detached(frame: pl.DataFrame) -> pl.DataFrame:
-    """A copy. Even one row of a frame can keep all the bytes that the frame was read from."""
-    if frame.is_empty():
-        return pl.DataFrame(schema=frame.schema)
-    coder = codec.codec_for(frame)
-    return coder.decode([memoryview(coder.batch(coder.portable(frame)).serialize())])
 
 
 def _statistic(share: Share, wanted: aggregates.DistinctCount | aggregates.Quantile) -> pl.Series:
@@ -129,7 +121,7 @@ def _statistic(share: Share, wanted: aggregates.DistinctCount | aggregates.Quant
     count = 0
     for part in _parts(replace(share, one_key=False), (wanted.column,)):
         distinct = (frame[[wanted.column]].unique() for frame in part.frames())
-        count += codec.merge(list(distinct if part.fits else map(_detached, distinct))).n_unique()
+        count += codec.merge(list(distinct if part.fits else map(codec.detached, distinct))).n_unique()
     return pl.Series([count], dtype=pl.get_index_type())
 
 
@@ -162,7 +154,7 @@ def _at_rank(values: Callable[[], Iterator[pl.Series]], count: int, rank: int) -
 
     while True:
         step = 1 if count * 16 <= sizes.FRAME_BYTES else max(count // PIVOTS, 2)
-        samples = [_detached(each.gather_every(step).to_frame()) for each in remaining()]
+        samples = [codec.detached(each.gather_every(step).to_frame()) for each in remaining()]
         pivots = codec.merge(samples).to_series().sort()
         if step == 1:
             return pivots[rank : rank + 1]
