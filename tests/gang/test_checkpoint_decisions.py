@@ -13,12 +13,12 @@ from drumline.gang.messages import Sender, SnapshotTaken
 from drumline.wire.node_messages import Part
 
 
-def taken(rank, serial=1, batch_size=8, cost_s=0.0):
+def taken(rank, serial=1, batch_size=8, cost_s=0.0, waited_s=0.0):
     nothing = Packed([], [])
     state = RankState({"w": Packed(["model"], [])}, nothing, nothing, None)
     parts = [] if rank else [Part("model", 10**6, objects=[("store", "name")])]
     position = Position(0, serial, serial, batch_size)
-    return SnapshotTaken(Sender("r1", 0, rank), serial, position, state, parts, True, [], cost_s)
+    return SnapshotTaken(Sender("r1", 0, rank), serial, position, state, parts, True, [], cost_s, waited_s)
 
 
 def test_a_snapshot_needs_every_rank_at_one_step():
@@ -88,3 +88,12 @@ def test_a_pair_that_could_not_talk_is_remembered_once():
     for pair in [("n0", "n1"), None, ("n0", "n1")]:
         restarts.on_lost(GenerationLostError("lost", pair))
     assert restarts.avoid_pairs == [("n0", "n1")]
+
+
+def test_the_pace_counts_the_wait_that_every_rank_had():
+    def interval_s(*waits_s):
+        pace = CheckpointPace(None)
+        pace.on_saved(Snapshot([taken(rank, waited_s=wait) for rank, wait in enumerate(waits_s)]), 0.01)
+        return pace.interval_s
+
+    assert interval_s(0, 0.09) == interval_s(0, 0) < interval_s(0.03, 0.03) == interval_s(0.03, 0.09)

@@ -74,6 +74,7 @@ class SnapshotTaken(Request[float]):
     changed: bool  # Whether anything tracked has ever changed.
     rebound: list[str]  # Tracked objects that the function has let go of.
     cost_s: float
+    waited_s: float  # For the other ranks and the network, apart from that cost.
 
 
 class MemberFailed(Request[None]):

@@ -167,6 +167,24 @@ def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node, slow_network):
     assert set(run(size, member)) == {(False, slow)}
 
 
+@pytest.mark.parametrize(("size", "per_node"), [(8, 1), (23, 3)])
+def test_hubs_share_small_objects_and_leave_large_ones_to_pairs(size, per_node, slow_network):
+    def offers(length):
+        return [bytes([rank]) * (length if rank == 5 else rank) for rank in range(size)]
+
+    def member(group):
+        for length in 0, 1_000, 50_000, 3_000_000:
+            group.flags = 2 * (group.rank == 7)
+            assert group.all_gather(offers(length)[group.rank]) == offers(length)
+            assert group.agreed_flags == 2
+            assert group.broadcast(offers(length)[group.rank], root=5) == offers(length)[5]
+        group._meeting = None  # Small objects need no pairwise round.
+        return group.all_gather(group.rank), group.broadcast(group.rank, root=size - 1)
+
+    outcomes = run(size, member, nodes=[rank // per_node for rank in range(size)], spans_hosts=True)
+    assert outcomes == [(list(range(size)), size - 1)] * size
+
+
 def test_a_fast_network_gets_no_hubs():
     assert run(32, lambda group: group._hubs, spans_hosts=True) == [None] * 32
 

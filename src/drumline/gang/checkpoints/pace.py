@@ -23,8 +23,9 @@ class CheckpointPace:
         self._new_bytes = 0
 
     def on_saved(self, snapshot: Snapshot, saving_s: float) -> None:
-        slowest_s = max(rank.cost_s for rank in snapshot.ranks)
-        needed_s = max(slowest_s / SNAPSHOT_SHARE, saving_s / MAX_SAVING_SHARE)
+        # The shortest wait is the network's. The rest of a wait is for a slower rank, as in any step.
+        cost_s = max(rank.cost_s for rank in snapshot.ranks) + min(rank.waited_s for rank in snapshot.ranks)
+        needed_s = max(cost_s / SNAPSHOT_SHARE, saving_s / MAX_SAVING_SHARE)
         self._needed_s.append(needed_s if self._needed_s else needed_s / COLD_FACTOR)
         sizes = {part.digest: part.size for rank in snapshot.ranks for part in rank.parts}
         self._new_bytes = sum(size for digest, size in sizes.items() if digest not in self._last_digests)

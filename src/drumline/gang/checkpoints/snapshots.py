@@ -84,10 +84,10 @@ class Snapshots:
             parts = [self._place(duty, pieces[duty.digest]) for duty in self._share_out(pieces)]
         except Error as error:
             self._link.halt_for(error)
-        # Time spent waiting for a slower rank would have been spent in the next step anyway.
-        cost_s = time.monotonic() - began - (self._group.waited_s - waited_s)
+        waited_s = self._group.waited_s - waited_s
+        times = time.monotonic() - began - waited_s, waited_s
         return SnapshotTaken(
-            self._link.sender, self._serial, position, state, parts, tracker.changed, tracker.rebound, cost_s
+            self._link.sender, self._serial, position, state, parts, tracker.changed, tracker.rebound, *times
         )
 
     def _share_out(self, pieces: dict[str, memoryview]) -> list[Duty]:

@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from drumline.gang.collectives import _loop
 from drumline.gang.collectives.connect import Listener, Peer, connect
-from drumline.gang.collectives.hub_exchange import Combiner, reduce_at_hubs
+from drumline.gang.collectives.hub_exchange import Combiner, Offers, reduce_at_hubs, share_at_hub
 from drumline.gang.collectives.hubs import HUBS, SLICE_BYTES, Hubs, arrange
 from drumline.gang.collectives.link import Link, PeerLostError
 from drumline.gang.collectives.schedule import levels_inside_nodes, partners, schedule
@@ -77,10 +77,8 @@ class Group:
             target[:] = source
         elif self._hubs and is_small:
             self._reduce_at_hubs(self._hubs, stamp, combiner, source, target)
-        elif given.nbytes <= SEGMENT_BYTES:
-            self._reduce(stamp, combiner, source, target)
-        else:
-            for at in range(0, given.size, length := SEGMENT_BYTES // given.itemsize):
+        else:  # An empty vector too must meet the other ranks'.
+            for at in range(0, given.size or 1, length := SEGMENT_BYTES // given.itemsize):
                 self._reduce(stamp, combiner, source[at : at + length], target[at : at + length])
         if op == "mean":
             target /= self.size
@@ -93,11 +91,11 @@ class Group:
         if not 0 <= root < self.size:
             raise ValueError(f"root must be a rank from 0 to {self.size - 1}, not {root}")
         offered = {root: cloudpickle.dumps(obj)} if self.rank == root else {}
-        pickles = self._share(Call("broadcast", root=root), offered)
+        pickles = self._share(Call("broadcast", root=root), offered, 1)
         return obj if self.rank == root else pickle.loads(pickles[root])
 
     def all_gather(self, obj: Any, what: Literal["all_gather", "snapshot"] = "all_gather") -> list[Any]:
-        pickles = self._share(Call(what), {self.rank: cloudpickle.dumps(obj)})
+        pickles = self._share(Call(what), {self.rank: cloudpickle.dumps(obj)}, self.size)
         return [pickle.loads(pickles[rank]) for rank in range(self.size)]
 
     def barrier(self) -> None:
@@ -179,19 +177,24 @@ class Group:
             self._exchange(stamp, peer, NOTHING if send else None, NOTHING if receive else None)
         self.waited_s += perf_counter() - started
 
-    def _share(self, call: Call, known: dict[int, bytes]) -> dict[int, bytes]:
-        """Give every rank what any rank offers. Each exchange is a length, and then that many bytes."""
-        started, stamp = perf_counter(), self._begin(call.pack())
-        for peer, send, receive, _ in self._meeting:
-            outgoing = pickle.dumps(known) if send else b""
-            lengths = np.array([[len(outgoing)], [0]], np.int64)
-            self._exchange(stamp, peer, lengths[0] if send else None, lengths[1] if receive else None)
-            incoming = memoryview(bytearray(lengths[1, 0])) if receive else None
-            self._exchange(stamp, peer, outgoing if send else None, incoming)
-            if incoming:
-                known |= pickle.loads(incoming)
+    def _share(self, call: Call, known: Offers, offerers: int) -> Offers:
+        """Give every rank what any rank offers."""
+        started = perf_counter()
+        swap = partial(self._swap_offers, self._begin(call.pack(), check=False))
+        small = share_at_hub(self._hubs, self.rank, swap, known, offerers) if self._hubs else None
+        for peer, send, receive, _ in () if small else self._meeting:
+            known |= swap(peer, known if send else None, receive is not None)
         self.waited_s += perf_counter() - started
-        return known
+        return small or known
+
+    def _swap_offers(self, stamp: bytes, peer: int, ours: Offers | None, receive: bool) -> Offers:
+        """Each way, a length and then that many bytes."""
+        outgoing = None if ours is None else pickle.dumps(ours)
+        lengths = np.array([[len(outgoing or b"")], [0]], np.int64)
+        self._exchange(stamp, peer, outgoing and lengths[0], lengths[1] if receive else None)
+        incoming = memoryview(bytearray(lengths[1, 0])) if receive else None
+        self._exchange(stamp, peer, outgoing, incoming)
+        return pickle.loads(incoming) if incoming else {}
 
 
 def _usable_output(given: NDArray[Any], out: NDArray[Any]) -> NDArray[Any]:

@@ -12,6 +12,7 @@ from drumline.gang.collectives.connect import Peer
 HUBS = 4
 # Hubs send to each other before they read, so a slice must fit in a socket's buffers.
 SLICE_BYTES = 32 * 2**10
+SHARED_BYTES = 64 * 2**10  # The most of all ranks' objects that a hub passes on to every team.
 # What a hub spends on one team, for a slice in and a slice out.
 TEAM_COST_S = 25e-6
 FEWEST_HOSTS = 8
