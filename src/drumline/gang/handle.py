@@ -189,11 +189,12 @@ class Gang:
     def _read(
         self, dataset: str, epoch: int, epochs: int | None, size: int, first: int
     ) -> Iterator[tuple[Batch, int]]:
-        reporter = self._reporter
+        reporter, loader = self._reporter, self._loaders[dataset]
         try:
             began = monotonic()
-            batches = self._loaders[dataset].batches(epoch, epochs, size, first)
+            batches = loader.batches(epoch, epochs, size, first)
             for batch in batches:
+                self._group.meanwhile = loader.prepare
                 reporter.data_s += monotonic() - began
                 yield batch, batches.rows
                 began = monotonic()

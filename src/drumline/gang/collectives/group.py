@@ -2,7 +2,7 @@
 
 import os
 import pickle
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache, partial
 from time import perf_counter
 from typing import Any, Literal, NamedTuple
@@ -48,6 +48,8 @@ class Group:
         self.epoch = self.batch = self.calls = 0
         self.flags = self.agreed_flags = 0
         self.waited_s = 0.0
+        # Runs while a round trip to the hubs is under way. It must neither wait nor raise.
+        self.meanwhile: Callable[[], None] = lambda: None
         # A member that polls on a crowded host keeps the one it waits for off the core.
         crowded = sum(peer.host == peers[rank].host for peer in peers) > len(os.sched_getaffinity(0))
         hubs = arrange(peers)
@@ -169,7 +171,8 @@ class Group:
     def _reduce_at_hubs(
         self, hubs: Hubs, stamp: bytes, combiner: Combiner, source: NDArray[Any], target: NDArray[Any]
     ) -> None:
-        reduce_at_hubs(hubs, self.rank, partial(self._exchange, stamp), combiner, source, target)
+        exchange = partial(self._exchange, stamp)
+        reduce_at_hubs(hubs, self.rank, exchange, self.meanwhile, combiner, source, target)
 
     def _meet(self, call: Call) -> None:
         started, stamp = perf_counter(), self._begin(call.pack())

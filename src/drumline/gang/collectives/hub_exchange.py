@@ -16,7 +16,13 @@ OfferSwap = Callable[[int, Offers | None, bool], Offers]  # With a rank: what to
 
 
 def reduce_at_hubs(
-    hubs: Hubs, rank: int, exchange: Swap, combiner: Combiner, source: NDArray[Any], target: NDArray[Any]
+    hubs: Hubs,
+    rank: int,
+    exchange: Swap,
+    meanwhile: Callable[[], None],
+    combiner: Combiner,
+    source: NDArray[Any],
+    target: NDArray[Any],
 ) -> None:
     def collect(tree: Tree, mine: NDArray[Any]) -> Any:
         if not isinstance(tree, int):
@@ -28,11 +34,13 @@ def reduce_at_hubs(
 
     if (team := hubs.teams.get(rank)) is None:
         exchange(leader := hubs.leader_of(rank), source, None)
+        meanwhile()
         exchange(leader, None, target)
         return
     ours, slices = collect(team, source), hubs.slices(len(source), source.nbytes)
     for hub, part in slices.items():
         exchange(hub, ours[part], None)
+    meanwhile()
     if own := slices.get(rank):
         target[own] = collect(hubs.leaders, ours[own])
         for leader in hubs.teams:

@@ -7,7 +7,7 @@ from drumline.gang.rows.arrays import join, no_rows
 from drumline.gang.rows.blocks import Arrays
 from drumline.gang.rows.messages import RowTicket
 from drumline.gang.rows.plan import Rules
-from drumline.gang.rows.stream import EpochEnd, Recipient, Stream
+from drumline.gang.rows.stream import EpochEnd, Recipient, Rows, Stream
 
 HANDS_AHEAD = 4
 BATCHES_AHEAD = 2
@@ -29,17 +29,41 @@ class Batches:
         self._most_ahead_bytes = most_ahead_bytes
         stream.piece_rows = size * -(-FEWEST_ROWS_COPIED // size)
         self._read_ahead_of(0)
+        self._making = self._make()
+        self._prepared: Rows | Exception | None = None
+        self._may_wait = True
 
     def __iter__(self) -> Iterator[Arrays]:
+        while batch := self._prepared or next(self._making, None):
+            self._prepared = None
+            if isinstance(batch, Exception):
+                raise batch
+            self.rows = batch.length
+            yield batch.arrays
+
+    def prepare(self) -> None:
+        """Make the next batch now, if its rows are here. An error is kept until that batch is due."""
+        if self._prepared is None:
+            self._may_wait = False
+            try:
+                self._prepared = next(self._making, None)
+            except Exception as error:
+                self._prepared = error
+            self._may_wait = True
+
+    def _make(self) -> Iterator[Rows | None]:
+        """Yields None where it would have to wait and may not."""
         size, step = self._size, self._start_step
         begun: list[Arrays] = []  # The parts of a batch that spans hands.
         begun_rows = 0
-        while not isinstance(taken := self._stream.take(), EpochEnd):
+        while not isinstance(taken := self._stream.take(self._may_wait), EpochEnd):
+            if taken is None:
+                yield None
+                continue
             length, arrays = taken
-            self.rows = size
             if length == size and not begun:
                 step += 1
-                yield arrays
+                yield taken
                 continue
             columns, at = list(arrays.items()), 0
             self._read_ahead_of(sum(values.nbytes for values in arrays.values()) * size // length)
@@ -51,16 +75,15 @@ class Batches:
                     continue
                 batch, begun, begun_rows = join(begun), [], 0
                 step += 1
-                yield batch
+                yield Rows(size, batch)
             while (end := at + size) <= length:
-                yield {name: values[at:end] for name, values in columns}
+                yield Rows(size, {name: values[at:end] for name, values in columns})
                 at, step = end, step + 1
             if at < length:
                 begun, begun_rows = [{name: values[at:] for name, values in columns}], length - at
         # The last batch is short. It is empty if another rank has one row more, and that row begins a batch.
         if step < self._rules.steps(taken.rows, size):
-            self.rows = begun_rows
-            yield join([*begun, no_rows(taken.columns)])
+            yield Rows(begun_rows, join([*begun, no_rows(taken.columns)]))
 
     def _read_ahead_of(self, batch_bytes: int) -> None:
         wanted = max(HANDS_AHEAD * self._rules.hand_bytes, BATCHES_AHEAD * batch_bytes)
@@ -74,6 +97,7 @@ class Loader:
         share_of_node = max(1, worker.lease.slots) / max(1, worker.node.slots)
         self._most_ahead_bytes = int(worker.node.store_capacity * share_of_node * READ_AHEAD_SHARE)
         self._stream: Stream | None = None
+        self._batches: Batches | None = None
 
     def batches(self, epoch: int, epochs: int | None, size: int, start_step: int) -> Batches:
         """Every rank gets the same number of batches. With `epochs=None`, rows are kept for another pass."""
@@ -81,7 +105,14 @@ class Loader:
         if stream is None or (stream.epoch, stream.row, stream.epochs) != position or epochs is None:
             self.close()
             self._stream = stream = Stream(self._recipient, *position)
-        return Batches(stream, self._recipient.ticket.rules, size, start_step, self._most_ahead_bytes)
+        rules = self._recipient.ticket.rules
+        self._batches = Batches(stream, rules, size, start_step, self._most_ahead_bytes)
+        return self._batches
+
+    def prepare(self) -> None:
+        """Only the newest pass may read on: an abandoned one can share its stream."""
+        if self._batches is not None:
+            self._batches.prepare()
 
     def close(self) -> None:
         if self._stream is not None:

@@ -26,7 +26,7 @@ from drumline.wire.frames import ConnectionLostError
 from drumline.wire.idle import is_readable
 from drumline.wire.store_messages import Range, UnreadableError
 
-HANDS_KNOWN_AHEAD = 8
+HANDS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
 MOST_GATHERS = 16  # Each has a connection to the node.
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
 
@@ -130,11 +130,13 @@ class Stream:
         # An epoch's hands have few lengths, and drawing an order costs more than applying it.
         self._hand_order = lru_cache(maxsize=4)(recipient.ticket.rules.hand_order)
 
-    def take(self) -> Rows | EpochEnd:
-        """Waits for as long as it takes: the driver ends the gang if rows cannot be had."""
+    def take(self, may_wait: bool = True) -> Rows | EpochEnd | None:
+        """None if it would have to wait and may not. The driver ends the gang if rows cannot be had."""
         pause_s = FIRST_RETRY_S
         while not (rows := next(self._pieces, None)):
             try:
+                if not may_wait and not self._is_ready():
+                    return None
                 if end := self._take_hand(self._channel or self._connect()):
                     return end
                 continue
@@ -143,7 +145,8 @@ class Stream:
             except ConnectionLostError:
                 pass
             self.close()
-            time.sleep(pause_s)
+            if may_wait:
+                time.sleep(pause_s)
             pause_s = min(2 * pause_s, LONGEST_RETRY_S)
         self.row += rows.length
         return rows
@@ -157,6 +160,9 @@ class Stream:
         if self._channel is not None:
             self._channel.close()
             self._channel = None
+
+    def _is_ready(self) -> bool:
+        return bool(self._coming) and (isinstance(first := self._coming[0], EpochEnd) or first.done)
 
     def _connect(self) -> Channel:
         ticket = self._recipient.ticket
