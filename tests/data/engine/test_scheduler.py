@@ -269,3 +269,32 @@ def test_a_confined_stage_holds_up_no_other_demand():
     world.scheduler.demand("query", other := world.stage("other", [Needs()] * 3), range(3))
     world.settle()
     assert not other.missing
+
+
+@pytest.mark.parametrize(("evenly", "most"), [(False, 60), (True, 28)])
+def test_rows_that_are_read_again_lie_evenly_however_the_slots_do(evenly, most):
+    world = World(nodes=4, slots=1, width=100)
+    for _ in range(4):
+        world.hire("n0")
+    world.scheduler.slots = 8
+    world.scheduler.demand("gang", world.scan, range(100))
+    world.scheduler.even_out(world.scan, evenly)
+    world.settle()
+    assert not world.scan.missing
+    assert most <= max(Counter(world.scan.holders).values()) <= most * 1.1
+
+
+def test_even_shares_wait_for_no_node_that_is_slow_or_gone():
+    world = World(nodes=4, slots=1, width=100)
+    world.scheduler.demand("gang", world.scan, range(100))
+    world.scheduler.even_out(world.scan, True)
+    world.decide()
+    world.scheduler.node_lost("n3")
+    world.decide()
+    for turn in range(1, 60):
+        world.now += 0.01
+        for executor in list(world.running):
+            if world.node_of[executor] != "n2" or turn % 8 == 0:
+                world.finish(executor)
+        world.decide()
+    assert not world.scan.missing

@@ -19,6 +19,7 @@ from drumline.gang.rows import loader
 from drumline.gang.rows.blocks import encode
 from drumline.gang.rows.plan import Rules
 from drumline.gang.rows.service import RowService, open_rows
+from drumline.gang.rows.stream import Stream
 from drumline.wire.auth import Gate
 from drumline.wire.rpc import Routes, serve
 from drumline.wire.store_messages import UnreadableError
@@ -55,6 +56,9 @@ class MemoryFeed:
         self.loop.call_soon(self.make)
 
     def confine(self, limits, is_awaited):
+        pass
+
+    def even_out(self, evenly):
         pass
 
     def release(self, partitions):
@@ -131,7 +135,9 @@ class Rig:
 
         self.service = self.run(start())
         stack.callback(lambda: self.run(self.service.close()))
-        store = SimpleNamespace(gather=lambda runs: InstantGathering(self.feed.objects, runs, self.readable))
+        store = SimpleNamespace(
+            gather=lambda runs, is_ahead=False: InstantGathering(self.feed.objects, runs, self.readable)
+        )
         worker = SimpleNamespace(key=KEY, store=store, node=node, lease=SimpleNamespace(slots=1))
         monkeypatch.setattr(loader, "current_worker", lambda: worker)
 
@@ -309,6 +315,51 @@ def test_a_waiting_member_gets_the_error_of_the_pipeline(rig):
         list(reader.batches(0, 1, 10, 0))
     reader.close()
     assert broken.service.failed.result() is error
+
+
+@pytest.mark.parametrize("text", [False, True])
+@pytest.mark.parametrize("size", [1, 37, 400])
+def test_preparing_changes_no_batch_whenever_it_is_called_and_whatever_is_lost(rig, size, text):
+    def read(disturb):
+        made = rig(frames_of([[100, 31]] * 12, text), small_rules(1))
+        reader, ids = loader.Loader(made.service.ticket, 0), []
+        for epoch in range(3):
+            for batch in (batches := reader.batches(epoch, 3, size, 0)):
+                disturb(made, reader)
+                assert batches.rows == len(batch["id"])
+                ids.append(batch["id"].tolist())
+                if epoch == 1 and len(ids) % 3 == 0:
+                    break
+            disturb(made, reader)
+        reader.close()
+        return ids
+
+    def prepare_and_lose(made, reader):
+        if rng.random() < size / 500:
+            made.feed.lose([rng.randrange(12)])
+        for _ in range(rng.randrange(3)):
+            reader.prepare()
+
+    rng = random.Random(size)
+    assert read(prepare_and_lose) == read(lambda *_: None)
+
+
+def test_preparing_neither_waits_nor_raises(rig, monkeypatch):
+    slow = rig(frames_of([[10]] * 4), small_rules(1))
+    slow.feed.stalled = True
+    reader = loader.Loader(slow.service.ticket, 0)
+    batches = iter(reader.batches(0, 1, 1, 0))
+    reader.prepare()
+    slow.feed.stalled = False
+    next(batches)
+    monkeypatch.setattr(Stream, "take", lambda *_: 1 / 0)
+    with pytest.raises(ZeroDivisionError):
+        for _ in batches:
+            try:
+                reader.prepare()
+            except ZeroDivisionError:
+                pytest.fail("an error came out in the middle of a collective")
+    reader.close()
 
 
 def test_a_record_of_another_plan_version_is_refused():

@@ -53,6 +53,7 @@ class Feed:
         self._starting: asyncio.Task[Stage] | None = None
         self._stage: Stage | None = None
         self._demanded: Sequence[int] = ()
+        self._evenly = False
         self._callbacks: list[Callable[[list[int]], None]] = []
         self._pieces: dict[int, tuple[object, bytes]] = {}
 
@@ -82,6 +83,13 @@ class Feed:
         """Keep to these bytes on each node, as long as another has room and a slot can be had there."""
         if self._stage is not None:
             self._query.runtime.scheduler.confine(self._stage, limits, is_awaited)
+
+    def even_out(self, evenly: bool) -> None:
+        """Give each node about the same bytes, even if faster nodes then stand idle."""
+        if self._stage is not None and evenly != self._evenly:
+            self._evenly = evenly
+            self._query.runtime.scheduler.even_out(self._stage, evenly)
+            self._query.runtime.wake()
 
     def ready(self, partition: int) -> bool:
         return self._stage is not None and partition not in self._stage.missing

@@ -102,6 +102,11 @@ class Scheduler:
             room = self._rooms.setdefault(stage, Room(stage))
             room.limits, room.is_awaited = limits, is_awaited
 
+    def even_out(self, stage: Stage, evenly: bool) -> None:
+        """Let tasks wait for an executor on a node that has less than its share of the stage's outputs."""
+        if stage in self._stages:
+            self._rooms.setdefault(stage, Room(stage)).evenly = evenly
+
     def withdraw(self, owner: Hashable) -> None:
         if self._demands.pop(owner, None):
             self._agenda = None
@@ -254,12 +259,16 @@ class Scheduler:
             more = max(self.slots // RACING_SHARE + 1 - racing, 0)
             self._overdue[:more] = self._race(self._overdue[:more], now)
         room = self._room_in_force() if agenda.has_ready and self._idle else None
+        at_work = self._nodes_at_work() if room and room.evenly else set()
         for may_steal in (False, True):
             self._held_back = 0
             for executor in self._idle_by_pace() if agenda.has_ready else ():
-                if room and self._lacks_room(executor, room):
+                node = self._executors[executor].node
+                if room and (
+                    self._lacks_room(executor, room) or room.has_its_share(node, self._running, at_work)
+                ):
                     self._held_back += 1
-                elif task := agenda.take(self._executors[executor].node, may_steal):
+                elif task := agenda.take(node, may_steal):
                     self._start(executor, task, now)
                     agenda.fill()
                 if not agenda.has_ready:
@@ -287,9 +296,14 @@ class Scheduler:
         """An executor that is held back does nothing at all, so none is while other demands are unmet."""
         for room in self._rooms.values():
             others = [demand for demand in self._demands.values() if demand[0] is not room.stage]
-            if room.limits and all(stage.missing.isdisjoint(tasks) for stage, tasks in others):
+            if (room.limits or room.evenly) and all(
+                stage.missing.isdisjoint(tasks) for stage, tasks in others
+            ):
                 return room
         return None
+
+    def _nodes_at_work(self) -> set[str]:
+        return {state.node for state in self._executors.values() if not state.revoked} - self._stragglers.slow
 
     def _lacks_room(self, executor: str, room: Room) -> bool:
         node = self._executors[executor].node

@@ -178,6 +178,7 @@ class RowService:
             self._fail(error)
         once = self._supply.is_read_once  # Until that is known, the gang waits for its first rows.
         self._feed.confine({} if once is False else self._node_limits, self._supply.starved or once is None)
+        self._feed.even_out(not (once or self._supply.starved))
         if self._supply.starved != self._starved:
             self._starved = self._supply.starved
             self.on_starved(self._starved)
