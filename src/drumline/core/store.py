@@ -181,14 +181,14 @@ class Store:
         found |= self._buckets.read_ranges([wanted for wanted in ranges if wanted not in found])
         return [found[wanted] for wanted in ranges]
 
-    def gather(self, ranges: Sequence[Range]) -> Gathering:
+    def gather(self, ranges: Sequence[Range], is_ahead: bool = False) -> Gathering:
         """Have the node read these ranges, back to back, into one temporary buffer."""
         for gathering in [gathering for gathering in self._cancelled if gathering.done()]:
             self._cancelled.remove(gathering)
             with contextlib.suppress(m.UnreadableError, OutOfSpaceError):
                 gathering.result()
         channel = self._channel()
-        return Gathering(self, channel, channel.begin(m.Gather(self._pins.client, list(ranges))))
+        return Gathering(self, channel, channel.begin(m.Gather(self._pins.client, list(ranges), is_ahead)))
 
     def delete(self, names: Sequence[str]) -> None:
         self._call(m.DeleteObjects(self._caller, list(names)))

@@ -138,6 +138,7 @@ class Pin(Request[Place]):
 class Gather(Request[Place]):
     client: int
     ranges: list[Range]
+    is_ahead: bool  # The client will begin another before it needs this one, so there is no hurry.
 
 
 class Release(Request[None]):

@@ -27,6 +27,7 @@ from drumline.wire.idle import is_readable
 from drumline.wire.store_messages import Range, UnreadableError
 
 HANDS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
+HANDS_BEFORE_UNHURRIED = 2  # With this many to use first, a hand may be read at the pace that they are used.
 MOST_GATHERS = 16  # Each has a connection to the node.
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
 
@@ -60,10 +61,11 @@ class _Read:
         self._needs_heap = any(layout.heap_columns for layout in self._layouts)
         self._records: list[NDArray[np.void]] = []
 
-    def advance(self, store: Store) -> None:
+    def advance(self, store: Store, is_ahead: bool) -> None:
         """Start the next gather, if that takes no waiting."""
         if self.gathering is None:
-            self.gathering = store.gather([run for segment in self.hand.segments for run in segment.ranges])
+            ranges = [run for segment in self.hand.segments for run in segment.ranges]
+            self.gathering = store.gather(ranges, is_ahead and not self._needs_heap)
         elif self._needs_heap and self.gathering.done():
             # Copied, since a store may not have room for the heap while the records are pinned.
             self._records = self._split(memoryview(bytes(self.gathering.result())))
@@ -235,11 +237,11 @@ class Stream:
             self._asked = channel.begin(AskForRows(ticket.service, self._recipient.rank, *self._to_ask))
         reads = [read for read in self._coming if isinstance(read, _Read)]
         room = self.ahead_bytes
-        for read in reads[:MOST_GATHERS]:
+        for place, read in enumerate(reads[:MOST_GATHERS]):
             room -= read.hand.size
-            if room < 0 and read is not reads[0]:
+            if room < 0 and place:
                 break
-            read.advance(self._recipient.store)
+            read.advance(self._recipient.store, is_ahead=place >= HANDS_BEFORE_UNHURRIED)
 
     def _receive(self, channel: Channel, call_id: int) -> None:
         assert self._to_ask is not None

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import random
 import socket
 from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
 
 from drumline.node.store.catalog import Catalog
+from drumline.node.store.pacing import Spread
 from drumline.node.store.sender import copy_pieces, pieces_of
 from drumline.wire import frames
 from drumline.wire.auth import dial_async
@@ -36,16 +38,20 @@ class Fetcher:
     def close(self) -> None:
         self._idle.close()
 
-    async def gather(self, ranges: Sequence[Range], target: memoryview) -> None:
+    async def gather(self, ranges: Sequence[Range], target: memoryview, spread: Spread | None = None) -> None:
         """Fill `target` with the ranges, back to back. Nothing writes to it once this has ended."""
         by_source: dict[str, list[tuple[Range, memoryview]]] = defaultdict(list)
         at = 0
         for wanted in ranges:
             by_source[wanted.source].append((wanted, target[at : (at := at + wanted.length)]))
-        queue, failures = iter(by_source.items()), list[UnreadableError]()
+        # In a random order, or a gang's readers would all begin with the same stores.
+        queue = enumerate(random.sample(list(by_source.items()), len(by_source)))
+        failures: list[UnreadableError] = []
 
         async def work_through_sources() -> None:
-            for source, wants in queue:
+            for turn, (source, wants) in queue:
+                if spread:
+                    await spread.turn(turn / len(by_source))
                 if failures:
                     return
                 try:

@@ -13,6 +13,7 @@ from drumline.node.store.catalog import Catalog
 from drumline.node.store.fetcher import Fetcher, part_of
 from drumline.node.store.indexes import sum_buckets
 from drumline.node.store.merger import Merger
+from drumline.node.store.pacing import Pace
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
 from drumline.wire import store_messages as m
@@ -27,6 +28,7 @@ from drumline.wire.sockets import receive_into_async
 class _Client:
     caller: Caller
     pinned: dict[int, Extent] = field(default_factory=dict)
+    pace: Pace = field(default_factory=Pace)
 
 
 def _receive_next(sock: socket.socket, _offset: int, target: memoryview) -> Awaitable[None]:
@@ -97,6 +99,11 @@ class StoreService:
         connection.on_close(partial(self._forget_client, client))
         return m.Arena(client, self._space.arena_path, self._space.label)
 
+    def _client(self, id: int) -> _Client:
+        if id not in self._clients:
+            raise FencedError("the store's client has gone")
+        return self._clients[id]
+
     def _forget_client(self, client: int) -> None:
         for extent in self._clients.pop(client).pinned.values():
             self._space.unpin(extent)
@@ -112,8 +119,7 @@ class StoreService:
         return m.Place(handle, extent.size, extent.offset or 0, None)
 
     async def _reserve(self, connection: Connection, request: m.Reserve) -> m.Place | None:
-        if not (client := self._clients.get(request.client)):
-            raise FencedError("the store's client has gone")
+        client = self._client(request.client)
         if request.memory_only:
             self._merger.make_room()
         with self.shortages.waiting(client.caller.job):
@@ -169,10 +175,12 @@ class StoreService:
 
     async def _gather(self, connection: Connection, request: m.Gather) -> m.Place:
         ranges, size = request.ranges, sum(wanted.length for wanted in request.ranges)
+        spread = self._client(request.client).pace.begin(request.is_ahead)
 
         def fetch(offset: int, target: memoryview) -> Awaitable[None]:
-            part = ranges if len(target) == size else part_of(ranges, offset, len(target))
-            return self._fetcher.gather(part, target)
+            if len(target) == size:
+                return self._fetcher.gather(ranges, target, spread)
+            return self._fetcher.gather(part_of(ranges, offset, len(target)), target)
 
         extent = await self._space.fill(size, None, fetch)
         return self._hand_over(connection, request.client, extent)
