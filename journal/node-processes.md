@@ -47,8 +47,10 @@ SIGKILL of the node itself. Only a cgroup or PID namespace would close it; under
 | First version | 32.8 | 6 |
 | `malloc_trim` after imports, and one libuv thread | 31.4 | 3 |
 | Package versions read in a short-lived child, `zipfile` loaded on use | 29.8 | 3 |
+| No `bz2`, `lzma`, `secrets` or OpenSSL's hashes, from 29.5-30.2 on later code | 28.5-28.9 | 3 |
 
-Of the 29.8 MB, 16 MB is private; the rest is libraries that all nodes of a host share. It registers 0.2 s after
+`shutil` and `hmac` load the compressors and those hashes if they can, so the node's entry point marks them as missing. `ssl` costs 4 MB, but
+uvloop cannot do without it. About half of the total is private; the rest is libraries that all nodes of a host share. It registers 0.2 s after
 launch and uses 0.15% of a core. The extra threads were libuv's pool, which uvloop starts to resolve even a
 numeric address. I first blamed 7 MB on importing `typing_extensions`; it was the compiler's garbage, with bytecode
 caching off. The heartbeat doubles as the link's ping, so an idle node sends two messages a second, not four.

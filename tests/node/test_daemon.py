@@ -1,6 +1,7 @@
 import subprocess
 import sys
 
+import psutil
 import pytest
 
 from drumline.wire.control_messages import Heartbeat
@@ -13,6 +14,15 @@ from tests.node.harness import CALLER, bundle_of, until, with_rig
 def test_a_node_loads_no_heavy_library():
     source = "import sys, drumline.node.main; print(*{'numpy', 'polars', 'pyarrow'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", source]).strip() == b""
+
+
+@with_rig
+async def test_a_node_does_without_the_compressors_that_its_workers_have(rig):
+    node = await rig.start()
+    mapped = " ".join(area.path for area in psutil.Process(node.process.pid).memory_maps())
+    assert "_lzma" not in mapped and "_bz2" not in mapped
+    worker = await node.new_worker()
+    assert await worker.run("import bz2, lzma, _hashlib; result = 1") == 1
 
 
 @with_rig

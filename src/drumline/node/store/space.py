@@ -5,7 +5,6 @@ import contextlib
 import itertools
 import mmap
 import os
-import secrets
 import shutil
 from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -40,7 +39,7 @@ class Space:
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir(parents=True, mode=0o700)
         # An anonymous file cannot be left behind, however the node ends.
-        self.label = f"drumline-{secrets.token_hex(8)}"
+        self.label = f"drumline-{os.urandom(8).hex()}"
         self._fd = os.memfd_create(self.label)
         os.ftruncate(self._fd, capacity)
         self.arena_path = f"/proc/{os.getpid()}/fd/{self._fd}"
