@@ -41,7 +41,8 @@ The quota is off (`quota.go`: a negative value), and the disk is the limit, as w
 With these changes, the 32 tests of the records pass on 3.4.16, and so do those that restart three real controllers. One of
 the latter first failed, with the system in the right. It paused a controller so that its log would lag, but a stopped
 process's kernel goes on receiving, and the member woke to find the newest commit in its socket. The test now cuts it off first.
-3.5 and 3.6 have not been run. 3.6 still takes our flags, but its help says that 3.7 drops three of them.
+On 3.5.16, from Debian 13, the 99 tests in the files that use etcd passed unchanged, and a cluster that 3.4.23 had written
+resumed its run. 3.6 has not been run. 3.6 still takes our flags, but its help says that 3.7 drops three of them.
 
 ## Polars 2.2
 

@@ -1,6 +1,8 @@
 """Real processes whose Polars claims another version, or whose Drumline has other code."""
 
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -72,3 +74,17 @@ def test_a_late_node_with_other_versions_joins_only_when_no_job_runs(cluster):
     submitted = cluster.cli("submit", cluster.write("import drumline as dl; dl.connect()"), check=False)
     assert submitted.returncode != 0
     assert "versions differ from node" in submitted.output
+
+
+def test_a_controller_with_other_code_does_not_stand_by(make_cluster, other_code):
+    cluster = make_cluster(nodes=2, controllers=3)
+    standby = min({"c0", "c1", "c2"} - {cluster.leader()})
+    cluster.kill(standby)
+    config, env = cluster.dir / "run" / f"{standby}.json", {"DRUMLINE_TOKEN": cluster.token}
+    command = [sys.executable, "-P", "-m", "drumline.control", config]
+    ended = subprocess.run(
+        command, env=cluster.env | other_code | env, capture_output=True, text=True, timeout=60
+    )
+    assert (ended.returncode, ended.stderr.count(REFUSAL)) == (1, 1)
+    assert "Traceback" not in ended.stderr
+    cluster.up()

@@ -1,6 +1,7 @@
 """The controller's process."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import signal
@@ -12,7 +13,8 @@ from drumline.control.records import open_records
 from drumline.control.shell import Shell
 from drumline.daemons import allow_many_files, keep_log_short, start_logging
 from drumline.errors import Error
-from drumline.wire.auth import Gate
+from drumline.wire.auth import Gate, WrongKeyError
+from drumline.wire.leader import LeaderLink
 from drumline.wire.rpc import Server
 from drumline.wire.sockets import split_address
 
@@ -57,6 +59,14 @@ async def _control(config: ControllerConfig, token: str) -> None:
     try:
         shell = Shell(config, records)
         Server(Gate(token.encode(), config.host, port, advertise), shell.accept)
-        await shell.run()
+        await asyncio.gather(shell.run(), _meet_leader(config, token))
     finally:
         await records.close()
+
+
+async def _meet_leader(config: ControllerConfig, token: str) -> None:
+    """Raises if it runs other code. A standby that went unnoticed would refuse every node once it led."""
+    if config.peers:
+        link = LeaderLink([peer.address for peer in config.peers], token.encode())
+        with contextlib.closing(link), contextlib.suppress(WrongKeyError):
+            await link.wait(patience_s=None)
