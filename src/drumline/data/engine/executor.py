@@ -1,5 +1,7 @@
 """The actor that runs tasks. Nodes import this module before they fork workers."""
 
+import threading
+import time
 from importlib import import_module
 from itertools import islice
 from typing import Any
@@ -31,6 +33,7 @@ for _module in (
     import_module(f"drumline.data.{_module}")
 
 KEPT_BYTES = 96 * 2**20  # An executor that has grown by more gives back what it has freed.
+MEMORY_CHECK_S = 0.05
 
 
 class Executor:
@@ -39,7 +42,7 @@ class Executor:
         self._programs: dict[str, StageProgram] = {}
         self._cached_for = ""
         self._cache: dict[str, Any] = {}
-        self._crowded_bytes = linux.anonymous_bytes() + KEPT_BYTES
+        threading.Thread(target=_give_back_memory, args=[linux.anonymous_bytes()], daemon=True).start()
 
     def store_table(self, name: str, table: bytes) -> None:
         self._store.put(name, [table], Keep.VALUE)
@@ -54,7 +57,7 @@ class Executor:
             self._cached_for, self._cache = task.group, {}
         context, loaded = Context(self._store, task, self._cache), self._programs[task.group]
         try:
-            loaded.sink(context, map(self._make_room, _frames_with_rows(context, loaded)))
+            loaded.sink(context, _frames_with_rows(context, loaded))
         except UnreadableError as error:
             raise MissingInputError(error.source) from None
         except Error:
@@ -66,11 +69,13 @@ class Executor:
             self._store.annotate(f"{task.group}/{key}", msgspec.msgpack.encode(Receipt(task.index, output)))
         return output
 
-    def _make_room(self, frame: pl.DataFrame) -> pl.DataFrame:
-        """Polars cannot reuse what NumPy and Arrow have freed. Fresh pages are slow, so this is rare."""
-        if linux.anonymous_bytes() > self._crowded_bytes:
+
+def _give_back_memory(start_bytes: int) -> None:
+    """Large buffers leave holes in glibc's heap. Fresh pages are slow, so a small executor keeps them."""
+    while True:
+        time.sleep(MEMORY_CHECK_S)
+        if linux.anonymous_bytes() > start_bytes + KEPT_BYTES:
             linux.return_free_memory()
-        return frame
 
 
 def _frames_with_rows(context: Context, program: StageProgram) -> Frames:
