@@ -16,6 +16,7 @@ import uvloop
 import drumline as dl
 from drumline.core import store as client_module
 from drumline.core.store import Store
+from drumline.node.store import merger
 from drumline.node.store.service import StoreService
 from drumline.node.store.space import Space
 from drumline.wire.auth import Gate
@@ -147,6 +148,17 @@ def test_a_merge_whose_members_are_deleted_leaves_nothing(start_node, monkeypatc
         is_deleted.set()
     assert not merge(node, maps)
     eventually(lambda: node.service.stored_bytes == node.service.spilled_bytes == 0)
+
+
+def test_nobody_waits_for_a_merge_on_a_disk_that_hangs(start_node, monkeypatch):
+    node, disk_is_back, read_into = start_node("a", MB), threading.Event(), Space.read_into
+    put_maps(node, maps := {key: [bytes(MB)] for key in "01"})
+    monkeypatch.setattr(merger, "STALLED_S", 0.1)
+    monkeypatch.setattr(Space, "read_into", lambda *given: disk_is_back.wait() and read_into(*given))
+    try:
+        assert not merge(node, maps)
+    finally:
+        disk_is_back.set()
 
 
 def test_merged_objects_give_way_when_the_disk_is_full(start_node):

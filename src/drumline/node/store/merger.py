@@ -6,6 +6,7 @@ A merged object is only a copy. Its members stay, so it may be refused or droppe
 import asyncio
 import io
 import shutil
+import time
 from array import array
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -23,6 +24,7 @@ from drumline.wire.rpc import spawn
 
 STEP_BYTES = 256 * 2**10  # Between turns of the loop. Whole chunks of a spill file.
 ANSWER_S = m.SILENT_SOURCE_S / 3
+STALLED_S = 10.0  # Then the readers go ahead, and find out what is wrong with the disk.
 
 
 class Merger:
@@ -31,14 +33,19 @@ class Merger:
         self._running: dict[str, asyncio.Task[bool]] = {}
         self._turn = asyncio.Lock()  # One merge's buffers at a time.
         self._made: list[str] = []
+        self._moved_at = 0.0
 
     async def merge(self, request: m.MergeBuckets) -> bool | None:
         if self._catalog.find(name := f"{request.group}/{request.key}"):
             return True
+        if not self._running:
+            self._moved_at = time.monotonic()
         if name not in self._running:
             self._running[name] = spawn(self._try(name, request))
         done, _ = await asyncio.wait([self._running[name]], timeout=ANSWER_S)
-        return done.pop().result() if done else None
+        if done:
+            return done.pop().result()
+        return None if time.monotonic() - self._moved_at < STALLED_S else False
 
     def make_room(self) -> None:
         """For an object that cannot be done without."""
@@ -63,6 +70,7 @@ class Merger:
         space = self._space
         await self._check_disk(sum(member.size for member in members))
         index, starts = await _merged_index(space, members)
+        self._moved_at = time.monotonic()
         size = sum(map(len, index)) + sum(member.size for member in members) - sum(starts)
         steps = _in_steps(_merged(space, members, starts, index))
 
@@ -72,6 +80,7 @@ class Merger:
         async def fetch(_offset: int, target: memoryview) -> None:
             for at in range(0, len(target), STEP_BYTES):
                 await space.off_loop(members, partial(take, target[at : at + STEP_BYTES]))
+                self._moved_at = time.monotonic()
                 await asyncio.sleep(0)
 
         merged = await space.fill(size, m.Keep.INTERMEDIATE, fetch)
