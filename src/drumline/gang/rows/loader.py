@@ -9,7 +9,7 @@ from drumline.gang.rows.messages import RowTicket
 from drumline.gang.rows.plan import Rules
 from drumline.gang.rows.stream import EpochEnd, Recipient, Rows, Stream
 
-HANDS_AHEAD = 4
+HANDS_AHEAD = 6
 BATCHES_AHEAD = 2
 FEWEST_ROWS_COPIED = 256  # At a time: each copy has a fixed cost for every column.
 READ_AHEAD_SHARE = 1 / 4  # The most of a store that its members' reading ahead may fill.

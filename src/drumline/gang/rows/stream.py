@@ -2,9 +2,11 @@
 
 import select
 import time
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
@@ -12,10 +14,10 @@ from numpy.typing import NDArray
 
 from drumline.core.store import Gathering, Store
 from drumline.gang.rows.arrays import Picker, arrange
-from drumline.gang.rows.blocks import Arrays, Columns, Layout, layout_of
+from drumline.gang.rows.blocks import Arrays, Columns, Layout
+from drumline.gang.rows.hand_read import Read
 from drumline.gang.rows.messages import (
     AskForRows,
-    LocatedHand,
     RowsAwaited,
     RowsReached,
     RowsUnreadable,
@@ -24,10 +26,12 @@ from drumline.gang.rows.messages import (
 from drumline.wire.channel import Channel
 from drumline.wire.frames import ConnectionLostError
 from drumline.wire.idle import is_readable
-from drumline.wire.store_messages import Range, UnreadableError
+from drumline.wire.store_messages import UnreadableError
 
 HANDS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
-HANDS_BEFORE_UNHURRIED = 2  # With this many to use first, a hand may be read at the pace that they are used.
+# Places in the queue of hands. From the first, a hand is read at the pace that hands are used. From the
+# second, it waits for the next one: they mostly lie on the same stores, and a request is costly.
+UNHURRIED_FROM, PAIRED_FROM = 2, 4
 MOST_GATHERS = 16  # Each has a connection to the node.
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
 
@@ -49,71 +53,6 @@ class EpochEnd(NamedTuple):
     columns: Columns
 
 
-class _Read:
-    """One hand on its way here: first its records, then the heap ranges that they name."""
-
-    def __init__(self, hand: LocatedHand, columns: Columns, ends_share: bool) -> None:
-        self.hand = hand
-        self.columns = columns
-        self.ends_share = ends_share
-        self.gathering: Gathering | None = None
-        self._layouts = [layout_of(segment.layout) for segment in hand.segments]
-        self._needs_heap = any(layout.heap_columns for layout in self._layouts)
-        self._records: list[NDArray[np.void]] = []
-
-    def advance(self, store: Store, is_ahead: bool) -> None:
-        """Start the next gather, if that takes no waiting."""
-        if self.gathering is None:
-            ranges = [run for segment in self.hand.segments for run in segment.ranges]
-            self.gathering = store.gather(ranges, is_ahead and not self._needs_heap)
-        elif self._needs_heap and self.gathering.done():
-            # Copied, since a store may not have room for the heap while the records are pinned.
-            self._records = self._split(memoryview(bytes(self.gathering.result())))
-            self._needs_heap = False
-            self.gathering = store.gather(self._heap_ranges())
-
-    @property
-    def done(self) -> bool:
-        return not self._needs_heap and self.gathering is not None and self.gathering.done()
-
-    def plain_records(self) -> tuple[Layout, NDArray[np.void]] | None:
-        """If the records hold all values, in the types that are wanted."""
-        assert self.gathering is not None
-        layout = self._layouts[0]
-        if len(self._layouts) > 1 or layout.heap_columns or layout.columns != self.columns:
-            return None
-        return layout, np.frombuffer(self.gathering.result(), layout.record)
-
-    def decode(self) -> list[Arrays]:
-        assert self.gathering is not None
-        data = self.gathering.result()
-        parts = []
-        for layout, records in zip(self._layouts, self._records or self._split(data), strict=True):
-            arrays, data = layout.decode(records, data)
-            parts.append(arrays)
-        return parts
-
-    def _split(self, data: memoryview) -> list[NDArray[np.void]]:
-        records, at = [], 0
-        for layout, segment in zip(self._layouts, self.hand.segments, strict=True):
-            size = sum(run.length for run in segment.ranges)
-            records.append(np.frombuffer(data[at : at + size], layout.record))
-            at += size
-        return records
-
-    def _heap_ranges(self) -> list[Range]:
-        ranges = []
-        for layout, segment, records in zip(self._layouts, self.hand.segments, self._records, strict=True):
-            at = 0
-            for run in segment.ranges if layout.heap_columns else ():
-                rows = run.length // layout.record.itemsize
-                offset, length = layout.heap_range(records[at : at + rows])
-                if length:
-                    ranges.append(Range(run.source, run.name, offset, length))
-                at += rows
-        return ranges
-
-
 class Stream:
     """`epoch` and `row` say what `take` returns next. After any failure, it reads again from there."""
 
@@ -124,7 +63,7 @@ class Stream:
         self._recipient = recipient
         self._channel: Channel | None = None
         self._unreadable: str | None = None
-        self._coming: deque[_Read | EpochEnd] = deque()
+        self._coming: deque[Read | EpochEnd] = deque()
         self._to_ask: tuple[int, int] | None = None  # An epoch and a row, or None after the last epoch.
         self._asked: int | None = None  # The id of the call for `_to_ask`.
         self._pieces: Iterator[Rows] = iter(())  # The rest of the current hand.
@@ -157,7 +96,7 @@ class Stream:
         self._pieces = iter(())
         while self._coming:
             read = self._coming.pop()
-            if isinstance(read, _Read) and read.gathering is not None:
+            if isinstance(read, Read) and read.gathering is not None:
                 read.gathering.cancel()
         if self._channel is not None:
             self._channel.close()
@@ -196,7 +135,7 @@ class Stream:
                 self._read_ahead(channel)
                 _wait_for_any(first.gathering, channel)
 
-    def _begin_hand(self, channel: Channel, read: _Read) -> None:
+    def _begin_hand(self, channel: Channel, read: Read) -> None:
         hand = read.hand
         order = self._hand_order(self.epoch, self._recipient.rank, hand.rows)
         if plain := read.plain_records():
@@ -235,19 +174,23 @@ class Stream:
         if self._asked is None and self._to_ask is not None and len(self._coming) <= HANDS_KNOWN_AHEAD:
             ticket = self._recipient.ticket
             self._asked = channel.begin(AskForRows(ticket.service, self._recipient.rank, *self._to_ask))
-        reads = [read for read in self._coming if isinstance(read, _Read)]
-        room = self.ahead_bytes
-        for place, read in enumerate(reads[:MOST_GATHERS]):
-            room -= read.hand.size
-            if room < 0 and place:
-                break
-            read.advance(self._recipient.store, is_ahead=place >= HANDS_BEFORE_UNHURRIED)
+        store, reads = self._recipient.store, [read for read in self._coming if isinstance(read, Read)]
+        sizes = accumulate(read.hand.size for read in reads[:MOST_GATHERS])
+        fitting = reads[: max(1, bisect_right(list(sizes), self.ahead_bytes))]
+        for place, read in enumerate(fitting):
+            read.advance(store)
+            if read.gathering is not None:
+                continue
+            if read.needs_heap or place < PAIRED_FROM:
+                Read.start(store, [read], is_ahead=place >= UNHURRIED_FROM and not read.needs_heap)
+            elif len(pair := fitting[place : place + 2]) == 2:
+                Read.start(store, pair, is_ahead=True)
 
     def _receive(self, channel: Channel, call_id: int) -> None:
         assert self._to_ask is not None
         share, epoch = channel.finish(AskForRows, call_id), self._to_ask[0]
         self._asked = None
-        self._coming += [_Read(hand, share.columns, hand is share.hands[-1]) for hand in share.hands]
+        self._coming += [Read(hand, share.columns, hand is share.hands[-1]) for hand in share.hands]
         if share.epoch_rows is None:
             self._to_ask = epoch, share.hands[-1].first_row + share.hands[-1].rows
         else:
