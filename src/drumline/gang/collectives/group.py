@@ -22,6 +22,7 @@ from drumline.gang.collectives.stamp import DTYPES, POSITION, Call
 __all__ = ["Group", "Listener", "Peer", "PeerLostError"]
 
 SPIN_S = 0.002  # Waking from sleep costs more than a whole exchange.
+HUB_SPIN_S = 0.0003  # On a slow network it does not, and polling takes cores from the traffic.
 # Below this, a further round costs more than the bytes that it saves.
 HALVE_ABOVE_BYTES = 64 * 2**10
 HALVE_INSIDE_NODES_ABOVE_BYTES = 32 * 2**10  # There a round is cheaper, and spares the network.
@@ -64,6 +65,8 @@ class Group:
         self._hubs: Hubs | None = None
         if hubs and hubs.pay_off(self._agree_on_round_trip(peers)):
             self._hubs = hubs
+            for link in self._links.values():
+                link.spin_s = min(spin_s, HUB_SPIN_S)
 
     def close(self) -> None:
         for link in self._links.values():
