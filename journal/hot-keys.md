@@ -2,7 +2,7 @@
 
 **Problem.** Hashing cannot spread one key. Joins share a hot range out by map task, and `sort` breaks ties by row
 number, so both were bounded. But an aggregate that cannot be begun before the shuffle loaded the key's rows whole,
-as did `unique(keep="none")`. With a key of 10 million rows, an aggregate that still works so (`top_k`) takes its
+as did `unique(keep="none")`. With a key of 10 million rows, an aggregate that worked so (`top_k`) took its
 node to 511 MB, where others stay under 240 MB.
 
 | Option | Verdict |
@@ -33,10 +33,8 @@ Only the last was built (`operators/groups.py`). The key's rows are in the store
 
 `benchmarks/awkward_inputs.py` measures these cases from outside.
 
-**Still open.** A node of one slot and a 64 MB store should stay within 214 MB. Most of these cases reach 225 to
-290 MB, and `sort` gave 259, 310 and 372 MB in three runs. The sort's extra is explained below. Cases share
-executors, whose allocators keep freed memory for a while, so one that follows a large case reads too high:
-100,000 tiny CSV files showed 569 MB after the huge row group, and 113 MB apart from it.
+Cases share executors, so one that follows a large case can read too high: 100,000 tiny CSV files showed 569 MB
+after the huge row group, and 113 MB apart from it. What still grew with the input is in executor-memory.md.
 
 **Where the sort's extra goes.** Not to the hot key, nor to sorting. Sampled over time, the executor reaches its peak in
 the first stage, where an expression widens 4 MB of numbers to 29 MB that are then stored, and it never comes down. The
@@ -50,9 +48,9 @@ rest is freed memory that two allocators keep and cannot lend each other. One ru
 | Both | 167 | 82 |
 
 The settings stay, since glibc's is worth a factor of nine in a training step (worker-allocators.md), and executors
-and members fork from one parent. Setting it for executors alone was not tried.
+and members fork from one parent. Executors now trim the heap instead, once they are large.
 
 **Expansion.** `explode` knows from the lists' lengths what each row will give. An expression that makes lists is tried
 on 64 rows, which can miss a few huge ones. A frame whose result would pass 32 MiB is cut so that each part gives about
-8 MiB, and any other is passed whole, so ordinary blocks are cut as before. Frames that the user chose are never cut,
-because a later function may rely on having all rows of a key.
+8 MiB, and any other is passed whole, so ordinary blocks are cut as before. Frames that the user chose came later:
+see executor-memory.md.

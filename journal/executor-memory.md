@@ -1,0 +1,77 @@
+# What still grew with the input
+
+**Problem.** Several awkward inputs took a node of one slot and a 64 MB store past its 214 MB. A fixed excess is a nuisance,
+and one that grows ends a large job. So each case of `benchmarks/awkward_inputs.py` ran at two sizes, on two nodes.
+Figures are the largest node's MB, from single runs on a busy host.
+
+| Case | 30 million rows | 120 million | Fixed, 120 million |
+|---|---|---|---|
+| `explode` after `range(blocks=)` | 394 | 1,411 | 154 |
+| After `repartition(1)` | 481 | 1,479 | 124 |
+| After `repartition(by=)` | 671 | 1,157 | 144 |
+| Between that and a function | 1,197 | 2,334 | 203 |
+| After a function without `schema=` | 501 | 1,207 | 256 |
+| A multiplying join after `repartition(by=)` | 279 | 354 | 212 |
+| `top_k` of a hot key | 699 | 2,145 | 210 |
+| A sort whose wide rows lie together | 703 | 2,402 | 232 |
+
+The earlier columns ran the cases back to back, and the last on fresh executors, which lowers it by up to about 100 MB.
+The join was suspected wrongly: it always cut its result, and only showed what the case before had left.
+The last row was not on the list. It came from reading how a sort's ranges are sized.
+
+## Old runs
+
+No fix of these can keep the old blocks. A stored block is read whole, and sinks cut a frame by its total size, which is
+unknown until all of it exists. `top_k` returns its values in an order that depends on every input row.
+So the dataset's record is version 2, and the planner asks it at three places. Results that are small stay whole in both versions.
+Of 16 plans, all gave the first release's counts and digests when given its record. Without it, the 11 ordinary ones did
+too, the nightly job among them.
+
+`materialize()` runs before any record is known, and a run's terms name its blocks. My first answer made the rows again
+when an old record was opened. Its test passed, and a real old checkpoint was refused: terms are compared first. Now a refusal
+over the data makes materialized inputs again, the old way, and asks once more. A resume with truly other data pays for that too.
+
+## Expansions
+
+Frames after `repartition` were never cut, because a function may need whole keys. `whole_keys.py` finds where that is so.
+
+| Option, where a function follows `repartition(by=)` | Verdict |
+|---|---|
+| Shuffle again after the expansion, as after a join | Every small `explode` would pay for a shuffle |
+| Cut only where no key spans the cut | Keeps the order, but keys alternate in a shuffled frame |
+| **Order the frame by the keys' hash, and cut between keys** | Only frames that are too large pay |
+
+Only the last was built. It moves rows, and a `random_split` draws by place. If one side went to a function and the other
+did not, they would overlap. So nothing before a split may depend on what follows it. Where the keys cannot be traced, the
+frame stays whole: a wrong answer on large inputs alone would be worse than the memory.
+
+A function that returns far more than it got is left alone. Its input is at most a frame or one key, and it can yield parts.
+To cut its input, its growth must be known first. Small first frames would reorder every such job's rows, and a trial
+whose result is thrown away would repeat the function's side effects.
+
+## Hot keys and sorts
+
+`top_k`, `head`, `unique` and their like choose from a group what they would choose from their choices in each frame.
+They are split so only for a key that does not fit, and other keys' results are as before.
+
+A sort's ranges have equal numbers of rows, and there are at most 100,000, so at 40 TB each would have 400 MB. A range
+that does not fit is now sampled and split again through the node's store, as a join's is. That doubled the wide sort's time.
+
+## The allocator
+
+With that fixed, the wide sort's executor still held 195 MB, of which 160 were glibc's heap, mostly holes. With buffers over
+1 MB mapped apart it held 72, but took half as long again.
+
+| Option | Hot sort | Wide sort |
+|---|---|---|
+| Nothing | 299 | not measured |
+| Trim after each frame, once the executor has grown by 96 MB | 226 | 297 to 375: a reader that splits its range yields no frame |
+| **The same from a thread, every 50 ms** | 222 | 220 |
+
+The nightly job's executors grow by 80 MB at most, so they never trim. What remains above 214 MB is live: an expansion may make
+32 MiB at once, and each step holds its last frame while it makes the next. Polars' allocator cannot be asked to give back.
+
+## Left: a giant Parquet dictionary
+
+Arrow holds the decompressed page and a copy: 307 MB for 160 MB of values. It grows with the writer's row group, not with
+the file or the dataset. Any row may name any entry, so less would need a decoder of our own that keeps the dictionary on disk.
