@@ -84,3 +84,6 @@ A member that sees its peer's socket close knows no cause either, so that sign n
 to 2 s. The wrong name never changed the count of restarts, nor placement. But members that found a machine silent before
 the controller did left a pair to avoid, and half the time the healthy end of it was shunned. A pair now counts only while both
 ends could be chosen.
+
+A lost machine names itself, so its 50 ms wait looked needless. Without it the gap after a kill was longer: a median of 0.34 s
+against 0.27 s, and 0.30 s before this change, in nine kills each. The reason was not found, and the wait stays.

@@ -132,7 +132,7 @@ class Generation:
         except ActorDiedError as error:
             ended = self._actors[rank].ended
             match None if ended.cancelled() else ended.result().cause:
-                case "aborted":
+                case "aborted" | "machine lost":  # Restarting at once measured slower.
                     self._lose_after(DETAIL_WAIT_S, str(error))
                 case "lease ended":
                     self._lose_after(CAUSE_WAIT_S, str(error))
