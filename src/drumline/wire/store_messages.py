@@ -67,7 +67,7 @@ class MergeBuckets(Request[bool | None]):
     group: str
     key: str
     keys: list[str]
-    only_if_spilled: bool = False
+    min_spilled: int = 0  # Only if this many of them are on disk.
 
 
 class DeleteObjects(Request[None]):

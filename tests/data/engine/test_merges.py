@@ -8,7 +8,7 @@ import pytest
 import drumline as dl
 from drumline.core.shuffle_reads import Found
 from drumline.data.engine import merges
-from drumline.data.engine.merges import Member, is_sparse, plan_merges
+from drumline.data.engine.merges import Member, min_spilled, plan_merges
 from drumline.data.engine.operators.pieces import Locations
 from drumline.data.engine.work import Part, Table
 from drumline.wire.buckets import ENTRY
@@ -23,11 +23,17 @@ def members(count, size, rows, buckets):
 
 
 def test_only_many_small_pieces_are_merged():
-    assert plan_merges(members(100, 8 * MIB, 10**5, 256), 256) == []
+    assert plan_merges(members(100, 16 * MIB, 10**5, 256), 256) == []
     assert plan_merges(members(5, 1000, 10, 32), 32) == []
     assert plan_merges([], 5000) == []
     assert plan_merges(tiny := members(625, 40_000, 256, 5000), 5000) == [tiny]
-    assert is_sparse(tiny, 5000) and not is_sparse(tiny, 300)
+
+
+def test_pieces_that_fill_their_buckets_are_merged_only_for_the_disk():
+    assert min_spilled(members(600, 40_000, 256, 5000), 5000, False) == 0
+    tiny, small = members(64, 16 * MIB, 10**5, 8192), members(64, 16 * MIB, 10**5, 1024)
+    assert [min_spilled(tiny, 8192, is_tight) for is_tight in (False, True)] == [4, 0]
+    assert [min_spilled(small, 1024, is_tight) for is_tight in (False, True)] == [32, 32]
 
 
 @pytest.mark.parametrize(("size", "rows"), [(200, 1), (40_000, 256), (MIB, 10**4), (16 * MIB, 10**5)])

@@ -112,7 +112,7 @@ def test_a_merged_object_has_every_piece_by_bucket_and_then_member(start_node, c
     maps = {str(i): [rng.randbytes(rng.choice([0, 0, 3, 800])) for _ in range(900)] for i in range(40)}
     maps["7"][5], maps["8"] = rng.randbytes(3 * MB), []
     put_maps(node, maps)
-    assert merge(node, maps, only_if_spilled=True) == (capacity < 16 * MB)
+    assert merge(node, maps, min_spilled=1) == (capacity < 16 * MB)
     assert merge(node, maps) and merge(node, maps)
     for start, stop in [(0, 900), (5, 6), (400, 431), (899, 900), (900, 999)]:
         [found] = node.store.read_buckets("j1/s", {node.store.address: ["merged"]}, start, stop).values()

@@ -6,14 +6,17 @@ from collections.abc import Iterator, Sequence
 import xxhash
 from msgspec import Struct
 
+from drumline.data.engine.sizes import ceil_div
 from drumline.data.engine.stage import Merged, Stage
 from drumline.data.engine.stores import Stores
 from drumline.data.engine.work import Part
 from drumline.wire.frames import ConnectionLostError
 from drumline.wire.store_messages import MERGE_BUFFER_BYTES, MergeBuckets
 
-# If an object holds more than this for each reader, copying it would cost more than looking into it does.
-SMALL_READ_BYTES = 8 * 2**10
+# A read from a spill file costs a node about as much as merging this many bytes.
+SMALL_READ_BYTES = 32 * 2**10
+# Pieces this small cost so much on disk that they are merged if they only might spill.
+TINY_READ_BYTES = 4 * 2**10
 MIN_READS_SAVED = 2000
 # These bound what a merge takes of its node's memory.
 MAX_MEMBER_BYTES = 32 * 2**20
@@ -35,9 +38,13 @@ def plan_merges(held: Sequence[Member], readers: int) -> list[list[Member]]:
     return [run for run in runs if (len(run) - 1) * readers >= MIN_READS_SAVED]
 
 
-def is_sparse(run: Sequence[Member], readers: int) -> bool:
-    """Most readers would find nothing. Otherwise, in memory, they find a piece faster than it is merged."""
-    return 2 * sum(member.part.most_pieces for member in run) <= len(run) * readers
+def min_spilled(run: Sequence[Member], readers: int, is_store_tight: bool) -> int:
+    """How many members must be on disk for a merge to pay. In memory it pays only if most reads are empty."""
+    reads, size = len(run) * readers, sum(member.part.size for member in run)
+    is_sparse = 2 * sum(member.part.most_pieces for member in run) <= reads
+    if is_sparse or (is_store_tight and size <= reads * TINY_READ_BYTES):
+        return 0
+    return ceil_div(size, readers * SMALL_READ_BYTES)
 
 
 def _runs(members: Sequence[Member], readers: int) -> Iterator[list[Member]]:
@@ -72,8 +79,8 @@ async def _merge_on(stores: Stores, stage: Stage, node: str, runs: list[list[Mem
         key = f"merged.{xxhash.xxh3_128_hexdigest(' '.join(keys).encode())}"
         is_made = None
         while is_made is None and stores.is_in_use(node):
-            will_spill = 2 * stage.bytes_on[node] > stores.capacity(node)  # When the readers' rows come.
-            request = MergeBuckets(stage.group, key, keys, not (will_spill or is_sparse(run, readers)))
+            is_tight = 2 * stage.bytes_on[node] > stores.capacity(node)  # The readers' rows are yet to come.
+            request = MergeBuckets(stage.group, key, keys, min_spilled(run, readers, is_tight))
             try:
                 is_made = await stores.ask(node, request)
             except ConnectionLostError:

@@ -56,7 +56,7 @@ class Merger:
         try:
             async with self._turn:
                 with self._catalog.reading(f"{request.group}/{key}" for key in request.keys) as members:
-                    if request.only_if_spilled and not any(member.on_disk for member in members):
+                    if sum(member.on_disk for member in members) < request.min_spilled:
                         return False
                     await self._merge(name, members)
         except (m.UnreadableError, OutOfSpaceError):
