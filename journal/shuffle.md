@@ -1,4 +1,4 @@
-# The shuffle: an index inside each map output
+# The shuffle: an index inside each map output, merged on its node
 
 ## The problem
 
@@ -18,62 +18,101 @@ These were compared by reading and reasoning, not built side by side.
 
 ## How it works
 
-1. A map sorts each 16 MB of its rows by bucket, and stores one object: offsets, then an Arrow batch for each bucket.
-2. Each node sums its objects' bucket sizes. The driver adds one list from each node, and gives each
-   reducer a range of neighbouring buckets.
-3. The driver writes one location table, which each node fetches once. A reducer's message names the table
-   and its range.
-4. A reducer asks each node once, and joins the pieces in the table's order, whatever order they came in.
-5. A range too large for memory is split again through the node's store, with its commonest key set apart.
+1. A map sorts each 16 MB of its rows by bucket, and stores one object: an index of the buckets that have rows, then an
+   Arrow batch (a *piece*) for each.
+2. Each node sums its objects' bucket sizes. The driver adds the lists, and gives each reducer a range of buckets.
+3. Where it pays, each node copies its objects into a few larger ones of the same format, ordered by bucket and then by map.
+4. The driver writes one location table, which each node fetches once. A reducer's message names the table and its range.
+5. A reducer asks each node once, and sorts the pieces into map order. It checks that none came twice, and that their
+   bytes add up to the sum from step 2, which was taken before any merge.
+6. A range too large for memory is read a block at a time, by the index, and split again through the node's store.
 
-## What the driver and the controller handle
+## The cost of a pair
 
-`benchmarks/task_counts.py`: 16 rows in each split, a gang of 64, 16 nodes of 5 slots on 16 virtual cores.
-Reads and writes are the kernel's counts for the process. One run each. docs/scaling.md has current figures.
+The first release had no step 3, and an index entry for every bucket. The driver and controller were free of
+maps x reducers, but maps, nodes and reducers paid for each pair, even an empty one. Trimming that took it only from
+29-35 µs to 25-27. At 40 TB, 470,000 objects and 8,192 buckets make 3.8 billion pieces of 2 KB. We guessed 50 to 100 µs
+to read one from disk. It measured 314 to 415, which is over an hour for each of 300 nodes.
 
-| Splits | Blocks | Maps x reducers | Time, s | Driver: memory, MB | CPU, s | Reads and writes | Bytes, MB | Controller: CPU, s | Reads and writes |
-|---|---|---|---|---|---|---|---|---|---|
-| 16,000 | 10,000 | 1,067 x 1,024 | 3.9 | 170 | 1.5 | 8,377 | 12 | 0.12 | 1,128 |
-| 160,000 | 100,000 | 1,026 x 1,024 | 8.7 | 251 | 4.0 | 8,716 | 43 | 0.21 | 1,508 |
+`benchmarks/task_counts.py --tasks 10000 5000`, on 16 cores of a busy host. The first two rows are one run each.
 
-Tiny splits share tasks, and so do tiny blocks, so both rows have a million pairs of map and reducer. That proves
-little about pairs, so `--tasks 10000 5000` forces the target's own ratio of tasks, here at 0.1, 0.2 and 0.4 of
-the size. Pairs grow 16 times, and nothing in the driver or the controller more than 4:
+| Design | A tenth, s | The whole, s | Growth | Nodes' CPU, s | Workers' CPU, s | Stores, MB |
+|---|---|---|---|---|---|---|
+| The first release (61143ea) | 2.4 | 34.4 | 14.3 | 190 | 289 | 592 |
+| A sparse index alone | 2.2 | 30.9 | 13.8 | 232 | 193 | 440 |
+| **A sparse index, and merging** | 1.9-2.5 | 12.6-15.1 | 5.5-6.7 | 46-54 | 101-120 | 836 |
 
-| Maps x reducers | Time, s | Driver: memory, MB | CPU, s | Reads and writes | Bytes, MB | Controller: CPU, s | Reads and writes |
-|---|---|---|---|---|---|---|---|
-| 1,000 x 500 | 2.9 | 138 | 1.4 | 5,953 | 9 | 0.09 | 649 |
-| 2,000 x 1,000 | 5.9 | 149 | 2.5 | 9,192 | 15 | 0.13 | 896 |
-| 4,000 x 2,000 | 15.1 | 169 | 5.0 | 16,313 | 28 | 0.29 | 1,685 |
+A sparse index frees the maps, but a node still looks into every object for every reducer. After merging, the merge is
+about 5% of a node's profile, and most of the rest is storing and serving 100,000 blocks.
 
-`--task-per-block` cuts the shuffled rows again, so that each block is a task. From 10,000 such tasks to 100,000,
-the time goes from 7.2 to 52.8 s, and the driver's memory from 149 to 286 MB. The driver is then the limit, at
-about 2,200 tasks a second. The target needs some tens.
+## Who merges, and what becomes of the originals
 
-## What still grows with maps times reducers
+Only the chosen options were built.
 
-The pieces do: maps write each one, nodes look it up, and reducers decode it. That is why the reducers' stage took
-1.9, 3.9 and 11.4 s in the second table. The work is spread over the cluster.
+| Option | Why not, or why |
+|---|---|
+| Each map task merges its own objects | No help when the maps are small, and an executor holds only 16 MB |
+| A stage of executors | It needs a slot on one given node, which a gang may hold, and new kinds of lineage |
+| **The node, on the driver's request** | It needs no slot and no Arrow: pieces are opaque bytes. The node's idle size rose 0.1 MB |
+| The merged object replaces its members | Half the room, but receipts, audits and adoption would all have to know about it |
+| **The merged object is only a copy** | Recovery is untouched. Any failure means that the members are read as they are |
 
-The first account, 20 µs a piece, left out the maps, and that most of this benchmark's pieces are empty. Here is all
-the CPU time at 1,500 x 750, where seven pairs in ten have no row. Old and new ran side by side, twice, on 4 nodes
-and a loaded host. Each task's fixed cost is included.
+Each member is already in bucket order, so the node reads it straight through a buffer, 256 KB between turns of its loop.
+The members share 8 MB of buffer. With k members of s bytes and R readers, each member costs k x s / 8 MB reads to merge and
+R / k to serve, so the driver ends a merge where those meet. That is 64 members at 40 TB, and all 625 of a node's tiny ones.
 
-| CPU, s | Maps | Nodes | Reducers | For each pair, µs |
+Maps that are made again after a loss are merged apart, and nothing else is merged twice. A node refuses a merge that
+would leave less disk free than it has spilled, drops its copies when a producer finds the disk full, and gives up on
+one that has not moved for 10 s.
+
+## When to merge
+
+The first version merged whenever pieces were under 8 KB (1c14c8e, "Merge small map outputs on their node, behind a sparse
+index"). That was a wrong guess. Reads from memory overlap with the reducers' work, but every reducer waits for the merge.
+Seconds on 4 nodes of 4 slots, with two or three alternating runs of each:
+
+| Objects x reducers, piece | Stores | No merging, dense index | Always, under 8 KB | Now |
 |---|---|---|---|---|
-| Before | 9.3, 9.1 | 12.1, 15.3 | 11.7, 15.1 | 29, 35 |
-| Plain tuples, one pass over a map's buffers, no empty sends, and a short way to unpin | 7.0, 7.1 | 9.5, 10.6 | 11.2, 12.8 | 25, 27 |
+| 64 x 256, 0.5 KB | Ample | 0.11-0.13 | 0.13-0.16 | 0.13 |
+| 256 x 256, 2 KB | Ample | 0.34-0.39 | 0.41-0.49 | 0.38-0.40 |
+| 256 x 256, 7 KB | Ample | 0.40-0.47 | 0.58-0.69 | 0.44-0.47 |
+| 256 x 256, 7 KB | Just enough | 0.57-0.67 | 1.03-1.07 | 0.53-0.73 |
+| 128 x 256, 20 KB | Partly spilled | 0.80-0.98 | not merged | 1.00-1.14 |
+| 128 x 256, 20 KB | Spilled | 2.5-2.6 | not merged | 1.0-1.3 |
+| 256 x 256, 7 KB | Spilled | 3.3-5.0 | 1.1-1.2 | 0.9-1.0 |
+| 512 x 1,024, 1.5 KB | Spilled | 34-38 | 3.7-4.0 | merged as before |
 
-A piece with rows in ten columns also costs Arrow about 11 µs to write and 15 to 20 µs to decode. Decoding 256 pieces
-as one Arrow stream took 3.2 ms against 3.8 for large ones, but 2.9 against 2.3 for small ones, and Polars' own
-reader was no better. A format without a header for each piece would avoid that cost. But the pieces' sizes decide
-how blocks are cut, so it would be a new version of the checkpoint's record.
+So a node now merges in three cases: at least half of the reads would be empty; enough members are on disk, counting a
+read from a spill file as 32 KB of merging (merging pieces of 40 KB gained nothing); or pieces are under 4 KB and the
+shuffle takes over half the store, so the reducers' rows will push it out. What is left unmerged costs at most two reads
+a row, so it follows the bytes. Shuffles too small to save 2,000 reads are left alone.
 
-The number of buckets is held down so that a piece is 16 KB or more, until reducers would grow too large.
+The sparse index costs about 2.5 µs more for a pair that has rows, which shows in the first rows above. The main job
+does not notice. Five alternating runs of one epoch, without and with this change: `host` 8.5-9.1 s and 8.1-9.3 s,
+`tight` 8.8-9.5 s and 9.0-9.5 s. The first version also copied a hot key's local pieces through TCP, which took an
+aggregate from 1.3-1.6 s to 2.1-2.3 s. They are read in place again.
 
-At 40 TB that rule gives way, and this is the first bottleneck to expect. It is an extrapolation: an executor
-holds 16 MB at a time, so about 7.5 TB of arrivals become 470,000 objects rather than 10,000. With 8,192
-buckets, that is 3.8 billion pieces of 2 KB, or 13 million for each of 300 nodes, mostly from disk. At 50 to
-100 µs each, a node would serve them in 10 to 20 minutes of the hour. The location table would be about
-15 MB, and several times that in each executor. The remedy would be for each node to merge its own objects by
-bucket before the reducers start. That keeps a loss to the node's own maps. It has not been built.
+## Keeping the blocks the same
+
+Checkpoints hold bucket sizes and block digests, and both follow from the pieces' bytes. So a piece is still one Arrow
+message, 152 bytes for a single number. Decoding many as one stream was no large gain: 1.6 µs against 3.2 for one
+column, 9.2 against 11.0 for ten, and 17 against 22 for 2 KB, for an extra copy. That cost follows the rows, so it stays.
+
+Twenty pipelines were run on 61143ea and on the new code, and their whole records compared. One differed. Where maps
+have different schemas, the old reducer joined an empty frame for each run of maps that had nothing for it, and the new
+one skipped those. The values were equal, but **Polars' `estimated_size` was not**: a column cast from all null can be
+one stored value until a concatenation expands it. That size decides where blocks are cut. Keeping one empty frame for
+each schema in a gap still differed in 1 of 2,831 random cases, so all of them stay. It is the one place where a reducer
+can still pay for each map, and removing it needs a new version of the record.
+
+All twenty now agree, also with every merge forced, and a checkpoint saved by 61143ea after three shuffles resumed to
+the same result. `tests/formats/shuffled.json` keeps eight of the old records' digests.
+
+## At 40 TB
+
+An extrapolation from `benchmarks/small_pieces.py`. A node has 13 million pieces in 25 merged objects. It merges them in
+about 90 s, while the reducers wait, and serves them in 5 to 6 minutes if it makes one read at a time. Reducers of 900 MB
+take each merged bucket in two or three parts, which that benchmark does not do. With made-up records of that size, the
+driver took 3 s to plan the merges and write a table of 3 MB, and a reducer 1.5 s and 39 MB to order its 470,000 pieces.
+
+Left to do: merge while the maps still run, and delete the copy once its readers are done.
