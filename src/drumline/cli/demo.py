@@ -24,15 +24,17 @@ def demo(
     example = Path(next(iter(import_module("drumline_demo").__path__)))  # Packaged from examples/nightly.
     with tempfile.TemporaryDirectory(prefix="drumline-demo-") as data:
         print(f"Making {gb:g} GB of vehicle logs...", flush=True)
-        _run([example / "generate.py", data, "--gb", gb], {})
+        _run(example / "generate.py", data, ["--gb", gb], {})
         print("Starting 4 nodes of 2 slots, to preprocess them and train on 4 workers...", flush=True)
         with contextlib.closing(PrivateCluster(nodes=4, slots=2, memory="512MB")) as cluster:
             endpoint = cluster.endpoint
             variables = {"DRUMLINE_ADDRESS": ",".join(endpoint.addresses), "DRUMLINE_TOKEN": endpoint.token}
-            _run([example / "nightly.py", data, "--workers", 4, "--epochs", epochs], variables)
+            _run(example / "nightly.py", data, ["--workers", 4, "--epochs", epochs], variables)
     print(f"Cleaned up. The program was {example / 'nightly.py'}.")
 
 
-def _run(arguments: list[object], variables: dict[str, str]) -> None:
-    if code := subprocess.call([sys.executable, *map(str, arguments)], env=os.environ | variables):
+def _run(script: Path, data: str, options: list[object], variables: dict[str, str]) -> None:
+    """In the data's folder, since `multiprocessing` fails in one that the user may not enter."""
+    command = [sys.executable, str(script), data, *map(str, options)]
+    if code := subprocess.call(command, cwd=data, env=os.environ | variables):
         raise Exit(code)
