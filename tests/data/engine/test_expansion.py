@@ -4,7 +4,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.engine import sizes
+from drumline.data.engine import api, sizes
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -114,3 +114,11 @@ def test_the_sides_of_a_split_agree_though_only_one_goes_to_a_function(before, a
     one, other = after(exploded(before(keyed()))).random_split([0.5, 0.5])
     sides = one.collect(), other.map_batches(unchanged).collect()
     assert sum(map(total, sides)) == total(exploded(keyed().collect()))
+
+
+def test_planning_does_not_go_back_through_earlier_materialized_results():
+    older = newer = dl.range(10).materialize()
+    for _ in range(45):  # There are a billion paths back to the first.
+        older, newer = newer, dl.concat([older, newer]).unique().materialize()
+    assert newer.count() == 10
+    assert api.count(api.rematerialized(newer.plan)) == 10

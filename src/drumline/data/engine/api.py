@@ -4,6 +4,7 @@ import contextlib
 import weakref
 from collections.abc import Awaitable, Callable, Generator, Mapping
 from dataclasses import dataclass, replace
+from functools import cache
 from typing import Any, TypeVar
 
 import polars as pl
@@ -20,6 +21,7 @@ from drumline.data.engine.planner import plan_last_stage
 from drumline.data.engine.query import Query, version_of
 from drumline.data.engine.record import QueryRecord
 from drumline.data.engine.results import Results
+from drumline.data.engine.whole_keys import WholeKeys, whole_keys
 from drumline.data.plan import Plan
 from drumline.wire.store_messages import Keep
 
@@ -84,6 +86,7 @@ def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
 class _Keeper:
     query: Query
     stored: StoredBlocks
+    whole_keys: WholeKeys
 
 
 def materialize(plan: Plan) -> Plan:
@@ -93,14 +96,19 @@ def materialize(plan: Plan) -> Plan:
 def rematerialized(plan: Plan) -> Plan:
     """The plan, with any materialized inputs made again in the blocks that the record's first version cut."""
 
-    def change(old: Plan, node: Plan) -> Plan:
-        if not isinstance(node, Materialized):
-            return node
+    @cache  # Results that build on each other have many paths back to the first.
+    def again(node: Materialized) -> Plan:
         query: Query = node.keeper.query
-        pinned = replace(query.pinned, plan=rematerialized(query.pinned.plan))
+        pinned = replace(query.pinned, plan=rebuild(query.pinned.plan, change))
         return _materialize(query.runtime.session, pinned, QueryRecord(version=1))
 
-    return rebuild(plan, change)
+    def change(old: Plan, node: Plan) -> Plan:
+        return again(node) if isinstance(node, Materialized) else node
+
+    try:
+        return rebuild(plan, change)
+    finally:
+        again.cache_clear()  # Or the rows would stay until the next garbage collection.
 
 
 def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = None) -> Plan:
@@ -114,7 +122,7 @@ def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = N
         return StoredBlocks(stage, schema_of(stage) or pinned.plan.schema, flow.keep_frames)
 
     try:
-        keeper = _Keeper(query, session.run(work()))
+        keeper = _Keeper(query, session.run(work()), whole_keys(pinned.plan, is_kept=True)[pinned.plan])
     except BaseException:
         _close(session, query)
         raise

@@ -57,8 +57,7 @@ def _keys_after(node: Plan, before: list[WholeKeys]) -> WholeKeys:
         case nodes.Repartition():
             return node.by
         case Materialized():  # Its rows have an order that the user has seen.
-            earlier: Plan = node.keeper.query.pinned.plan
-            return () if whole_keys(earlier, is_kept=True)[earlier] == () else None
+            return () if node.keeper.whole_keys == () else None
         case nodes.Sort() | nodes.Join() | nodes.Aggregate() | nodes.Unique():
             return ()
     if all(keys == () for keys in before):
