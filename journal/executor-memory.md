@@ -31,6 +31,11 @@ too, the nightly job among them.
 when an old record was opened. Its test passed, and a real old checkpoint was refused: terms are compared first. Now a refusal
 over the data makes materialized inputs again, the old way, and asks once more. A resume with truly other data pays for that too.
 
+That cannot help a program that calls `collect()` first: its Python code has used the rows before `train` names a run.
+Letting the cluster choose fails once it holds runs of both versions, and collecting with version 1 for ever gives up the
+bound on memory. So `DRUMLINE_DATASET_VERSION` sets the version of all new queries, and the refusal names it. Written
+results need nothing: files that are left alone are pinned, and files that are written again were always refused.
+
 ## Expansions
 
 Frames after `repartition` were never cut, because a function may need whole keys. `whole_keys.py` finds where that is so.

@@ -1,6 +1,7 @@
-"""A run that began with version 1 of the dataset's record keeps that version's blocks.
+"""A run keeps the blocks of the version of the dataset's record that it began with.
 
-`dataset-record-1.bin` is what `record_of(rows().plan)` gave in release 0.1.0. Changing `rows` outdates it.
+`dataset-record-N.bin` is what `record_of(rows().plan)` gave in the first release with version N, and
+`dataset-record-N-uneven.bin` the same for `uneven_rows`. Changing those functions outdates the files.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ import drumline as dl
 from drumline.data.engine import query, record
 from drumline.data.engine.api import rematerialized
 from drumline.data.engine.feed import open_feed
+from tests.gang.programs import order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -41,6 +43,22 @@ def rows():
     )
 
 
+def by_key():
+    """Version 2 moves rows when it cuts these, so that a function still gets whole keys."""
+    seeds = dl.range(5000).with_columns(key=c("id") % 100).repartition(1, by="key")
+    exploded = seeds.with_columns(n=pl.int_ranges(0, 1000 + c("id") * 0)).explode("n")
+    return exploded.map_batches(
+        lambda frame: frame.filter(c("n") < 1), schema=dict.fromkeys(["id", "key", "n"], pl.Int64)
+    )
+
+
+def uneven_rows():
+    is_wide = c("id") % 400 == 0
+    text = c("id").cast(pl.String).str.pad_start(pl.when(is_wide).then(30_000).otherwise(1))
+    ordered = dl.range(1_000_000, blocks=10).with_columns(is_wide=is_wide, text=text).sort("is_wide")
+    return dl.concat([by_key().select("id"), ordered.select(id=c("id") + c("text").str.len_bytes())])
+
+
 def record_of(plan, saved=None):
     session = dl.connect()
     feed = open_feed(session, plan, lambda frame: ([frame["id"].to_numpy()], b""), "rows", saved)
@@ -59,12 +77,28 @@ def record_of(plan, saved=None):
     return session.run(make_all())
 
 
-def test_an_old_record_gets_its_own_blocks_and_stays_old():
-    saved = Path(__file__).with_name("dataset-record-1.bin").read_bytes()
-    old, new = record.decode(saved), record.decode(record_of(rows().plan))
-    assert record.decode(record_of(rematerialized(rows().plan), saved)) == old
+def kept(version, plan):
+    return (
+        Path(__file__)
+        .with_name(f"dataset-record-{version}{'-uneven' * (plan is uneven_rows)}.bin")
+        .read_bytes()
+    )
+
+
+@pytest.mark.parametrize("plan", [rows, uneven_rows])
+def test_an_old_record_gets_its_own_blocks_and_stays_old(plan):
+    saved = kept(1, plan)
+    old, new = record.decode(saved), record.decode(record_of(plan().plan))
+    assert record.decode(record_of(rematerialized(plan().plan), saved)) == old
     assert (old.version, new.version) == (1, record.VERSION)
     assert new.outputs != old.outputs
+    assert new == record.decode(kept(record.VERSION, plan)), "other blocks need a new version"
+
+
+@pytest.mark.parametrize("plan", [rows, uneven_rows])
+def test_a_record_of_version_2_gets_its_own_blocks(plan):
+    saved = kept(2, plan)
+    assert record.decode(record_of(plan().plan, saved)) == record.decode(saved)
 
 
 def test_an_old_run_on_materialized_rows_resumes(monkeypatch):
@@ -90,6 +124,24 @@ def test_an_old_run_on_materialized_rows_resumes(monkeypatch):
         with pytest.raises(dl.Error, match="stopped after step 10"):
             train("old", stops=True)
     assert train("old", resume=True) == [(10, straight)]
+
+
+def test_an_old_run_on_collected_rows_resumes_as_its_refusal_says(monkeypatch):
+    def train(name, epochs, resume=False):
+        collected = dl.from_polars(by_key().collect())
+        return dl.train(order_sensitive(epochs, 500), collected, workers=1, name=name, resume=resume).values
+
+    with monkeypatch.context() as patch:
+        patch.setattr(query, "QueryRecord", partial(record.QueryRecord, version=1))
+        straight = train("straight on collected", 2)
+        train("collected", 1)
+    with pytest.raises(dl.ResumeError, match="run it with DRUMLINE_DATASET_VERSION=1"):
+        train("collected", 2, resume=True)
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "1")
+    assert train("collected", 2, resume=True) == straight
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "0.1.0")
+    with pytest.raises(dl.PlanError, match="must be a number from 1 to"):
+        dl.range(1).count()
 
 
 def test_a_later_record_is_refused():

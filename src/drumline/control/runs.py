@@ -18,11 +18,14 @@ from drumline.control.schema import ClusterRecord, JobRecord, RunRecord, number_
 from drumline.control.slots import Held, Machine
 from drumline.errors import ClusterUnavailableError, Error, GangRefusedError, ResumeError
 from drumline.wire.control_messages import (
+    DATA_TERM,
+    DATASET_VERSION_VARIABLE,
     FILES_TERM,
     AdmitGang,
     Commit,
     GenerationAborted,
     OpenRun,
+    OtherDataError,
     Placement,
     Run,
     Saved,
@@ -115,8 +118,8 @@ class Runs:
     def open(self, request: OpenRun) -> GangRun:
         job = self._jobs.current(request.caller).record.id
         if gang := self._by_job.get(job, {}).get(request.index):
-            if difference := _difference(gang.record, request, ignored=FILES_TERM):
-                raise ResumeError(f"job {job} was started again, and its call to train differs: {difference}")
+            refusal = f"job {job} was started again, and its call to train differs"
+            _check_terms(gang.record, request, refusal, ignored=FILES_TERM)
             if not gang.record.saved and gang.record.terms != request.terms:
                 gang.record.terms = request.terms
                 schema.save(self._outbox, gang.record)
@@ -256,8 +259,7 @@ class Runs:
             raise ResumeError(f"there is no saved checkpoint named {request.name!r} to resume")
         if not found.record.saved:  # Going back to an older run would pass its model off as this one's.
             raise ResumeError(f"the newest run named {request.name!r} ended before it saved a checkpoint")
-        if difference := _difference(found.record, request):
-            raise ResumeError(f"cannot resume {request.name!r}: {difference}")
+        _check_terms(found.record, request, f"cannot resume {request.name!r}")
         return found
 
     def _start(self, ticket: Ticket, machines: list[Machine]) -> None:
@@ -364,8 +366,15 @@ def is_run_id(owner: str) -> bool:
     return owner.startswith("r") and owner[1:].isdecimal()
 
 
-def _difference(record: RunRecord, request: OpenRun, ignored: str | None = None) -> str:
+def _check_terms(record: RunRecord, request: OpenRun, refusal: str, ignored: str | None = None) -> None:
     before = {"workers": str(record.workers)} | record.terms
     after = {"workers": str(request.workers)} | request.terms
     changed = [name for name in before | after if name != ignored and before.get(name) != after.get(name)]
-    return "; ".join(f"{name} was {before.get(name)} and is now {after.get(name)}" for name in changed)
+    changes = "; ".join(f"{name} was {before.get(name)} and is now {after.get(name)}" for name in changed)
+    if DATA_TERM in changed or FILES_TERM in changed:
+        changes += (
+            ". If Drumline 0.1.0 began the run, and the program builds its data from the results of earlier "
+            f"queries, run it with {DATASET_VERSION_VARIABLE}=1"
+        )
+    if changed:
+        raise (OtherDataError if DATA_TERM in changed else ResumeError)(f"{refusal}: {changes}")

@@ -19,7 +19,16 @@ from drumline.gang.generation import Generation
 from drumline.gang.inputs import Inputs
 from drumline.gang.messages import Recipe
 from drumline.gang.switchboard import switchboard_of
-from drumline.wire.control_messages import AbortGeneration, AdmitGang, FailRun, GetRun, OpenRun, Run, Saved
+from drumline.wire.control_messages import (
+    AbortGeneration,
+    AdmitGang,
+    FailRun,
+    GetRun,
+    OpenRun,
+    OtherDataError,
+    Run,
+    Saved,
+)
 from drumline.wire.nouns import Bundle
 from drumline.wire.status_messages import GangProgress, ReportProgress
 
@@ -76,8 +85,8 @@ class Coordinator:
             await self._inputs.open({})
             try:
                 run = await self._open_run()
-            except ResumeError as error:
-                if "data was" not in str(error) or not await self._inputs.rematerialize():
+            except OtherDataError:
+                if not await self._inputs.rematerialize():
                     raise
                 run = await self._open_run()
             if run.state == "failed":

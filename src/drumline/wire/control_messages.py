@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from drumline.errors import Error
+from drumline.errors import Error, ResumeError
 from drumline.wire.frames import Request
 from drumline.wire.nouns import Bundle, Caller, Lease, NodeInfo, Program
 
@@ -180,6 +180,13 @@ class Lend(Request[None]):
 
 # A job's next attempt reads the files that its checkpoint pinned, so only a resume compares this term.
 FILES_TERM = "data with its files"
+DATA_TERM = "data"
+# A query that runs before `train` cannot know that an older run will be resumed on its result.
+DATASET_VERSION_VARIABLE = "DRUMLINE_DATASET_VERSION"
+
+
+class OtherDataError(ResumeError):
+    """`DATA_TERM` is among the terms that differ."""
 
 
 class Saved(Struct, frozen=True):

@@ -1,5 +1,6 @@
 """What a checkpoint keeps of a query, so that another driver rebuilds the same blocks and can tell."""
 
+import os
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -7,7 +8,8 @@ import msgspec
 from msgspec import Struct
 
 from drumline.data.engine.work import Output, Part
-from drumline.errors import ResumeError
+from drumline.errors import PlanError, ResumeError
+from drumline.wire.control_messages import DATASET_VERSION_VARIABLE
 
 # Raise it when the planner cuts stages or blocks differently, as well as when the layout changes.
 # A resumed run keeps the version that it began with, and the planner cuts its blocks as that version did.
@@ -32,9 +34,16 @@ class _Versioned(Struct):
     version: int
 
 
+def _version_of_new_queries() -> int:
+    text = os.environ.get(DATASET_VERSION_VARIABLE) or str(VERSION)
+    if text not in map(str, range(1, VERSION + 1)):
+        raise PlanError(f"{DATASET_VERSION_VARIABLE} must be a number from 1 to {VERSION}, not {text!r}")
+    return int(text)
+
+
 @dataclass
 class QueryRecord:
-    version: int = VERSION
+    version: int = field(default_factory=_version_of_new_queries)
     pins: list[bytes] = field(default_factory=list)
     bucket_sizes: dict[str, list[int]] = field(default_factory=dict)
     outputs: dict[str, dict[int, Output]] = field(default_factory=dict)
