@@ -1,5 +1,6 @@
 """Nodes merge small map outputs. No row moves, whatever is lost meanwhile."""
 
+import asyncio
 import os
 from types import SimpleNamespace
 
@@ -7,9 +8,10 @@ import pytest
 
 import drumline as dl
 from drumline.core.shuffle_reads import Found
-from drumline.data.engine import merges
+from drumline.data.engine import merges, places
 from drumline.data.engine.merges import Member, min_spilled, plan_merges
 from drumline.data.engine.operators.pieces import Locations
+from drumline.data.engine.stage import Stage
 from drumline.data.engine.work import Part, Table
 from drumline.wire.buckets import ENTRY
 from tests.data.engine.test_recovery import PRELUDE, go, scans
@@ -65,6 +67,25 @@ def test_a_reducer_takes_each_piece_once_in_map_order():
             read(4, merged=wrong, alone=alone)
     with pytest.raises(dl.DataLostError, match="each map output once"):
         Locations("g", Table(["a"], [b""], [0, 0], [("merged", 0, [1, 1])]))
+
+
+def test_no_table_is_left_behind_by_a_query_that_ends_during_its_merge(monkeypatch):
+    stage, tables, calls = Stage("g", "shuffle", []), places.Places(None, 0), []
+
+    async def end_query(*_):
+        tables.forget_stage(stage)
+
+    async def call(*arguments):
+        calls.append(arguments)
+
+    async def publish():
+        return await tables.of_table(
+            stage, SimpleNamespace(node=SimpleNamespace(store_address="a"), call=call), 1
+        )
+
+    monkeypatch.setattr(places, "merge", end_query)
+    monkeypatch.setattr(places.Places, "_encode", lambda *_: b"")
+    assert (asyncio.run(publish()), calls) == (None, [])
 
 
 MAPS = 96

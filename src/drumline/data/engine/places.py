@@ -68,7 +68,7 @@ class Places:
         async with turn:
             if stage.version == version:
                 await merge(self._stores, stage, readers)
-        if stage.version != version:
+        if stage.version != version or stage not in self._merging:  # Closed, so nobody would delete it.
             return None
         try:
             await executor.call("store_table", place.name, self._encode(stage))
