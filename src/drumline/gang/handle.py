@@ -193,7 +193,9 @@ class Gang:
         try:
             began = monotonic()
             batches = loader.batches(epoch, epochs, size, first)
-            for batch in batches:
+            for index, batch in enumerate(batches):
+                if not index:
+                    self._group.expect_batches(sum(column.nbytes for column in batch.values()))
                 self._group.meanwhile = loader.prepare
                 reporter.data_s += monotonic() - began
                 yield batch, batches.rows

@@ -9,7 +9,7 @@ import pytest
 
 import drumline as dl
 from drumline.gang.collectives import group as group_module
-from drumline.gang.collectives.group import Group, Listener, Peer, PeerLostError
+from drumline.gang.collectives.group import BRIEF_SPIN_S, LONG_SPIN_S, Group, Listener, Peer, PeerLostError
 from drumline.gang.collectives.link import Link
 from drumline.wire.auth import WrongKeyError, dial
 from drumline.wire.frames import FencedError
@@ -183,6 +183,19 @@ def test_hubs_share_small_objects_and_leave_large_ones_to_pairs(size, per_node, 
 
     outcomes = run(size, member, nodes=[rank // per_node for rank in range(size)], spans_hosts=True)
     assert outcomes == [(list(range(size)), size - 1)] * size
+
+
+@pytest.mark.parametrize(("cores", "light_s"), [(1, BRIEF_SPIN_S), (2, LONG_SPIN_S)])
+def test_members_poll_for_long_only_if_cores_are_spare(cores, light_s, slow_network, monkeypatch):
+    def member(group):
+        polls = []
+        for size in 40_000, 600_000, 40_000:
+            group.expect_batches(size)
+            polls += {link.spin_s for link in group._links.values()}
+        return polls
+
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: range(cores))
+    assert run(8, member, spans_hosts=True) == [[light_s, BRIEF_SPIN_S, light_s]] * 8
 
 
 def test_a_fast_network_gets_no_hubs():

@@ -22,7 +22,9 @@ from drumline.gang.collectives.stamp import DTYPES, POSITION, Call
 __all__ = ["Group", "Listener", "Peer", "PeerLostError"]
 
 SPIN_S = 0.002  # Waking from sleep costs more than a whole exchange.
-HUB_SPIN_S = 0.0003  # On a slow network it does not, and polling takes cores from the traffic.
+# On a slow network, polling throughout pays only while the host's other cores can carry the rows.
+LONG_SPIN_S, BRIEF_SPIN_S = 0.02, 0.0003
+LIGHT_BATCH_BYTES = 128 * 2**10
 # Below this, a further round costs more than the bytes that it saves.
 HALVE_ABOVE_BYTES = 64 * 2**10
 HALVE_INSIDE_NODES_ABOVE_BYTES = 32 * 2**10  # There a round is cheaper, and spares the network.
@@ -52,10 +54,10 @@ class Group:
         # Runs while a round trip to the hubs is under way. It must neither wait nor raise.
         self.meanwhile: Callable[[], None] = lambda: None
         # A member that polls on a crowded host keeps the one it waits for off the core.
-        crowded = sum(peer.host == peers[rank].host for peer in peers) > len(os.sched_getaffinity(0))
+        self._cores_each = len(os.sched_getaffinity(0)) / sum(peer.host == peers[rank].host for peer in peers)
         hubs = arrange(peers)
         needed = list({*partners(rank, self.size).all, *(hubs.partners(rank) if hubs else ())})
-        spin_s = 0 if crowded else SPIN_S
+        spin_s = 0 if self._cores_each < 1 else SPIN_S
         self._links = connect(listener, rank, peers, needed, generation, spin_s)
         self._scratch = np.empty(SEGMENT_BYTES, np.uint8)
         self._levels_inside_nodes = levels_inside_nodes([peer.node for peer in peers])
@@ -65,8 +67,14 @@ class Group:
         self._hubs: Hubs | None = None
         if hubs and hubs.pay_off(self._agree_on_round_trip(peers)):
             self._hubs = hubs
+        self.expect_batches(0)
+
+    def expect_batches(self, size: int) -> None:
+        """About this many bytes of rows will arrive for each step."""
+        if self._hubs and self._cores_each >= 1:
+            has_spare_cores = self._cores_each >= 2 and size <= LIGHT_BATCH_BYTES
             for link in self._links.values():
-                link.spin_s = min(spin_s, HUB_SPIN_S)
+                link.spin_s = LONG_SPIN_S if has_spare_cores else BRIEF_SPIN_S
 
     def close(self) -> None:
         for link in self._links.values():
