@@ -71,6 +71,8 @@ class ReadBlocks:
     def _read(self, context: Context, refs: Sequence[BlockRef]) -> Frames:
         # Many small partitions may be cut from one part, so the last such part stays decoded.
         last_key, last = context.cache.get(self.group, (None, None))
+        if refs[0].key != last_key:  # Tasks come in any order, and an earlier part would replace it.
+            last_key = None
         sources: dict[int, dict[str, str]] = {}
         for ref in refs:
             if ref.rows is None or ref.key != last_key:

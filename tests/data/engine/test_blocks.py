@@ -1,0 +1,46 @@
+"""An executor keeps a decoded part from one task to the next, and gets its tasks in any order."""
+
+import itertools
+from collections import defaultdict
+from types import SimpleNamespace
+
+import polars as pl
+import pytest
+
+from drumline.data.engine.flow import StoredBlocks
+from drumline.data.engine.operators.blocks import WriteBlocks
+from drumline.data.engine.stage import Needs, Stage
+from drumline.data.engine.work import Output
+from drumline.wire.store_messages import Keep
+
+
+def stored(heights):
+    stage, pieces = Stage("g", "store", [Needs()] * len(heights)), {}
+    for task, (start, stop) in enumerate(itertools.pairwise([0, *itertools.accumulate(heights)])):
+
+        def emit_buckets(part, buckets, _, task=task):
+            stage.record(task, output := Output((part,), 0))
+            [(key, _)] = output.objects(task)
+            pieces[key] = list(map(memoryview, buckets.values()))
+
+        frame = pl.DataFrame({"id": range(start, stop)})
+        WriteBlocks(Keep.INTERMEDIATE, False)(SimpleNamespace(emit_buckets=emit_buckets), iter([frame]))
+    return StoredBlocks(stage, frame.schema, keep_frames=False), pieces
+
+
+@pytest.mark.parametrize("heights", [(20,), (10, 10), (7, 6, 7), (1, 2, 3, 14), (3,) * 6 + (2,)])
+def test_even_partitions_have_the_same_rows_in_any_order_of_tasks(heights):
+    blocks, pieces = stored(heights)
+    [branch], reads = blocks.evenly(5).branches, []
+
+    def read(_, keys, *__):
+        reads.extend(keys)
+        return {key: pieces[key] for key in keys}
+
+    for order in itertools.permutations(range(5)):
+        context = SimpleNamespace(cache={}, read=read, task=SimpleNamespace(holders=defaultdict(str)))
+        for at in order:
+            rows = pl.concat(branch.reader(context, branch.inputs[at].value))
+            assert rows["id"].to_list() == list(range(4 * at, 4 * at + 4)), order
+        if order == tuple(range(5)):
+            assert len(reads) == len(heights), "in order, each part is read once"
