@@ -16,6 +16,9 @@ from tests.independent.program import EPOCHS, KEYS, RESUMED, ROWS, WIDE, WORKERS
 
 PARTIAL_SECONDS = 10
 BLANK_STATE = digest(np.zeros(40_000))
+BULK_SUMS = [clients.BULK_ROWS] + [
+    sum(range(clients.BULK_ROWS)) * n for n in range(1, clients.BULK_COLUMNS + 2)
+]
 
 
 def read(*folders):
@@ -213,10 +216,8 @@ def bounded_stores(record):
         for node in status["nodes"]:
             if node["store_bytes"] > node["store_capacity"]:
                 yield f"{node['id']} stored {node['store_bytes']} bytes in {node['store_capacity']}"
-    total = sum(range(clients.BULK_ROWS))
-    right = [clients.BULK_ROWS] + [total * n for n in range(1, clients.BULK_COLUMNS + 2)]
     for bulk in record["bulk"]:
-        if bulk.get("answer") != right:
+        if bulk.get("answer") != BULK_SUMS:
             yield f"rows that overflowed the stores did not all come back: {bulk}"
     for end in record["end"]:
         if end["held"]:
@@ -224,22 +225,32 @@ def bounded_stores(record):
 
 
 def same_bits(record):
-    final = trails(record)
-    for clean in [ranks for run, ranks in final.items() if run.endswith("-clean")]:
-        for entry in record["sent"] + record["got"]:  # Those of aborted generations too.
-            _, epoch, ids, _, state = clean[entry["rank"]][entry["step"]]
-            right = {"epoch": epoch, "ids": ids, "state": state}
-            if any(entry.get(field, value) != value for field, value in right.items()):
-                yield f"{where(entry)} differs from the clean run"
-        for result in record["result"]:
-            if [value["state"] for value in result["values"]] != [trail[-1][4] for trail in clean]:
-                yield f"{result['run']} ended with other bits than the clean run"
+    """Each run is held against the clean run of the record version that it began with."""
+    cleans = {is_old(run): ranks for run, ranks in trails(record).items() if run.endswith("-clean")}
+    if len({ranks[0][-1][4] for ranks in cleans.values()}) != 2:
+        yield "there are not two clean runs that tell the versions apart"
+        return
+    for entry in record["sent"] + record["got"]:  # Those of aborted generations too.
+        _, epoch, ids, _, state = cleans[is_old(entry["run"])][entry["rank"]][entry["step"]]
+        right = {"epoch": epoch, "ids": ids, "state": state}
+        if any(entry.get(field, value) != value for field, value in right.items()):
+            yield f"{where(entry)} differs from the clean run"
+    for result in record["result"]:
+        clean = cleans[is_old(result["run"])]
+        if [value["state"] for value in result["values"]] != [trail[-1][4] for trail in clean]:
+            yield f"{result['run']} ended with other bits than the clean run"
+
+
+def is_old(run):
+    return bool(re.search(r"-v1-(clean|resumed\d+)$", run))
 
 
 @functools.cache
 def query_answers():
     table = pl.DataFrame({"id": range(clients.TABLE_ROWS)})
-    return {name: clients.frame_digest(frame) for name, frame in clients.table_answers(table).items()}
+    uneven = pl.DataFrame({"id": range(clients.UNEVEN_ROWS)})
+    answers = clients.table_answers(table) | clients.uneven_answers(uneven)
+    return {name: clients.frame_digest(frame) for name, frame in answers.items()}
 
 
 def right_answers(record):
@@ -250,6 +261,20 @@ def right_answers(record):
     for entry in record["query"]:
         if entry.get("answer") != query_answers()[entry["name"]]:
             yield f"a query's rows are wrong or missing: {entry}"
+
+
+def merges_move_no_row(record):
+    """Which outputs are merged depends on placement and faults. The rows and their order must not."""
+    right = {"spilling": BULK_SUMS, "sparse": [clients.SPARSE_ROWS, sum(range(clients.SPARSE_ROWS))]}
+    for name, sums in right.items():
+        entries = [entry for entry in record["shuffle"] if entry["name"] == name]
+        for entry in entries:
+            if entry.get("answer", {}).get("sums") != sums:
+                yield f"a shuffle's rows are wrong or missing: {entry}"
+        if len(orders := {entry["answer"]["order"] for entry in entries if "answer" in entry}) != 1:
+            yield f"the {name} shuffle gave its rows in {len(orders)} orders"
+    for load in {"training", *right} - {entry["load"] for entry in record["merged"]}:
+        yield f"no {load} shuffle was merged"
 
 
 def actors_in_order(record):
@@ -295,6 +320,7 @@ CHECKS = [
     bounded_stores,
     same_bits,
     right_answers,
+    merges_move_no_row,
     actors_in_order,
     only_time_is_lost,
 ]
@@ -315,6 +341,11 @@ def summary(record):
         "restarts from a checkpoint": sum(bool(starts[0]["makers"]) for starts in generations.values()),
         "programs started again": len(record["train"]) - len({entry["run"] for entry in record["train"]}),
         "actor lives": len({call["answer"][0] for call in record["actor"] if "answer" in call}),
+        "runs begun on version 1": sum(map(is_old, trails(record))),
+        "merged shuffles": dict(Counter(load for load, _ in grouped(record["merged"], "load", "shuffle"))),
         "most MB spilled": max((node["spilled_bytes"] for node in nodes), default=0) >> 20,
-        **{kind: len(record[kind]) for kind in ("got", "loaded", "status", "task", "actor", "query", "bulk")},
+        **{
+            kind: len(record[kind])
+            for kind in ("got", "loaded", "status", "task", "actor", "query", "bulk", "shuffle")
+        },
     }

@@ -10,11 +10,12 @@ import numpy as np
 import polars as pl
 
 import drumline as dl
-from tests.independent.program import connect, digest, note
+from tests.independent.program import connect, digest, note, note_merges
 
 VALUES = 40_000  # Over 100 KB, so that the value lives in a store.
 TABLE_ROWS, GROUPS = 60_000, 101
 BULK_ROWS, BULK_COLUMNS = 1_000_000, 24  # 200 MB, more than all the stores together.
+SPARSE_ROWS, UNEVEN_ROWS = 5000, 3_000_000
 
 
 @dl.remote
@@ -81,14 +82,48 @@ def frame_digest(frame):
     return digest(frame.to_numpy())
 
 
+def bulk_rows(blocks):
+    columns = {f"c{n}": pl.col("id") * n for n in range(2, BULK_COLUMNS + 2)}
+    return dl.range(BULK_ROWS, blocks=blocks).with_columns(**columns)
+
+
+def uneven_answers(table):
+    """A sort's range and a key that do not fit in a frame. These too read the same on a Polars frame."""
+    row = pl.col("id")
+    text = row.cast(pl.String).str.pad_start(pl.when(row % 600 == 0).then(15_000).otherwise(1))
+    ordered = table.filter(row < 1_200_000).with_columns(is_wide=row % 600 == 0, text=text)
+    largest = table.group_by(key=row * 0).agg((row * 7919 % 1_000_003).top_k(40))
+    return {
+        "uneven sort": ordered.sort("is_wide", "id").select(row + pl.col("text").str.len_bytes()),
+        "hot top_k": largest.explode("id").sort("id"),
+    }
+
+
+def shuffles(record):
+    def read_in_order(rows):
+        sums, ids = [], []
+        for frame in rows.iter_batches():
+            sums.append(frame.select(pl.len(), pl.all().sum()).row(0))
+            ids.append(frame["id"].to_numpy().copy())
+        return {"sums": list(map(sum, zip(*sums, strict=True))), "order": digest(np.concatenate(ids))}
+
+    note_merges(record, lambda: name)
+    while True:
+        for name, rows in ("spilling", bulk_rows(100)), ("sparse", dl.range(SPARSE_ROWS, blocks=100)):
+            shuffled = rows.repartition(256, by="id")
+            ask(record, "shuffle", lambda rows=shuffled: read_in_order(rows), name=name)
+        for name, query in uneven_answers(dl.range(UNEVEN_ROWS, blocks=20)).items():
+            ask(record, "query", lambda query=query: frame_digest(query.collect()), name=name)
+        yield
+
+
 def datasets(record, shared=None):
     def read_all(bulk):
         frames = (frame.select(pl.len(), pl.all().sum()).row(0) for frame in bulk.iter_batches())
         return [sum(column) for column in zip(*frames, strict=True)]
 
     def bulk_sums():
-        columns = {f"c{n}": pl.col("id") * n for n in range(2, BULK_COLUMNS + 2)}
-        return read_all(dl.range(BULK_ROWS, blocks=50).with_columns(**columns).materialize())
+        return read_all(bulk_rows(50).materialize())
 
     def through_files():
         source, folder = Path(shared, "table.csv"), Path(shared, "written")
@@ -118,6 +153,6 @@ def small_gang(workers, queue_timeout):
 if __name__ == "__main__":
     role, record, *options = sys.argv[1:]
     with connect():
-        for _ in {"calls": calls, "datasets": datasets}[role](record, *options):
+        for _ in {"calls": calls, "datasets": datasets, "shuffles": shuffles}[role](record, *options):
             if Path(record, "stop").exists():
                 break

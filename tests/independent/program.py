@@ -18,6 +18,7 @@ import numpy as np
 import polars as pl
 
 import drumline as dl
+from drumline.data.engine.places import Places
 
 ROWS, KEYS, EPOCHS, BATCH, WORKERS = 1999, 37, 3, 8, 6
 WIDE = 100_003  # Long vectors may take another algorithm than short ones.
@@ -44,9 +45,21 @@ def connect():
         time.sleep(1)
 
 
+def note_merges(record, load):
+    """Nothing public tells of a merge. This shows that the load causes some, and judges no answer."""
+    encode = Places._encode
+
+    def noting(places, stage):
+        if objects := sum(map(len, stage.merged.values())):
+            note(record, "merged", load=load(), shuffle=stage.group, objects=objects)
+        return encode(places, stage)
+
+    Places._encode = noting
+
+
 def slowly(frame):
     time.sleep(0.03)  # Leaves time for a fault to fall in preprocessing.
-    return frame
+    return frame.filter(pl.col("copy") == 0).drop("copy").reverse()  # So that the order shows each cut.
 
 
 def training_rows():
@@ -54,7 +67,12 @@ def training_rows():
     events = dl.range(ROWS, blocks=8).with_columns(key=pl.col("id") % KEYS)
     totals = events.group_by("key").agg(total=pl.col("id").sum())
     rows = events.join(totals, on="key").select("id", value=pl.col("id") + pl.col("total"))
-    return rows.sort("value", "id").repartition(12).map_batches(slowly, schema=rows.schema)
+    sparse = rows.repartition(60).repartition(256, by="id")  # Nodes merge this shuffle's map outputs.
+    blocks = sparse.sort("value", "id").repartition(12)
+    # The first block grows past 32 MiB, so the two versions of the dataset's record cut it differently.
+    copies = pl.when(pl.col("value") < 53_600).then(25_000).otherwise(1)
+    grown = blocks.with_columns(copy=pl.int_ranges(0, copies)).explode("copy")
+    return grown.map_batches(slowly, schema=rows.schema)
 
 
 def fit(options, run, gang):
@@ -94,6 +112,7 @@ def main():
     parser.add_argument("--every", type=int)
     parser.add_argument("--stall-at", type=int, help="a step at which to wait to be killed")
     options = parser.parse_args()
+    note_merges(options.record, lambda: "training")
     connect()
     for run in options.runs:
         note(options.record, "train", run=run, resume=options.resume)

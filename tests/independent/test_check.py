@@ -90,6 +90,16 @@ def keep_one_disk(record):
     record["disks"][0]["disks"] = {"m0": record["disks"][0]["disks"]["m0"]}
 
 
+def give_an_old_run_new_bits(record):
+    old = first(record, "result", lambda result: "v1-resumed" in result["run"])
+    old["values"] = first(record, "result", lambda result: not check.is_old(result["run"]))["values"]
+
+
+def reorder_a_shuffle(record):
+    entry = record["shuffle"][0]
+    record["shuffle"].append({**entry, "answer": {**entry["answer"], "order": ""}})
+
+
 DOCTORED = {
     "a sum that lacks a rank": ("exact_members", sum_without_one_rank),
     "a frame of another generation": ("exact_members", lambda r: shift(clean_input(r), "secret")),
@@ -114,6 +124,13 @@ DOCTORED = {
     "rows lost in a spill": ("bounded_stores", lambda r: shift(r["bulk"][0]["answer"], 0, -1)),
     "a leaked slot": ("bounded_stores", lambda r: r["end"][0].update(held={"m0": [1, 0, 0]})),
     "other bits": ("same_bits", lambda r: r["got"][-1].update(state="")),
+    "an old run with new bits": ("same_bits", give_an_old_run_new_bits),
+    "a row lost in a merge": (
+        "merges_move_no_row",
+        lambda r: shift(r["shuffle"][0]["answer"]["sums"], 0, -1),
+    ),
+    "rows reordered by a merge": ("merges_move_no_row", reorder_a_shuffle),
+    "a load without merges": ("merges_move_no_row", lambda r: r["merged"].clear()),
     "a wrong task result": ("right_answers", lambda r: shift(r["task"][0], "seed")),
     "a wrong query result": ("right_answers", lambda r: r["query"][0].update(answer="")),
     "an actor's call made twice": ("actors_in_order", repeat_an_actor_call),

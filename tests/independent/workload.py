@@ -17,6 +17,7 @@ from tests.independent.program import digest, note
 
 PATIENCE = 240  # Seconds after which a program counts as hung.
 DRUMLINE = [sys.executable, "-m", "drumline"]
+VERSION_1 = {"DRUMLINE_DATASET_VERSION": "1"}
 _turns = itertools.count()
 
 
@@ -42,14 +43,17 @@ class Workload:
         self.watching = True
 
     def run(self, faults):
-        """Make one clean run, then keep up the load for as long as `faults()` takes."""
-        self.finish("clean", self.start("clean", program.__file__, self.record, f"{self.prefix}-clean"))
+        """Make a clean run on each version of the dataset's record, then load while `faults()` lasts."""
+        for name, variables in ("clean", {}), ("v1-clean", VERSION_1):
+            words = [program.__file__, self.record, f"{self.prefix}-{name}"]
+            self.finish(name, self.start(name, *words, **variables))
         with ThreadPoolExecutor(8) as threads, dl.connect():
             watchers = [threads.submit(watch) for watch in (self.watch_status, self.watch_checkpoints)]
             loads = [threads.submit(self.submit_jobs), threads.submit(self.kill_and_resume)]
             loads += [
                 threads.submit(self.client, "calls"),
                 threads.submit(self.client, "datasets", *self.shared),
+                threads.submit(self.client, "shuffles"),
             ]
             try:
                 note(self.record, "ready")
@@ -69,9 +73,11 @@ class Workload:
     def rounds(self):
         return itertools.takewhile(lambda _: not (self.record / "stop").exists(), itertools.count())
 
-    def start(self, name, *words):
+    def start(self, name, *words, **variables):
         with (self.record / f"{name}.log").open("a") as log:
-            return subprocess.Popen([sys.executable, *map(str, words)], stdout=log, stderr=log)
+            return subprocess.Popen(
+                [sys.executable, *map(str, words)], stdout=log, stderr=log, env=os.environ | variables
+            )
 
     def finish(self, name, process, patience=PATIENCE):
         try:
@@ -101,9 +107,10 @@ class Workload:
 
     def kill_and_resume(self):
         for number in self.rounds():
-            name = f"{self.prefix}-resumed{number}"
+            is_old = number % 2 == 0  # Begun as 0.1.0 would, and resumed with nothing to say so.
+            name = f"{self.prefix}-{'v1-' * is_old}resumed{number}"
             words = [program.__file__, self.record, name, "--every", 5]
-            process = self.start(name, *words, "--stall-at", 100)
+            process = self.start(name, *words, "--stall-at", 100, **VERSION_1 if is_old else {})
             deadline = time.monotonic() + PATIENCE
             while process.poll() is None and time.monotonic() < deadline:
                 if any(gang["name"] == name and gang["saved_step"] for gang in self.own_gangs()):
