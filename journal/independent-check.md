@@ -4,7 +4,7 @@
 
 The fault tests were written beside the code, so they share its assumptions. The issue asks for a second check that
 knows only what a user is told. [`tests/independent`](../tests/independent/README.md) lists each promise and its check.
-It was written before any source was read. Source was opened only to diagnose the failure below.
+It was written before any source was read. Source was opened to diagnose the failures below, and to size the loads for 0.2.0.
 
 ## Choices
 
@@ -32,10 +32,12 @@ of those with a controller, and one for the programs. Their power loss drops uns
 | 1980d3c | Host, seeds 5 and 6 | 76, of 19 kinds | 71, 82 | All held |
 | 1980d3c | Machines | 4 power losses (3 of all five; 2 followed by an empty or old disk), 4 partitions, 2 pauses | 40, 22 | All held |
 | 1980d3c | Machines | A node's machine destroyed, then power lost on the other four | 10, 5 | All held |
+| e83bf9c | Host, with the loads for 0.2.0 | 3 | 5, 2 | **A run trained on wrong rows, and a resume failed** |
+| 4a5d678 | Host, seed 0 | 82, of 19 kinds | 70, 85 | All held |
 
 Each round also kills a program of its own every 15 to 40 s, and resumes it.
 
-## The failure
+## The hang
 
 The program logged `KeyError` in the task dispatcher, for a lease of the previous term, and then waited for ever.
 
@@ -55,6 +57,39 @@ Two changes, in 1980d3c, each with a test that fails without it:
 With the leader cut off 16 times, an actor was restarted 9 times before the fix and 3 times after it, in one run each.
 The actor may live on the leader's machine, so some restarts are right. The checker cannot tell which: it accepts any
 `ActorDiedError`, and caught this only by the hang.
+
+## The loads for 0.2.0
+
+Nodes now merge map outputs, and the dataset's record has a second version. The check met neither: no shuffle had the
+2,000 reads to save that a merge needs, and no block was large enough for the versions to differ. So:
+
+- The training rows pass through a sparse shuffle of 60 maps and 256 reducers. A third client repeats a sparse shuffle,
+  a 200 MB one that spills, a sort of uneven rows and a hot key's `top_k`.
+- Nothing public tells of a merge, so one probe in the driver notes each location table that names a merged object.
+  A round without merges is a breach.
+- One training block grows past 32 MiB. Every other killed program begins on version 1 and resumes with no setting.
+  The first try gave both versions the same bits, as a cut alone moves no row. The function now reverses each frame,
+  and the check fails unless the two clean runs differ.
+
+The round on 4a5d678 merged 190 shuffles: 94 for training, 48 sparse and 48 spilling. For 50 of them a table with merged
+objects was stored more than once, as happens after a loss. Of its 70 runs, 13 began on version 1.
+
+## The wrong rows
+
+In the first short round with those loads, one run saw ids 1499 to 1514 twice in each epoch and 1749 to 1764 never.
+It had no restart and gave no error. Another run's resume ended with `DataLostError`, which blamed its expressions.
+
+Merging was the first suspect, and was innocent. `repartition(n)` cuts stored parts into even partitions, and an executor
+keeps the last part that it decoded. If its next partition began in an earlier part and ended in the kept one, it decoded
+the earlier part over the kept one and sliced it twice. The row count stayed right. A digest shows that only when the
+block is made a second time.
+
+It takes two parts and an executor that goes back a partition, and no fault. The old load repartitioned a single part.
+Release 0.1.0 has the defect: on three nodes of a busy host, `dl.range(1_000_000, blocks=20).repartition(64).collect()` was
+wrong 3 times in 15, and never in 15 after the fix in 2223d2d. The kept part now serves only a partition's first slice.
+`tests/data/engine/test_blocks.py` tries all 120 orders of five partitions, and fails without the fix.
+
+The nightly job repartitions by key, which takes another path, so no number of random-fault seeds would have found this.
 
 ## Other findings
 
