@@ -127,7 +127,10 @@ class Annotate(Request[None]):
 
 
 class Pin(Request[Place]):
-    """An object that has to be fetched is kept as `keep` says. Unless cached, it is then this node's own."""
+    """An object that has to be fetched is kept as `keep` says. Unless cached, it is then this node's own.
+
+    The last source must have it. The others may still be fetching it, and are waited for briefly.
+    """
 
     client: int
     name: str
@@ -169,6 +172,7 @@ class ReadRanges(Request[list[int]]):
     """Returns each range's length. A length of -1 asks for the whole object."""
 
     ranges: list[Range]
+    may_wait: bool = False  # The store was told to fetch these objects, and may not have them yet.
 
 
 class ReadBuckets(Request[list[bytes]]):

@@ -7,6 +7,7 @@ import random
 import shutil
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import numpy as np
@@ -16,7 +17,8 @@ import uvloop
 import drumline as dl
 from drumline.core import store as client_module
 from drumline.core.store import Store
-from drumline.node.store import merger
+from drumline.node.store import merger, sender
+from drumline.node.store import service as service_module
 from drumline.node.store.service import StoreService
 from drumline.node.store.space import Space
 from drumline.wire.auth import Gate
@@ -206,6 +208,48 @@ def test_a_fetched_object_is_the_nodes_own_only_on_request(start_node):
         a.store.put(name, [b"x"], Keep.VALUE)
         assert b.store.get(name, [a.store.address], keep) == b"x"
     assert list(listed(b)) == ["j1/g/kept"]
+
+
+def test_a_parent_that_has_yet_to_fetch_an_object_is_waited_for(start_node, monkeypatch):
+    monkeypatch.setattr(service_module, "ARRIVAL_S", 60)
+    holder, parent, child, empty = map(start_node, "abcd")
+    holder.store.put("j1/g/side", [data := os.urandom(MB)], Keep.VALUE)
+    with ThreadPoolExecutor() as pool:
+        got = pool.submit(child.store.get, "j1/g/side", [parent.store.address, empty.store.address])
+        eventually(lambda: parent.service._fetch_began._waiters)
+        assert parent.store.get("j1/g/side", [holder.store.address]) == data
+        assert got.result() == data
+
+
+@pytest.mark.parametrize("fault", ["is dead", "is paused", "never fetches", "waits for its child"])
+def test_the_holder_stands_in_for_a_parent_that(start_node, fault):
+    holder, parent, child = map(start_node, "abc")
+    holder.store.put("j1/g/side", [data := os.urandom(MB)], Keep.VALUE)
+    silent = Gate(KEY, "127.0.0.1")
+    first = silent.address if fault in ("is dead", "is paused") else parent.store.address
+    if fault == "is dead":
+        silent.close()
+    with ThreadPoolExecutor() as pool:
+        got = pool.submit(child.store.get, "j1/g/side", [first, holder.store.address])
+        if fault == "waits for its child":
+            assert parent.store.get("j1/g/side", [child.store.address, holder.store.address]) == data
+        assert got.result() == data
+
+
+def test_a_parent_that_dies_halfway_leaves_nothing_behind(start_node, monkeypatch):
+    holder, parent, child = map(start_node, "abc")
+    holder.store.put("j1/g/side", [data := os.urandom(MB)], Keep.VALUE)
+    parent.store.get("j1/g/side", [holder.store.address], Keep.RECOVERY)
+    send = sender.send_async
+
+    async def send_half_and_die(sock, buffers, timeout_s):
+        monkeypatch.undo()
+        await send(sock, [buffers[0], bytes(MB // 2)], timeout_s)
+        raise ConnectionResetError
+
+    monkeypatch.setattr(sender, "send_async", send_half_and_die)
+    assert child.store.get("j1/g/side", [parent.store.address, holder.store.address], Keep.RECOVERY) == data
+    assert sender.send_async is send and child.service.stored_bytes == holder.service.stored_bytes
 
 
 def test_an_unreadable_source_is_named(start_node):

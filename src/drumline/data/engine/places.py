@@ -15,6 +15,9 @@ from drumline.errors import ActorDiedError
 from drumline.wire.frames import ConnectionLostError
 from drumline.wire.rpc import spawn
 
+# A parent's children share its link, so a fetch takes about FAN_OUT transfers for each level of the tree.
+FAN_OUT = 3
+
 
 class _Published(NamedTuple):
     version: int  # Of the stage.
@@ -27,15 +30,27 @@ class Places:
         self._stores, self._attempt = stores, attempt
         self._tables: dict[Stage, _Published] = {}
         self._merging: dict[Stage, asyncio.Lock] = {}
+        self._told: dict[Stage, list[str]] = {}  # To fetch a broadcast side. They may not have it.
         self._serials = itertools.count()
 
-    def of_broadcast(self, side: Stage) -> Place:
-        """Nodes that have a copy take turns, so that the maker does not serve the whole cluster."""
+    def of_broadcast(self, side: Stage, reader: str) -> Place:
+        """Readers form a tree below the holder, so that it does not serve the whole cluster.
+
+        A node's parent was told before it, and the order never changes, so no waits form a cycle.
+        """
         [output], [holder] = side.outputs, side.holders
         assert output and holder
         [(key, _)] = output.objects(0)
-        turn = next(self._serials) % (len(side.copies) + 1)
-        nodes = [*side.copies[turn : turn + 1], holder]
+        nodes = [holder]
+        if reader != holder:
+            told = self._told.setdefault(side, [])
+            if reader not in told:
+                told.append(reader)
+            at = told.index(reader) // FAN_OUT - 1
+            while at >= 0 and not self._stores.is_in_use(told[at]):
+                at = at // FAN_OUT - 1
+            if at >= 0 and told[at] != holder:
+                nodes.insert(0, told[at])
         return Place(f"{side.group}/{key}", tuple(map(self._stores.address, nodes)))
 
     def of_table(self, stage: Stage, reader: LeasedActor, readers: int) -> asyncio.Task[Place | None]:
@@ -55,6 +70,7 @@ class Places:
     def forget_stage(self, stage: Stage) -> None:
         self._tables.pop(stage, None)
         self._merging.pop(stage, None)
+        self._told.pop(stage, None)
 
     async def _publish(
         self,

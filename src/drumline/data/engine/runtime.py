@@ -208,7 +208,11 @@ class Runtime:
             (source.group, task): self.stores.address(source.holders[task] or "")
             for source, task in needs.tasks
         }
-        places = {side.group: self._places.of_broadcast(side) for side in needs.whole if side.is_broadcast}
+        places = {
+            side.group: self._places.of_broadcast(side, hired.actor.node.id)
+            for side in needs.whole
+            if side.is_broadcast
+        }
         tables = {
             side.group: self._places.of_table(side, hired.actor, len(work.stage.needs))
             for side in needs.whole

@@ -65,13 +65,13 @@ class Fetcher:
 
     @contextlib.asynccontextmanager
     async def stream(
-        self, source: str, ranges: list[Range]
+        self, source: str, ranges: list[Range], may_wait: bool = False
     ) -> AsyncIterator[tuple[socket.socket, list[int]]]:
         """Yield a socket that is about to deliver the ranges, and their lengths."""
         sock = None
         try:
             sock = self._idle.take(source) or await dial_async(source, self._key, SILENT_SOURCE_S)
-            await send_async(sock, [frames.request_frame(ReadRanges(ranges), 1)], SILENT_SOURCE_S)
+            await send_async(sock, [frames.request_frame(ReadRanges(ranges, may_wait), 1)], SILENT_SOURCE_S)
             header, body = await receive_frame_async(sock, SILENT_SOURCE_S)
             if header.kind == frames.Kind.FAILURE:
                 raise frames.decode_failure(body)

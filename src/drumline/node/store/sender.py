@@ -1,7 +1,7 @@
 """Serves the bytes of objects on the store's own port, apart from the node's calls and heartbeats."""
 
 import socket
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 
 from drumline.node.store.budget import Extent
@@ -17,6 +17,7 @@ STALLED_READER_S = 60.0
 
 # With its offset and length. A shuffle makes many, and a named tuple is slow to make.
 Piece = tuple[Extent, int, int]
+AwaitArrival = Callable[[list[Range]], Awaitable[None]]
 
 
 def pieces_of(catalog: Catalog, ranges: Sequence[Range], extents: Sequence[Extent]) -> list[Piece]:
@@ -76,9 +77,14 @@ async def _send(catalog: Catalog, sock: socket.socket, reply: bytes, pieces: Seq
         reply = b""
 
 
-async def _answer(catalog: Catalog, sock: socket.socket, header: frames.Header, body: bytearray) -> None:
+async def _answer(
+    catalog: Catalog, await_arrival: AwaitArrival, sock: socket.socket, header: frames.Header, body: bytearray
+) -> None:
     if header.code == frames.code_of(ReadRanges):
-        ranges = frames.decode(ReadRanges, body).ranges
+        read = frames.decode(ReadRanges, body)
+        ranges = read.ranges
+        if read.may_wait:
+            await await_arrival(ranges)
         with catalog.reading(wanted.name for wanted in ranges) as extents:
             pieces = pieces_of(catalog, ranges, extents)
             lengths = [length for _, _, length in pieces]
@@ -94,14 +100,14 @@ async def _answer(catalog: Catalog, sock: socket.socket, header: frames.Header, 
         raise frames.ConnectionLostError("the peer sent an unknown request")
 
 
-async def serve_reader(catalog: Catalog, sock: socket.socket) -> None:
+async def serve_reader(catalog: Catalog, await_arrival: AwaitArrival, sock: socket.socket) -> None:
     sock.setblocking(False)
     with sock:
         try:
             while True:
                 header, body = await receive_frame_async(sock)
                 try:
-                    await _answer(catalog, sock, header, body)
+                    await _answer(catalog, await_arrival, sock, header, body)
                 except UnreadableError as error:
                     await send_async(sock, [frames.failure_frame(header.call_id, error)], STALLED_READER_S)
         except OSError:

@@ -1,6 +1,7 @@
 """The store as the node's workers and programs see it."""
 
 import asyncio
+import contextlib
 import itertools
 import socket
 from collections.abc import Awaitable, Callable, Collection
@@ -22,6 +23,9 @@ from drumline.wire.frames import FencedError
 from drumline.wire.nouns import Caller
 from drumline.wire.rpc import Connection, Routes, Server
 from drumline.wire.sockets import receive_into_async
+
+# A reader must hear a refusal well before it would take this store for silent.
+ARRIVAL_S = m.SILENT_SOURCE_S / 3
 
 
 @dataclass
@@ -53,10 +57,11 @@ class StoreService:
         self._space = self._catalog.space
         self._fetcher = Fetcher(self._catalog, key)
         self._merger = Merger(self._catalog)
-        self._server = Server(gate, partial(serve_reader, self._catalog))
+        self._server = Server(gate, partial(serve_reader, self._catalog, self._await_arrival))
         self._clients: dict[int, _Client] = {}
         self._ids = itertools.count(1)
         self._arriving: dict[str, asyncio.Event] = {}
+        self._fetch_began = asyncio.Event()
 
     @property
     def stored_bytes(self) -> int:
@@ -147,6 +152,8 @@ class StoreService:
         while not (extent := self._catalog.find(name)):
             if name not in self._arriving:
                 self._arriving[name] = asyncio.Event()
+                self._fetch_began.set()
+                self._fetch_began.clear()
                 try:
                     return self._hand_over(
                         connection, request.client, await self._copy(name, request.sources, request.keep)
@@ -157,11 +164,22 @@ class StoreService:
         self._space.budget.pin(extent)
         return self._hand_over(connection, request.client, extent)
 
+    async def _await_arrival(self, ranges: list[m.Range]) -> None:
+        """Nodes that are told at the same time begin in any order, so the fetch may be yet to begin."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(ARRIVAL_S):
+                for name in (wanted.name for wanted in ranges):
+                    while name not in self._arriving and not self._catalog.find(name):
+                        await self._fetch_began.wait()
+                    if name in self._arriving:
+                        await self._arriving[name].wait()
+
     async def _copy(self, name: str, sources: list[str], keep: m.Keep) -> Extent:
         failure = m.UnreadableError(f"{self.address} does not hold {name}")
         for source in (source for source in sources if source != self.address):
+            whole, may_wait = m.Range(source, name, 0, -1), source != sources[-1]
             try:
-                async with self._fetcher.stream(source, [m.Range(source, name, 0, -1)]) as (sock, [size]):
+                async with self._fetcher.stream(source, [whole], may_wait) as (sock, [size]):
                     extent = await self._space.fill(size, keep, partial(_receive_next, sock))
             except m.UnreadableError as error:
                 failure = error
