@@ -2,8 +2,10 @@
 
 import contextlib
 import random
+import socket
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from itertools import accumulate
 from typing import TypeVar
@@ -23,6 +25,7 @@ K = TypeVar("K")
 T = TypeVar("T")
 Keys = Mapping[str, Sequence[str]]
 REQUESTS_AHEAD = 8
+Asked = tuple[Channel, Callable[[], R]]  # With what waits for the reply.
 
 
 class Found(Struct, gc=False):
@@ -76,28 +79,46 @@ class BucketReader:
         # In one order, all reducers would ask the same node at the same time.
         sources = [source for source, keys in wanted.items() if keys]
         self._random.shuffle(sources)
-        asked: deque[tuple[str, Channel, Callable[[], R]]] = deque()
+        asked: deque[tuple[str, Future[Asked[R]]]] = deque()
         found: dict[K, T] = {}
+        dialers = ThreadPoolExecutor(REQUESTS_AHEAD)  # It starts threads only if there is a store to dial.
         try:
             while sources or asked:
                 while sources and len(asked) < REQUESTS_AHEAD:
                     source = sources.pop()
-                    asked.append(self._ask(source, request_for(list(wanted[source]))))
-                source, channel, reply = asked[0]
+                    asked.append((source, self._ask(source, request_for(list(wanted[source])), dialers)))
+                source, asking = asked[0]
                 with _blaming(source):
+                    channel, reply = asking.result()
                     values = receive(channel, reply())
                 found.update(zip(wanted[source], values, strict=True))
-                self._idle.give(source, asked.popleft()[1].sock)
+                asked.popleft()
+                self._idle.give(source, channel.sock)
         finally:
-            for _, channel, _ in asked:
-                channel.close()
+            dialers.shutdown(wait=False)
+            for _, asking in asked:
+                asking.add_done_callback(_hang_up)
         return found
 
-    def _ask(self, source: str, request: Request[R]) -> tuple[str, Channel, Callable[[], R]]:
+    def _ask(self, source: str, request: Request[R], dialers: ThreadPoolExecutor) -> Future[Asked[R]]:
+        """A dial takes three round trips, so dials overlap as requests do."""
+        if (sock := self._idle.take(source)) is None:
+            return dialers.submit(lambda: _begin(dial(source, self._key, SILENT_SOURCE_S), request))
+        asking: Future[Asked[R]] = Future()
         with _blaming(source):
-            channel = Channel(self._idle.take(source) or dial(source, self._key, SILENT_SOURCE_S))
-            channel.sock.settimeout(SILENT_SOURCE_S)
-            return source, channel, partial(channel.finish, type(request), channel.begin(request))
+            asking.set_result(_begin(sock, request))
+        return asking
+
+
+def _begin(sock: socket.socket, request: Request[R]) -> Asked[R]:
+    sock.settimeout(SILENT_SOURCE_S)
+    channel = Channel(sock)
+    return channel, partial(channel.finish, type(request), channel.begin(request))
+
+
+def _hang_up(asking: Future[Asked[R]]) -> None:
+    if not asking.exception():
+        asking.result()[0].close()
 
 
 def _receive(channel: Channel, lengths: list[int]) -> list[memoryview]:
