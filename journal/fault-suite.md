@@ -46,15 +46,19 @@ None gave a wrong bit or lost a checkpoint. The directed tests, which aim at one
 
 ## The long runs
 
-Seeds 0 to 199 at 20 epochs, one pass each, on a 32-core host that had other work. In both, 740 faults landed while
+Seeds 0 to 199 at 20 epochs, one pass each, on a 32-core host that had other work. In each, about 740 faults landed while
 the job ran: about 435 in training, 135 in preprocessing, 80 in the final commit and 70 in a recovery.
 
 | Commit | With the clean run's bits | Generations | Longest stall | Time |
 |---|---|---|---|---|
 | `09d0d34` | 200 of 200 | 505 | 18.9 s | 668 s |
 | `1980d3c` | 200 of 200 | 492 | 16.9 s | 590 s |
+| `4a5d678`, on 24 cores | 200 of 200 | 502 | 26.9 s | 662 s |
 
-Between those commits [the independent check](independent-check.md) found that a cut-off leader could kill healthy
+The stall of 26.9 s is seed 118: one link was cut for good, and then the driver's machine was killed in the final commit.
+The time passed between the new driver's start and its gang's. It was not traced further.
+
+Between the first two commits [the independent check](independent-check.md) found that a cut-off leader could kill healthy
 actors, and the simulator found a sound disk taken for an old one. The first pass had seen neither, so 200 seeds are no
 substitute for a second workload.
 
