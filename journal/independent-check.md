@@ -34,6 +34,7 @@ of those with a controller, and one for the programs. Their power loss drops uns
 | 1980d3c | Machines | A node's machine destroyed, then power lost on the other four | 10, 5 | All held |
 | e83bf9c | Host, with the loads for 0.2.0 | 3 | 5, 2 | **A run trained on wrong rows, and a resume failed** |
 | 4a5d678 | Host, seed 0 | 82, of 19 kinds | 70, 85 | All held |
+| 356ceb8 | Host, seed 1 | 30, of 19 kinds | 32, 37 | All held |
 
 Each round also kills a program of its own every 15 to 40 s, and resumes it.
 
