@@ -6,9 +6,8 @@ varied by a tenth or more within minutes.
 
 We expected bugs in addressing, start-up and recovery. The first job ran unchanged, and so did power loss and a
 partition. A destroyed machine showed one: the program blamed an innocent member, whose lease the abort had ended.
-Such an end now waits briefly for the cause that the controller gives. That race has no test, and **the wait did not cure it**:
-on 1980d3c two machines were destroyed, in two runs, and both times the message named a member on a healthy machine. The
-recovery and the bits were right.
+Waiting briefly for the controller's cause did not cure it. Now [the cause travels with the lease's end](restarts.md), and three
+destroyed machines in a row were named rightly.
 
 What did change was where the time goes.
 
@@ -58,9 +57,11 @@ round trips (8a350ba, "Use fewer hubs, and poll for a few round trips"). It save
 all-reduce. But while rows streamed at full rate it delivered 42 MB/s a worker, against 44 with 2 ms and 47 with
 none, so it was removed. The 2 ms stay, at a cost of about 6% in that case.
 
-## 3. Rows arrive at half the network's rate: not removed
+## 3. Rows arrived at half the network's rate: a wrong diagnosis
 
-The network carries 184 MB/s to each of 56 workers, and 119 to the slowest, but the loader delivers 39 to 49
+This section is what we believed for 0.1.0. Section 7 has the cause.
+
+The network carries 184 MB/s to each of 56 workers, and 119 to the slowest, but the loader delivered 39 to 49
 of the 75 MB/s that is wanted. The node's process was 28% busy, and members spent under 1 ms a step on their
 batches. The time shows in the all-reduce, which grows from 5 to 13 ms. All ranks fetch their next 2 MB at the same
 step, so we guessed that the gradients wait behind those bursts.
@@ -145,4 +146,73 @@ On a second set of machines, 1980d3c took 217 s for the job on 31, and 184 s on 
 older code on the first 28. Round trips were alike, at 1.6 ms against 1.5. The slowest rank's stream was 93 MB/s against 119,
 and within the clean run the mean step drifted from 12 ms to 9. The second run shared its first minutes with the set-up of 86
 more machines. So the machines are the likely cause, but the two versions never ran side by side, and a slowdown in the code
-is not ruled out.
+is not ruled out. (On a third set, one commit took from 108 to 140 s within the hour, so drift of that size is usual.)
+
+## 7. The rows were never late: the step was
+
+Section 3 cleared the all-reduce because taking it out changed nothing. But **a step with no collective call gets a barrier,** so
+that variant still had a round trip in every step. We found this by timing the loader's own waits, which we had not done: 0 to 3%
+of the time. 75 MB/s means a step of 8.3 ms, and the question was why steps took 10 to 11 when the all-reduce alone took 4.
+
+Each rank's steps, with 54 workers on 27 machines, showed four things.
+
+| Seen | Cause | Change | Gain |
+|---|---|---|---|
+| A step of 25 to 35 ms twice a second, in which no rank computed | Each snapshot's `all_gather` took twelve pairwise rounds. The pace left waiting out of a snapshot's cost, so it saw none of this | Small objects pass through a hub, and the pace counts the shortest wait (4cd84ec) | About 5% of the time; not isolated |
+| Steps of 4, 4, 10 and 14 ms in a cycle | All ranks fetched 2 MB at once | The node spreads a hand's requests over the time between hands (a47d137) | 3 to 9% in six comparisons |
+| The slowest rank spent 2 ms between all-reduces | Copying the next batch | It is made while the hubs' answer is on its way (3408d97) | 0 to 5% in six comparisons |
+| One store sent 237 MB/s, and the mean was 128 | Fast machines make more blocks | No node gets over 1.1 shares, unless the gang is waiting (5f9c13c) | 3% on average over seven pairs of jobs, from -5 to +10 |
+
+Smaller ones: six hands ahead in place of four gave 3% in one comparison, and fetching two hands in one request about 1% in each of six.
+Together they took 51, 58 and 61 MB/s to 73, 71 and 78. Section 3 had tried spreading and dropped it, because one gain of this size
+is lost in the drift. What made them visible was to let variants take turns every four epochs inside one job, and to record each
+machine's stolen CPU time beside every figure. One machine, on a crowded host, held the whole gang to 40 to 65 MB/s until we left it out.
+
+The main job gained little: its p99 step fell from 19–26 ms to 12–15, and its whole time stayed level at a mean of 119 s.
+
+Tried, and not kept:
+
+| | Result |
+|---|---|
+| 1, 2, 3, 4, 6, 8 or 12 hubs; 42 KB, idle | 5.4, 4.0, 4.0, 4.1, 3.9, 4.0 and 4.4 ms. We had guessed that a hub's link was the limit. It is the slowest of 32 messages, twice |
+| Other machines as the two hubs | 3.8 to 4.3 ms |
+| Spreading over the whole gap, overlapping the next read | 74, 79, 74, 83 and 55 MB/s, against 78, 76, 79, 76 and 76 |
+| The node as `SCHED_BATCH` | 74 against 77 |
+| Hands of 1, 4 or 8 MB, before pairing | 46; 84 and 81; 78, against 72 and 77. They change the order of rows, so they need a new version of the plan. 4 MB is the next thing to try |
+| A gradient of 4 bytes, to find the limit | 81 against 77 |
+
+### Polling, again
+
+This is a real trade-off. Polling keeps a member's core awake, and takes it from the node and the tunnel.
+
+| Polling for | Step of 512 rows, with the model | Delivery at 8,192 rows |
+|---|---|---|
+| Nothing | 5.71 ms | 77 MB/s |
+| 0.3 ms | 5.71 | Not compared |
+| 2 ms | 5.50 | 76.5, and up to 4 less than with none in four later comparisons |
+| 20 ms | 5.30 | 62 |
+
+We first chose 0.3 ms for all (90365a8), which cost the main job 4%. Now a member with hubs polls for 20 ms if its batches are
+under 128 KB and its host has two cores for each member, and otherwise for 0.3 ms. The threshold lies between the two sizes that
+were measured, and was not searched for.
+
+## 8. One machine sent the broadcast to all
+
+Preprocessing on 32 machines was only 74% efficient: 3.47 s against 2.56 on 8. Two stages had grown by about 0.45 s each. On 301
+machines they took 5 to 6 s and 10 to 11 s, for a quarter of the input, and once a live node was declared dead for five seconds.
+
+- **The join's small side,** 15 MB. Nodes with a copy were meant to take turns, but a copy counted only once a task had finished
+  there, so the whole first wave asked its maker. On one host that is a memory copy, and 1,000 nodes there had hidden it. Readers
+  now form a tree, with three children each, and a parent that is still fetching makes its children wait up to 1 s (de037a0).
+  Three beats five because children share their parent's link: 9 transfers deep on 32 machines, against 11. That is by arithmetic.
+- **Reducers dialled the stores one at a time,** at three round trips each. Dials now overlap as the requests do (356ceb8).
+
+| | Before | After |
+|---|---|---|
+| 300 machines: the shuffle's reducers | 6.2, 4.9 s | 2.4, 2.7 s |
+| 300 machines: the join | 11.3, 9.8 s | 1.8, 1.7 s |
+| 300 machines: first step | 24, 19 s | 7.8, 8.0, 7.6 s |
+| 32 machines: preprocessing, median | 3.47 s | 3.27 s |
+
+The efficiency of 84% owes about half its rise to the 8 machines, which were slower the second time: 2.71 s against 2.56. We did not
+find out whether that was drift or the tree. A paused parent costs its children 3 s.
