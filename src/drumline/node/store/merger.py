@@ -149,7 +149,7 @@ def _merged(
     ]
     yield from index
     for _, member, _, length in buckets.ENTRY.iter_unpack(index[-1]):
-        yield reads[member]((length + 7) & ~7)
+        yield reads[member](buckets.aligned(length))
 
 
 def _in_steps(parts: Iterator[bytes | memoryview]) -> Iterator[bytearray]:
