@@ -215,3 +215,24 @@ def test_a_submitted_program_runs_tasks(shared_cluster):
     )
     assert "42" in shared_cluster.cli("submit", path).stdout
     assert_ended(shared_cluster, "finished")
+
+
+def test_a_reloaded_module_reaches_the_next_task_query_and_gang(shared_cluster):
+    shared_cluster.write("def word(*_): return 'old'", "reloaded.py")
+    program = """
+        import importlib, pathlib, polars as pl, drumline as dl, reloaded
+
+        task = dl.remote(lambda: reloaded.word())
+        rows = dl.range(4, blocks=4).map_batches(lambda _: pl.DataFrame({"w": [reloaded.word()]}))
+
+        def words():
+            tasks = dl.get([task.remote() for _ in range(8)])
+            return {*tasks, *rows.collect()["w"], *dl.train(reloaded.word, workers=2).values}
+
+        print(*words())
+        pathlib.Path(reloaded.__file__).write_text("def word(*_): return 'edited'")
+        print(*words())
+        importlib.reload(reloaded)
+        print(*words())
+    """
+    assert shared_cluster.run(program).stdout.split() == ["old", "old", "edited"]

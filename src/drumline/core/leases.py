@@ -82,11 +82,18 @@ class LeasePool:
                     self.release(lease)
                 else:
                     self._on_grant(lease)
-        for lease_id in change.revoked:
+        self._revoke(change.revoked)
+        self._forget_if_finished()
+
+    def revoke_all(self) -> None:
+        """Have the holder give every lease up once its worker is idle, as if the controller had asked."""
+        self._revoke(list(self._listed))
+
+    def _revoke(self, lease_ids: list[str]) -> None:
+        for lease_id in lease_ids:
             if lease_id in self._listed and lease_id not in self._revoked and lease_id not in self._released:
                 self._revoked.add(lease_id)
                 self._on_revoke(self._listed[lease_id])
-        self._forget_if_finished()
 
     def _forget_if_finished(self) -> None:
         if self._closed and not self._listed:

@@ -9,7 +9,7 @@ import os
 import site
 import sys
 import sysconfig
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from importlib.abc import MetaPathFinder
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import decode_source, find_spec
@@ -25,10 +25,11 @@ def _installed_folders() -> tuple[str, ...]:
     return tuple(folder + os.sep for folder in folders)
 
 
-class ModuleLibrary:
-    """The driver's side. Each source is read once, so all workers of a run see the same code."""
+class ModuleLibrary(MetaPathFinder):
+    """The driver's side. It serves each source as the program imported it, whatever is on disk later."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_reload: Callable[[], None]) -> None:
+        self._on_reload = on_reload
         self._installed = _installed_folders()
         # A program that is itself installed, as the demo is, still owns the modules beside it.
         beside = os.path.join(sys.path[0], "")
@@ -63,6 +64,23 @@ class ModuleLibrary:
         if name not in self._modules and (module := self._read(name)):
             self._modules[name] = module
         return self._modules.get(name)
+
+    @contextlib.contextmanager
+    def watching_reloads(self) -> Iterator[None]:
+        sys.meta_path.insert(0, self)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(ValueError):
+                sys.meta_path.remove(self)
+
+    def find_spec(self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None) -> None:
+        """Finds nothing, but sees the program import a module again, as `importlib.reload` does."""
+        if (known := self._modules.get(fullname)) and known.path:
+            with contextlib.suppress(OSError):
+                if (source := Path(known.path).read_bytes()) != known.source:
+                    self._modules[fullname] = Module(known.path, source, known.package_path)
+                    self._on_reload()
 
     def _is_own(self, name: str, path: object) -> bool:
         if name.partition(".")[0] == "drumline" or not isinstance(path, str):

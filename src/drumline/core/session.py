@@ -5,6 +5,7 @@ import contextlib
 import os
 import secrets
 import sys
+import threading
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from functools import partial
 from pathlib import Path
@@ -17,12 +18,14 @@ from drumline.core.file_copies import DigestFile, digest_file
 from drumline.core.home import Home
 from drumline.core.leased_actor import LeasedActor
 from drumline.core.leases import LeasePool
+from drumline.core.loans import Loans
 from drumline.core.loop_thread import LoopThread
 from drumline.core.messages import FindModule
 from drumline.core.modules import ModuleLibrary
 from drumline.core.store import Store
 from drumline.core.tasks.client import Client
 from drumline.core.tasks.keeper import Keeper, Requester
+from drumline.core.tasks.messages import ModulesReloaded, Waiting
 from drumline.core.worker_links import WorkerLinks
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire.auth import Gate
@@ -100,12 +103,11 @@ class Session:
         self._versions = {} if worker else installed_versions(sys.modules)
         self._opening = OpenJob(secrets.token_hex(16), _program_name(), self._versions)
         self._known_caller = caller
-        self._leader_callbacks: list[Callable[[], None]] = []
         self._node_callbacks: list[Callable[[list[NodeInfo], list[NodeInfo]], None]] = []
         # Notices that are read together with the answer to `Attach` come up before that answer does.
         self._overtaking: list[tuple[list[NodeInfo], list[str]]] | None = None
         self._waits: list[str] = []
-        self._lent: dict[str, int] = {}
+        self.loans = Loans(self._tell_of_loans)
         self.home = Home(self)
         self._server: Server | None = None
         self._display = None if worker else ProgressDisplay(self.progress)
@@ -142,15 +144,12 @@ class Session:
         if not self._worker:
             return self.thread.run(work)
         # The work may need the very slots that this worker holds.
-        self.thread.loop.call_soon_threadsafe(self.lend, self._worker.lease.id, True)
+        leases, wait = [self._worker.lease.id], f"thread {threading.get_ident()}"
+        self.lend(leases, wait, True)
         try:
             return self.thread.run(work)
         finally:
-            self.thread.loop.call_soon_threadsafe(self.lend, self._worker.lease.id, False)
-
-    def on_leader(self, callback: Callable[[], None]) -> Callable[[], None]:
-        """Call back on each new connection to a leader. Returns what unsubscribes."""
-        return _subscribe(self._leader_callbacks, callback)
+            self.lend(leases, wait, False)
 
     def on_nodes(self, callback: Callable[[list[NodeInfo], list[NodeInfo]], None]) -> Callable[[], None]:
         """Call back with the nodes that joined and died. One that rejoined unseen is in both."""
@@ -185,13 +184,18 @@ class Session:
         """Run `cls(*args)` on the lease. If that fails or is cancelled, the lease is ended."""
         return await LeasedActor.start(self.workers, lease, cls, args, label, libraries)
 
-    def lend(self, lease_id: str, waiting: bool) -> None:
-        """Count the waits of a lease's worker. While it has any, batch work may use its slots."""
-        waits = self._lent.pop(lease_id, 0) + (1 if waiting else -1)
-        if waits:
-            self._lent[lease_id] = waits
-        if waits == int(waiting) and self.leader_connection:
-            self.leader_connection.notify(Lend(self.caller, [lease_id], waiting))
+    def lend(self, leases: list[str], wait: str, is_waiting: bool) -> None:
+        """Begin or end a wait of these leases' workers, during which batch work may use their slots."""
+        if self._worker:
+            from drumline.core.tasks.refs import current_client
+
+            current_client().post(Waiting(leases, wait, is_waiting))
+        else:
+            self.loans.mark(leases, wait, is_waiting)
+
+    def _tell_of_loans(self, leases: list[str], lent: bool) -> None:
+        if self.leader_connection:
+            self.leader_connection.notify(Lend(self.caller, leases, lent))
 
     @contextlib.contextmanager
     def waiting_for(self, what: str) -> Iterator[None]:
@@ -228,7 +232,7 @@ class Session:
             self.environment = self._worker.environment
         else:
             gate = Gate(self.key, self._host_that_nodes_reach(connection))
-            library = ModuleLibrary()
+            library = ModuleLibrary(lambda: self.client.post(ModulesReloaded()))
             self.environment = library.environment(gate.address)
             self.routes.add(FindModule, lambda _, request: library.find(request.name))
             self.routes.add(DigestFile, digest_file)
@@ -241,6 +245,7 @@ class Session:
             self.client = Client(
                 self.address, self.caller.job, self.thread, 1, deliver, self.home, keeper.ledger
             )
+            self.at_close.enter_context(library.watching_reloads())
 
     async def _greet(self, connection: Connection, leader: Leader) -> None:
         if self._known_caller is None:
@@ -262,11 +267,7 @@ class Session:
         self.leader_connection = connection
         for pool in self.lease_pools.values():
             pool.tell(connection)
-        if self._lent:
-            connection.notify(Lend(self.caller, list(self._lent), True))
-        self.leader.connection = connection  # Already, so that the callbacks' notices reach it.
-        for callback in list(self._leader_callbacks):
-            asyncio.get_running_loop().call_soon(callback)
+        self.loans.tell_again()
 
     def _change_nodes(self, joined: list[NodeInfo], died_ids: list[str]) -> None:
         if self._overtaking is not None:

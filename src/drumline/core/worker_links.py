@@ -94,6 +94,7 @@ class WorkerLinks:
         return link
 
     def stop(self, lease: Lease) -> None:
+        self._session.loans.forget(lease.id)
         if lease.id not in self._stopping:
             self._stopping.add(lease.id)
             spawn(self._stop(lease))

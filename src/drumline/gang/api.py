@@ -57,6 +57,7 @@ def train(
     checkpoint_every: int | timedelta | None = None,
     max_restarts: int = 10,
     queue_timeout: float | timedelta | None = None,
+    step_timeout: float | timedelta | None = timedelta(minutes=30),
     resume: bool = False,
 ) -> Result[T]:
     """Run `fn(gang)` on all `workers` members at once, and wait until its end is saved.
@@ -64,6 +65,7 @@ def train(
     When any member is lost, all start `fn` again from the newest saved checkpoint, at most `max_restarts`
     times in a row without a new one. `checkpoint_every` is a number of steps or a time; by default it is
     half a second, stretched to keep its cost under 1%. `resume=True` continues the newest run of `name`.
+    A rank that holds up a step or the other ranks for `step_timeout` counts as lost.
 
     Raises `TaskError` if `fn` raises; `GangRefusedError` if the gang can never fit, or has not got its
     slots within `queue_timeout` seconds; `GangFailedError` if the restarts are used up or the members'
@@ -92,6 +94,7 @@ def train(
         checkpoint_s=every_s,
         max_restarts=whole_number(max_restarts, "max_restarts", 0),
         queue_timeout_s=None if queue_timeout is None else seconds(queue_timeout, "queue_timeout"),
+        step_timeout_s=None if step_timeout is None else seconds(step_timeout, "step_timeout"),
         resume=bool(resume),
     )
     session = current_session()

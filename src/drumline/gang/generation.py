@@ -1,6 +1,7 @@
 """One generation, from the driver: start the members, save their snapshots, and find the first cause."""
 
 import asyncio
+import contextlib
 import os
 from collections.abc import Coroutine
 from typing import Any
@@ -15,6 +16,7 @@ from drumline.gang.failures import GenerationLostError, rebuild_error
 from drumline.gang.member import Member
 from drumline.gang.messages import (
     CheckpointUnreadable,
+    Heartbeat,
     Launch,
     MemberCutOff,
     MemberFailed,
@@ -23,8 +25,9 @@ from drumline.gang.messages import (
     Sender,
     SnapshotTaken,
 )
+from drumline.gang.stalls import TICK_S, StallDetector
 from drumline.gang.switchboard import switchboard_of
-from drumline.wire.control_messages import AbortGeneration, GenerationAborted, Lend, Placement
+from drumline.wire.control_messages import AbortGeneration, GenerationAborted, Placement
 from drumline.wire.frames import ConnectionLostError, FencedError
 from drumline.wire.nouns import Bundle
 from drumline.wire.rpc import spawn
@@ -38,7 +41,12 @@ OUTPUT_WAIT_S = 1.0
 
 class Generation:
     def __init__(
-        self, session: Session, owner: SavingRun, placement: Placement, progress: GangProgress
+        self,
+        session: Session,
+        owner: SavingRun,
+        placement: Placement,
+        progress: GangProgress,
+        step_timeout_s: float | None,
     ) -> None:
         self._session, self._owner, self._progress = session, owner, progress
         self._run, self._number, self._leases = progress.run, placement.generation, placement.leases
@@ -48,14 +56,13 @@ class Generation:
         self._tasks: list[asyncio.Task[None]] = []
         self._saver: Saver | None = None
         self._metric_ranks: dict[str, int] = {}
-        self._lent = False
+        self._stalls = StallDetector([lease.node for lease in self._leases], step_timeout_s)
 
     async def run(self, recipe: Recipe, start: OpenCheckpoint | None) -> Bundle:
         """Return the final bundle. Raises `GenerationLostError` if the gang should start again."""
         self._show_members()
         listeners = switchboard_of(self._session).listeners
         listeners[self._run, self._number] = self._on_message
-        unsubscribe = self._session.on_leader(lambda: self.lend(self._lent))
         self._supervise(self._start_and_save(recipe, start))
         lost = False
         try:
@@ -68,12 +75,10 @@ class Generation:
             raise
         finally:
             del listeners[self._run, self._number]
-            unsubscribe()
             await self._stop(wait=not lost)
 
     def lend(self, lent: bool) -> None:
-        self._lent = lent
-        self._session.leader.notify(Lend(self._session.caller, [lease.id for lease in self._leases], lent))
+        self._session.lend([lease.id for lease in self._leases], self._snapshot_group, lent)
 
     def end(self, cause: BaseException) -> None:
         """Only the first cause counts."""
@@ -109,9 +114,22 @@ class Generation:
             )
             launch = Launch(sender, recipe, self._session.address, peers, self._snapshot_group, resumption)
             self._supervise(self._run_member(rank, launch))
+        self._supervise(self._watch_for_stalls())
         bundle = await self._saver.run()
         if not self._outcome.done():
             self._outcome.set_result(bundle)
+
+    async def _watch_for_stalls(self) -> None:
+        while True:
+            with contextlib.ExitStack() as shown:
+                if stall := self._stalls.tick():
+                    self._owner.warn_once(f"stall {self._number}", f"is waiting for {stall.description}")
+                    shown.enter_context(self._session.waiting_for(stall.description))
+                    if stall.is_overdue:
+                        self._lose(
+                            GenerationLostError(f"step_timeout passed waiting for {stall.description}")
+                        )
+                await asyncio.sleep(TICK_S)
 
     async def _start_member(self, rank: int, key: bytes, recipe: Recipe) -> Peer:
         try:
@@ -155,6 +173,8 @@ class Generation:
         match message:
             case MemberProgress():
                 self._on_progress(message)
+            case Heartbeat(sender=sender, activity=activity, line=line, has_advanced=has_advanced):
+                self._stalls.on_heartbeat(sender.rank, activity, line, has_advanced)
             case SnapshotTaken() if self._saver:
                 try:
                     return self._saver.add(message)
@@ -191,6 +211,7 @@ class Generation:
 
     def _on_progress(self, report: MemberProgress) -> None:
         progress, rank = self._progress, report.sender.rank
+        self._stalls.on_step(rank, report.step)
         member = progress.members[rank]
         member.data_s += report.data_s
         member.compute_s += report.compute_s

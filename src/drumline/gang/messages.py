@@ -5,6 +5,7 @@ from msgspec import Struct
 from drumline.gang.checkpoints.format import Position, RankState
 from drumline.gang.collectives.group import Peer
 from drumline.gang.rows.messages import RowTicket
+from drumline.gang.stalls import Activity
 from drumline.wire.control_messages import Saved
 from drumline.wire.frames import Request
 from drumline.wire.node_messages import Part
@@ -58,6 +59,13 @@ class MemberProgress(Request[None]):
     compute_s: float
     all_reduce_s: float
     metrics: dict[str, float]
+
+
+class Heartbeat(Request[None]):
+    sender: Sender
+    activity: Activity
+    line: str
+    has_advanced: bool  # Since the last heartbeat.
 
 
 class SnapshotTaken(Request[float]):

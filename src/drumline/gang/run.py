@@ -53,6 +53,7 @@ class TrainOrder:
     checkpoint_s: float | None
     max_restarts: int
     queue_timeout_s: float | None
+    step_timeout_s: float | None
     resume: bool
 
 
@@ -187,7 +188,8 @@ class Coordinator:
         slots = self._order.workers * self._order.slots_per_worker
         with session.waiting_for(f"{slots} slots for the gang"):
             placement = await session.leader.call(request)
-        return placement.generation, placement.saved, Generation(session, self, placement, self._progress)
+        generation = Generation(session, self, placement, self._progress, self._order.step_timeout_s)
+        return placement.generation, placement.saved, generation
 
     async def _open_start(self, number: int, saved: Saved | None) -> OpenCheckpoint | None:
         try:

@@ -7,6 +7,7 @@ from weakref import WeakKeyDictionary
 from drumline.core.session import Session
 from drumline.gang.messages import (
     CheckpointUnreadable,
+    Heartbeat,
     MemberCutOff,
     MemberFailed,
     MemberProgress,
@@ -19,6 +20,7 @@ from drumline.wire.rpc import Connection
 _MESSAGES = (
     CheckpointUnreadable,
     GenerationAborted,
+    Heartbeat,
     MemberCutOff,
     MemberFailed,
     MemberProgress,

@@ -30,6 +30,7 @@ class Requester:
     def __init__(self, answer: Callable[[m.Answer], None], lease: Lease | None = None) -> None:
         self.answer, self.lease = answer, lease
         self.holds: dict[int, int] = {}  # A worker's, which end when it does.
+        self.waits: dict[str, list[str]] = {}  # Likewise, with the leases that each has lent.
 
 
 class _Question(Waiter):
@@ -67,6 +68,8 @@ class Keeper:
             m.Unreadable: lambda _, order: self.ledger.unreadable(order.id, order.stored),
             m.CreateActor: self._create_actor,
             m.FindActor: self._find_actor,
+            m.Waiting: self._on_waiting,
+            m.ModulesReloaded: lambda *_: self._replace_pooled_workers(),
         }
         session.routes.add(m.Join, self._join)
         session.routes.add(
@@ -125,6 +128,8 @@ class Keeper:
 
         def leave() -> None:
             del self._requesters[connection]
+            for wait, leases in requester.waits.items():
+                self.session.loans.mark(leases, (requester, wait), False)
             if request.lease.id in self.crews:  # Its reports would go nowhere. Usually it is dead already.
                 self.session.workers.on_hang_up(request.lease)
             self.ledger.drop([ref for ref, count in requester.holds.items() for _ in range(count)])
@@ -284,11 +289,23 @@ class Keeper:
                 self.janitor.note_reader(home.id, values)
         requester.answer(m.Answer(question.order.ticket, values))
 
+    def _on_waiting(self, requester: Requester, order: m.Waiting) -> None:
+        if order.is_waiting:
+            requester.waits[order.wait] = order.leases
+        else:
+            requester.waits.pop(order.wait, None)
+        self.session.loans.mark(order.leases, (requester, order.wait), order.is_waiting)
+
+    def _replace_pooled_workers(self) -> None:
+        """Each finishes what it is running. Actors keep their code, as objects do in one process."""
+        for pool in list(self.session.lease_pools.values()):
+            pool.revoke_all()
+
     def _lend(self, question: _Question, lent: bool) -> None:
         lease = question.requester.lease
         if lease is None or (not lease.slots and lease.kind != "batch"):
             return
         question.lent = lent
         self.waiting_workers += 1 if lent else -1
-        self.session.lend(lease.id, lent)
+        self.session.loans.mark([lease.id], question, lent)
         self._stirred |= dict.fromkeys(self._task_crews.values())

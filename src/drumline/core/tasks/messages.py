@@ -129,6 +129,18 @@ class FindActor(_Compact, tag=11):
     name: str
 
 
+class Waiting(_Compact, tag=12):
+    """A worker's own query or `train` call begins or ends a wait, during which these leases are lent."""
+
+    leases: list[str]
+    wait: str
+    is_waiting: bool
+
+
+class ModulesReloaded(_Compact, tag=13):
+    """Later tasks must go to workers that have not imported the old source."""
+
+
 Drop = int  # The commonest order is just the ref's id.
 Order = (
     Drop
@@ -143,6 +155,8 @@ Order = (
     | Unreadable
     | CreateActor
     | FindActor
+    | Waiting
+    | ModulesReloaded
 )
 
 

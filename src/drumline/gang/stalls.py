@@ -1,0 +1,87 @@
+"""Decides from the members' heartbeats whether a gang is stalled, and on which ranks. No I/O."""
+
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+TICK_S = 1.0
+HEARTBEAT_S = 2.0
+SILENT_S = 3 * HEARTBEAT_S  # A member that holds the interpreter's lock, or is stopped, sends no heartbeat.
+# A stall is reported after this many usual steps, within these bounds on the time beyond one.
+USUAL_STEPS = 20
+LEAST_DELAY_S, GREATEST_DELAY_S = 10.0, 45.0
+RANKS_NAMED = 4
+
+# A member waits for the other ranks, or for Drumline (rows, a ref, a checkpoint), or runs the user's code.
+Activity = Literal["peers", "drumline", "step", "outside steps"]
+
+
+class Stall(NamedTuple):
+    description: str
+    is_overdue: bool  # `step_timeout` has passed.
+
+
+@dataclass
+class _Rank:
+    activity: Activity = "outside steps"
+    line: str = ""
+    heard_at_s: float = 0.0
+
+
+class StallDetector:
+    """A gang is stalled if no rank has advanced for long, and one is in a step or keeps others waiting.
+
+    Time is counted in ticks, so that a pause of the driver is not taken for a member's.
+    """
+
+    def __init__(self, nodes: list[str], timeout_s: float | None) -> None:
+        self._nodes, self._timeout_s = nodes, timeout_s
+        self._ranks = [_Rank() for _ in nodes]
+        self._now_s = self._advanced_at_s = 0.0
+        self._usual_step_s: float | None = None
+        self._last_step: tuple[int, float] | None = None
+
+    def on_step(self, rank: int, step: int) -> None:
+        """A member has reported its steps."""
+        if self._last_step is None:
+            self._last_step = step, self._now_s
+        elif step > self._last_step[0] and self._now_s > self._last_step[1]:
+            each_s = (self._now_s - self._last_step[1]) / (step - self._last_step[0])
+            self._usual_step_s = 0.8 * (self._usual_step_s or each_s) + 0.2 * each_s
+            self._last_step = step, self._now_s
+        self.on_heartbeat(rank, "step", "", has_advanced=True)
+
+    def on_heartbeat(self, rank: int, activity: Activity, line: str, has_advanced: bool) -> None:
+        self._ranks[rank] = _Rank(activity, line, self._now_s)
+        if has_advanced or activity == "drumline":
+            self._advanced_at_s = self._now_s
+
+    def tick(self) -> Stall | None:
+        self._now_s += TICK_S
+        still_s = self._now_s - self._advanced_at_s
+        is_overdue = self._timeout_s is not None and still_s >= self._timeout_s + HEARTBEAT_S
+        if still_s < self._patience_s() and not is_overdue:
+            return None
+        busy = [rank for rank, state in enumerate(self._ranks) if not self._waits_for_peers(state)]
+        others_wait = len(busy) < len(self._ranks)
+        if not busy or not (others_wait or any(state.activity == "step" for state in self._ranks)):
+            return None
+        names = ", ".join(map(self._describe, busy[:RANKS_NAMED]))
+        more = f" and {len(busy) - RANKS_NAMED} more" if len(busy) > RANKS_NAMED else ""
+        usual = f"; a step usually takes {self._usual_step_s:.2g} s" if self._usual_step_s else ""
+        return Stall(f"{names}{more}, with no progress for {still_s:.0f} s{usual}", is_overdue)
+
+    def _patience_s(self) -> float:
+        if (usual_s := self._usual_step_s) is None:
+            return GREATEST_DELAY_S
+        return usual_s + min(max(USUAL_STEPS * usual_s, LEAST_DELAY_S), GREATEST_DELAY_S)
+
+    def _is_silent(self, state: _Rank) -> bool:
+        return self._now_s - state.heard_at_s > SILENT_S
+
+    def _waits_for_peers(self, state: _Rank) -> bool:
+        return state.activity == "peers" and not self._is_silent(state)
+
+    def _describe(self, rank: int) -> str:
+        state = self._ranks[rank]
+        place = f" at {state.line}" if state.line and not self._is_silent(state) else ""
+        return f"rank {rank} on node {self._nodes[rank]}{place}"
