@@ -1,15 +1,13 @@
 """The public names for datasets."""
 
+from drumline.data import readers
 from drumline.data.dataset import Dataset, GroupBy, concat
-from drumline.data.readers import (
-    from_arrow,
-    from_pandas,
-    from_polars,
-    range,
-    read_csv,
-    read_ndjson,
-    read_parquet,
-)
+from drumline.data.readers import from_arrow, from_pandas, from_polars, range
+from drumline.data.stated_options import keeps_options
+
+read_csv = keeps_options(readers.read_csv)
+read_ndjson = keeps_options(readers.read_ndjson)
+read_parquet = keeps_options(readers.read_parquet)
 
 __all__ = [
     "Dataset",

@@ -7,7 +7,6 @@ from typing import Any, Protocol
 
 import polars as pl
 import polars.selectors as cs
-import xxhash
 
 from drumline.data.expressions import conjuncts
 from drumline.data.sources.drift import ColumnRules
@@ -98,7 +97,29 @@ class FileSource:
         self.schema = pl.Schema(columns | ({self._path_column: pl.String} if self._path_column else {}))
         more = f" and {len(listing.named) - 1} more" if len(listing.named) > 1 else ""
         self.label = f"{format.operator}({_tail(listing.named[0])}{more})"
-        self.identity = xxhash.xxh3_128_hexdigest(f"{format} {self.schema} {self._hive}".encode())
+        self.stated_options: Mapping[str, Any] = {}  # The reader's keyword arguments, as they were passed.
+
+    @property
+    def operator(self) -> str:
+        return self._format.operator
+
+    @property
+    def format(self) -> Format:
+        return self._format
+
+    @property
+    def partition_schema(self) -> Mapping[str, Any]:
+        """The columns that come from the folders' names."""
+        return self._hive
+
+    @property
+    def named_paths(self) -> Sequence[str]:
+        """The paths, folders and globs that the reader was given. Only the driver has them."""
+        return self._listing.named
+
+    @property
+    def identity(self) -> str:
+        return self.operator
 
     def _find_columns(
         self,

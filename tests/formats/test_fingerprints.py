@@ -1,0 +1,14 @@
+"""Plans keep the fingerprints that saved runs hold, whatever becomes of the classes that describe them."""
+
+import json
+from pathlib import Path
+
+from drumline.data.engine.old_fingerprint import old_fingerprint
+from tests.formats.plans import datasets
+
+HERE = Path(__file__).parent
+
+
+def test_plans_have_the_fingerprints_that_the_first_releases_saved(tmp_path):
+    found = {name: old_fingerprint(rows.plan, ()) for name, rows in datasets(tmp_path).items()}
+    assert found == json.loads((HERE / "fingerprints-1.json").read_text())
