@@ -11,7 +11,7 @@ TRIM_INTERVAL_S = 10.0
 
 
 def allow_many_files() -> None:
-    """A controller has a socket for each node, and the usual soft limit is 1,024."""
+    """A controller has a socket for each node, and a program for each worker. The usual limit is 1,024."""
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
 

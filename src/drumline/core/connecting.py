@@ -10,6 +10,7 @@ from functools import cache
 from drumline.core.context import current_worker, in_worker
 from drumline.core.failures import fatal_error, shorten_uncaught_errors
 from drumline.core.session import Session
+from drumline.daemons import allow_many_files
 from drumline.errors import Error
 from drumline.launch.discovery import find_cluster
 from drumline.wire.nouns import Caller
@@ -43,6 +44,7 @@ def connect(
             session = Session(worker.controllers, worker.key, worker.caller, worker)
         else:
             _watch_exit()
+            allow_many_files()
             if not private and (endpoint := find_cluster()):
                 session = Session(endpoint.addresses, endpoint.token.encode(), _submitted_as())
             else:

@@ -5,6 +5,7 @@ import contextlib
 from typing import TYPE_CHECKING, Literal
 
 from drumline.core.messages import Setup
+from drumline.daemons import allow_many_files
 from drumline.errors import ActorDiedError, Error
 from drumline.wire.frames import ConnectionLostError, FencedError, R, Request
 from drumline.wire.node_messages import (
@@ -74,6 +75,7 @@ class WorkerLinks:
 
     async def start(self, lease: Lease, label: str, libraries: tuple[str, ...] = ()) -> WorkerLink:
         """Raises `ActorDiedError` if the worker or its lease ends first."""
+        allow_many_files()  # Again, since a library may have set a limit of its own since `connect`.
         node = await self._session.live_node(lease.node)
         if node is None:
             self.stop(lease)

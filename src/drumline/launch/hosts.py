@@ -57,7 +57,7 @@ def become_node(
     addresses = parse_addresses(controllers)
     if host == EVERY_INTERFACE:
         raise LaunchError(f"others cannot reach {EVERY_INTERFACE}: give it as --listen, not as --host")
-    host = host or _own_address_towards(addresses[0])
+    host = host or _own_address_towards(addresses)
     # Cloned machines often share a name, and nodes of one host share an address.
     id = id or f"{host}-{zlib.crc32(bytes(folder.path)) % 2**16:04x}"
     if not re.fullmatch(r"\w[\w.-]{0,63}", id):
@@ -76,11 +76,15 @@ def become_node(
     _become(config, folder, addresses, may_make_token=False)
 
 
-def _own_address_towards(address: str) -> str:
-    try:
-        return own_host_towards(address)
-    except OSError as error:
-        raise LaunchError(f"there is no route to the controller at {address}: {error}") from None
+def _own_address_towards(controllers: list[str]) -> str:
+    """Any controller will do. One that is down may have lost its name too, as a pod does."""
+    problems = []
+    for address in controllers:
+        try:
+            return own_host_towards(address)
+        except OSError as error:
+            problems.append(f"{address}: {error}")
+    raise LaunchError(f"there is no route to any controller ({'; '.join(problems)})")
 
 
 def _become(

@@ -1,10 +1,9 @@
 """How large a cluster on this host is, unless the user says."""
 
-import os
 import re
-from pathlib import Path
 
 from drumline.launch.failures import LaunchError
+from drumline.node.cgroups import usable_cores, usable_memory_bytes
 
 UNITS = {"": 1, "k": 2**10, "m": 2**20, "g": 2**30, "t": 2**40}
 MIN_STORE_BYTES = 16 * 2**20
@@ -23,27 +22,15 @@ def parse_memory(memory: str | int) -> int:
     return size
 
 
-def _cores() -> int:
-    return len(os.sched_getaffinity(0))
-
-
-def _memory_bytes() -> int:
-    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
-    for path in map(Path, ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")):
-        if path.exists() and (limit := path.read_text().strip()).isdigit():
-            limits.append(int(limit))
-    return min(limits)
-
-
 def default_nodes() -> int:
     """At least two, since a checkpoint is saved on two. More let a run go on after losing one."""
-    return min(4, max(2, _cores() // 2))
+    return min(4, max(2, usable_cores() // 2))
 
 
 def default_slots(nodes: int) -> int:
-    return max(2 if nodes <= 2 else 1, _cores() // nodes)
+    return max(2 if nodes <= 2 else 1, usable_cores() // nodes)
 
 
 def default_memory(nodes: int) -> int:
-    share = int(_memory_bytes() * STORES_SHARE_OF_MEMORY / nodes) // 2**20 * 2**20
+    share = int(usable_memory_bytes() * STORES_SHARE_OF_MEMORY / nodes) // 2**20 * 2**20
     return max(MIN_STORE_BYTES, min(share, MAX_DEFAULT_STORE_BYTES))

@@ -8,6 +8,7 @@ import msgspec
 
 from drumline.node import linux
 from drumline.node.attempts import Attempts
+from drumline.node.cgroups import usable_cores
 from drumline.node.config import NodeConfig
 from drumline.node.drivers import Drivers
 from drumline.node.folder import NodeFolder
@@ -101,7 +102,7 @@ class Node:
             host=linux.machine_name(),
             slots=config.slots,
             store_capacity=config.store_capacity,
-            cores=len(os.sched_getaffinity(0)),
+            cores=usable_cores(),
         )
 
     async def run(self) -> None:

@@ -8,8 +8,38 @@ import os
 import signal
 from pathlib import Path
 
+from drumline.errors import Error
+
 _PR_SET_CHILD_SUBREAPER = 36
-_libc = ctypes.CDLL(None)
+_SYS_PIDFD_OPEN = 434  # The same on x86-64 and Arm.
+_MFD_CLOEXEC = 1
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _checked(fd: int) -> int:
+    if fd < 0:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
+    return fd
+
+
+# A Python that was built for older systems, such as conda-forge's, has neither of these two in `os`.
+def pidfd_open(pid: int) -> int:
+    return _checked(_libc.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
+
+
+def memfd_create(name: str) -> int:
+    return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def check_kernel() -> None:
+    """Fail now, and not at the first worker."""
+    try:
+        os.close(pidfd_open(os.getpid()))
+    except OSError as error:
+        raise Error(
+            f"it needs Linux 5.3 or later, with pidfd_open allowed. On this Linux {os.uname().release} "
+            f"that call fails: {error.strerror}"
+        ) from None
 
 
 def end_group_with_this_process() -> None:
@@ -77,6 +107,5 @@ def exit_code_of(pid: int) -> int:
 
 
 def machine_name() -> str:
-    """The same for all processes of one running kernel. Cloned machines often share a host name."""
-    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text()
-    return f"{os.uname().nodename}/{boot_id[:8]}"
+    """The same for all processes of one running kernel. Containers have host names of their own."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text()[:13]

@@ -71,6 +71,7 @@ def run(config: NodeConfig) -> NoReturn:
     try:
         if not (token := os.environ.get("DRUMLINE_TOKEN")):
             raise Error("set $DRUMLINE_TOKEN to the cluster's token")
+        linux.check_kernel()
         versions = _read_versions()
         uvloop.new_event_loop().run_until_complete(_serve(config, token.encode(), versions))
     except (Error, OSError) as error:

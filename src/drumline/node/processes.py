@@ -79,7 +79,7 @@ class Processes:
     def watch(self, pid: int) -> Process:
         if pid in self._watched:
             return self._watched[pid]
-        pidfd = os.pidfd_open(pid)
+        pidfd = linux.pidfd_open(pid)
         self._watched[pid] = process = Process(pid)
         self._loop.add_reader(pidfd, self._on_end, process, pidfd)
         self._next_check = self._next_check or self._loop.call_later(STOP_CHECK_INTERVAL_S, self._check)

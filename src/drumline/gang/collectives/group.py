@@ -1,6 +1,5 @@
 """The collective operations of one generation, as one member sees them."""
 
-import os
 import pickle
 from collections.abc import Callable, Sequence
 from functools import lru_cache, partial
@@ -18,6 +17,7 @@ from drumline.gang.collectives.hubs import HUBS, SLICE_BYTES, Hubs, arrange
 from drumline.gang.collectives.link import Link, PeerLostError
 from drumline.gang.collectives.schedule import levels_inside_nodes, partners, schedule
 from drumline.gang.collectives.stamp import DTYPES, POSITION, Call
+from drumline.node.cgroups import usable_cores
 
 __all__ = ["Group", "Listener", "Peer", "PeerLostError"]
 
@@ -54,7 +54,7 @@ class Group:
         # Runs while a round trip to the hubs is under way. It must neither wait nor raise.
         self.meanwhile: Callable[[], None] = lambda: None
         # A member that polls on a crowded host keeps the one it waits for off the core.
-        self._cores_each = len(os.sched_getaffinity(0)) / sum(peer.host == peers[rank].host for peer in peers)
+        self._cores_each = usable_cores() / sum(peer.host == peers[rank].host for peer in peers)
         hubs = arrange(peers)
         needed = list({*partners(rank, self.size).all, *(hubs.partners(rank) if hubs else ())})
         spin_s = 0 if self._cores_each < 1 else SPIN_S

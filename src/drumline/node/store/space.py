@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from drumline.errors import OutOfSpaceError
+from drumline.node import linux
 from drumline.node.store import spill_files
 from drumline.node.store.budget import Budget, Do, Effect, Extent
 from drumline.wire.rpc import spawn
@@ -40,7 +41,7 @@ class Space:
         folder.mkdir(parents=True, mode=0o700)
         # An anonymous file cannot be left behind, however the node ends.
         self.label = f"drumline-{os.urandom(8).hex()}"
-        self._fd = os.memfd_create(self.label)
+        self._fd = linux.memfd_create(self.label)
         os.ftruncate(self._fd, capacity)
         self.arena_path = f"/proc/{os.getpid()}/fd/{self._fd}"
         self._arena = memoryview(mmap.mmap(self._fd, capacity))

@@ -2,6 +2,7 @@
 
 import ctypes
 import platform
+import re
 import shutil
 import signal
 import socket
@@ -28,13 +29,25 @@ SETTINGS = {
     # Passing a quota raises an alarm that refuses every write, on every member, until an operator clears it.
     "quota-backend-bytes": "-1",
     "snapshot-count": "10000",
-    "max-snapshots": "2",
     "max-wals": "2",
     "client-cert-auth": "true",
     "peer-client-cert-auth": "true",
-    # The certificate proves the token. A host with several interfaces may call from any of them.
-    "experimental-peer-skip-client-san-verification": "true",
 }
+# Nothing is inherited: etcd reads settings and proxies from its environment.
+ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
+
+
+def settings_for(binary: str) -> dict[str, str]:
+    """etcd exits on a flag that its version does not know."""
+    said = subprocess.run([binary, "--version"], env=ENVIRONMENT, capture_output=True, text=True)
+    found = re.search(r"etcd Version: (\d+)\.(\d+)", said.stdout)
+    if not found or (version := (int(found[1]), int(found[2]))) < (3, 4):
+        answer = (said.stdout + said.stderr).strip().partition("\n")[0]
+        raise RecordsError(f"three controllers need etcd 3.4 or later, and {binary} says: {answer}")
+    prefix = "experimental-" if version < (3, 6) else ""
+    # The certificate proves the token. A host with several interfaces may call from any of them.
+    settings = SETTINGS | {f"{prefix}peer-skip-client-san-verification": "true"}
+    return settings | {"max-snapshots": "2"} if version < (3, 8) else settings
 
 
 class EtcdProcess:
@@ -44,6 +57,7 @@ class EtcdProcess:
         self._me, self._credentials = me, credentials
         self._host = socket.gethostbyname(host)  # etcd binds to no name.
         self._binary = find_etcd()
+        self._settings = settings_for(self._binary)
         self._child: subprocess.Popen[bytes] | None = None
 
     @property
@@ -57,7 +71,7 @@ class EtcdProcess:
     def start(self, members: Sequence[ControllerPeer], founding: bool = False) -> None:
         """The arguments count only if there is no log yet."""
         make_folder(self.data_dir / "member")  # etcd syncs only the names inside it.
-        settings = SETTINGS | {
+        settings = self._settings | {
             "name": self._me.id,
             "data-dir": str(self.data_dir),
             "listen-peer-urls": self._listen_url(self._me.etcd_peer_address),
@@ -75,8 +89,7 @@ class EtcdProcess:
         self._child = subprocess.Popen(
             [self._binary, *(f"--{name}={value}" for name, value in settings.items())],
             stdin=subprocess.DEVNULL,
-            # Nothing inherited: etcd reads settings and proxies from its environment.
-            env={"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {},
+            env=ENVIRONMENT,
             preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, int(signal.SIGKILL)),
         )
 
