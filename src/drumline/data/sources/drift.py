@@ -1,5 +1,6 @@
 """The rules by which files whose columns differ become one table."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -11,6 +12,13 @@ from drumline.errors import InputError, PlanError
 MissingColumns = Literal["insert", "raise"]
 ExtraColumns = Literal["ignore", "raise"]
 _TIME_UNITS = ["ms", "us", "ns"]
+
+
+@dataclass(frozen=True)
+class OnlyNulls:
+    """In a sample, a column that has a stored type but no values. It yields to other files' types."""
+
+    dtype: Any
 
 
 @dataclass(frozen=True)
@@ -48,24 +56,49 @@ class ColumnRules:
 
     def merge(self, samples: Mapping[str, Mapping[str, Any]]) -> dict[str, Any]:
         """One schema for the sampled files."""
-        merged: dict[str, Any] = {}
-        origins: dict[str, str] = {}
+        columns: dict[str, dict[str, Any]] = {}
         for path, sample in samples.items():
-            grows = not merged or (self.missing == "insert" and self.extra == "raise")
-            if not grows and (complaint := self.complaint(sample, merged)):
+            names = spelled_as(sample, columns)
+            grows = not columns or (self.missing == "insert" and self.extra == "raise")
+            if not grows and (complaint := self.complaint(names, columns)):
                 raise InputError(f"{path}: compared with {next(iter(samples))}, {complaint}")
-            for name, dtype in sample.items():
-                if name not in merged and not grows:
-                    continue
-                if (wider := widen(merged.get(name, pl.Null), dtype)) is None:
-                    raise InputError(
-                        f"{path}: the column {name!r} is {dtype}, "
-                        f"but it is {merged[name]} in {origins[name]}. "
-                        "Choose its type with schema_overrides=, or read the files apart and use dl.concat."
-                    )
-                if wider != merged.get(name):
-                    merged[name], origins[name] = wider, path
+            for name, dtype in zip(names, sample.values(), strict=True):
+                if grows or name in columns:
+                    columns.setdefault(name, {})[path] = dtype
+        return {name: self.common_type(name, by_path) for name, by_path in columns.items()}
+
+    def common_type(self, name: str, by_path: Mapping[str, Any]) -> Any:
+        merged, origin = pl.Null(), ""
+        for path, dtype in by_path.items():
+            if isinstance(dtype, OnlyNulls):
+                continue
+            if (wider := widen(merged, dtype)) is None:
+                raise InputError(
+                    f"{path}: the column {name!r} is {dtype}, but it is {merged} in {origin}. "
+                    "Choose its type with schema_overrides=, or read the files apart and use dl.concat."
+                )
+            if wider != merged:
+                merged, origin = wider, path
+        for empty in by_path.values():
+            # pandas stores any empty column as Float64, so that type says nothing about other files.
+            if isinstance(empty, OnlyNulls) and (empty.dtype != pl.Float64 or not merged.is_integer()):
+                merged = widen(merged, empty.dtype) or merged
         return merged
+
+
+def spelled_as(found: Collection[str], expected: Collection[str]) -> tuple[str, ...]:
+    """The `found` names, each respelled if it differs from one expected name only in case or outer spaces."""
+    if all(name in expected for name in found):
+        return tuple(found)
+    ours = Counter(folded(name) for name in found if name not in expected)
+    unmatched = [name for name in expected if name not in found]
+    theirs = Counter(map(folded, unmatched))
+    spellings = {key: name for name in unmatched if ours[key := folded(name)] == theirs[key] == 1}
+    return tuple(name if name in expected else spellings.get(folded(name), name) for name in found)
+
+
+def folded(name: str) -> str:
+    return name.strip().casefold()
 
 
 def widen(one: Any, other: Any) -> Any:
