@@ -1,6 +1,11 @@
 """An expression is refused when the plan is built, or gives the same rows however they are cut."""
 
+import json
+import os
+import subprocess
+import sys
 from datetime import date
+from pathlib import Path
 
 import numpy as np
 import polars as pl
@@ -105,6 +110,8 @@ NEEDS_OTHER_ROWS = [
     (many.shift().list.eval(pl.element()), "repartition"),
     (record.struct.with_fields(g=pl.field("f").max()), "group_by"),
     (s.str.to_date(strict=False), "format="),
+    (pl.concat_list(s).list.eval(pl.element().str.to_date(exact=False)), "format="),
+    (record.struct.with_fields(g=pl.field("f").replace(pl.field("f"), 0)), "join"),
 ]
 
 
@@ -145,6 +152,10 @@ def test_keys_are_checked_too(operator):
         ([pl.col("c").cat.physical()], "Enum"),
         ([pl.struct("c").to_physical()], "Enum"),
         ([pl.concat_list("c").hash()], "Enum"),
+        ([pl.concat_list("c").list.max()], "Enum"),
+        ([pl.concat_list(s).list.eval(pl.element().cast(pl.Categorical).to_physical())], "Enum"),
+        ([pl.struct("c").struct.with_fields(code=pl.field("c").to_physical())], "Enum"),
+        ([record.struct.with_fields(g=pl.field("f").is_in(pl.field("f") + 1))], "semi"),
         ([pl.lit(1)], "with_columns"),
         ([cs.binary(), pl.lit(1)], "with_columns"),
     ],
@@ -165,3 +176,34 @@ def test_infinities_and_nan_are_operands_like_any_other_number(value):
             assert rows.select(expression).columns == ["x"]
     with pytest.raises(dl.PlanError, match="needs rows beyond"):
         rows.select(x.shift(fill_value=value))
+
+
+@pytest.mark.parametrize(
+    ("aggregate", "remedy"), [(pl.col("c").to_physical().sum(), "Enum"), (n.sample(1), "seed=")]
+)
+def test_an_aggregate_that_differs_between_processes_is_refused(connected, aggregate, remedy):
+    for dataset in datasets():
+        with pytest.raises(dl.PlanError, match=remedy):
+            dataset.group_by("s").agg(aggregate).collect()
+
+
+def test_a_date_format_is_guessed_only_if_the_year_comes_first(connected):
+    def parsed(*texts):
+        rows = dl.concat([dl.from_polars(pl.DataFrame({"s": [text]})) for text in texts])
+        return rows.select(s.str.to_date()).collect()["s"].to_list()
+
+    assert parsed("2027-01-02", "2027/02/01") == [date(2027, 1, 2), date(2027, 2, 1)]
+    with pytest.raises(dl.TaskError, match="format"):
+        parsed("2027-01-02", "01/02/2027")
+
+
+def test_generated_expressions_are_refused_or_the_same_in_any_process_and_blocks():
+    command = [sys.executable, "-m", "tests.data.generated_expressions"]
+    options = {"cwd": Path(__file__).parents[2], "env": os.environ | {"POLARS_MAX_THREADS": "1"}}
+    runs = [
+        subprocess.Popen([*command, str(variant), "0", "2"], stdout=subprocess.PIPE, **options)
+        for variant in range(3)
+    ]
+    first, *others = (json.loads(run.communicate()[0].splitlines()[-1]) for run in runs)
+    assert len(first) > 2500
+    assert [name for other in others for name in first if other.get(name, first[name]) != first[name]] == []

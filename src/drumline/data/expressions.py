@@ -7,7 +7,6 @@ operations, and so also works after a `map_batches`.
 
 import json
 import re
-import sys
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache
@@ -16,7 +15,18 @@ from typing import Any
 import polars as pl
 from polars._utils.parse import parse_into_list_of_expressions
 
-from drumline.data.trees import Tree, from_tree, tagged
+from drumline.data.determinism import RefusedError, check_deterministic, made_deterministic, needs_types
+from drumline.data.trees import (
+    NOT_FINITE,
+    Scope,
+    Tree,
+    deep_recursion,
+    from_tree,
+    function_name,
+    in_words,
+    tagged,
+    to_tree,
+)
 from drumline.errors import PlanError
 
 _COLUMNS = {"Column", "Selector", "Field"}
@@ -31,19 +41,16 @@ _OPERANDS: dict[str, tuple[str | int, ...]] = {
 }
 # These take collections after their first input. A flat column there stands for all of its values.
 _TAKE_COLLECTIONS = {
-    "IsIn": 1,
-    "ContainsAny": 1,
-    "ExtractMany": 1,
-    "FindMany": 1,
+    "Boolean.IsIn": 1,
+    "StringExpr.ContainsAny": 1,
+    "StringExpr.ExtractMany": 1,
+    "StringExpr.FindMany": 1,
     "Replace": 2,
-    "ReplaceMany": 2,
+    "StringExpr.ReplaceMany": 2,
     "ReplaceStrict": 2,
 }
 _READS_ROWS = re.compile(r'\{"(?:Column|Selector|Field)":|"Len"')
-_NEEDS_TYPES = re.compile(f'"(?:Selector|Hash|(?:To)?Physical|{"|".join(_TAKE_COLLECTIONS)})"')
-_IS_RANDOM = re.compile(r'\{"(?:Random|Sample)":|"method":"Random"')
-# Polars writes NaN and both infinities as JSON's null, and cannot read that back.
-NOT_FINITE = re.compile(r'(\{"Float\d*":)null')
+_NEEDS_TYPES = re.compile(f'"(?:Selector|{"|".join(name.rpartition(".")[2] for name in _TAKE_COLLECTIONS)})"')
 
 _BY_KEY = (
     "For values by key, use group_by(keys).agg(...) and join the result back, or "
@@ -76,10 +83,6 @@ _REMEDIES = {
 }
 
 
-class _RefusedError(Exception):
-    """Its message says why, and what to write instead."""
-
-
 @contextmanager
 def plan_errors(operator: str) -> Iterator[None]:
     """Reports Polars' complaints about a query as `PlanError`, without its dump of the plan."""
@@ -102,24 +105,38 @@ def check_row_wise(operator: str, expressions: Iterable[pl.Expr], schema: pl.Sch
     """
     varying = []
     for expression in expressions:
-        try:
-            with plan_errors(operator), _deep_recursion():
-                text = expression.meta.serialize(format="json")
-                if _IS_RANDOM.search(text):
-                    raise _RefusedError(
-                        "its random draws would depend on how the rows are cut into blocks. "
-                        "Use random_split(), or hash a key: pl.col('id').hash(seed)."
-                    )
-                if _varies(json.loads(NOT_FINITE.sub(r"\g<1>0.0", text)), schema):
-                    varying.append(expression)
-        except _RefusedError as refusal:
-            raise PlanError(f"{operator}: cannot compute {_shorten(expression)}: {refusal}") from None
+        with _checking(operator, expression, schema, may_draw=False) as tree:
+            if _varies(tree, None if schema is None else Scope(schema)):
+                varying.append(expression)
     return varying
 
 
+def check_aggregates(operator: str, expressions: Iterable[pl.Expr], schema: pl.Schema | None) -> None:
+    """An aggregate sees whole groups, so it need only give the same answer in every process."""
+    for expression in expressions:
+        with _checking(operator, expression, schema, may_draw=True):
+            pass
+
+
+@contextmanager
+def _checking(operator: str, expression: pl.Expr, schema: pl.Schema | None, may_draw: bool) -> Iterator[Tree]:
+    try:
+        with plan_errors(operator), deep_recursion():
+            text = expression.meta.serialize(format="json")
+            tree = json.loads(NOT_FINITE.sub(r"\g<1>0.0", text))
+            check_deterministic(tree, text, schema, may_draw)
+            made_deterministic(expression)
+            yield tree
+    except RefusedError as refusal:
+        raise PlanError(f"{operator}: cannot compute {_shorten(expression)}: {refusal}") from None
+
+
 def depends_on_types(expression: pl.Expr) -> bool:
-    """Whether `check_row_wise` may have more to say once it has a schema."""
-    return _NEEDS_TYPES.search(expression.meta.serialize(format="json")) is not None
+    """Whether the checks may have more to say once they have a schema."""
+    with deep_recursion():
+        return bool(_NEEDS_TYPES.search(expression.meta.serialize(format="json"))) or needs_types(
+            to_tree(expression)
+        )
 
 
 def column_names(expressions: Iterable[pl.Expr]) -> frozenset[str] | None:
@@ -141,18 +158,7 @@ def conjuncts(predicate: pl.Expr) -> list[pl.Expr]:
     return [predicate]
 
 
-@contextmanager
-def _deep_recursion() -> Iterator[None]:
-    """`sum(columns)` nests as deep as there are columns."""
-    limit = sys.getrecursionlimit()
-    sys.setrecursionlimit(max(limit, 15_000))
-    try:
-        yield
-    finally:
-        sys.setrecursionlimit(limit)
-
-
-def _varies(node: Tree, schema: pl.Schema | None) -> bool:
+def _varies(node: Tree, scope: Scope | None) -> bool:
     """Whether the node has a value for each row, rather than one for all."""
     kind, body = tagged(node)
     if kind in _COLUMNS:
@@ -160,45 +166,39 @@ def _varies(node: Tree, schema: pl.Schema | None) -> bool:
     if kind == "Literal" and tagged(body)[0] in ("Dyn", "Scalar"):
         return False
     if kind in _OPERANDS:
-        return _any_varies([body[operand] for operand in _OPERANDS[kind]], schema)
+        return _any_varies([body[operand] for operand in _OPERANDS[kind]], scope)
     if kind == "KeepName":
-        return _varies(body, schema)
+        return _varies(body, scope)
     if kind == "Eval" and tagged(body["variant"])[0] != "Cumulative":
-        return _varies(body["expr"], schema)  # The evaluation sees one row's list at a time.
+        return _varies(body["expr"], scope)  # The evaluation sees one row's list at a time.
     if kind == "StructEval":
-        return _any_varies([body["expr"], *body["evaluation"]], schema)
+        return _varies(body["expr"], scope) | _any_varies(body["evaluation"], scope and scope.inside(node))
     if kind == "AnonymousFunction" and "ROW_SEPARABLE | LENGTH_PRESERVING" in body["options"]["flags"]:
-        return _any_varies(body["input"], schema)
+        return _any_varies(body["input"], scope)
     if kind == "Function" and _is_row_wise_function(body):
-        return _function_varies(body, schema)
+        return _function_varies(body, scope)
     if _is_constant(node):
         if pl.select(from_tree(node)).height != 1:
-            raise _RefusedError(
+            raise RefusedError(
                 "a series or range is matched to the rows by position, which a block does not know. "
                 "Give it a key column and join it with dl.from_polars(...)."
             )
         return False
-    name = _function_name(body["function"]) if kind == "Function" else kind
+    name = function_name(body["function"]) if kind == "Function" else kind
     shown = tagged(body)[0] if kind == "Agg" else "A Python function" if kind == "AnonymousFunction" else name
-    raise _RefusedError(
-        f"{re.sub('(?<=[a-z])(?=[A-Z])', '_', shown).lower()} needs rows beyond its own block. "
+    raise RefusedError(
+        f"{in_words(shown.rpartition('.')[2])} needs rows beyond its own block. "
         + _REMEDIES.get(name, f"{_IN_ORDER} {_BY_KEY}")
     )
 
 
-def _any_varies(nodes: Sequence[Tree], schema: pl.Schema | None) -> bool:
-    return sum(_varies(node, schema) for node in nodes) > 0  # Not `any`: every node must be checked.
+def _any_varies(nodes: Sequence[Tree], scope: Scope | None) -> bool:
+    return sum(_varies(node, scope) for node in nodes) > 0  # Not `any`: every node must be checked.
 
 
 def _is_row_wise_function(call: Tree) -> bool:
-    name = _function_name(call["function"])
-    if name in _TAKE_COLLECTIONS or name == "SelectFields":
-        return True
-    if name == "Strptime":
-        # Each block guesses a missing format for itself. If no value may fail, all guess alike.
-        options = call["function"]["StringExpr"]["Strptime"][1]
-        if options["format"] is None and not options["strict"]:
-            raise _RefusedError("each block would guess its own format. Pass format=, or strict=True.")
+    name = function_name(call["function"])
+    if name in _TAKE_COLLECTIONS or name in ("StructExpr.SelectFields", "StringExpr.Strptime"):
         return True
     inputs = [
         node if position and tagged(node)[0] == "Literal" else {"Column": str(position)}
@@ -216,48 +216,24 @@ def _polars_finds_row_wise(call: str) -> bool:
         return False
 
 
-def _function_varies(call: Tree, schema: pl.Schema | None) -> bool:
-    name, inputs = _function_name(call["function"]), list(call["input"])
+def _function_varies(call: Tree, scope: Scope | None) -> bool:
+    name, inputs = function_name(call["function"]), list(call["input"])
     for position in range(_TAKE_COLLECTIONS.get(name, 0), 0, -1):
         if _is_constant(inputs[position]):
             del inputs[position]
-        elif not all(dtype.base_type() in (pl.List, pl.Array) for dtype in _types(inputs[position], schema)):
-            raise _RefusedError(
+        elif "Replace" in name:
+            raise RefusedError("it takes its mapping from the whole of other columns. Use join().")
+        elif scope and not all(
+            dtype.base_type() in (pl.List, pl.Array) for dtype in scope.types(inputs[position])
+        ):
+            raise RefusedError(
                 "it looks values up in the whole of another column. Use join(), with how='semi' for is_in."
             )
-    if name in ("ToPhysical", "Physical", "Hash") and any(
-        _shows_category_codes(dtype, is_by_text=name == "Hash") for dtype in _types(inputs[0], schema)
-    ):
-        raise _RefusedError("each process numbers categories in its own way. Cast to a pl.Enum first.")
-    return _any_varies(inputs, schema)
-
-
-def _shows_category_codes(dtype: Any, is_by_text: bool) -> bool:
-    """Polars hashes categories by their text, except in lists."""
-    if isinstance(dtype, pl.List | pl.Array):
-        return _shows_category_codes(dtype.inner, is_by_text=False)
-    if isinstance(dtype, pl.Struct):
-        return any(_shows_category_codes(field.dtype, is_by_text) for field in dtype.fields)
-    return dtype == pl.Categorical and not is_by_text
-
-
-def _types(node: Tree, schema: pl.Schema | None) -> list[pl.DataType]:
-    if schema is None or '{"Field":' in json.dumps(node):
-        return []
-    return pl.LazyFrame(schema=schema).select(from_tree(node)).collect_schema().dtypes()
+    return _any_varies(inputs, scope)
 
 
 def _is_constant(node: Tree) -> bool:
     return tagged(node)[0] == "Literal" or not _READS_ROWS.search(json.dumps(node))
-
-
-def _function_name(function: Tree) -> str:
-    name, options = tagged(function)
-    return (
-        tagged(options)[0]
-        if name in ("Boolean", "StringExpr", "StructExpr", "Range", "Categorical")
-        else name
-    )
 
 
 def _shorten(expression: pl.Expr) -> str:

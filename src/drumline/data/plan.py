@@ -11,7 +11,7 @@ from typing import Any, Literal, Self
 
 import polars as pl
 
-from drumline.data.expressions import check_row_wise, depends_on_types, plan_errors
+from drumline.data.expressions import check_aggregates, check_row_wise, depends_on_types, plan_errors
 from drumline.data.sources.source import Source
 from drumline.errors import PlanError
 
@@ -81,6 +81,7 @@ class Computation(ByRow):
     """Evaluates expressions. What only types can show is checked when the rows come, if it was not before."""
 
     awaits_types: bool = False
+    _checked: pl.Schema | None = None
 
     def computed(self) -> Sequence[pl.Expr]:
         raise NotImplementedError
@@ -100,9 +101,10 @@ class Computation(ByRow):
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         result = self.compute(frames[0])
-        if self.awaits_types:
+        if self.awaits_types and (schema := frames[0].collect_schema()) != self._checked:
             result.collect_schema()
-            self.check(frames[0].collect_schema())
+            self.check(schema)
+            object.__setattr__(self, "_checked", schema)
         return result
 
 
@@ -203,9 +205,7 @@ class Aggregate(Plan):
     aggregates: tuple[pl.Expr, ...]
 
     def check(self, schema: pl.Schema | None) -> None:
-        with plan_errors(self.operator):
-            for aggregate in self.aggregates:
-                aggregate.meta.serialize()  # It may hold a function that cannot be pickled.
+        check_aggregates(self.operator, self.aggregates, schema)
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         return frames[0].group_by(self.keys, maintain_order=True).agg(self.aggregates)

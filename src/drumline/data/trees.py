@@ -1,11 +1,21 @@
 """Polars expressions as the JSON trees that Polars writes, for taking them apart."""
 
 import json
+import re
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import Any
 
 import polars as pl
 
 Tree = Any
+
+# Polars writes NaN and both infinities as JSON's null, and cannot read that back.
+NOT_FINITE = re.compile(r'(\{"Float\d*":)null')
+_NAMESPACES = ("ArrayExpr", "Boolean", "Categorical", "ListExpr", "Range", "StringExpr", "StructExpr")
+_PROBE = "__drumline_probe"
 
 
 def to_tree(expression: pl.Expr) -> Tree:
@@ -19,3 +29,60 @@ def from_tree(tree: Tree) -> pl.Expr:
 def tagged(tree: Tree) -> tuple[str, Any]:
     """The kind of the top node, and its content."""
     return (tree, None) if isinstance(tree, str) else next(iter(tree.items()))
+
+
+def function_name(function: Tree) -> str:
+    """Such as `Hash` or `ListExpr.Sort`."""
+    name, options = tagged(function)
+    return f"{name}.{tagged(options)[0]}" if name in _NAMESPACES else name
+
+
+def in_words(name: str) -> str:
+    """`ListExpr.ArgMax` as `list.arg_max`."""
+    return re.sub("(?<=[a-z])(?=[A-Z])", "_", name.replace("Expr.", ".")).lower()
+
+
+def rewrite(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
+    """Apply `change` to every object in the tree, from the leaves up."""
+    if isinstance(node, list):
+        return [rewrite(item, change) for item in node]
+    if isinstance(node, dict):
+        return change({key: rewrite(value, change) for key, value in node.items()})
+    return node
+
+
+@contextmanager
+def deep_recursion() -> Iterator[None]:
+    """`sum(columns)` nests as deep as there are columns."""
+    limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(max(limit, 15_000))
+    try:
+        yield
+    finally:
+        sys.setrecursionlimit(limit)
+
+
+@dataclass(frozen=True)
+class Scope:
+    """Where a node stands: at the top of an expression, or in a `list.eval` or `struct.with_fields`."""
+
+    schema: pl.Schema
+    outer: "tuple[Scope, Tree] | None" = None  # The enclosing scope, and its `Eval` or `StructEval` node.
+
+    def inside(self, node: Tree) -> "Scope":
+        return Scope(self.schema, (self, node))
+
+    def types(self, node: Tree) -> list[Any]:
+        """The type of each of the node's outputs."""
+        if self.outer is None:
+            return pl.LazyFrame(schema=self.schema).select(from_tree(node)).collect_schema().dtypes()
+        scope, (kind, body) = self.outer[0], tagged(self.outer[1])
+        if kind == "StructEval":
+            probe = to_tree(pl.struct(from_tree(node)).alias(_PROBE))
+            records = scope.types({kind: body | {"evaluation": [probe]}})
+            return [field.dtype for record in records for field in record.to_schema()[_PROBE].fields]
+        variant = tagged(body["variant"])[0]
+        if variant == "Cumulative":
+            return scope.types({kind: body | {"evaluation": node}})
+        as_lists = {"Array": {"as_list": True}} if variant.startswith("Array") else "List"
+        return [each.inner for each in scope.types({kind: body | {"evaluation": node, "variant": as_lists}})]

@@ -14,10 +14,10 @@ import polars as pl
 import xxhash
 
 from drumline.data.engine import codec
-from drumline.data.expressions import NOT_FINITE
 from drumline.data.plan import Plan, Scan, walk
 from drumline.data.sources.files import FileSource
 from drumline.data.sources.source import Source
+from drumline.data.trees import NOT_FINITE
 
 # The attributes that were hashed after each node's schema, in their order. Any other operator is a reshape.
 _FIELDS = {

@@ -4,11 +4,13 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
+from operator import is_not
 from typing import Any
 
 import polars as pl
 
 from drumline.data import plan as nodes
+from drumline.data.determinism import made_deterministic
 from drumline.data.engine.lowered import DRAW, Draw, Project, Read
 from drumline.data.expressions import column_names, conjuncts
 from drumline.data.plan import Plan, walk
@@ -20,7 +22,24 @@ MAX_PUSH_DEPTH = 64
 
 
 def optimize(plan: Plan, wanted: Wanted = None) -> Plan:
-    return _prune(_push_filters(_lower(plan)), wanted)
+    return _prune(_push_filters(_lower(rebuild(plan, lambda _, node: with_fixed_choices(node)))), wanted)
+
+
+def with_fixed_choices(node: Plan) -> Plan:
+    """The node, with nothing in its expressions left to chance."""
+    match node:
+        case nodes.Filter() if fixed := _fixed([node.predicate]):
+            return replace(node, predicate=fixed[0])
+        case nodes.Select() | nodes.WithColumns() if fixed := _fixed(node.expressions):
+            return replace(node, expressions=fixed)
+        case nodes.Aggregate() if fixed := _fixed(node.aggregates):
+            return replace(node, aggregates=fixed)
+    return node
+
+
+def _fixed(expressions: Sequence[pl.Expr]) -> tuple[pl.Expr, ...] | None:
+    fixed = tuple(map(made_deterministic, expressions))
+    return fixed if any(map(is_not, fixed, expressions)) else None
 
 
 def consumers(plan: Plan) -> Counter[Plan]:

@@ -22,6 +22,7 @@ from drumline.data.engine.query import Query
 from drumline.data.engine.record import BOUNDED_SINCE
 from drumline.data.engine.stage import Stage
 from drumline.data.engine.whole_keys import WholeKeys, whole_keys
+from drumline.data.expressions import depends_on_types
 from drumline.data.plan import Plan, walk
 from drumline.errors import PlanError
 from drumline.wire.store_messages import Keep
@@ -250,6 +251,8 @@ class _NodePlanner:
             stored = await self._store_input(0, flow)
             self.check(stored.schema)
             flow, halves = stored.flow(), aggregates.split(node.keys, node.aggregates, stored.schema)
+        elif schema is None and any(map(depends_on_types, node.aggregates)):
+            flow = flow.then(None, groups.CheckTypes(node.aggregates))
         if halves is not None:
             shrink, otherwise = (
                 steps.Fused((steps.Operation(node.operator, partial(function, node.keys, halves.partial)),))

@@ -13,7 +13,7 @@ from drumline.data.engine.operators.context import Context, Frames
 from drumline.data.engine.operators.exchange import BucketRange, Keys, Share, Shuffled, subdivide
 from drumline.data.engine.operators.keys import hash_keys
 from drumline.data.engine.operators.steps import Fused, aggregate, collect
-from drumline.data.expressions import column_names
+from drumline.data.expressions import check_aggregates, column_names
 
 PIVOTS = 1024
 SAMPLED_RUNS, RUN_ROWS = 32, 64  # Runs, because equal keys are often neighbours.
@@ -40,6 +40,20 @@ class Combine:
         repeats = sampled - pl.Series(hash_keys(sample, self.keys)).n_unique()
         # Each repeat among the sample's pairs of rows stands for this many in the frame's.
         return repeats * (frame.height / sampled) ** 2 < frame.height / 8
+
+
+@dataclass(frozen=True)
+class CheckTypes:
+    """Checks the aggregates against the first rows, whose types were not known when the plan was built."""
+
+    aggregates: tuple[pl.Expr, ...]
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        checked = None
+        for frame in frames:
+            if frame.height and frame.schema != checked:
+                check_aggregates("group_by", self.aggregates, checked := frame.schema)
+            yield frame
 
 
 def aggregate_each_row(
