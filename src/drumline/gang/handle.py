@@ -59,6 +59,7 @@ class Gang:
         self.generation = launch.sender.generation
         self.step = start.step
         self.batch_rows: int | None = None
+        self._unaveraged_rows = 0  # In the training batches handed out since `average_gradients` zeroed it.
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
         self._reporter = Reporter(link, group)
         self._loaders = {name: Loader(ticket, self.rank) for name, ticket in launch.recipe.tickets.items()}
@@ -161,6 +162,7 @@ class Gang:
         for batch, rows in self._read("data", epoch.index, reporter.epochs, size, group.batch):
             calls = group.calls
             self.batch_rows = rows
+            self._unaveraged_rows += rows
             yield batch
             if self._epoch is not epoch:
                 self._check_current(epoch)
