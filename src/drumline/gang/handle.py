@@ -59,7 +59,10 @@ class Gang:
         self.generation = launch.sender.generation
         self.step = start.step
         self.batch_rows: int | None = None
-        self._unaveraged_rows = 0  # In the training batches handed out since `average_gradients` zeroed it.
+        self._unaveraged_rows: int | None = None  # In the batches since gradients were averaged, if any.
+        self._averaged_rows = 0
+        self._first_averaged_at: int | None = -1 if launch.resumption else None
+        self._validating = False
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
         self._reporter = Reporter(link, group)
         self._loaders = {name: Loader(ticket, self.rank) for name, ticket in launch.recipe.tickets.items()}
@@ -121,6 +124,19 @@ class Gang:
         if self.batch_rows is None and monotonic() >= reporter.send_at:
             reporter.send(self.step)
 
+    def _rows_to_average(self) -> tuple[int, bool]:
+        """Return this rank's weight in an averaging of gradients, and whether no earlier step had one."""
+        if self._first_averaged_at is None:
+            self._first_averaged_at = self.step
+        if self._validating:
+            rows = self.batch_rows or 0
+        elif self._unaveraged_rows is not None:
+            rows, self._unaveraged_rows = self._unaveraged_rows, None
+            self._averaged_rows = rows
+        else:  # A step may average several modules.
+            rows = 1 if self.batch_rows is None else self._averaged_rows
+        return rows, self._first_averaged_at == self.step
+
     def _together(self, collective: Callable[..., T], *arguments: Any) -> T:
         if monotonic() >= self._snapshots.ask_at and self._snapshots.is_due():
             self._group.flags = SNAPSHOT_FLAG
@@ -162,7 +178,7 @@ class Gang:
         for batch, rows in self._read("data", epoch.index, reporter.epochs, size, group.batch):
             calls = group.calls
             self.batch_rows = rows
-            self._unaveraged_rows += rows
+            self._unaveraged_rows = (self._unaveraged_rows or 0) + rows
             yield batch
             if self._epoch is not epoch:
                 self._check_current(epoch)
@@ -181,12 +197,13 @@ class Gang:
         self._next_epoch, self._next_batch = epoch.index + 1, None
 
     def _validation(self, size: int) -> Iterator[Batch]:
-        outer_rows = self.batch_rows
+        outer = self.batch_rows, self._validating
+        self._validating = True
         try:
             for batch, self.batch_rows in self._read("validation", 0, None, size, 0):  # noqa: B020
                 yield batch
         finally:
-            self.batch_rows = outer_rows
+            self.batch_rows, self._validating = outer
 
     def _read(
         self, dataset: str, epoch: int, epochs: int | None, size: int, first: int

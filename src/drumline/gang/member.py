@@ -9,6 +9,7 @@ from drumline.gang.collectives.group import Group, Listener
 from drumline.gang.driver_link import DriverLink
 from drumline.gang.generators import seed_generators
 from drumline.gang.handle import Gang
+from drumline.gang.heartbeats import send_heartbeats
 from drumline.gang.messages import CheckpointUnreadable, Launch
 from drumline.gang.tracking import Tracker
 from drumline.node.bundle_client import read_part_blocking
@@ -33,6 +34,13 @@ class Member:
             gang = Gang(launch, link, group, tracker, snapshots)
         except Error as error:
             link.halt_for(error)
+        send_heartbeats(
+            launch.driver,
+            self._worker.key,
+            launch.sender,
+            lambda: (group.calls, gang._reporter.data_s),
+            lambda: gang.batch_rows is not None,
+        )
         try:
             function = loads(launch.recipe.function)
             seed_generators(launch.recipe.seed, rank)
