@@ -28,6 +28,10 @@ class GenerationLostError(Exception):
     checkpoint_unreadable: bool = False
 
 
+class AlreadyFinishedError(Exception):
+    """The finished run that was to be continued has nothing left to do."""
+
+
 @dataclass
 class Restarts:
     """Allows `limit` restarts in a row without a new saved checkpoint."""

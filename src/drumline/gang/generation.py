@@ -12,7 +12,7 @@ from drumline.errors import ActorDiedError, GangFailedError
 from drumline.gang.checkpoints.reader import OpenCheckpoint
 from drumline.gang.checkpoints.saver import Saver, SavingRun
 from drumline.gang.collectives.group import Peer
-from drumline.gang.failures import GenerationLostError, rebuild_error
+from drumline.gang.failures import AlreadyFinishedError, GenerationLostError, rebuild_error
 from drumline.gang.member import Member
 from drumline.gang.messages import (
     CheckpointUnreadable,
@@ -21,6 +21,7 @@ from drumline.gang.messages import (
     MemberCutOff,
     MemberFailed,
     MemberProgress,
+    NoEpochsLeft,
     Recipe,
     Sender,
     SnapshotTaken,
@@ -183,6 +184,8 @@ class Generation:
                     raise
             case MemberFailed(error=description):
                 self.end(rebuild_error(description))
+            case NoEpochsLeft():
+                self.end(AlreadyFinishedError())
             case MemberCutOff():
                 self._on_cut_off(message)
             case CheckpointUnreadable(detail=detail):

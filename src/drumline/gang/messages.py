@@ -92,6 +92,12 @@ class MemberFailed(Request[None]):
     error: str  # From `describe_error`.
 
 
+class NoEpochsLeft(Request[None]):
+    """The run resumed a finished one, and the function asks for no more epochs than that had."""
+
+    sender: Sender
+
+
 class MemberCutOff(Request[None]):
     """The member cannot go on, through no fault of the user's code."""
 

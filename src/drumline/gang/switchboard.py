@@ -11,6 +11,7 @@ from drumline.gang.messages import (
     MemberCutOff,
     MemberFailed,
     MemberProgress,
+    NoEpochsLeft,
     SnapshotTaken,
 )
 from drumline.wire.control_messages import GenerationAborted
@@ -24,6 +25,7 @@ _MESSAGES = (
     MemberCutOff,
     MemberFailed,
     MemberProgress,
+    NoEpochsLeft,
     SnapshotTaken,
 )
 _boards: "WeakKeyDictionary[Session, Switchboard]" = WeakKeyDictionary()

@@ -8,6 +8,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Any, Literal, NoReturn, Self, overload
 
+import xxhash
+
 from drumline.core.serialization import dumps, is_plain
 from drumline.core.tasks import runner, values
 from drumline.core.tasks.client import Client
@@ -167,14 +169,16 @@ class ActorClass:
             client.post(order)
         elif client.ask(order):
             raise ValueError(f"the name {options.name!r} is taken by another actor")
-        return ActorHandle(ObjectRef(client, call.actor), description)
+        return ActorHandle(ObjectRef(client, call.actor), description, call.arguments)
 
 
 class ActorHandle:
     """`handle.method.remote(...)` calls the actor. Each process's calls run in the order made."""
 
-    def __init__(self, ref: ObjectRef[Any], description: bytes) -> None:
+    def __init__(self, ref: ObjectRef[Any], description: bytes, arguments: bytes | None = None) -> None:
         self._actor_ref, self._actor_description = ref, description
+        # Unlike the ref, this is the same when the program runs again.
+        self._actor_origin = xxhash.xxh3_128_digest(description + (arguments or b""))
 
     def __getattr__(self, name: str) -> "ActorMethod":
         class_name, methods, max_retries = pickle.loads(self._actor_description)
