@@ -1,5 +1,6 @@
 """File systems that can lose power. Killing a process keeps the page cache, and so never tests an fsync."""
 
+import contextlib
 import itertools
 import shutil
 import subprocess
@@ -34,6 +35,15 @@ class Disks:
         reached, image = self._images[name], self._new_image(name)
         subprocess.run(["cp", "--sparse=always", reached, image], check=True)
         subprocess.run(["mount", "-o", OPTIONS, image, self._root / name], check=True)
+
+    @contextlib.contextmanager
+    def hung(self, name):
+        """Meanwhile every write to it blocks, and no signal ends the writer."""
+        subprocess.run(["fsfreeze", "--freeze", self._root / name], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", self._root / name], check=True)
 
     def close(self):
         subprocess.run(["umount", "--lazy", self._root], check=True)

@@ -36,7 +36,7 @@ def _common_options(
 for _command in (
     *(demo.demo, cluster.up, cluster.down, status.status, dashboard.dashboard),
     *(jobs.submit, jobs.jobs, jobs.logs, jobs.cancel, jobs.events),
-    *(hosts.controller, hosts.node, hosts.token, cluster.remove_node),
+    *(hosts.controller, hosts.node, hosts.token, cluster.remove_node, cluster.confirm_records),
 ):
     app.command()(_command)
 

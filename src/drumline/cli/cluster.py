@@ -1,4 +1,4 @@
-"""Commands that start, stop and shrink a cluster."""
+"""Commands that start, stop and repair a cluster."""
 
 from typing import Annotated
 
@@ -9,7 +9,7 @@ from drumline.cli.output import counted, size
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import LocalCluster, Wishes
-from drumline.wire.control_messages import RemoveNode
+from drumline.wire.control_messages import ConfirmRecords, RemoveNode
 from drumline.wire.status_messages import GetStatus
 
 Memory = Annotated[str | None, Option(metavar="SIZE", help="Each node's store, such as 256MB or 2GB.")]
@@ -62,3 +62,14 @@ def remove_node(node: Annotated[str, Argument(help="The node's id.")], dir: Dir 
         raise LaunchError(f"there is no node {node!r}: `drumline status` lists them")
     ask(dir, RemoveNode(node))
     print(f"Removed {node}.")
+
+
+def confirm_records(dir: Dir = None) -> None:
+    """Go on from a lone controller's restored records, giving up any checkpoint that is newer than they are.
+
+    Start every node first: one that knows of a newer checkpoint says so.
+    """
+    if ask(dir, ConfirmRecords()):
+        print("The controller goes on from its restored records.")
+    else:
+        print("The controller's records need no confirmation.")

@@ -26,6 +26,7 @@ from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
 from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
+from drumline.control.records import RESTORED_KEY
 from drumline.control.runs import Runs, is_run_id
 from drumline.control.schema import ClusterRecord, EventRecord, JobRecord, NodeRecord, RunRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
@@ -44,12 +45,17 @@ TICK_S = 0.1
 MAX_TICK_S = 0.2  # A longer gap means that this process was paused or overloaded, and does not count.
 NODES_TOLD_PER_TICK = 100
 NEWCOMERS_WAIT_S = 20.0
+CONFIRMATION = (
+    "`drumline confirm-records`, since its records were copied or restored from a backup, and nodes that "
+    "are away may hold newer checkpoints. Start every node first"
+)
 
 
 class Controller:
     """Begins by rebuilding. Programs wait until every node has reported or been given up on. If the records
     may be old, whatever touches runs waits until all nodes but one have reported: so on a lone controller,
-    and when three have lost their quorum and formed it again from their disks.
+    and when three have lost their quorum and formed it again from their disks. Records from a backup also
+    wait for an operator's word, since nodes that they never knew may hold newer checkpoints.
     """
 
     def __init__(
@@ -86,6 +92,7 @@ class Controller:
         self._program_handlers[GetStatus] = lambda call, _: outbox.reply(
             call, self.board.status(self._awaited())
         )
+        self._program_handlers[messages.ConfirmRecords] = self._confirm_records
         self._node_handlers: dict[type, Callable[[MemberNode, Any], None]] = {
             UnnotedCopies: self._unnoted_copies,
             messages.LeaseEnded: self._lease_ended,
@@ -95,12 +102,15 @@ class Controller:
         self._is_announced = False
         self._rebuilt_at: float | None = None
         self._is_current = False  # The records are known to be the newest.
+        self._is_restored = RESTORED_KEY in stored  # Until an operator confirms them.
         self._waiting: list[Received] = []
         self._unowned: list[tuple[MemberNode, Copy]] = []
         self._uninformed: list[str] = []
         self._assign_version = 0
         self._unwritten_deaths: list[str] = []
         events.add("leader elected", cluster.id, f"term {term}")
+        if self._is_restored:
+            events.add("records restored", cluster.id, f"the controller is waiting for {CONFIRMATION}")
         outbox.when_durable(self._announce)
 
     @property
@@ -182,7 +192,7 @@ class Controller:
             raise NotYet
         if not self._is_current and isinstance(request, NEEDS_CURRENT_RECORDS):
             is_newcomer = isinstance(request, messages.OpenJob | messages.Submit | messages.FindCheckpoint)
-            if is_newcomer and self._outbox.now - self._rebuilt_at > NEWCOMERS_WAIT_S:
+            if is_newcomer and (self._is_restored or self._outbox.now - self._rebuilt_at > NEWCOMERS_WAIT_S):
                 raise ClusterUnavailableError(
                     f"the controller has restarted, and is waiting for {self._awaited()}"
                 )
@@ -191,8 +201,17 @@ class Controller:
     def _awaited(self) -> str | None:
         if self._is_current:
             return None
+        if self._is_restored:
+            return CONFIRMATION
         nodes = ", ".join(sorted(self._membership.awaited)[:10])
         return f"all but one of the nodes {nodes} to return or be removed: they may know of newer checkpoints"
+
+    def _confirm_records(self, call: Call, _: object) -> None:
+        was_restored, self._is_restored = self._is_restored, False
+        if was_restored:
+            self._outbox.store(RESTORED_KEY, None)
+            self._events.add("records confirmed", self._cluster.id, "an operator chose to go on from them")
+        self._outbox.reply(call, was_restored)
 
     def _retry_waiting(self) -> None:
         waiting, self._waiting = self._waiting, []
@@ -330,7 +349,7 @@ class Controller:
             self._retry_waiting()
         if self._rebuilt_at is None:
             return
-        if not self._is_current and self._membership.complete:
+        if not (self._is_current or self._is_restored) and self._membership.complete:
             self._is_current = True
             self._membership.stop_awaiting()
             if not self._restarts <= self._cluster.checked_restarts:

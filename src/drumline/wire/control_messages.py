@@ -305,5 +305,9 @@ class RemoveNode(Request[None]):
     node: str
 
 
+class ConfirmRecords(Request[bool]):
+    """An operator's word to go on from records that were restored. The answer is whether they were."""
+
+
 class ListNodes(Request[list[NodeInfo]]):
     """The live nodes."""

@@ -6,6 +6,7 @@ from pathlib import Path
 from drumline.control.records.interface import (
     MAX_BYTES_PER_WRITE,
     MAX_KEYS_PER_WRITE,
+    RESTORED_KEY,
     ControllerPeer,
     Records,
     RecordsError,
@@ -16,6 +17,7 @@ from drumline.control.records.interface import (
 __all__ = [
     "MAX_BYTES_PER_WRITE",
     "MAX_KEYS_PER_WRITE",
+    "RESTORED_KEY",
     "ControllerPeer",
     "Records",
     "RecordsError",

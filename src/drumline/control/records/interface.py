@@ -13,6 +13,7 @@ from drumline.wire.sockets import split_address
 PORTS_PER_CONTROLLER = 4
 MAX_KEYS_PER_WRITE = 100
 MAX_BYTES_PER_WRITE = 2**20
+RESTORED_KEY = "restored"  # The store adds this record when it finds that its files came from a backup.
 
 
 class ControllerPeer(Struct, frozen=True):

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from drumline.control.records.interface import RecordsError, TermLostError, check_size
+from drumline.control.records.restores import flag_if_restored, note_revision
 from drumline.durable import make_folder
 
 log = logging.getLogger(__name__)
@@ -37,21 +38,22 @@ def _connect(path: Path) -> sqlite3.Connection:
         database.execute("PRAGMA synchronous = FULL")  # Anything less can lose a commit with the power.
         if version == 0:
             database.executescript(SCHEMA)
+        flag_if_restored(database, path.parent)
     except sqlite3.Error as error:
         raise RecordsError(f"cannot open the records in {path}: {error}") from None
     return database
 
 
 class SqliteRecords:
-    def __init__(self, database: sqlite3.Connection) -> None:
-        self._database = database
+    def __init__(self, database: sqlite3.Connection, dir: Path) -> None:
+        self._database, self._dir = database, dir
         self._thread = ThreadPoolExecutor(1, "records")  # One thread keeps the writes in order.
         self._announcements: dict[str, bytes] = {}
         self._term: SqliteTerm | None = None
 
     @classmethod
     async def open(cls, dir: Path) -> Self:
-        return cls(await asyncio.to_thread(_connect, dir / "records.sqlite"))
+        return cls(await asyncio.to_thread(_connect, dir / "records.sqlite"), dir)
 
     async def campaign(self) -> "SqliteTerm":
         self._end_term()
@@ -79,7 +81,9 @@ class SqliteRecords:
         def run() -> T:
             with self._database:
                 self._database.execute("BEGIN IMMEDIATE")
-                return work(self._database)
+                result = work(self._database)
+            note_revision(self._dir, self._database.execute("SELECT revision FROM counters").fetchone()[0])
+            return result
 
         return asyncio.shield(asyncio.wrap_future(self._thread.submit(run)))
 

@@ -13,7 +13,8 @@ from pathlib import Path
 from drumline.control.records.etcd.client import peer_url
 from drumline.control.records.etcd.tls import Credentials
 from drumline.control.records.interface import ControllerPeer, RecordsError, find_etcd
-from drumline.durable import make_folder, replace_file, sync
+from drumline.control.records.marker import marker_identity, place_marker
+from drumline.durable import make_folder, replace_file
 from drumline.wire.sockets import split_address
 
 PR_SET_PDEATHSIG = 1
@@ -106,21 +107,15 @@ class EtcdProcess:
         shutil.rmtree(self.data_dir, ignore_errors=True)
 
     def seal(self) -> None:
-        """Note that these very files have caught up. No copy can have the marker's inode and change time."""
-        (self.data_dir / "marker").touch()
-        sync(self.data_dir / "marker")
-        replace_file(self.data_dir / "seal", self._marker_identity())
+        """Note that these very files have caught up."""
+        replace_file(self.data_dir / "seal", place_marker(self.data_dir))
 
     @property
     def sealed(self) -> bool:
         try:
-            return (self.data_dir / "seal").read_bytes() == self._marker_identity()
+            return (self.data_dir / "seal").read_bytes() == marker_identity(self.data_dir)
         except OSError:
             return False
-
-    def _marker_identity(self) -> bytes:
-        marker = (self.data_dir / "marker").stat()
-        return f"{marker.st_ino} {marker.st_ctime_ns}".encode()
 
     def _listen_url(self, address: str) -> str:
         port = split_address(address)[1]
