@@ -59,6 +59,7 @@ def train(
     queue_timeout: float | timedelta | None = None,
     step_timeout: float | timedelta | None = timedelta(minutes=30),
     resume: bool = False,
+    deterministic: bool = True,
 ) -> Result[T]:
     """Run `fn(gang)` on all `workers` members at once, and wait until its end is saved.
 
@@ -66,6 +67,8 @@ def train(
     times in a row without a new one. `checkpoint_every` is a number of steps or a time; by default it is
     half a second, stretched to keep its cost under 1%. `resume=True` continues the newest run of `name`.
     A rank that holds up a step or the other ranks for `step_timeout` counts as lost.
+    Steps that run again after a restart must give the same numbers, or the run stops;
+    `deterministic=False` turns that check off.
 
     Raises `TaskError` if `fn` raises; `GangRefusedError` if the gang can never fit, or has not got its
     slots within `queue_timeout` seconds; `GangFailedError` if the restarts are used up or the members'
@@ -96,6 +99,7 @@ def train(
         queue_timeout_s=None if queue_timeout is None else seconds(queue_timeout, "queue_timeout"),
         step_timeout_s=None if step_timeout is None else seconds(step_timeout, "step_timeout"),
         resume=bool(resume),
+        deterministic=bool(deterministic),
     )
     session = current_session()
 

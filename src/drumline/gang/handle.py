@@ -12,7 +12,7 @@ from drumline.gang.checkpoints.format import Position
 from drumline.gang.checkpoints.snapshots import Snapshots
 from drumline.gang.collectives.group import Group
 from drumline.gang.driver_link import DriverLink
-from drumline.gang.messages import Launch
+from drumline.gang.messages import Launch, NoEpochsLeft
 from drumline.gang.reporter import Reporter
 from drumline.gang.rows.loader import Loader
 from drumline.gang.tracking import Point, Tracker
@@ -70,6 +70,7 @@ class Gang:
         self._next_epoch, self._next_batch = start.epoch, start.batch
         self._epoch: Epoch | None = None
         self._epochs_called = self._batches_begun = False
+        self._had_finished = bool(launch.resumption and launch.resumption.saved.bundle.final)
         group.epoch = start.epoch
 
     def track(self, **objects: object) -> None:
@@ -86,6 +87,8 @@ class Gang:
             raise RuntimeError("epochs() may be called once: a checkpoint could not say which loop it is in")
         self._reporter.epochs = whole_number(count, "the number of epochs", 0)
         self._epochs_called = True
+        if self._had_finished and self._reporter.epochs <= (self._start.epochs or self._start.epoch):
+            self._link.halt(NoEpochsLeft(self._link.sender))
         return self._epochs(self._reporter.epochs)
 
     def validation(self, size: int) -> Iterator[Batch]:
@@ -227,7 +230,8 @@ class Gang:
             raise RuntimeError(f"epoch {epoch.index} is over: read its batches inside the loop over epochs()")
 
     def _position(self) -> Position:
-        return Position(self._next_epoch, self._next_batch, self.step, self._batch_size)
+        epochs = self._reporter.epochs if self._epochs_called else None
+        return Position(self._next_epoch, self._next_batch, self.step, self._batch_size, epochs)
 
     def _finish(self) -> Position:
         """Wait until the function has returned on every rank."""

@@ -20,6 +20,7 @@ class Recipe(Struct, frozen=True):
     checkpoint_steps: int | None  # None if checkpoints go by the clock.
     first_checkpoint_s: float
     tickets: dict[str, RowTicket]  # By dataset: "data" and "validation", where they were given.
+    deterministic: bool = True
 
 
 class Sender(Struct, frozen=True):

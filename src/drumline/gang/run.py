@@ -14,7 +14,13 @@ from drumline.errors import DataLostError, Error, GangFailedError, ResumeError
 from drumline.gang.checkpoints.format import Packed, Position
 from drumline.gang.checkpoints.pace import CheckpointPace
 from drumline.gang.checkpoints.reader import OpenCheckpoint, open_checkpoint, read_patiently
-from drumline.gang.failures import GenerationLostError, Restarts, describe_error, rebuild_error
+from drumline.gang.failures import (
+    AlreadyFinishedError,
+    GenerationLostError,
+    Restarts,
+    describe_error,
+    rebuild_error,
+)
 from drumline.gang.generation import Generation
 from drumline.gang.inputs import Inputs
 from drumline.gang.messages import Recipe
@@ -55,6 +61,7 @@ class TrainOrder:
     queue_timeout_s: float | None
     step_timeout_s: float | None
     resume: bool
+    deterministic: bool
 
 
 @dataclass(frozen=True)
@@ -93,7 +100,8 @@ class Coordinator:
             if run.state == "failed":
                 raise rebuild_error(run.error or "the run has failed")
             if run.state == "open":
-                await self._train_or_fail(run)
+                with contextlib.suppress(AlreadyFinishedError):
+                    await self._train_or_fail(run)
             return await read_patiently(self._session, self._newest_saved, _read_ending)
         finally:
             await self._inputs.close()
@@ -216,6 +224,7 @@ class Coordinator:
             order.checkpoint_steps,
             self.pace.interval_s,
             self._inputs.tickets,
+            order.deterministic,
         )
         with self._inputs.lending(generation.lend):
             await generation.run(recipe, start)

@@ -19,6 +19,7 @@ class Position(Struct, frozen=True):
     batch: int | None = None  # Batches finished in the epoch; None before the epoch has begun.
     step: int = 0
     batch_size: int | None = None
+    epochs: int | None = None  # How many the function asked for, if it called `epochs`.
 
 
 class Packed(Struct, frozen=True):
