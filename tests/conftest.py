@@ -12,11 +12,14 @@ SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
 
 @pytest.fixture(scope="session", autouse=True)
 def _no_outside_cluster(tmp_path_factory):
-    """No test may reach the developer's own cluster."""
+    """No test may reach the developer's own cluster, AWS account or cloud metadata service."""
     with pytest.MonkeyPatch.context() as patch:
-        for name in [name for name in os.environ if name.startswith("DRUMLINE_")]:
+        for name in [name for name in os.environ if name.startswith(("DRUMLINE_", "AWS_"))]:
             patch.delenv(name)
         patch.setenv("DRUMLINE_DIR", str(tmp_path_factory.mktemp("no-cluster")))
+        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        for name in ("AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE", "BOTO_CONFIG"):
+            patch.setenv(name, os.devnull)
         yield
 
 

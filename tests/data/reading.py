@@ -9,7 +9,7 @@ from drumline.data.sources.source import Tally
 
 def read(dataset, split_bytes=1 << 25, columns=None, predicate=None, tally=None):
     source = dataset.plan.source
-    remote = pickle.loads(pickle.dumps(source))
+    remote = pickle.loads(pickle.dumps(source.for_executors()))
     splits = pickle.loads(pickle.dumps(source.splits(source.pin(), split_bytes)))
     tally = Tally() if tally is None else tally
     frames = [frame for split in splits for frame in remote.read([split], columns, predicate, tally)]

@@ -65,7 +65,7 @@ def test_tiny_files_are_packed_and_the_source_stays_small(tmp_path, format):
     dataset = reader(format)(paths, include_file_paths="path")
     source = dataset.plan.source
     assert len(source.splits(source.pin(), 1 << 25)) == 1
-    assert len(pickle.dumps(source)) < 3_000
+    assert len(pickle.dumps(source.for_executors())) < 3_000
     assert read(dataset, columns=["n", "path"]).rows() == [(n, str(path)) for n, path in enumerate(paths)]
 
 

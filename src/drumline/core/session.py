@@ -14,7 +14,6 @@ from typing import Any, Literal, Self, TypeVar
 from drumline.core.context import WorkerContext
 from drumline.core.display import ProgressDisplay
 from drumline.core.failures import in_one_line
-from drumline.core.file_copies import DigestFile, digest_file
 from drumline.core.home import Home
 from drumline.core.leased_actor import LeasedActor
 from drumline.core.leases import LeasePool
@@ -22,6 +21,7 @@ from drumline.core.loans import Loans
 from drumline.core.loop_thread import LoopThread
 from drumline.core.messages import FindModule
 from drumline.core.modules import ModuleLibrary
+from drumline.core.session_calls import CallInSession, answer_call
 from drumline.core.store import Store
 from drumline.core.tasks.client import Client
 from drumline.core.tasks.keeper import Keeper, Requester
@@ -216,6 +216,7 @@ class Session:
 
     async def _open(self, addresses: Sequence[str]) -> None:
         self.routes.add(NodesChanged, lambda _, change: self._change_nodes(change.joined, change.died))
+        self.routes.add(CallInSession, answer_call)
         self.routes.add(LeasesChanged, self._on_leases)
         self.routes.add(JobEnded, lambda _, ended: self._on_job_ended(ended.reason))
         keeper = None if self._worker else Keeper(self)
@@ -235,7 +236,6 @@ class Session:
             library = ModuleLibrary(lambda: self.client.post(ModulesReloaded()))
             self.environment = library.environment(gate.address)
             self.routes.add(FindModule, lambda _, request: library.find(request.name))
-            self.routes.add(DigestFile, digest_file)
             spawn(self._report_progress())
         self._server, self.address = serve(gate, self.routes), gate.address
         spawn(self._watch_cluster())

@@ -21,7 +21,7 @@ from drumline.data.engine.operators.destination import Destination
 from drumline.data.engine.operators.parquet import WriteParquet, write_file
 from drumline.data.engine.planner import plan_last_stage
 from drumline.data.engine.query import Query
-from drumline.data.sources.s3 import SCHEME, S3Storage
+from drumline.data.sources.s3_client import SCHEME, S3Client
 from drumline.errors import Error, PlanError
 from drumline.wire.control_messages import ConfirmAttempt
 
@@ -67,7 +67,7 @@ class _Folder:
         self, name: str, tag: str, attempt: int, overwrite: bool, options: Mapping[str, Any]
     ) -> None:
         if name.startswith(SCHEME):
-            self.destination = Destination(S3Storage(options))
+            self.destination = Destination(S3Client(options))
             self._path = name.removeprefix(SCHEME).rstrip("/")
         elif "://" in name:
             raise PlanError(f"write_parquet: {name} is neither a path nor an {SCHEME} URL.")

@@ -1,9 +1,10 @@
 """The source that reads files. What is particular to CSV, NDJSON or Parquet is in a `Format`."""
 
+import copy
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
-from typing import Any, Protocol
+from typing import Any, Protocol, Self
 
 import polars as pl
 import polars.selectors as cs
@@ -11,7 +12,7 @@ import polars.selectors as cs
 from drumline.data.expressions import conjuncts
 from drumline.data.sources.drift import ColumnRules
 from drumline.data.sources.hive import partition_schema, partition_values
-from drumline.data.sources.listing import Listing, Piece, cut, decode_pins, encode_pins
+from drumline.data.sources.listing import Listing, Piece, cut
 from drumline.data.sources.source import FRAME_BYTES, Split, Tally
 from drumline.data.sources.storage import File, Storage
 from drumline.errors import InputError, PlanError
@@ -114,7 +115,7 @@ class FileSource:
 
     @property
     def named_paths(self) -> Sequence[str]:
-        """The paths, folders and globs that the reader was given. Only the driver has them."""
+        """The paths, folders and globs that the reader was given. Executors lack them."""
         return self._listing.named
 
     @property
@@ -157,14 +158,16 @@ class FileSource:
             merged |= {name: dtype for name, dtype in chosen.items() if name not in hive}
         return merged
 
-    def __getstate__(self) -> dict[str, Any]:
-        return {**self.__dict__, "_listing": None}  # It may name 100,000 paths.
+    def for_executors(self) -> Self:
+        reader = copy.copy(self)
+        del reader._listing  # It may name 100,000 paths.
+        return reader
 
     def pin(self) -> bytes:
-        return encode_pins(self._listing.files()[0])
+        return self._listing.pin()
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
-        return cut(decode_pins(pinned), target_bytes)
+        return cut(self._listing.pinned_files(pinned), target_bytes)
 
     def read(
         self, splits: Sequence[Split], columns: Sequence[str] | None, predicate: pl.Expr | None, tally: Tally

@@ -1,22 +1,22 @@
 """From the paths that a user names to a pinned list of files, and from that to splits."""
 
 import os
-import re
 from collections.abc import Mapping, Sequence
-from fnmatch import translate
 from typing import Any, NamedTuple
 
 import msgspec
 
-from drumline.data.sources.s3 import SCHEME, S3Storage
+from drumline.data.sources.folders import WILDCARD, FolderSearch
+from drumline.data.sources.local import LocalStorage
+from drumline.data.sources.s3 import S3Storage
+from drumline.data.sources.s3_client import SCHEME
 from drumline.data.sources.source import Split
-from drumline.data.sources.storage import File, LocalStorage, Storage, is_hidden
+from drumline.data.sources.storage import File, Inode, Storage
 from drumline.errors import InputError, PlanError, ResumeError
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 
 _PIN_FORMAT = 1
-_WILDCARD = re.compile(r"[*?\[]")
 _COMPRESSED = (".gz", ".gzip", ".zst", ".zstd", ".bz2", ".xz", ".zip")
 _EXPANSION = 5  # A guess, which only sizes tasks.
 _OPENING_BYTES = 16 << 10  # Opening a file takes about as long as parsing this much.
@@ -47,48 +47,53 @@ class Listing:
         is_remote = self.named[0].startswith(SCHEME)
         self.storage: Storage = S3Storage(storage_options or {}) if is_remote else LocalStorage()
         self._glob = glob
+        self._latest: tuple[bytes, bytes] | None = None  # The last pin, and its files' versions.
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**self.__dict__, "_latest": None}
 
     def files(self) -> tuple[list[File], set[str]]:
         """The files in reading order, and the folders in which they were searched for."""
-        files, roots = [], set()
+        files, roots, search = [], set(), FolderSearch(self.storage)
         for path in self.named:
-            is_pattern = self._glob and _WILDCARD.search(path) is not None
+            is_pattern = self._glob and WILDCARD.search(path) is not None
             if (self.storage.is_local or not is_pattern) and (file := self.storage.find(path)):
                 files.append(file)
                 continue
             root, found = path, []
             if self.storage.is_local or not is_pattern:
-                found = self.storage.children(path, recursive=True)[0]
+                found = search.below(path)
             if not found and is_pattern:
-                root = _WILDCARD.split(path)[0].rpartition("/")[0]
-                found = list(set(self._match(root, path[len(root) + 1 :].split("/"))))
+                root = WILDCARD.split(path)[0].rpartition("/")[0]
+                found = list(set(search.matching(root, path[len(root) + 1 :].split("/"))))
             if not found:
                 raise InputError(f"{path}: no file matches." if is_pattern else f"{path}: no such file.")
-            files += sorted(found)
+            search.refuse_tables(found, root)
+            files += sorted(found, key=lambda file: file.path)
             roots.add(root)
         return files, roots
 
-    def _match(self, folder: str, pattern: list[str]) -> list[File]:
-        """A folder that matches the whole pattern is read whole."""
-        if not pattern or pattern == ["**"]:
-            return self.storage.children(folder, recursive=True)[0]
-        part, rest = pattern[0], pattern[1:]
-        if not _WILDCARD.search(part) and (rest or is_hidden(part)):
-            path = f"{folder}/{part}"
-            return self._match(path, rest) if rest else list(filter(None, [self.storage.find(path)]))
-        files, folders = self.storage.children(folder or "/", recursive=False)
-        if part == "**":
-            return self._match(folder, rest) + [f for below in folders for f in self._match(below, pattern)]
-        matches = re.compile(translate(part)).match
-        found = [] if rest else [file for file in files if matches(file.path.rpartition("/")[2])]
-        for below in folders:
-            if matches(below.rpartition("/")[2]):
-                found += self._match(below, rest)
-        return found
+    def pin(self) -> bytes:
+        """Versions are left out: a run must resume from another host's copy, or from a restored one."""
+        files = self.files()[0]
+        pinned = encode_pins(files)
+        self._latest = pinned, msgspec.msgpack.encode([file.version for file in files])
+        return pinned
+
+    def pinned_files(self, pinned: bytes) -> list[File]:
+        """With the versions that this process last listed, also for pins that an earlier one saved."""
+        files = decode_pins(pinned)
+        if self._latest is None:
+            return files
+        latest, encoded = self._latest
+        versions = msgspec.msgpack.decode(encoded, type=list[Inode | str | None])
+        known = dict(zip(files if latest == pinned else decode_pins(latest), versions, strict=True))
+        return [File(file.path, file.size, file.modified_ns, known.get(file)) for file in files]
 
 
 def encode_pins(files: list[File]) -> bytes:
-    return bytes([_PIN_FORMAT]) + msgspec.msgpack.encode(files)
+    stored = [(file.path, file.size, file.modified_ns) for file in files]
+    return bytes([_PIN_FORMAT]) + msgspec.msgpack.encode(stored)
 
 
 def decode_pins(pinned: bytes) -> list[File]:

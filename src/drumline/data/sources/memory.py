@@ -1,8 +1,9 @@
 """Sources that read no files: a frame in the driver, and a range of numbers."""
 
+import copy
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
-from typing import Any
+from typing import Any, Self
 
 import msgspec
 import polars as pl
@@ -25,8 +26,10 @@ class FrameSource:
         self._frame = frame.clone()
         self._pinned: bytes | None = None
 
-    def __getstate__(self) -> dict[str, Any]:
-        return {**self.__dict__, "_frame": None}
+    def for_executors(self) -> Self:
+        reader = copy.copy(self)
+        del reader._frame
+        return reader
 
     def pin(self) -> bytes:
         if self._pinned is None:
@@ -60,6 +63,9 @@ class RangeSource:
         self.fixed_blocks = blocks is not None
         self._rows = rows
         self._blocks = blocks
+
+    def for_executors(self) -> Self:
+        return self
 
     def pin(self) -> bytes:
         return b""

@@ -23,7 +23,7 @@ class Tally(Struct):
 
 
 class Source(Protocol):
-    """Rows in a fixed order. It pickles small, however much input there is."""
+    """Rows in a fixed order. It pickles whole, so that a task can run queries on it."""
 
     schema: pl.Schema
 
@@ -42,6 +42,9 @@ class Source(Protocol):
     @property
     def is_columnar(self) -> bool:
         """Whether one column can be read for much less than all."""
+
+    def for_executors(self) -> "Source":
+        """A source that can only `read`, and pickles small however much input there is."""
 
     def pin(self) -> bytes:
         """In the driver, blocking: the input as it is now (files, sizes, versions), in a versioned format."""

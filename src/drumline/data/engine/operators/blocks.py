@@ -25,6 +25,9 @@ class ReadSplit:
     columns: tuple[str, ...] | None
     predicate: pl.Expr | None
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return ReadSplit, (self.source.for_executors(), self.columns, self.predicate)
+
     def __call__(self, context: Context, split: Split) -> Frames:
         return self.source.read([split], self.columns, self.predicate, context.tally)
 

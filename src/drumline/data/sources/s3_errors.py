@@ -1,0 +1,61 @@
+"""Sorts botocore's errors by what can be done about them."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+# Errors that may pass, though their status says that the request was at fault.
+_PASSING_CODES = {
+    "OperationAborted",
+    "RequestLimitExceeded",
+    "RequestTimeout",
+    "SlowDown",
+    "Throttling",
+    "ThrottlingException",
+}
+
+
+class S3Error(OSError):
+    """A request failed. Unless a subclass says otherwise, it would fail again."""
+
+
+class NotFoundError(S3Error, FileNotFoundError):
+    pass
+
+
+class RefusedError(S3Error):
+    """The keys have expired, are wrong, or lack the right."""
+
+
+class BusyError(S3Error):
+    """The server is throttling or failing."""
+
+
+class NoAnswerError(S3Error):
+    """The server was not reached, or its reply broke off."""
+
+
+@contextmanager
+def as_s3_errors() -> Iterator[None]:
+    from botocore import exceptions, parsers
+    from urllib3.exceptions import HTTPError
+
+    try:
+        yield
+    except exceptions.ClientError as error:
+        status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
+        code = error.response.get("Error", {}).get("Code")
+        if status in (408, 429) or (status >= 500 and status != 501) or code in _PASSING_CODES:
+            raise BusyError(str(error)) from None
+        kinds = {400: RefusedError, 401: RefusedError, 403: RefusedError, 404: NotFoundError}
+        raise kinds.get(status, S3Error)(str(error)) from None
+    except (
+        exceptions.ConnectionError,
+        exceptions.HTTPClientError,
+        exceptions.IncompleteReadError,
+        exceptions.CredentialRetrievalError,
+        parsers.ResponseParserError,
+        HTTPError,
+    ) as error:
+        raise NoAnswerError(str(error)) from None
+    except (exceptions.BotoCoreError, ValueError) as error:
+        raise S3Error(str(error)) from None
