@@ -16,10 +16,10 @@ from drumline.gang.failures import AlreadyFinishedError, GenerationLostError, re
 from drumline.gang.member import Member
 from drumline.gang.messages import (
     CheckpointUnreadable,
-    Heartbeat,
     Launch,
     MemberCutOff,
     MemberFailed,
+    MemberHeartbeat,
     MemberProgress,
     NoEpochsLeft,
     Recipe,
@@ -174,7 +174,7 @@ class Generation:
         match message:
             case MemberProgress():
                 self._on_progress(message)
-            case Heartbeat(sender=sender, activity=activity, line=line, has_advanced=has_advanced):
+            case MemberHeartbeat(sender=sender, activity=activity, line=line, has_advanced=has_advanced):
                 self._stalls.on_heartbeat(sender.rank, activity, line, has_advanced)
             case SnapshotTaken() if self._saver:
                 try:

@@ -12,7 +12,7 @@ from itertools import dropwhile
 import drumline
 from drumline.errors import Error
 from drumline.gang import collectives
-from drumline.gang.messages import Heartbeat, Sender
+from drumline.gang.messages import MemberHeartbeat, Sender
 from drumline.gang.stalls import HEARTBEAT_S, Activity
 from drumline.wire.channel import Channel
 
@@ -33,7 +33,7 @@ def send_heartbeats(
             channel = Channel.open(driver, key, timeout_s=None)
             while True:
                 activity, line = _look_at(watched, outer_frames, is_in_step())
-                channel.notify(Heartbeat(sender, activity, line, last != (last := progress())))
+                channel.notify(MemberHeartbeat(sender, activity, line, last != (last := progress())))
                 time.sleep(HEARTBEAT_S)
 
     threading.Thread(target=beat, name="drumline-heartbeats", daemon=True).start()

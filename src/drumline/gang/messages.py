@@ -62,7 +62,7 @@ class MemberProgress(Request[None]):
     metrics: dict[str, float]
 
 
-class Heartbeat(Request[None]):
+class MemberHeartbeat(Request[None]):
     sender: Sender
     activity: Activity
     line: str

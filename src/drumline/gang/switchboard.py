@@ -7,9 +7,9 @@ from weakref import WeakKeyDictionary
 from drumline.core.session import Session
 from drumline.gang.messages import (
     CheckpointUnreadable,
-    Heartbeat,
     MemberCutOff,
     MemberFailed,
+    MemberHeartbeat,
     MemberProgress,
     NoEpochsLeft,
     SnapshotTaken,
@@ -21,7 +21,7 @@ from drumline.wire.rpc import Connection
 _MESSAGES = (
     CheckpointUnreadable,
     GenerationAborted,
-    Heartbeat,
+    MemberHeartbeat,
     MemberCutOff,
     MemberFailed,
     MemberProgress,
