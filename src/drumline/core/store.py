@@ -13,7 +13,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from drumline.core.shuffle_reads import BucketReader, Found, buckets_of
-from drumline.errors import OutOfSpaceError
+from drumline.errors import Error, OutOfSpaceError
 from drumline.node.store import spill_files
 from drumline.wire import buckets as layout
 from drumline.wire import store_messages as m
@@ -81,8 +81,11 @@ class Gathering:
                 with self._store._using(self._channel):
                     place = self._channel.finish(m.Gather, self._call_id)
                 self._outcome = self._store._view(place)
-            except (m.UnreadableError, OutOfSpaceError) as error:
+            except Error as error:  # Its channel is closed now, and cannot be asked again.
                 self._outcome = error
+            except BaseException:
+                self._outcome = ConnectionLostError("the read was interrupted")
+                raise
         if isinstance(self._outcome, Exception):
             raise self._outcome
         return self._outcome
@@ -185,10 +188,15 @@ class Store:
         """Have the node read these ranges, back to back, into one temporary buffer."""
         for gathering in [gathering for gathering in self._cancelled if gathering.done()]:
             self._cancelled.remove(gathering)
-            with contextlib.suppress(m.UnreadableError, OutOfSpaceError):
+            with contextlib.suppress(Error):
                 gathering.result()
-        channel = self._channel()
-        return Gathering(self, channel, channel.begin(m.Gather(self._pins.client, list(ranges), is_ahead)))
+        request, channel = m.Gather(self._pins.client, list(ranges), is_ahead), self._channel()
+        try:
+            return Gathering(self, channel, channel.begin(request))
+        except BaseException:
+            self._busy.discard(channel)
+            channel.close()
+            raise
 
     def delete(self, names: Sequence[str]) -> None:
         self._call(m.DeleteObjects(self._caller, list(names)))

@@ -5,6 +5,7 @@ import gc
 import os
 import random
 import shutil
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +25,7 @@ from drumline.node.store.space import Space
 from drumline.wire.auth import Gate
 from drumline.wire.buckets import ENTRY
 from drumline.wire.channel import Channel
+from drumline.wire.frames import ConnectionLostError
 from drumline.wire.nouns import Caller, NodeInfo
 from drumline.wire.rpc import Routes, serve
 from drumline.wire.store_messages import Keep, ListObjects, MergeBuckets, Range, SumBuckets, UnreadableError
@@ -263,6 +265,20 @@ def test_an_unreadable_source_is_named(start_node):
         a.store.read_buckets("j1/g", {b.store.address: ["missing"]}, 0, 1)
     assert caught.value.source == b.store.address
     assert a.service.stored_bytes == 0
+
+
+@pytest.mark.parametrize("is_noticed", [True, False], ids=["waited for", "only cancelled"])
+def test_a_gather_that_lost_its_connection_can_be_tried_again(start_node, is_noticed):
+    node, silent = start_node("a"), Gate(KEY, "127.0.0.1")
+    node.store.put("j1/g/0", [b"the rows"], Keep.ROWS)
+    lost = node.store.gather([Range(silent.address, "j1/g/0", 0, 8)])
+    lost._channel.sock.shutdown(socket.SHUT_RDWR)
+    for _ in range(2 * is_noticed):
+        with pytest.raises(ConnectionLostError):
+            lost.result()
+    assert lost.done()
+    lost.cancel()
+    assert node.store.gather([Range(node.store.address, "j1/g/0", 0, 8)]).result() == b"the rows"
 
 
 def test_a_full_store_and_an_unwritable_disk_lose_nothing(start_node, monkeypatch):
