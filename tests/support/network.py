@@ -1,5 +1,6 @@
 """Hosts in network namespaces, joined by a switch in one more. The machine's own network is untouched."""
 
+import contextlib
 import secrets
 import shutil
 import subprocess
@@ -53,6 +54,17 @@ class Network:
         assert self._slow_switch.stdout.readline()
         for host in range(len(self.addresses)):
             self.cut_off(host)
+
+    @contextlib.contextmanager
+    def capture(self, path):
+        """Save to that file all that passes between the hosts meanwhile."""
+        command = [sys.executable, "-P", Path(__file__).with_name("capture.py"), path]
+        with subprocess.Popen(
+            ["ip", "netns", "exec", self._switch, *command], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as tap:
+            assert tap.stdout.readline()
+            yield
+            assert int(tap.communicate()[0]) == 0, "the capture missed some frames"
 
     def close(self):
         if self._slow_switch:

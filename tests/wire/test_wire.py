@@ -11,8 +11,9 @@ from hypothesis import strategies as st
 
 import drumline as dl
 from drumline.wire import buckets, frames
-from drumline.wire.auth import GREETING_BYTES, Gate, WrongKeyError, dial_async
+from drumline.wire.auth import Gate, WrongKeyError, dial_async
 from drumline.wire.frames import ConnectionLostError, RemoteError, Request
+from drumline.wire.handshake import MAGIC, NONCE_BYTES
 from drumline.wire.rpc import Connection, Routes, connect, serve
 from drumline.wire.sockets import split_address
 
@@ -140,7 +141,8 @@ def test_nothing_is_decoded_without_the_token_and_strangers_hold_nobody_up():
             await connect(server.address, b"another token")
         for garbage in [frames.request_frame(Echo("x" * 100), 1), *(rng.randbytes(500) for _ in range(20))]:
             reader, writer = await asyncio.open_connection(*split_address(server.address))
-            await reader.readexactly(GREETING_BYTES)
+            writer.write(MAGIC)
+            await reader.readexactly(len(MAGIC) + NONCE_BYTES)
             writer.write(garbage)
             with pytest.raises((ConnectionError, asyncio.IncompleteReadError)):
                 await reader.readexactly(100)

@@ -86,7 +86,7 @@ class Shell:
         self._broken: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def accept(self, sock: socket.socket) -> None:
-        await asyncio.get_running_loop().create_connection(lambda: Link(self, next(self._peers)), sock=sock)
+        await Link(self, next(self._peers)).attach(sock)
 
     async def run(self) -> None:
         """Lead whenever elected. Raises if the records fail, or if the state machine does."""

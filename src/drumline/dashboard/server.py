@@ -47,9 +47,9 @@ def make_app(token: str, ask: Callable[[Request[Any]], Awaitable[Any]]) -> web.A
         except Error as error:
             return web.Response(status=503, text=f"{error}\n")
 
-    async def page(_: web.Request) -> web.StreamResponse:
+    async def page(request: web.Request) -> web.StreamResponse:
         response = web.FileResponse(STATIC / "index.html")
-        response.set_cookie(cookie, viewing, httponly=True, samesite="Strict")
+        response.set_cookie(cookie, viewing, httponly=True, samesite="Strict", secure=request.secure)
         return response
 
     def as_json(question: Callable[[web.Request], Request[Any]]) -> Handler:

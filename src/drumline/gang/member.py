@@ -18,7 +18,7 @@ from drumline.node.bundle_client import read_part_blocking
 class Member:
     def __init__(self, generation_key: bytes) -> None:
         self._worker = current_worker()
-        self._listener = Listener(generation_key, self._worker.host, self._worker.advertise)
+        self._listener = Listener(generation_key, self._worker.host, self._worker.advertise, self._worker.key)
 
     def address(self) -> str:
         return self._listener.address

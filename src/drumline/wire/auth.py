@@ -1,45 +1,24 @@
-"""The handshake on every socket: both ends prove that they know the key before anything is decoded."""
+"""Makes authenticated sockets, by dialling or by listening. `handshake.py` has what the two ends say."""
 
 import asyncio
-import hmac
-import os
 import select
 import socket
 import time
-from typing import NamedTuple
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
-from drumline.errors import ClusterUnavailableError
+from drumline.errors import Error
+from drumline.wire import tls
 from drumline.wire.frames import ConnectionLostError
+from drumline.wire.handshake import Handshake, WrongKeyError, as_caller, as_server, encrypts
 from drumline.wire.sockets import listen, new_socket, receive_exactly, receive_into_async, split_address, tune
 
-MAGIC = b"DRUMLN\x00\x01"  # Ends with the protocol's version.
-NONCE_BYTES, PROOF_BYTES = 16, 32
-GREETING_BYTES = len(MAGIC) + NONCE_BYTES
-ANSWER_BYTES = NONCE_BYTES + PROOF_BYTES
+__all__ = ["DIAL_TIMEOUT_S", "Gate", "WrongKeyError", "dial", "dial_async", "introduce"]
+
 HANDSHAKE_TIMEOUT_S = 30.0
 DIAL_TIMEOUT_S = 5.0
 MAX_PENDING_HANDSHAKES = 4096
-
-
-class WrongKeyError(ConnectionLostError, ClusterUnavailableError):
-    """The peer does not share this cluster's token."""
-
-
-def _proof(key: bytes, role: bytes, greeting: bytes, nonce: bytes) -> bytes:
-    return hmac.digest(key, role + greeting + nonce, "sha256")
-
-
-def _answer(key: bytes, greeting: bytes, address: str) -> tuple[bytes, bytes]:
-    """Return the caller's answer to a greeting, and the proof that it expects back."""
-    if not greeting.startswith(MAGIC):
-        raise ConnectionLostError(f"{address} does not speak this version of Drumline's protocol")
-    nonce = os.urandom(NONCE_BYTES)
-    return nonce + _proof(key, b"caller", greeting, nonce), _proof(key, b"server", greeting, nonce)
-
-
-def _check(proof: bytes | bytearray, expected: bytes, address: str) -> None:
-    if not hmac.compare_digest(proof, expected):
-        raise WrongKeyError(f"{address} refused the token: it belongs to another cluster")
+HANDSHAKES_AT_ONCE = 16  # So that a crowd of callers does not keep an event loop from its heartbeats.
 
 
 def _unreachable(address: str, error: BaseException) -> BaseException:
@@ -48,11 +27,19 @@ def _unreachable(address: str, error: BaseException) -> BaseException:
     return error
 
 
-def introduce(sock: socket.socket, address: str, key: bytes) -> None:
-    """Do the caller's half of the handshake on a connected blocking socket."""
-    answer, expected = _answer(key, bytes(receive_exactly(sock, GREETING_BYTES)), address)
-    sock.sendall(answer)
-    _check(receive_exactly(sock, PROOF_BYTES), expected, address)
+def introduce(
+    sock: socket.socket, address: str, key: bytes, await_server: Callable[[], None] = lambda: None
+) -> socket.socket:
+    """Do the caller's half of the handshake on a connected blocking socket. Use the result in its place."""
+    handshake = as_caller(sock, key, address)
+    try:
+        needed = next(handshake)
+        await_server()
+        while True:
+            needed = handshake.send(bytes(receive_exactly(sock, needed)))
+    except StopIteration as done:
+        introduced: socket.socket = done.value
+        return introduced
 
 
 def dial(address: str, key: bytes, timeout_s: float | None = DIAL_TIMEOUT_S) -> socket.socket:
@@ -61,7 +48,7 @@ def dial(address: str, key: bytes, timeout_s: float | None = DIAL_TIMEOUT_S) -> 
     try:
         sock.settimeout(timeout_s)
         sock.connect(split_address(address))
-        introduce(sock, address, key)
+        sock = introduce(sock, address, key)
     except BaseException as error:
         sock.close()
         raise _unreachable(address, error) from None
@@ -73,26 +60,29 @@ async def dial_async(address: str, key: bytes, timeout_s: float | None = DIAL_TI
     """Return an authenticated non-blocking socket."""
     loop, sock = asyncio.get_running_loop(), new_socket()
     sock.setblocking(False)
-    greeting, proof = bytearray(GREETING_BYTES), bytearray(PROOF_BYTES)
     try:
         async with asyncio.timeout(timeout_s):
             await loop.sock_connect(sock, split_address(address))
-            await receive_into_async(sock, memoryview(greeting))
-            answer, expected = _answer(key, bytes(greeting), address)
-            sock.send(answer)
-            await receive_into_async(sock, memoryview(proof))
-        _check(proof, expected, address)
+            handshake = as_caller(sock, key, address)
+            needed = next(handshake)
+            while True:
+                await receive_into_async(sock, received := memoryview(bytearray(needed)))
+                needed = handshake.send(bytes(received))
+    except StopIteration as done:
+        introduced: socket.socket = done.value
+        return introduced
     except BaseException as error:
         sock.close()
         raise _unreachable(address, error) from None
-    return sock
 
 
-class _Pending(NamedTuple):
+@dataclass
+class _Pending:
     sock: socket.socket
-    greeting: bytes
-    answer: bytearray
+    handshake: Handshake
+    needed: int
     deadline: float
+    received: bytearray = field(default_factory=bytearray)
 
 
 class Gate:
@@ -108,6 +98,8 @@ class Gate:
         self._poller = select.epoll()
         self.add_listener(listener := listen(host, port))
         self.address = f"{advertise or host}:{listener.getsockname()[1]}"
+        if encrypts(key, listener.getsockname()[0]):
+            tls.prepare(key)  # Now, and not in the middle of an event loop's work or in each forked worker.
 
     def add_listener(self, listener: socket.socket) -> None:
         listener.setblocking(False)
@@ -119,11 +111,11 @@ class Gate:
 
     def admit(self, timeout_s: float = 0) -> list[socket.socket]:
         """Advance the handshakes, and return the blocking sockets that have finished theirs."""
-        ready = [fd for fd, _ in self._poller.poll(timeout_s)]
+        ready = [fd for fd, _ in self._poller.poll(timeout_s, HANDSHAKES_AT_ONCE)]
         admitted = [sock for fd in ready if fd in self._pending and (sock := self._advance(fd))]
         for fd in self._listeners.keys() & ready:
             self._drop_overdue()
-            self._greet_callers(self._listeners[fd])
+            self._accept_callers(self._listeners[fd])
         return admitted
 
     def close(self) -> None:
@@ -133,38 +125,37 @@ class Gate:
             listener.close()
         self._poller.close()
 
-    def _greet_callers(self, listener: socket.socket) -> None:
+    def _accept_callers(self, listener: socket.socket) -> None:
         while True:
             try:
                 sock, _ = listener.accept()
             except OSError:
                 return
-            greeting = MAGIC + os.urandom(NONCE_BYTES)
             try:
                 tune(sock).setblocking(False)
-                sock.send(greeting)
             except OSError:
                 sock.close()
                 continue
-            deadline = time.monotonic() + HANDSHAKE_TIMEOUT_S
-            self._pending[sock.fileno()] = _Pending(sock, greeting, bytearray(), deadline)
+            handshake, deadline = as_server(sock, self._key), time.monotonic() + HANDSHAKE_TIMEOUT_S
+            self._pending[sock.fileno()] = _Pending(sock, handshake, next(handshake), deadline)
             self._poller.register(sock, select.EPOLLIN)
 
     def _advance(self, fd: int) -> socket.socket | None:
-        sock, greeting, answer, _ = self._pending[fd]
+        caller = self._pending[fd]
         try:
-            answer += (received := sock.recv(ANSWER_BYTES - len(answer)))
-            if received and len(answer) < ANSWER_BYTES:
-                return None
-            nonce = bytes(answer[:NONCE_BYTES])
-            if hmac.compare_digest(answer[NONCE_BYTES:], _proof(self._key, b"caller", greeting, nonce)):
-                sock.send(_proof(self._key, b"server", greeting, nonce))
-                sock.setblocking(True)
-                return self._forget(fd)
-            sock.send(bytes(PROOF_BYTES))  # Lets the caller tell a wrong token from a crash.
+            while received := caller.sock.recv(caller.needed - len(caller.received)):
+                caller.received += received
+                if len(caller.received) == caller.needed:
+                    caller.needed = caller.handshake.send(bytes(caller.received))
+                    caller.received.clear()
+        except StopIteration as done:
+            self._forget(fd)
+            admitted: socket.socket = done.value
+            admitted.setblocking(True)
+            return admitted
         except BlockingIOError:
             return None
-        except OSError:
+        except (OSError, Error):
             pass
         self._forget(fd).close()
         return None

@@ -36,6 +36,8 @@ class LeaderLink:
         self._ready = asyncio.Event()
         self._problem = "no controller answered"
         self._refusal: Error | None = None
+        # Kept while there is no leader, or every node would shake hands with each ten times a second.
+        self._standbys: dict[str, Connection] = {}
         self._keeper = spawn(self._keep_connected())
 
     async def wait(self, patience_s: float | None = PATIENCE_S) -> Connection:
@@ -70,9 +72,14 @@ class LeaderLink:
 
     def close(self) -> None:
         self._keeper.cancel()
+        self._leave_standbys()
         self._refuse(ClusterUnavailableError("the connection to the cluster was closed"))
         if self.connection:
             self.connection.close()
+
+    def _leave_standbys(self) -> None:
+        while self._standbys:
+            self._standbys.popitem()[1].abort()
 
     def _refuse(self, error: Error) -> None:
         self._refusal = error
@@ -109,6 +116,7 @@ class LeaderLink:
                 while not (await asyncio.wait([exchange], timeout=PING_TIMEOUT_S))[0]:
                     if successor := await self._search(above_term=leader.term):
                         return successor
+                self._leave_standbys()
                 rest_s = exchange.result() or 0
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(closed.wait(), PING_INTERVAL_S + rest_s)
@@ -145,10 +153,11 @@ class LeaderLink:
         return found
 
     async def _probe(self, address: str, above_term: int) -> tuple[Connection, Leader] | None:
-        connection = found = None
+        connection, found = self._standbys.pop(address, None), None
         try:
             async with asyncio.timeout(PING_TIMEOUT_S):
-                connection = await connect(address, self._key, self._routes)
+                if connection is None or connection.closed:
+                    connection = await connect(address, self._key, self._routes)
                 leader = await connection.call(FindLeader(BUILD))
             if leader.build != BUILD:
                 raise ClusterUnavailableError(build_mismatch(leader.build, BUILD))
@@ -157,6 +166,8 @@ class LeaderLink:
             raise
         except (ConnectionLostError, NotLeaderError) as error:
             self._problem = str(error)
+            if connection and isinstance(error, NotLeaderError) and not self._refusal:
+                self._standbys[address], connection = connection, None
         except TimeoutError:
             self._problem = f"{address} did not answer"
         finally:

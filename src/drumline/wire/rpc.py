@@ -11,6 +11,7 @@ from drumline.errors import Error
 from drumline.wire import frames
 from drumline.wire.auth import DIAL_TIMEOUT_S, Gate, dial_async
 from drumline.wire.frames import HEADER, ConnectionLostError, Header, Kind, R, Request
+from drumline.wire.tls import Cipher, TlsSocket
 
 log = logging.getLogger(__name__)
 Q = TypeVar("Q", bound=Request[Any])
@@ -49,6 +50,7 @@ class Connection(asyncio.Protocol):
     def __init__(self, routes: Routes | None) -> None:
         self.closed = False
         self._routes = routes or Routes()
+        self._cipher: Cipher | None = None
         self._unparsed = bytearray()
         self._call_ids = itertools.count(1)
         self._calls: dict[int, tuple[type, asyncio.Future[Any]]] = {}
@@ -66,6 +68,12 @@ class Connection(asyncio.Protocol):
     @property
     def unsent_bytes(self) -> int:
         return self._transport.get_write_buffer_size()
+
+    async def attach(self, sock: socket.socket) -> None:
+        """Take over an authenticated socket."""
+        if isinstance(sock, TlsSocket):
+            sock, self._cipher = sock.split()
+        await asyncio.get_running_loop().create_connection(lambda: self, sock=sock)
 
     def call(self, request: Request[R]) -> asyncio.Future[R]:
         """Send now, in order. The future fails with `ConnectionLostError` if the connection ends first."""
@@ -115,8 +123,8 @@ class Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         unparsed, at = self._unparsed, 0
-        unparsed += data
         try:
+            unparsed += self._cipher.decrypt(data) if self._cipher else data
             while len(unparsed) - at >= HEADER.size and not self.closed:
                 header = frames.parse_header(unparsed, at)
                 end = at + HEADER.size + header.body_bytes
@@ -134,7 +142,7 @@ class Connection(asyncio.Protocol):
 
     def _write(self, frame: bytes) -> None:
         if not self.closed and not self._transport.is_closing():
-            self._transport.write(frame)
+            self._transport.write(b"".join(self._cipher.encrypt(frame)) if self._cipher else frame)
 
     def _settle(self, header: Header, body: bytearray) -> None:
         if header.call_id not in self._calls:
@@ -184,7 +192,7 @@ class Connection(asyncio.Protocol):
 
 async def adopt(sock: socket.socket, routes: Routes | None = None) -> Connection:
     """Make a connection of an authenticated socket."""
-    _, connection = await asyncio.get_running_loop().create_connection(lambda: Connection(routes), sock=sock)
+    await (connection := Connection(routes)).attach(sock)
     return connection
 
 

@@ -11,12 +11,17 @@ from typing import Any
 from drumline.wire.frames import HEADER, ConnectionLostError, Header, parse_header
 
 MAX_WRITE_BUFFERS = 1024  # In one system call.
+TURN_BYTES = 4 * 2**20  # After this much, a transfer that never has to wait lets the event loop run.
 LOOPBACK = "127.0.0.1"
 
 
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host, int(port)
+
+
+def is_loopback(ip: str) -> bool:
+    return ip.startswith("127.") or ip == "::1"
 
 
 def own_host_towards(address: str) -> str:
@@ -79,29 +84,42 @@ async def _until_ready(
 
 
 async def receive_into_async(sock: socket.socket, target: memoryview, silence_s: float | None = None) -> None:
-    """Fill `target` from a non-blocking socket. Raises `TimeoutError` after `silence_s` without a byte."""
-    loop = asyncio.get_running_loop()
-    while target:
+    await scatter_async(sock, [target], silence_s)
+
+
+async def scatter_async(sock: socket.socket, targets: Sequence[memoryview], silence_s: float | None) -> None:
+    """Fill each from a non-blocking socket. Raises `TimeoutError` after `silence_s` without a byte."""
+    loop, turn = asyncio.get_running_loop(), 0
+    rest: deque[Any] = deque(filter(None, targets))
+    while rest:
         try:
-            count = sock.recv_into(target)
+            count = sock.recvmsg_into(islice(rest, MAX_WRITE_BUFFERS))[0]
         except BlockingIOError:
             await _until_ready(sock, loop.add_reader, loop.remove_reader, silence_s)
             continue
         if not count:
             raise ConnectionLostError("the peer closed the connection")
-        target = target[count:]
+        drop_written(rest, count)
+        if (turn := turn + count) > TURN_BYTES:
+            await asyncio.sleep(0)
+            turn = 0
 
 
 async def send_async(
     sock: socket.socket, buffers: Sequence[bytes | memoryview], silence_s: float | None = None
 ) -> None:
     """Copy the buffers into a non-blocking socket, so that their memory may be reused on return."""
-    loop, rest = asyncio.get_running_loop(), deque(buffers)
+    loop, rest, turn = asyncio.get_running_loop(), deque(buffers), 0
     while rest:
         try:
-            drop_written(rest, sock.sendmsg(islice(rest, MAX_WRITE_BUFFERS)))
+            count = sock.sendmsg(islice(rest, MAX_WRITE_BUFFERS))
         except BlockingIOError:
             await _until_ready(sock, loop.add_writer, loop.remove_writer, silence_s)
+            continue
+        drop_written(rest, count)
+        if (turn := turn + count) > TURN_BYTES:
+            await asyncio.sleep(0)
+            turn = 0
 
 
 def drop_written(buffers: deque[bytes | memoryview], count: int) -> None:

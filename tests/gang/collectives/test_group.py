@@ -11,6 +11,7 @@ import drumline as dl
 from drumline.gang.collectives import group as group_module
 from drumline.gang.collectives.group import BRIEF_SPIN_S, LONG_SPIN_S, Group, Listener, Peer, PeerLostError
 from drumline.gang.collectives.link import Link
+from drumline.wire import handshake
 from drumline.wire.auth import WrongKeyError, dial
 from drumline.wire.frames import FencedError
 
@@ -18,7 +19,7 @@ from drumline.wire.frames import FencedError
 def run(size, fn, nodes=None, spans_hosts=False):
     """Return each rank's value or error. A rank's links close when it ends."""
     key = os.urandom(16)
-    listeners = [Listener(key, "127.0.0.1", None) for _ in range(size)]
+    listeners = [Listener(key, "127.0.0.1", None, b"token") for _ in range(size)]
     peers = [
         Peer(each.address, (node := f"n{nodes[rank] if nodes else rank}"), node if spans_hosts else "host")
         for rank, each in enumerate(listeners)
@@ -42,7 +43,9 @@ def vector(rank, count, dtype):
 
 
 @pytest.mark.parametrize("size", [1, 2, 3, 4, 7, 11, 16])
-def test_all_reduce_gives_every_rank_the_same_right_bits(size):
+@pytest.mark.parametrize("is_far", [False, True], ids=["plain", "encrypted"])
+def test_all_reduce_gives_every_rank_the_same_right_bits(size, is_far, monkeypatch):
+    monkeypatch.setattr(handshake, "_needs_tls", lambda *_: is_far)
     cases = [
         (0, "f4", "sum"),
         (1, "i8", "max"),
@@ -122,12 +125,21 @@ def test_a_frame_or_a_connection_of_another_generation_is_refused():
     outcomes = run(2, member)
     assert any(isinstance(outcome, FencedError) for outcome in outcomes)
     assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
-    listener = Listener(b"this generation", "127.0.0.1", None)
-    with ThreadPoolExecutor(1) as pool, pytest.raises(WrongKeyError):
-        zombie = pool.submit(dial, listener.address, b"the last one")
-        while not zombie.done():
-            assert not listener.gate.admit(0.01)
-        zombie.result()
+
+    def join(listener, rank):
+        return Group(listener, rank, peers, 3)
+
+    # The zombie has the token, and even the generation's number, as a member of another run may.
+    ours, late, zombie = (Listener(key, "127.0.0.1", None, b"token") for key in (b"now", b"now", b"earlier"))
+    peers = [Peer(ours.address, "n0", "host"), Peer(late.address, "n1", "host")]
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(join, ours, 0)
+        with pytest.raises(WrongKeyError):
+            dial(ours.address, b"another token")
+        with pytest.raises(PeerLostError):
+            join(zombie, 1).barrier()
+        assert not waiting.done()
+        assert join(late, 1).size == waiting.result().size
 
 
 def test_a_wait_ends_on_a_lost_peer():

@@ -48,10 +48,27 @@ typedef enum { DONE, WAITING, FAILED, MISMATCHED } Outcome;
 
 static size_t left(const Rest *rest) { return rest->header.iov_len + rest->payload.iov_len; }
 
-static ssize_t move(int fd, Rest *rest, int sending) {
+typedef struct { PyObject *link; int fd, encrypted; double spin_s; } Wire;
+
+/* TLS belongs to Python's `ssl`, so these bytes go through `link.move`. An exception is left set. */
+static ssize_t move_encrypted(PyObject *link, const struct iovec *parts, int sending) {
+    PyGILState_STATE lock = PyGILState_Ensure();
+    int access = sending ? PyBUF_READ : PyBUF_WRITE;
+    PyObject *moved = PyObject_CallMethod(link, "move", "iNN", sending,
+                                          PyMemoryView_FromMemory(parts[0].iov_base, parts[0].iov_len, access),
+                                          PyMemoryView_FromMemory(parts[1].iov_base, parts[1].iov_len, access));
+    ssize_t count = moved ? PyLong_AsSsize_t(moved) : -EINTR;
+    Py_XDECREF(moved);
+    PyGILState_Release(lock);
+    return count < 0 ? (errno = -count, -1) : count;
+}
+
+static ssize_t move(const Wire *wire, Rest *rest, int sending) {
     struct iovec parts[] = {rest->header, rest->payload};
     struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
-    ssize_t count = sending ? sendmsg(fd, &message, MSG_NOSIGNAL) : recvmsg(fd, &message, 0);
+    ssize_t count = wire->encrypted ? move_encrypted(wire->link, parts, sending)
+                    : sending       ? sendmsg(wire->fd, &message, MSG_NOSIGNAL)
+                                    : recvmsg(wire->fd, &message, 0);
     if (count > 0) {
         size_t first = (size_t)count < parts[0].iov_len ? (size_t)count : parts[0].iov_len;
         rest->header = (struct iovec){(char *)parts[0].iov_base + first, parts[0].iov_len - first};
@@ -70,26 +87,26 @@ static short wanted_events(const Rest *out, const Rest *in) {
     return (left(out) ? POLLOUT : 0) | (left(in) ? POLLIN : 0);
 }
 
-/* Goes on until both frames are whole, or nothing has moved for `spin_s`. Needs no interpreter. */
-static Outcome advance(int fd, double spin_s, Rest *out, Rest *in, const Stamp *stamp, const char *header) {
-    struct pollfd watched = {.fd = fd, .revents = POLLOUT};
-    if (fd < 0) return errno = EBADF, FAILED;
+/* Goes on until both frames are whole, or nothing has moved for `spin_s`. Runs without the GIL. */
+static Outcome advance(const Wire *wire, Rest *out, Rest *in, const Stamp *stamp, const char *header) {
+    struct pollfd watched = {.fd = wire->fd, .revents = POLLOUT};
+    if (wire->fd < 0) return errno = EBADF, FAILED;
     for (;;) {
-        if (left(out) && watched.revents != POLLIN && move(fd, out, 1) < 0 && errno != EAGAIN) return FAILED;
+        if (left(out) && watched.revents != POLLIN && move(wire, out, 1) < 0 && errno != EAGAIN) return FAILED;
         if (left(in) && watched.revents != POLLOUT) {
-            ssize_t count = move(fd, in, 0);
+            ssize_t count = move(wire, in, 0);
             if (!count) errno = ECONNRESET;
             if (count <= 0 && errno != EAGAIN) return FAILED;
             /* As soon as the header is in: a mismatched payload may never be complete. */
             if (!in->header.iov_len && memcmp(header, stamp->bytes, stamp->length)) return MISMATCHED;
         }
         if (!(watched.events = wanted_events(out, in))) return DONE;
-        for (double deadline = now_s() + spin_s; poll(&watched, 1, 0) <= 0; sched_yield())
+        for (double deadline = now_s() + wire->spin_s; poll(&watched, 1, 0) <= 0; sched_yield())
             if (now_s() >= deadline) return WAITING;
     }
 }
 
-static PyObject *FD, *SPIN_S;
+static PyObject *FD, *SPIN_S, *ENCRYPTED;
 
 static int exchange(PyObject *link, Stamp *stamp, Span outgoing, Span incoming) {
     char ours[MOST_STAMP_BYTES + 1], theirs[MOST_STAMP_BYTES + 1];
@@ -100,16 +117,19 @@ static int exchange(PyObject *link, Stamp *stamp, Span outgoing, Span incoming) 
     Rest out = {{ours, outgoing.start ? length + 1 : 0}, {outgoing.start, outgoing.bytes}};
     Rest in = {{theirs, incoming.start ? length + 1 : 0}, {incoming.start, incoming.bytes}};
 
+    Wire wire = {0};
     PyObject *fd_object = PyObject_GetAttr(link, FD), *spin = fd_object ? PyObject_GetAttr(link, SPIN_S) : NULL;
-    int fd = spin ? PyLong_AsLong(fd_object) : -1;
-    double spin_s = spin ? PyFloat_AsDouble(spin) : 0;
+    PyObject *encrypted = spin ? PyObject_GetAttr(link, ENCRYPTED) : NULL;
+    if (encrypted) wire = (Wire){link, PyLong_AsLong(fd_object), encrypted != Py_False, PyFloat_AsDouble(spin)};
+    Py_XDECREF(encrypted);
     Py_XDECREF(fd_object);
     Py_XDECREF(spin);
     while (!PyErr_Occurred()) {
         PyThreadState *thread = PyEval_SaveThread();
-        Outcome outcome = advance(fd, spin_s, &out, &in, stamp, theirs);
+        Outcome outcome = advance(&wire, &out, &in, stamp, theirs);
         int code = errno;
         PyEval_RestoreThread(thread);
+        if (PyErr_Occurred()) break;
         if (outcome == DONE) {
             stamp->flags |= theirs[length];
             return 0;
@@ -199,5 +219,6 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loop", NULL, -1, metho
 PyMODINIT_FUNC PyInit__loop(void) {
     FD = PyUnicode_InternFromString("fd");
     SPIN_S = PyUnicode_InternFromString("spin_s");
-    return FD && SPIN_S ? PyModule_Create(&definition) : NULL;
+    ENCRYPTED = PyUnicode_InternFromString("encrypted");
+    return FD && SPIN_S && ENCRYPTED ? PyModule_Create(&definition) : NULL;
 }

@@ -11,6 +11,7 @@ def exchange(
     """Send one frame while filling another, and return both sides' flags.
 
     It polls for `link.spin_s`, and then calls `link.wait`. It raises through `link.fail` and `link.refuse`.
+    The bytes of an encrypted link go through `link.move`.
     """
 
 def combine(combiner: Combiner, lower: Buffer, upper: Buffer, out: Buffer, /) -> None: ...

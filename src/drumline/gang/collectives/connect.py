@@ -5,6 +5,7 @@ import select
 import socket
 import struct
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 from drumline.gang.collectives.link import Link, lost
@@ -12,7 +13,7 @@ from drumline.wire.auth import Gate, introduce
 from drumline.wire.sockets import new_socket, receive_exactly, split_address
 
 CONNECT_TIMEOUT_S = 4.0
-HELLO = struct.Struct("<II")  # Generation and rank.
+HELLO = struct.Struct("<32sII")  # The password, the generation and the rank.
 
 
 class Peer(NamedTuple):
@@ -22,10 +23,12 @@ class Peer(NamedTuple):
 
 
 class Listener:
-    """A member's port. Its key belongs to one generation, so no other can connect."""
+    """A member's port. The token guards it, and `key` belongs to one generation, so no other can join."""
 
-    def __init__(self, key: bytes, host: str, advertise: str | None) -> None:
-        self.key, self.gate = key, Gate(key, host, advertise=advertise)
+    def __init__(self, key: bytes, host: str, advertise: str | None, token: bytes) -> None:
+        self.key, self.token = key, token
+        self.password = hmac.digest(key, b"hello", "sha256")
+        self.gate = Gate(self.token, host, advertise=advertise)
         self.address = self.gate.address
         inside = socket.socket(socket.AF_UNIX)
         inside.bind(_name_inside_node(key, self.address))
@@ -50,13 +53,15 @@ def connect(
     links: dict[int, Link] = {}
     try:
         for peer in sorted(peer for peer in partners if peer < rank):
-            sock = socket.socket(socket.AF_UNIX) if peers[peer].node == peers[rank].node else new_socket()
-            links[peer] = link = Link(sock, rank, peer, spin_s)
-            _dial(link, peers[peer].address, listener.key, generation)
+            inside_node = peers[peer].node == peers[rank].node
+            link = Link(socket.socket(socket.AF_UNIX) if inside_node else new_socket(), rank, peer, spin_s)
+            links[peer] = link
+            _dial(link, peers[peer].address, listener, generation)
         while len(links) < len(partners):
             for sock in listener.gate.admit(timeout_s=60):
-                theirs, peer = _read_hello(sock)
-                if theirs == generation and peer in partners and peer not in links:
+                password, theirs, peer = _read_hello(sock)
+                is_ours = hmac.compare_digest(password, listener.password) and theirs == generation
+                if is_ours and peer in partners and peer not in links:
                     links[peer] = Link(sock, rank, peer, spin_s)
                 else:
                     sock.close()
@@ -69,21 +74,23 @@ def connect(
     return links
 
 
-def _dial(link: Link, address: str, key: bytes, generation: int) -> None:
+def _dial(link: Link, address: str, listener: Listener, generation: int) -> None:
     try:
         link.sock.settimeout(CONNECT_TIMEOUT_S)
-        link.sock.connect(_name_inside_node(key, address) if link.inside_node else split_address(address))
-        link.wait(select.POLLIN)  # The peer may still be importing the user's modules.
-        introduce(link.sock, address, key)
-        link.sock.sendall(HELLO.pack(generation, link.rank))
-        link.sock.setblocking(False)
+        link.sock.connect(
+            _name_inside_node(listener.key, address) if link.inside_node else split_address(address)
+        )
+        # The peer may still be importing the user's modules.
+        sock = introduce(link.sock, address, listener.token, partial(link.wait, select.POLLIN))
+        sock.sendall(HELLO.pack(listener.password, generation, link.rank))
+        link.use(sock)
     except OSError as error:
         raise lost(link.rank, link.peer, error) from None
 
 
-def _read_hello(sock: socket.socket) -> tuple[int, ...]:
+def _read_hello(sock: socket.socket) -> tuple[bytes, int, int]:
     try:
         sock.settimeout(CONNECT_TIMEOUT_S)
         return HELLO.unpack(receive_exactly(sock, HELLO.size))
     except OSError:
-        return -1, -1  # The dialler notices too, and reports the pair.
+        return b"", -1, -1  # The dialler notices too, and reports the pair.

@@ -1,5 +1,6 @@
 """The connection between two members: notices its loss and its silence."""
 
+import errno
 import os
 import select
 import socket
@@ -8,6 +9,7 @@ from typing import NoReturn
 
 from drumline.errors import Error
 from drumline.gang.collectives.stamp import mismatch
+from drumline.wire.tls import TlsSocket
 
 SILENT_LINK_S = 2.5
 HEALTH_CHECK_MS = 250
@@ -29,10 +31,10 @@ def lost(rank: int, peer: int, error: OSError) -> PeerLostError:
 
 
 class Link:
-    """`_loop` moves the frames. It calls back to wait for long, and to raise."""
+    """`_loop` moves the frames. It calls back to encrypt, to wait for long, and to raise."""
 
     def __init__(self, sock: socket.socket, rank: int, peer: int, spin_s: float) -> None:
-        self.sock, self.fd, self.rank, self.peer, self.spin_s = sock, sock.fileno(), rank, peer, spin_s
+        self.fd, self.rank, self.peer, self.spin_s = sock.fileno(), rank, peer, spin_s
         self.inside_node = sock.family == socket.AF_UNIX
         if self.inside_node:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, INSIDE_BUFFER_BYTES)
@@ -41,15 +43,27 @@ class Link:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 30)
-        sock.setblocking(False)
+        self.use(sock)
         self._pollers = {}
         for events in (select.POLLIN, select.POLLOUT, select.POLLIN | select.POLLOUT):
             self._pollers[events] = poller = select.poll()
             poller.register(sock, events)
 
+    def use(self, sock: socket.socket) -> None:
+        """Go on with the socket that a handshake has made of this link's."""
+        self.sock, self.encrypted = sock, isinstance(sock, TlsSocket)
+        sock.setblocking(False)
+
     def close(self) -> None:
         self.fd = -1
         self.sock.close()
+
+    def move(self, sending: bool, *parts: memoryview) -> int:
+        """How many bytes were sent or filled, or minus the error's number."""
+        try:
+            return self.sock.sendmsg(parts) if sending else self.sock.recvmsg_into(parts)[0]
+        except OSError as error:
+            return -(error.errno or errno.ECONNRESET)
 
     def fail(self, code: int) -> NoReturn:
         raise lost(self.rank, self.peer, OSError(code, os.strerror(code)))

@@ -14,7 +14,7 @@ from drumline.node.store.sender import copy_pieces, pieces_of
 from drumline.wire import frames
 from drumline.wire.auth import dial_async
 from drumline.wire.idle import IdleSockets
-from drumline.wire.sockets import receive_frame_async, receive_into_async, send_async
+from drumline.wire.sockets import receive_frame_async, scatter_async, send_async
 from drumline.wire.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError
 
 SOURCES_AT_ONCE = 16
@@ -93,5 +93,4 @@ class Fetcher:
                 )
             return
         async with self.stream(source, ranges) as (sock, _):
-            for target in targets:
-                await receive_into_async(sock, target, SILENT_SOURCE_S)
+            await scatter_async(sock, targets, SILENT_SOURCE_S)

@@ -10,8 +10,8 @@ from etcd3gw.client import Etcd3Client
 from etcd3gw.exceptions import Etcd3Exception
 from msgspec import Struct
 
-from drumline.control.records.etcd.tls import Credentials
 from drumline.control.records.interface import ControllerPeer
+from drumline.wire.certificates import Credentials
 from drumline.wire.sockets import split_address
 
 CALL_TIMEOUT_S = 1.5

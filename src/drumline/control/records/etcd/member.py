@@ -21,9 +21,9 @@ from drumline.control.records.etcd.rejoin import (
 )
 from drumline.control.records.etcd.survey import ANSWER_TIMEOUT_S, INTERVAL_S, Contact
 from drumline.control.records.etcd.term import HEAD_KEY
-from drumline.control.records.etcd.tls import Credentials
 from drumline.control.records.etcd.wal import read_log_end
 from drumline.control.records.interface import ControllerPeer
+from drumline.wire.certificates import Credentials
 
 log = logging.getLogger(__name__)
 

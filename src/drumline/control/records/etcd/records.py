@@ -7,8 +7,8 @@ from pathlib import Path
 from drumline.control.records.etcd.member import EtcdMember, current_standings
 from drumline.control.records.etcd.survey import INTERVAL_S, Report, Survey
 from drumline.control.records.etcd.term import PATIENCE_S, EtcdTerm, Head, begin_term
-from drumline.control.records.etcd.tls import write_credentials
 from drumline.control.records.interface import ControllerPeer
+from drumline.wire.certificates import write_credentials
 from drumline.wire.rpc import spawn
 from drumline.wire.sockets import LOOPBACK, split_address
 
