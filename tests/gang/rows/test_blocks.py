@@ -1,6 +1,7 @@
-"""Any run of a stored block decodes to what Polars' `to_numpy` gives."""
+"""Any run of a stored block decodes to exact values, or in version 1 to what Polars' `to_numpy` gives."""
 
 import datetime as dt
+import re
 from decimal import Decimal
 
 import numpy as np
@@ -9,7 +10,8 @@ import pytest
 
 from drumline.errors import PlanError
 from drumline.gang.rows.arrays import arrange
-from drumline.gang.rows.blocks import encode, layout_of, widen
+from drumline.gang.rows.blocks import encode, layout_of, read_note
+from drumline.gang.rows.versions import BLOCK_FORMATS
 
 DAY = dt.datetime(2020, 1, 2, 3, 4, 5)
 COLUMNS = [
@@ -45,9 +47,18 @@ COLUMNS = [
 ]
 
 
-def read(frame, start, stop, order):
-    buffers, note = encode(frame)
-    stored, layout = memoryview(b"".join(buffers)), layout_of(note)
+REFUSED = {"small with null", "bool with null", "vector with null", "list with null"}
+OTHER_THAN_TO_NUMPY = {"null", "struct", "mixed struct"}
+BIG = 2**60 + 1
+
+
+def stored_block(frame, version):
+    buffers, note = BLOCK_FORMATS[version].encode(frame)
+    return memoryview(b"".join(buffers)), layout_of(BLOCK_FORMATS[version].read_note(note)[0])
+
+
+def read(frame, start, stop, order, version=2):
+    stored, layout = stored_block(frame, version)
     records = np.frombuffer(stored, layout.record, stop - start, start * layout.record.itemsize)
     offset, length = layout.heap_range(records) if layout.heap_columns else (0, 0)
     arrays, rest = layout.decode(records, stored[offset : offset + length])
@@ -59,8 +70,11 @@ def read(frame, start, stop, order):
     "columns", [COLUMNS, *([c] for c in COLUMNS)], ids=["all", *(c.name for c in COLUMNS)]
 )
 @pytest.mark.parametrize(("start", "stop", "order"), [(0, 4, [3, 1, 0, 2]), (1, 3, [1, 0]), (3, 4, [0])])
-def test_values_are_those_of_to_numpy(columns, start, stop, order):
-    arrays = read(pl.DataFrame(columns), start, stop, order)
+@pytest.mark.parametrize("version", [1, 2])
+def test_values_are_those_of_to_numpy(columns, start, stop, order, version):
+    if version > 1:
+        columns = [c for c in columns if c.name not in REFUSED | OTHER_THAN_TO_NUMPY] or COLUMNS[:1]
+    arrays = read(pl.DataFrame(columns), start, stop, order, version)
     assert list(arrays) == [column.name for column in columns]
     for column in columns:
         got, expected = arrays[column.name], column.to_numpy()[start:stop][order]
@@ -79,7 +93,96 @@ def test_integers_too_wide_for_numpy_come_as_python_integers():
 
 
 @pytest.mark.parametrize("other", [{"b": [1]}, {"a": np.ones((1, 2))}, {"a": [DAY]}])
-def test_blocks_that_disagree_about_their_columns_are_refused(other):
-    first, second = (layout_of(encode(pl.DataFrame(data))[1]).columns for data in ({"a": [1]}, other))
+@pytest.mark.parametrize("version", [1, 2])
+def test_blocks_that_disagree_about_their_columns_are_refused(other, version):
+    first, second = (stored_block(pl.DataFrame(data), version)[1].columns for data in ({"a": [1]}, other))
     with pytest.raises(PlanError, match="block"):
-        widen(first, second)
+        BLOCK_FORMATS[version].merge_columns(first, second)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [{"id": BIG, "score": 0.5}, None],
+        [{"id": BIG, "inner": {"flag": True, "text": None}}, {"id": 1, "inner": None}],
+        [{"id": BIG, "price": Decimal("1.10")}, {"id": 1, "price": None}],
+        [Decimal("12345678901234567890.123456789"), None],
+        [None, None],
+    ],
+)
+def test_values_that_numpy_has_no_type_for_come_as_exact_objects(values):
+    got = read(pl.DataFrame({"a": values}), 0, 2, [0, 1])["a"]
+    assert (got.dtype, got.shape, repr(got.tolist())) == (object, (2,), repr(values))
+
+
+def test_nested_values_follow_the_rules_of_columns():
+    instant = pl.Series([BIG], dtype=pl.Datetime("ns", "Asia/Tokyo"))
+    frame = pl.DataFrame({"at": instant, "id": [BIG], "x": [0.5]}).select(
+        zoned="at",
+        record=pl.struct("at", "id"),
+        records=pl.concat_list(pl.struct("id", "x")),
+        pair=pl.struct("id", other="id"),
+    )
+    got = read(frame, 0, 1, [0])
+    assert got["zoned"][0] == got["record"][0]["at"] == np.datetime64(BIG, "ns")
+    assert got["records"][0].tolist() == [{"id": BIG, "x": 0.5}]
+    assert (got["pair"].dtype, got["pair"].tolist()) == (np.int64, [[BIG, BIG]])
+
+
+@pytest.mark.parametrize(
+    ("series", "expected"),
+    [
+        (pl.Series([[1.0, 2.0], None], dtype=pl.Array(pl.Float32, 2)), [[1, 2], [np.nan] * 2]),
+        (
+            pl.Series([[[1.0], None], None], dtype=pl.Array(pl.Float32, (2, 1))),
+            [[[1], [np.nan]], [[np.nan]] * 2],
+        ),
+        (
+            pl.Series([{"a": 1.0, "b": None}, None], dtype=pl.Struct(dict.fromkeys("ab", pl.Float32))),
+            [[1, np.nan], [np.nan] * 2],
+        ),
+    ],
+)
+def test_a_null_vector_of_floats_is_all_nan(series, expected):
+    got = read(series.to_frame("a"), 0, 2, [0, 1])["a"]
+    np.testing.assert_array_equal(got, np.array(expected, np.float32), strict=True)
+
+
+@pytest.mark.parametrize(
+    "series",
+    [
+        *(column for column in COLUMNS if column.name in REFUSED),
+        pl.Series("record", [{"id": BIG, "x": 0.5}, {"id": None, "x": 0.5}]),
+    ],
+    ids=lambda series: series.name,
+)
+def test_a_null_that_would_change_a_type_is_refused_with_advice(series):
+    with pytest.raises(PlanError, match=f"column '{series.name}' has a null.*fill_null") as refusal:
+        encode(series.to_frame())
+    if series.dtype != pl.Struct:
+        mend = re.search(r"\.with_columns\(.*?\)\)+", str(refusal.value))[0]
+        mended = eval(f"series.to_frame(){mend}").drop_nulls()
+        assert len(read(mended, 0, 2, [0, 1])[series.name]) == 2
+
+
+def test_a_time_of_day_is_not_rounded():
+    with pytest.raises(PlanError, match="'at' has times of day with nanoseconds"):
+        encode(pl.Series("at", [1001]).cast(pl.Time).to_frame())
+
+
+def test_only_columns_that_are_sorted_by_a_label_have_one():
+    rng, label = np.random.default_rng(0), pl.col("label")
+
+    def labels(first):
+        frame = pl.DataFrame({"id": np.arange(first, first + 5000), "mixed": rng.integers(3, size=5000)})
+        frame = frame.with_columns(label=pl.col("id") // 2000, rare=rng.random(5000) < 0.002).with_columns(
+            text=label.cast(pl.String), one_hot=pl.concat_arr(label == n for n in range(5)), day=label.cast(pl.Date)
+        )
+        return dict(read_note(encode(frame)[1])[1])
+
+    first, second = labels(0), labels(5000)
+    assert {name for name in first.keys() & second if first[name] != second[name]} == {
+        "label",
+        "text",
+        "one_hot",
+    }

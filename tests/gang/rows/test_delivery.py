@@ -14,12 +14,12 @@ import polars as pl
 import pytest
 
 from drumline.data.engine.feed import Block
-from drumline.errors import InputError, ResumeError
-from drumline.gang.rows import loader
-from drumline.gang.rows.blocks import encode
+from drumline.errors import InputError, PlanError, ResumeError
+from drumline.gang.rows import loader, version1
 from drumline.gang.rows.plan import Rules
 from drumline.gang.rows.service import RowService, open_rows
 from drumline.gang.rows.stream import Stream
+from drumline.gang.rows.versions import BLOCK_FORMATS, header_of, read_header
 from drumline.wire.auth import Gate
 from drumline.wire.rpc import Routes, serve
 from drumline.wire.store_messages import UnreadableError
@@ -30,7 +30,8 @@ KEY = b"k" * 32
 class MemoryFeed:
     """Makes demanded partitions one at a time, and notices a loss only when a reader complains."""
 
-    def __init__(self, frames, loop):
+    def __init__(self, frames, encode, loop):
+        self.encode = encode
         self.frames, self.loop, self.failed = frames, loop, loop.create_future()
         self.blocks, self.objects, self.live, self.wanted = {}, {}, set(), []
         self.made, self.peak_bytes, self.stalled = Counter(), 0, False
@@ -83,7 +84,7 @@ class MemoryFeed:
         self.made[partition] += 1
         blocks = []
         for index, frame in enumerate(self.frames[partition]):
-            buffers, layout = encode(frame)
+            buffers, layout = self.encode(frame)
             source, name = f"store{self.made[partition]}", f"{partition}.{index}"
             self.objects[source, name] = data = b"".join(buffers)
             blocks.append(
@@ -122,7 +123,8 @@ class Rig:
         stack.callback(lambda: (self.loop.call_soon_threadsafe(self.loop.stop), thread.join()))
         self.readable, writer = map(stack.enter_context, socket.socketpair())
         writer.send(b"x")
-        self.feed, node = MemoryFeed(frames, self.loop), SimpleNamespace(store_capacity=capacity, slots=1)
+        self.feed = MemoryFeed(frames, BLOCK_FORMATS[rules.version].encode, self.loop)
+        node = SimpleNamespace(store_capacity=capacity, slots=1)
 
         async def start():
             routes = Routes()
@@ -269,15 +271,56 @@ def test_resuming_does_not_remake_the_skipped_part(rig):
     expected = ids_of(first.steps(1, 50))
     second = rig(first.feed.frames, first.rules)
     second.feed.blocks.update(first.feed.blocks)
-    assert ids_of(second.steps(1, 50, step=90)) == expected[90:]
+    assert ids_of(second.steps(1, 50, step=91)) == expected[91:]
     assert len(second.feed.made) == 10
 
 
-def test_nulls_in_one_block_widen_the_column_in_every_batch(rig):
+def test_in_version_1_nulls_in_one_block_widen_the_column_in_every_batch(rig):
     frames = [[pl.DataFrame({"id": [1, 2]})], [pl.DataFrame({"id": [None, 4, 5]})]]
-    batches = [batch["id"] for _, step in rig(frames, Rules(2, 0, True)).steps(1, 1) for batch in step]
+    old = rig(frames, Rules(2, 0, True, 1, **version1.SIZES))
+    batches = [batch["id"] for _, step in old.steps(1, 1) for batch in step]
     assert {batch.dtype for batch in batches} == {np.dtype("f8")}
     np.testing.assert_array_equal(np.sort(np.concatenate(batches)), [1, 2, 4, 5, np.nan])
+
+
+def test_a_column_whose_type_changes_between_blocks_is_refused(rig):
+    frames = [[pl.DataFrame({"id": [2**60 + 1]})], [pl.DataFrame({"id": [0.5]})]]
+    with pytest.raises(PlanError, match="'id' is int64 in one block of rows and float64"):
+        list(rig(frames, Rules(2, 0, True)).steps(1, 1))
+
+
+@pytest.mark.parametrize("size", [3, 4, 16])
+@pytest.mark.parametrize("beyond", range(8))
+def test_the_tail_leaves_no_batch_under_two_rows_and_resumes_from_any_step(rig, size, beyond):
+    total = 3 * size * 4 + beyond
+    made = rig(frames_of([[size]] * 12 + [[1]] * beyond), small_rules(3))
+    expected = ids_of(made.steps(1, size))
+    batches = [batch for _, step in expected for batch in step]
+    assert sorted(row for batch in batches for row in batch) == list(range(total))
+    assert len(expected) == 4 + (beyond > 0)
+    assert all(2 <= len(batch) <= size for batch in batches)
+    for step in range(1, len(expected) + 1):
+        assert ids_of(made.steps(1, size, step=step)) == expected[step:]
+
+
+@pytest.mark.parametrize(
+    ("rules", "total", "last_lengths"),
+    [
+        (Rules(2, 0, True), 43, [[6, 6], [6, 5]]),
+        (Rules(2, 0, True), 44, [[10, 10], [2, 2]]),
+        (Rules(2, 0, True, 1, **version1.SIZES), 41, [[10, 10], [1, 0]]),
+    ],
+)
+def test_only_a_short_tail_of_the_current_version_is_spread(rig, rules, total, last_lengths):
+    steps = ids_of(rig(frames_of([[total]]), rules).steps(1, 10))
+    assert [list(map(len, batches)) for _, batches in steps] == [[10, 10], *last_lengths]
+
+
+def test_a_record_keeps_its_version_and_sizes_whatever_the_defaults_become():
+    for rules in (small_rules(2), Rules(2, 1, True, 1, **version1.SIZES)):
+        today = Rules(2, 1, True, hand_bytes=1, partitions_per_label=1)
+        assert read_header(header_of(rules) + b"the\nrest", today) == (rules, b"the\nrest")
+    assert header_of(rules) == b"epoch plan 1\n"
 
 
 def test_a_repeated_pass_is_the_same_and_keeps_its_rows(rig):

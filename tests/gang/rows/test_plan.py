@@ -7,9 +7,10 @@ import numpy as np
 import pytest
 import xxhash
 
+from drumline.gang.rows import version1
 from drumline.gang.rows.plan import MB, VERSION, Deal, EpochPlan, Rules
 
-Block = namedtuple("Block", "rows size")
+Block = namedtuple("Block", "rows size labels", defaults=[()])
 
 
 def random_case(seed):
@@ -37,7 +38,7 @@ def random_case(seed):
 
 
 def whole_plan(rules, dataset, epoch):
-    plan = EpochPlan(rules, epoch, len(dataset), dataset.__getitem__)
+    plan = EpochPlan(rules, epoch, len(dataset), dataset.__getitem__, lambda block: block.labels)
     plan.extend()
     assert plan.complete
     return plan
@@ -140,7 +141,34 @@ def test_ranks_get_other_rows_in_each_epoch_and_for_each_seed():
     assert len(first & reseeded) < len(first) / 2
 
 
-def test_the_plan_changes_only_with_its_version():
-    dataset = [[Block(100 + 7 * partition, (1 + partition % 5) * MB)] for partition in range(150)]
-    dealt = [streams(whole_plan(Rules(3, 5, True), dataset, epoch), dataset) for epoch in (0, 1)]
-    assert (VERSION, xxhash.xxh3_64_hexdigest(repr(dealt).encode())) == (1, "c184c434318e2889")
+@pytest.mark.parametrize(
+    ("labels", "widths"),
+    [(1, [8] * 20), (2, [16] * 10), (10, [64, 96]), (160, [160])],
+)
+def test_windows_are_as_wide_as_sorted_labels_need(labels, widths):
+    dataset = [[Block(10, 4 * MB, [("y", partition * labels // 160)])] for partition in range(160)]
+    plan = whole_plan(Rules(4, 0, True), dataset, 0)
+    assert [window.stop - window.start for window in plan.windows] == widths
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_last_window_has_every_label_in_proportion(seed):
+    rng = np.random.default_rng(seed)
+    labels = np.repeat(np.arange(count := rng.integers(2, 40)), rng.integers(8, 60, count))
+    plan = whole_plan(Rules(4, seed, True), [[Block(10, 4 * MB, [("y", y)])] for y in labels], 0)
+    last = labels[plan.order[plan.windows[-1].start :]]
+    shares = np.bincount(last, minlength=count) / len(last) / (np.bincount(labels) / len(labels))
+    assert shares.min() > 0.6 and shares.max() < 1.4
+
+
+@pytest.mark.parametrize(
+    ("rules", "labels", "digest"),
+    [
+        (Rules(3, 5, True, 1, **version1.SIZES), 1, "c184c434318e2889"),
+        (Rules(3, 5, True, VERSION, **(version1.SIZES | {"partitions_per_label": 6})), 4, "18e21c412ab977bf"),
+    ],
+)
+def test_the_plan_changes_only_with_its_version_or_sizes(rules, labels, digest):
+    dataset = [[Block(100 + 7 * at, (1 + at % 5) * MB, [("y", at * labels // 150)])] for at in range(150)]
+    dealt = [streams(whole_plan(rules, dataset, epoch), dataset) for epoch in (0, 1)]
+    assert xxhash.xxh3_64_hexdigest(repr(dealt).encode()) == digest

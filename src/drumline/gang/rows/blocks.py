@@ -7,7 +7,7 @@ their place and lengths. So any run of rows is one byte range of records, and at
 
 import math
 import pickle
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import lru_cache
 from itertools import chain
 from typing import Any, Literal
@@ -18,8 +18,12 @@ import polars as pl
 from numpy.typing import NDArray
 
 from drumline.errors import PlanError
+from drumline.gang.rows.column_types import to_array
+from drumline.gang.rows.labels import label_of, sampled_rows
 
 Arrays = dict[str, NDArray[Any]]
+Stored = NDArray[Any] | list[bytes | None]  # One column of a block: a field of the records, or heap values.
+Labels = tuple[tuple[str, int], ...]  # A column's name and a label, for each column that looks sorted by one.
 
 _NULL_LENGTH = -1
 
@@ -80,46 +84,70 @@ class Layout:
 
 
 @lru_cache(maxsize=256)
-def layout_of(note: bytes) -> Layout:
-    return Layout(msgspec.msgpack.decode(note, type=Columns))
+def layout_of(columns: bytes) -> Layout:
+    return Layout(msgspec.msgpack.decode(columns, type=Columns))
+
+
+class _Note(msgspec.Struct, array_like=True):
+    columns: Columns
+    labels: Labels
+
+
+@lru_cache(maxsize=8192)  # Blocks that are sorted by label may each have their own.
+def read_note(note: bytes) -> tuple[bytes, Labels]:
+    """Return what `layout_of` reads, and the block's labels."""
+    read = msgspec.msgpack.decode(note, type=_Note)
+    return msgspec.msgpack.encode(read.columns), read.labels
 
 
 def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
-    """Return a block's buffers, and the note that `layout_of` reads."""
-    columns, fields, heaps = [], {}, []
-    for at, series in enumerate(frame):
-        if isinstance(series.dtype, pl.String | pl.Categorical | pl.Enum):
-            columns.append(Column(series.name, "O", (), "text"))
-            heaps.append(series.cast(pl.String).cast(pl.Binary).to_list())
-        elif (values := _to_numpy(series)).dtype != object:
-            columns.append(Column(series.name, values.dtype.str, values.shape[1:], "record"))
-            fields[f"f{at}"] = values
-        elif item_dtype := _list_item_dtype(series, values):
-            columns.append(Column(series.name, "O", (), "list", item_dtype))
-            heaps.append([None if items is None else items.tobytes() for items in values])
+    """Return a block's buffers, and the note that `read_note` reads."""
+    stored, rows = [store_column(series, to_array) for series in frame], sampled_rows(frame.height)
+    labels = [
+        (column.name, label)
+        for series, (column, values) in zip(frame, stored, strict=True)
+        # Rows in order of time change gradually, and narrow windows mix them well.
+        if not series.dtype.is_temporal() and (label := label_of(_sample(values, rows))) is not None
+    ]
+    note = _Note(tuple(column for column, _ in stored), tuple(labels))
+    return pack(stored, frame.height), msgspec.msgpack.encode(note)
+
+
+def store_column(series: pl.Series, convert: Callable[[pl.Series], NDArray[Any]]) -> tuple[Column, Stored]:
+    if isinstance(series.dtype, pl.String | pl.Categorical | pl.Enum):
+        return Column(series.name, "O", (), "text"), series.cast(pl.String).cast(pl.Binary).to_list()
+    if (values := convert(series)).dtype != object:
+        return Column(series.name, values.dtype.str, values.shape[1:], "record"), values
+    if item_dtype := _list_item_dtype(series, values):
+        lists = [None if items is None else items.tobytes() for items in values]
+        return Column(series.name, "O", (), "list", item_dtype), lists
+    return Column(series.name, "O", values.shape[1:], "pickle"), list(_pickled(values))
+
+
+def pack(stored: Sequence[tuple[Column, Stored]], rows: int) -> list[Any]:
+    """Return the records, and the heap if there is one."""
+    records = np.zeros(rows, layout_of(msgspec.msgpack.encode([column for column, _ in stored])).record)
+    heaps = []
+    for at, (_, values) in enumerate(stored):
+        if isinstance(values, list):
+            heaps.append(values)
         else:
-            columns.append(Column(series.name, "O", values.shape[1:], "pickle"))
-            heaps.append(list(_pickled(values)))
-    note = msgspec.msgpack.encode(columns)
-    records = np.zeros(frame.height, layout_of(note).record)
-    for name, values in fields.items():
-        whole_rows(records[name])[:] = whole_rows(values)
+            whole_rows(records[f"f{at}"])[:] = whole_rows(values)
     if not heaps:
-        return [records.view(np.uint8).data], note
+        return [records.view(np.uint8).data]
     for at, heap in enumerate(heaps):
         records["lengths"][:, at] = [_NULL_LENGTH if value is None else len(value) for value in heap]
     row_lengths = records["lengths"].clip(0).sum(axis=1)
     records["heap_start"] = records.nbytes + row_lengths.cumsum() - row_lengths
     by_row = chain.from_iterable(zip(*heaps, strict=True))
-    return [records.view(np.uint8).data, b"".join(filter(None, by_row))], note
+    return [records.view(np.uint8).data, b"".join(filter(None, by_row))]
 
 
-def _to_numpy(series: pl.Series) -> NDArray[Any]:
-    try:
-        values = series.to_numpy()
-    except pl.exceptions.InvalidOperationError:  # NumPy has no 128-bit integers.
-        return np.fromiter(series.to_list(), object)
-    return np.ascontiguousarray(values)
+def _sample(values: Stored, rows: NDArray[np.intp]) -> list[bytes | None]:
+    if isinstance(values, list):
+        return [values[row] for row in rows.tolist()]
+    sample = values[rows]
+    return sample.reshape(-1).view(f"V{sample[0].nbytes}").tolist() if sample.size else []
 
 
 def _list_item_dtype(series: pl.Series, values: NDArray[np.object_]) -> str | None:
@@ -144,20 +172,32 @@ def whole_rows(array: NDArray[Any]) -> NDArray[Any]:
     return flat.view(f"V{flat[0].nbytes}")[:, 0]
 
 
-def widen(known: Columns | None, more: Columns) -> Columns:
-    """The columns that hold the values of both. As in Polars, integers with nulls become floats."""
+def same_types(known: Columns | None, more: Columns) -> Columns:
+    """Return the columns of a run, or raise `PlanError` if a further block has others."""
     if known is None:
         return more
-    others = {column.name: column for column in more}
+    for ours, theirs in paired(known, more):
+        lists = {ours.item_dtype, theirs.item_dtype} - {""}
+        if ours.dtype != theirs.dtype or len(lists) > 1:
+            raise PlanError(
+                f"column {ours.name!r} is {_type_name(ours)} in one block of rows and {_type_name(theirs)} "
+                "in another. Give it one type: cast it in the map_batches that makes it, or pass `schema`"
+            )
+    return known
+
+
+def paired(known: Columns, more: Columns) -> list[tuple[Column, Column]]:
+    """Match two blocks' columns by name. Raises `PlanError` if their names or shapes differ."""
     if {c.name: c.shape for c in known} != {c.name: c.shape for c in more}:
         raise PlanError(f"the rows' columns differ from block to block: {_names(known)}, then {_names(more)}")
-    widened = []
-    for column in known:
-        ours, theirs = np.dtype(column.dtype), np.dtype(others[column.name].dtype)
-        if (ours.kind in "mM" or theirs.kind in "mM") and ours.kind != theirs.kind:
-            raise PlanError(f"column {column.name!r} is {ours} in one block of rows and {theirs} in another")
-        widened.append(msgspec.structs.replace(column, dtype=np.result_type(ours, theirs).str))
-    return tuple(widened)
+    others = {column.name: column for column in more}
+    return [(column, others[column.name]) for column in known]
+
+
+def _type_name(column: Column) -> str:
+    if column.item_dtype:
+        return f"lists of {np.dtype(column.item_dtype)}"
+    return "objects or all null" if column.dtype == "O" else str(np.dtype(column.dtype))
 
 
 def _names(columns: Columns) -> str:

@@ -6,18 +6,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from drumline.core.store import Gathering, Store
-from drumline.gang.rows.blocks import Arrays, Columns, Layout, layout_of
-from drumline.gang.rows.messages import LocatedHand
+from drumline.gang.rows.blocks import Arrays, Layout, layout_of
+from drumline.gang.rows.messages import LocatedHand, Share
 from drumline.wire.store_messages import Range
 
 
 class Read:
     """One hand on its way here: first its records, then the heap ranges that they name."""
 
-    def __init__(self, hand: LocatedHand, columns: Columns, ends_share: bool) -> None:
+    def __init__(self, hand: LocatedHand, share: Share) -> None:
         self.hand = hand
-        self.columns = columns
-        self.ends_share = ends_share
+        self.columns, self.known_rows = share.columns, share.known_rows
+        self.ends_share = hand is share.hands[-1]
         self.gathering: Gathering | None = None
         self._layouts = [layout_of(segment.layout) for segment in hand.segments]
         self.needs_heap = any(layout.heap_columns for layout in self._layouts)

@@ -33,6 +33,7 @@ class Share(Struct):
 
     hands: list[LocatedHand]
     columns: Columns  # The types to deliver them in.
+    known_rows: int  # Every rank has at least this many rows in the epoch.
     epoch_rows: int | None  # Over all ranks. Given only if this rank has no more hands in the epoch.
 
 

@@ -8,11 +8,13 @@ A rank's hands, end to end, are its stream, and batches are cut from the stream.
 takes *seat* `j * workers + r`, and a window of `n` rows fills the next `n` seats. So no two ranks
 ever differ by more than one row, and the plan does not depend on the batch size.
 
-Checkpoints hold positions in this plan: any change to what it computes needs a new `VERSION`.
+Checkpoints hold positions in this plan. A run's record keeps the sizes in `Rules`, so their defaults may
+change freely. Any other change to what the plan computes needs a new `VERSION`.
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import accumulate
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
@@ -20,7 +22,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-VERSION = 1
+VERSION = 2
 MB = 2**20
 
 _GROUPS, _STRIPS, _RUNS, _ROWS = range(4)  # Separate random streams.
@@ -50,13 +52,18 @@ class Rules(Struct, frozen=True):
     workers: int
     seed: int
     shuffle: bool
-    narrowest: int = 8  # In partitions, as are the next two.
+    version: int = VERSION
+    narrowest: int = 8  # In partitions, as are the next three.
     wide: int = 256
     widest: int = 4096
+    first_window: int = 64  # Of a small dataset.
+    first_epoch_windows: int = 20
     window_bytes: int = 16 * MB
     small_dataset_bytes: int = 256 * MB
     hand_bytes: int = 2 * MB
     runs_per_hand: int = 32
+    partitions_per_label: int = 6  # In each window, if the rows are sorted by label.
+    fewest_batch_rows: int = 2  # Batch normalisation refuses one row.
 
     def width(self, epoch: int, partitions: int) -> int:
         """The fewest partitions in a window."""
@@ -65,16 +72,21 @@ class Rules(Struct, frozen=True):
         if epoch:  # The rows were all kept, so width costs no memory.
             return self.wide
         # Rows of ten times the stores must pass without spilling. A large gang needs many sources.
-        return max(self.narrowest, min(partitions // 20, self.wide), self.workers // 2)
+        return max(self.narrowest, min(partitions // self.first_epoch_windows, self.wide), self.workers // 2)
 
     def is_full(self, window: "Window", epoch: int, partitions: int) -> bool:
         count = window.stop - window.start
         large = window.size >= max(self.window_bytes, 2 * self.workers * self.hand_bytes)
-        if count >= self.widest or (large and window.size * partitions > self.small_dataset_bytes * count):
+        if large and window.size * partitions > self.small_dataset_bytes * count:
             return True
         # Few bytes may still be slow to make. So the first epoch begins early, and its windows double.
         streams = epoch == 0 or not self.shuffle
-        return streams and max(window.start, min(partitions // 3, 64)) <= count <= partitions - window.stop
+        return (
+            streams
+            and max(window.start, min(partitions // 3, self.first_window))
+            <= count
+            <= partitions - window.stop
+        )
 
     def rows_below(self, seat: int, rank: int) -> int:
         """How many of a rank's rows have seats before this one."""
@@ -82,6 +94,26 @@ class Rules(Struct, frozen=True):
 
     def steps(self, rows: int, batch_size: int) -> int:
         return -(-rows // (self.workers * batch_size))
+
+    def tail_steps(self, batch_size: int) -> int:
+        """How many of an epoch's last batches must share their rows, if the last one would be too short."""
+        spare = batch_size - self.fewest_batch_rows
+        return 1 - (-self.fewest_batch_rows // spare) if spare > 0 else 1
+
+    def batch_lengths(self, rows: int, rank: int, batch_size: int, first_step: int) -> list[int]:
+        """The lengths of a rank's batches, from this step to the end of an epoch of so many rows."""
+        steps = self.steps(rows, batch_size)
+        is_short = rows // self.workers - (steps - 1) * batch_size < self.fewest_batch_rows
+        tail = min(steps, self.tail_steps(batch_size) if is_short else 1)
+        tail_rows = self.rows_below(rows, rank) - (steps - tail) * batch_size
+        return [
+            batch_size if (turn := step - (steps - tail)) < 0 else share_of(tail_rows, turn, tail)
+            for step in range(first_step, steps)
+        ]
+
+    def first_step_read(self, step: int, batch_size: int) -> int:
+        """Where reading begins for a pass from this step, which may share rows with those before it."""
+        return max(0, step + 1 - self.tail_steps(batch_size))
 
     def hand_order(self, epoch: int, rank: int, rows: int) -> NDArray[np.intp]:
         """The order in which a member takes the rows of any hand of this length."""
@@ -123,18 +155,43 @@ class Hand(NamedTuple):
     runs: list[Run]
 
 
+class _LabelCounts:
+    """For each label that the epoch has met, how many partitions of the forming window have it."""
+
+    def __init__(self) -> None:
+        self._by_column: defaultdict[str, Counter[int]] = defaultdict(Counter)
+
+    def add(self, labels: Iterable[tuple[str, int]]) -> None:
+        for column, label in labels:
+            self._by_column[column][label] += 1
+
+    def rarest(self) -> int | None:
+        """None unless some column's label differs between partitions."""
+        return min((min(each.values()) for each in self._by_column.values() if len(each) > 1), default=None)
+
+    def begin_window(self) -> None:
+        for counts in self._by_column.values():
+            counts.subtract(counts.copy())
+
+
 class EpochPlan(Generic[B]):
     """One epoch's windows. It grows as `blocks_of` learns the partitions, in whatever order it does."""
 
     def __init__(
-        self, rules: Rules, epoch: int, partitions: int, blocks_of: Callable[[int], Sequence[B] | None]
+        self,
+        rules: Rules,
+        epoch: int,
+        partitions: int,
+        blocks_of: Callable[[int], Sequence[B] | None],
+        labels_of: Callable[[B], Iterable[tuple[str, int]]] = lambda block: (),
     ) -> None:
         self.rules = rules
         self.epoch = epoch
         self.order, self._group_ends = _in_groups(rules, epoch, partitions)
         self.windows: list[Window] = []
         self.forming = Window(0, 0, 0, 0, 0)  # What is known so far of the window after those.
-        self._blocks_of = blocks_of
+        self._blocks_of, self._labels_of = blocks_of, labels_of
+        self._labels = _LabelCounts()
 
     @property
     def complete(self) -> bool:
@@ -150,13 +207,26 @@ class EpochPlan(Generic[B]):
             for block in blocks:
                 rows += block.rows
                 size += block.size
+            if self.rules.shuffle:
+                self._labels.add({label for block in blocks for label in self._labels_of(block)})
             if stop < group_end:
                 continue
             window = Window(start, stop, seat, rows, size)
-            if stop == partitions or self.rules.is_full(window, self.epoch, partitions):
+            if stop == partitions or self._may_end(window):
                 self.windows.append(window)
+                self._labels.begin_window()
                 start, seat, rows, size = stop, seat + rows, 0, 0
         self.forming = Window(start, stop, seat, rows, size)
+
+    def _may_end(self, window: Window) -> bool:
+        rules, count = self.rules, window.stop - window.start
+        if count >= rules.widest:
+            return True
+        # A model forgets a label that is missing from a window, above all from the last one.
+        rarest, left = self._labels.rarest(), len(self.order) - window.stop
+        if rarest is not None and (rarest < rules.partitions_per_label or left < count):
+            return False
+        return rules.is_full(window, self.epoch, len(self.order))
 
     def group_end(self, index: int) -> int:
         """The first place after `order[index]` where a window could end."""

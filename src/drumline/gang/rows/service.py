@@ -9,12 +9,12 @@ from weakref import WeakValueDictionary
 from drumline.core.session import Session
 from drumline.data.engine.feed import Block, Feed, open_feed
 from drumline.data.plan import Plan
-from drumline.errors import Error, ResumeError
-from drumline.gang.rows.blocks import encode
+from drumline.errors import Error
 from drumline.gang.rows.messages import AskForRows, RowsAwaited, RowsReached, RowsUnreadable, RowTicket, Share
-from drumline.gang.rows.plan import VERSION, Rules
+from drumline.gang.rows.plan import Rules
 from drumline.gang.rows.shares import Dealer
 from drumline.gang.rows.supply import EpochSeat, Supply
+from drumline.gang.rows.versions import BLOCK_FORMATS, header_of, read_header
 from drumline.gang.rows.waiting import WaitingRoom
 from drumline.wire.nouns import NodeInfo
 from drumline.wire.rpc import Connection, spawn
@@ -23,7 +23,6 @@ from drumline.wire.rpc import Connection, spawn
 BUDGET_SHARE = 1 / 2
 NODE_SHARE = 2 / 3  # Of one store. The free slots may all be on a few nodes.
 
-_RECORD_HEADER = b"epoch plan %d\n" % VERSION
 _ENDED = "the training call has ended"
 
 _services: "WeakValueDictionary[str, RowService]" = WeakValueDictionary()
@@ -35,15 +34,27 @@ class _Question(NamedTuple):
 
 
 async def open_rows(
-    session: Session, plan: Plan, *, name: str, workers: int, seed: int, shuffle: bool, saved: bytes | None
+    session: Session,
+    plan: Plan,
+    *,
+    name: str,
+    workers: int,
+    seed: int,
+    shuffle: bool,
+    saved: bytes | None,
+    like: bytes | None = None,
 ) -> "RowService":
-    """Pin the input files, or with `saved` take up a predecessor's record. No rows are made yet."""
+    """Pin the input files, or with `saved` take up a predecessor's record. No rows are made yet.
+
+    Without `saved`, the epoch plan has the version and sizes of the record `like`, if one is given.
+    """
+    rules = Rules(workers, seed, shuffle)
     if saved is not None:
-        if not saved.startswith(_RECORD_HEADER):
-            raise ResumeError("the checkpoint is from a version of Drumline that orders rows differently")
-        saved = saved.removeprefix(_RECORD_HEADER)
-    feed = await asyncio.to_thread(open_feed, session, plan, encode, name, saved)
-    return RowService(session, feed, Rules(workers, seed, shuffle))
+        rules, saved = read_header(saved, rules)
+    elif like is not None:
+        rules, _ = read_header(like, rules)
+    feed = await asyncio.to_thread(open_feed, session, plan, BLOCK_FORMATS[rules.version].encode, name, saved)
+    return RowService(session, feed, rules)
 
 
 class RowService:
@@ -59,7 +70,8 @@ class RowService:
         self.on_starved: Callable[[bool], None] = lambda starved: None
 
         self._starting: asyncio.Task[None] | None = None
-        self._supply: Supply[Block] = Supply(rules, feed.known)
+        read_note = BLOCK_FORMATS[rules.version].read_note
+        self._supply: Supply[Block] = Supply(rules, feed.known, lambda block: read_note(block.layout)[1])
         self._dealers: dict[int, Dealer] = {}
         self._located: dict[int, list[Block]] = {}  # The partitions that are being dealt.
         self._readers: dict[int, Connection] = {}  # By rank.
@@ -82,11 +94,12 @@ class RowService:
 
     def record(self) -> list[bytes]:
         """What a checkpoint must hold. The pieces, joined, are a successor's `saved`."""
-        return [_RECORD_HEADER, *self._feed.record()]
+        return [header_of(self._rules), *self._feed.record()]
 
     async def near(self, epoch: int, step: int, batch_size: int | None) -> None:
         """Put every rank at this position, and return once its rows are ready."""
-        position = EpochSeat(epoch, step * (batch_size or 0) * self._rules.workers)
+        row = self._rules.first_step_read(step, batch_size) * batch_size if batch_size else 0
+        position = EpochSeat(epoch, row * self._rules.workers)
         self._supply.restart(position)
         for rank in list(self._asked):
             self._dismiss(rank)

@@ -4,9 +4,10 @@ from collections.abc import Callable
 from itertools import islice
 
 from drumline.data.engine.feed import Block
-from drumline.gang.rows.blocks import Columns, layout_of, widen
+from drumline.gang.rows.blocks import Columns, layout_of
 from drumline.gang.rows.messages import LocatedHand, Segment, Share
 from drumline.gang.rows.plan import Deal, EpochPlan, Hand
+from drumline.gang.rows.versions import BLOCK_FORMATS
 from drumline.wire.store_messages import Range
 
 HANDS_PER_SHARE = 16
@@ -17,9 +18,10 @@ class Dealer:
     def __init__(self, plan: EpochPlan[Block], blocks_of: Callable[[int], list[Block]]) -> None:
         self._plan = plan
         self._blocks_of = blocks_of
+        self._format = BLOCK_FORMATS[plan.rules.version]
         self._deals: dict[int, Deal] = {}
         self._layouts: set[bytes] = set()
-        self._columns: list[Columns | None] = [None]  # Before each window, the widest types so far.
+        self._columns: list[Columns | None] = [None]  # Before each window, the types so far.
 
     def share(self, rank: int, row: int) -> Share:
         """The row's window must be ready, or the row must lie past the end of a complete plan."""
@@ -34,7 +36,7 @@ class Dealer:
         known_rows = plan.forming.first_seat
         ended = plan.complete and row >= rules.rows_below(known_rows, rank)
         columns = self._columns_through(min(index, len(plan.windows) - 1))
-        return Share(hands, columns, known_rows if ended else None)
+        return Share(hands, columns, known_rows // rules.workers, known_rows if ended else None)
 
     def _deal(self, index: int) -> Deal:
         if index not in self._deals:
@@ -47,9 +49,10 @@ class Dealer:
         segments: list[Segment] = []
         for partition, index, start, stop in hand.runs:
             block = self._blocks_of(partition)[index]
-            if not segments or segments[-1].layout != block.layout:
-                segments.append(Segment(block.layout, []))
-            width = layout_of(block.layout).record.itemsize
+            layout, _ = self._format.read_note(block.layout)
+            if not segments or segments[-1].layout != layout:
+                segments.append(Segment(layout, []))
+            width = layout_of(layout).record.itemsize
             segments[-1].ranges.append(Range(block.source, block.name, start * width, (stop - start) * width))
         return LocatedHand(hand.first_row, hand.rows, hand.size, segments)
 
@@ -58,8 +61,9 @@ class Dealer:
         for window in self._plan.windows[len(self._columns) - 1 : index + 1]:
             columns = self._columns[-1]
             for _, _, block in self._plan.blocks(window):
-                if block.layout not in self._layouts:
-                    columns = widen(columns, layout_of(block.layout).columns)
-                    self._layouts.add(block.layout)
+                layout, _ = self._format.read_note(block.layout)
+                if layout not in self._layouts:
+                    columns = self._format.merge_columns(columns, layout_of(layout).columns)
+                    self._layouts.add(layout)
             self._columns.append(columns)
         return self._columns[index + 1] or ()

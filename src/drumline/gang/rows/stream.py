@@ -58,6 +58,7 @@ class Stream:
 
     def __init__(self, recipient: Recipient, epoch: int, row: int, epochs: int | None) -> None:
         self.epoch, self.row, self.epochs = epoch, row, epochs
+        self.known_rows = 0  # Every rank has at least this many in the epoch of the rows taken last.
         self.ahead_bytes = 0
         self.piece_rows = 1
         self._recipient = recipient
@@ -136,7 +137,7 @@ class Stream:
                 _wait_for_any(first.gathering, channel)
 
     def _begin_hand(self, channel: Channel, read: Read) -> None:
-        hand = read.hand
+        hand, self.known_rows = read.hand, read.known_rows
         order = self._hand_order(self.epoch, self._recipient.rank, hand.rows)
         if plain := read.plain_records():
             self._pieces = self._pick(*plain, order, hand.first_row)
@@ -190,7 +191,7 @@ class Stream:
         assert self._to_ask is not None
         share, epoch = channel.finish(AskForRows, call_id), self._to_ask[0]
         self._asked = None
-        self._coming += [Read(hand, share.columns, hand is share.hands[-1]) for hand in share.hands]
+        self._coming += [Read(hand, share) for hand in share.hands]
         if share.epoch_rows is None:
             self._to_ask = epoch, share.hands[-1].first_row + share.hands[-1].rows
         else:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from typing import Generic, NamedTuple
 
+from drumline.gang.rows.blocks import Labels
 from drumline.gang.rows.plan import MB, B, EpochPlan, Rules
 
 MOST_DEMANDED = 8192
@@ -23,10 +24,12 @@ class Supply(Generic[B]):
     """Rows that another pass will read are made as fast as possible, and spill if they must. Rows that
     are read once are made only a budget of bytes ahead of the slowest rank, and released behind it."""
 
-    def __init__(self, rules: Rules, blocks_of: Callable[[int], Sequence[B] | None]) -> None:
+    def __init__(
+        self, rules: Rules, blocks_of: Callable[[int], Sequence[B] | None], labels_of: Callable[[B], Labels]
+    ) -> None:
         self._rules = rules
         self.partitions: int | None = None  # Must be set before asking for a plan or for orders.
-        self._blocks_of = blocks_of
+        self._blocks_of, self._labels_of = blocks_of, labels_of
         self._plans: dict[int, EpochPlan[B]] = {}
         self._positions = [EpochSeat(0, 0)] * rules.workers
         self._awaited: dict[int, EpochSeat] = {}  # By rank.
@@ -39,7 +42,9 @@ class Supply(Generic[B]):
     def plan(self, epoch: int) -> EpochPlan[B]:
         if epoch not in self._plans:
             assert self.partitions is not None
-            self._plans[epoch] = EpochPlan(self._rules, epoch, self.partitions, self._blocks_of)
+            self._plans[epoch] = EpochPlan(
+                self._rules, epoch, self.partitions, self._blocks_of, self._labels_of
+            )
         self._plans[epoch].extend()
         return self._plans[epoch]
 

@@ -1,0 +1,28 @@
+"""Notices rows that are sorted by a label, so that the epoch plan can mix them more widely."""
+
+from collections.abc import Sequence
+from itertools import groupby
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+SAMPLES = 256
+FEWEST_ROWS = 24  # Fewer can look sorted by chance.
+SHORTEST_MEAN_RUN = 4  # In samples. Ids and measurements are sorted too, but do not repeat.
+
+
+def sampled_rows(rows: int) -> NDArray[np.intp]:
+    count = min(rows, SAMPLES) if rows >= FEWEST_ROWS else 0
+    return np.arange(count) * rows // max(count, 1)
+
+
+def label_of(sample: Sequence[bytes | None]) -> int | None:
+    """A hash of the middle value, if the sample has few values and each one's rows lie together.
+
+    In shuffled rows, only a column that is nearly constant passes, and it has one label in every block.
+    """
+    runs = [value for value, _ in groupby(sample)]
+    if not runs or len(runs) * SHORTEST_MEAN_RUN > len(sample) or len(set(runs)) < len(runs):
+        return None
+    return xxhash.xxh32_intdigest(sample[len(sample) // 2] or b"")
