@@ -33,8 +33,6 @@ def fit(gang: dl.Gang, crash_at: int | None) -> dict[str, torch.Tensor]:
     model = nn.Sequential(
         nn.Linear(2, 64), nn.ReLU(), nn.Dropout(0.1), nn.Linear(64, 64), nn.ReLU(), nn.Linear(64, 3)
     )
-    # Each rank's generator has its own seed, which suits dropout. The weights must start equal.
-    model.load_state_dict(gang.broadcast(model.state_dict()))
     optimiser = torch.optim.AdamW(model.parameters(), lr=0.02)
     scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimiser, EPOCHS)
     gang.track(model=model, optimiser=optimiser, scheduler=scheduler)

@@ -1,42 +1,91 @@
 """PyTorch on a gang. Needs the `torch` extra."""
 
+from collections.abc import Sequence
+from functools import reduce
+from weakref import WeakSet
+
 import numpy as np
 import torch
 
+from drumline.gang.checkpoints.packing import pack
 from drumline.gang.handle import Gang
+from drumline.gang.torch_seeds import end_set_up
 
 __all__ = ["average_gradients"]
 
+_compared: WeakSet[torch.nn.Module] = WeakSet()
+
 
 def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
-    """Replace each gradient by its mean over the gang, weighted by the rows in each rank's current batch.
+    """Replace each gradient by its mean over the gang, weighted by each rank's rows since the last call.
 
-    With a loss that is a mean over the batch, that is the gradient of the mean over all ranks' rows. An
-    empty batch counts for nothing, even if its gradients are NaN or `None`. A parameter that no counted
-    rank has a gradient for gets `None`, so that optimisers skip it. Outside a batch, ranks count equally.
+    With a loss that is a mean over the batch, that is the gradient of the mean over all ranks' rows. Calls
+    in one step have the same weights. A rank without rows counts for nothing, even if its gradients are NaN
+    or `None`, and outside a batch, ranks count equally if no batch has passed. A parameter that no counted
+    rank has a gradient for gets `None`, so that optimisers skip it. Sparse gradients stay sparse.
+
+    If the ranks' parameters differ in the first step that calls this, all take those of rank 0.
     """
     parameters = [parameter for parameter in module.parameters() if parameter.requires_grad]
-    weight = 1 if gang.batch_rows is None else gang.batch_rows
-    sizes = [parameter.numel() * (1 + parameter.is_complex()) for parameter in parameters]
+    weight, is_first = gang._gradient_weight(module)
+    if is_first and module not in _compared:
+        end_set_up()
+        _make_equal(gang, parameters)
+        _compared.add(module)
+
+    tables = _sparse_tables(module)
+    sizes = [0 if id(each) in tables else each.numel() * (1 + each.is_complex()) for each in parameters]
     wide = any(parameter.dtype in (torch.float64, torch.complex128) for parameter in parameters)
 
-    # One exchange: the weighted gradients, then how many ranks have each, then the total weight.
+    # One exchange: the weighted dense gradients, then a count for each parameter, then the total weight.
+    # A rank counts 1 for a gradient in the exchange, and more than all ranks could for one that is not.
     sums = np.zeros(sum(sizes) + len(parameters) + 1, np.float64 if wide else np.float32)
     gradients = torch.from_numpy(sums[: sum(sizes)])
     pieces, counts = torch.split(gradients, sizes), sums[sum(sizes) : -1]
-    if weight:
-        for index, (parameter, piece) in enumerate(zip(parameters, pieces, strict=True)):
-            if parameter.grad is not None:
-                _shaped_like(parameter, piece).copy_(parameter.grad.detach().to_dense())
-                counts[index] = 1
-        gradients *= weight
-        sums[-1] = weight
+    others: dict[int, torch.Tensor] = {}
+    for index, parameter in enumerate(parameters):
+        if not weight or (gradient := parameter.grad) is None:
+            continue
+        if gradient.layout == torch.strided and id(parameter) not in tables:
+            _shaped_like(parameter, pieces[index]).copy_(gradient.detach())
+            counts[index] = 1
+        else:
+            others[index] = gradient.detach().coalesce() if gradient.is_sparse else gradient.detach()
+            counts[index] = gang.size + 1
+    gradients *= weight
+    sums[-1] = weight
     gang.all_reduce(sums, out=sums)
-    gradients /= max(float(sums[-1]), 1)
+    gradients /= (total := max(float(sums[-1]), 1))
+    gathered = gang.all_gather((weight / total, others)) if (counts.astype(int) > gang.size).any() else []
 
-    for parameter, piece, count in zip(parameters, pieces, counts, strict=True):
-        mean = _shaped_like(parameter, piece)
-        parameter.grad = torch.empty_like(parameter).copy_(mean) if count else None
+    for index, (parameter, count) in enumerate(zip(parameters, counts.tolist(), strict=True)):
+        terms = [theirs[index] * share for share, theirs in gathered if index in theirs]
+        if count % (gang.size + 1):
+            terms.append(torch.empty_like(parameter).copy_(_shaped_like(parameter, pieces[index])))
+        parameter.grad = _sum(terms) if terms else None
+
+
+def _make_equal(gang: Gang, parameters: Sequence[torch.Tensor]) -> None:
+    """The shared seed misses lazy modules, weights that NumPy drew, and modules built inside the loop."""
+    values = [parameter.detach() for parameter in parameters]
+    digests = gang.all_gather(pack([value.contiguous() for value in values], "a parameter", {}))
+    if any(digest != digests[0] for digest in digests):
+        for value, first in zip(values, gang.broadcast(values), strict=True):
+            value.data.copy_(first)
+
+
+def _sparse_tables(module: torch.nn.Module) -> set[int]:
+    """The ids of the weights that need no room in the dense exchange. Every rank finds the same ones."""
+    tables = (
+        each for each in module.modules() if isinstance(each, torch.nn.Embedding | torch.nn.EmbeddingBag)
+    )
+    return {id(table.weight) for table in tables if table.sparse}
+
+
+def _sum(terms: list[torch.Tensor]) -> torch.Tensor:
+    """In a fixed order, so that all ranks get the same bits. Only a dense sum can take both kinds."""
+    total = reduce(torch.add, sorted(terms, key=lambda term: term.layout != torch.strided))
+    return total.coalesce() if total.is_sparse else total
 
 
 def _shaped_like(parameter: torch.Tensor, piece: torch.Tensor) -> torch.Tensor:

@@ -1,8 +1,10 @@
 """The file formats that a checkpoint's state can be exported to."""
 
 import pickle
+import random
 import zipfile
-from collections.abc import Callable, Iterator, Mapping
+from collections import Counter, OrderedDict, deque
+from collections.abc import Callable, Iterator, Mapping, Set
 from typing import Any, BinaryIO
 
 from drumline.errors import Error
@@ -38,7 +40,45 @@ def _leaves(value: Any, name: str) -> Iterator[tuple[str, Any]]:
 def _write_torch(state: State, output: BinaryIO) -> None:
     import torch
 
-    torch.save(state, output)
+    torch.save(_for_torch(state, ""), output)
+
+
+def _for_torch(value: Any, name: str) -> Any:
+    """Turn a value into what `torch.load` accepts by default: tensors, and plain values and containers."""
+    import numpy as np
+    import torch
+
+    def inner(item: Any, key: object) -> Any:
+        return _for_torch(item, f"{name}/{key}" if name else str(key))
+
+    match value:
+        case np.ndarray() if value.dtype.kind in "biufc":
+            return torch.from_numpy(value.copy())
+        case np.ndarray() | np.generic():
+            return _for_torch((value.astype(str) if value.dtype.kind in "mM" else value).tolist(), name)
+        case torch.Tensor() | torch.Size() | torch.dtype() | torch.device():
+            return value
+        case _ if value is None or type(value) in (bool, int, float, complex, str, bytes):
+            return value
+        case Mapping():
+            items = {inner(key, key): inner(item, key) for key, item in value.items()}
+            if type(value) not in (OrderedDict, Counter):
+                return items
+            same: Any = OrderedDict(items) if isinstance(value, OrderedDict) else Counter(items)
+            vars(same).update(vars(value))  # A module's `state_dict` has its layers' versions here.
+            return same
+        case list() | deque() | tuple() | set() | frozenset():
+            kind = tuple if isinstance(value, tuple) else set if isinstance(value, Set) else list
+            return kind(inner(item, at) for at, item in enumerate(value))
+        case np.random.Generator():
+            return _for_torch(value.bit_generator.state, name)
+        case np.random.RandomState() | torch.Generator():
+            return _for_torch(value.get_state(), name)
+        case random.Random():
+            return value.getstate()
+        case _ if hasattr(value, "state_dict"):
+            return _for_torch(value.state_dict(), name)
+    raise Error(f"{name!r} is a {type(value).__name__}, which torch.load would refuse: export to .pkl")
 
 
 WRITERS: dict[str, Callable[[State, BinaryIO], None]] = {

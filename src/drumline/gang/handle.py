@@ -15,6 +15,7 @@ from drumline.gang.driver_link import DriverLink
 from drumline.gang.messages import Launch, NoEpochsLeft
 from drumline.gang.reporter import Reporter
 from drumline.gang.rows.loader import Loader
+from drumline.gang.torch_seeds import end_set_up
 from drumline.gang.tracking import Point, Tracker
 
 T = TypeVar("T")
@@ -59,9 +60,8 @@ class Gang:
         self.generation = launch.sender.generation
         self.step = start.step
         self.batch_rows: int | None = None
-        self._unaveraged_rows: int | None = None  # In the batches since gradients were averaged, if any.
-        self._averaged_rows = 0
-        self._first_averaged_at: int | None = -1 if launch.resumption else None
+        data = launch.recipe.tickets.get("data")
+        self._weighs_last_batch = data is not None and data.rules.version == 1  # As that run began.
         self._validating = False
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
         self._reporter = Reporter(link, group)
@@ -127,18 +127,12 @@ class Gang:
         if self.batch_rows is None and monotonic() >= reporter.send_at:
             reporter.send(self.step)
 
-    def _rows_to_average(self) -> tuple[int, bool]:
+    def _gradient_weight(self, module: object) -> tuple[int, bool]:
         """Return this rank's weight in an averaging of gradients, and whether no earlier step had one."""
-        if self._first_averaged_at is None:
-            self._first_averaged_at = self.step
-        if self._validating:
-            rows = self.batch_rows or 0
-        elif self._unaveraged_rows is not None:
-            rows, self._unaveraged_rows = self._unaveraged_rows, None
-            self._averaged_rows = rows
-        else:  # A step may average several modules.
-            rows = 1 if self.batch_rows is None else self._averaged_rows
-        return rows, self._first_averaged_at == self.step
+        weights, rows = self._tracker.gradient_weights, self.batch_rows
+        if self._validating or self._weighs_last_batch:
+            return 1 if rows is None else rows, False
+        return weights.take(id(module), in_batch=rows is not None), weights.is_first(self.step)
 
     def _together(self, collective: Callable[..., T], *arguments: Any) -> T:
         if monotonic() >= self._snapshots.ask_at and self._snapshots.is_due():
@@ -158,6 +152,7 @@ class Gang:
         self._guarded(self._tracker.enter, point, restore)
 
     def _epochs(self, count: int) -> Iterator[Epoch]:
+        end_set_up()
         self._enter("epochs", restore=self._start.batch is None or self._start.epoch >= count)
         for index in range(self._start.epoch, count):
             self._group.epoch, self._group.batch = index, 0
@@ -181,7 +176,7 @@ class Gang:
         for batch, rows in self._read("data", epoch.index, reporter.epochs, size, group.batch):
             calls = group.calls
             self.batch_rows = rows
-            self._unaveraged_rows = (self._unaveraged_rows or 0) + rows
+            self._tracker.gradient_weights.add_batch(rows)
             yield batch
             if self._epoch is not epoch:
                 self._check_current(epoch)

@@ -43,7 +43,7 @@ class Member:
         )
         try:
             function = loads(launch.recipe.function)
-            seed_generators(launch.recipe.seed, rank)
+            seed_generators(launch.recipe.seed, rank, launch.recipe.tickets.get("data"))
             value = function(gang)
             final = snapshots.take_final(gang._finish(), value)
         except BaseException as error:

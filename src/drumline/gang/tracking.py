@@ -11,6 +11,7 @@ from drumline.gang import in_place
 from drumline.gang.checkpoints.format import Packed, RankState
 from drumline.gang.checkpoints.packing import pack, unpack
 from drumline.gang.generators import generator_states, restore_generators
+from drumline.gang.gradient_weights import GradientWeights
 
 Point = Literal["track", "epochs", "batches"]  # The places in the user's function where state returns.
 NO_VALUE = object()
@@ -21,6 +22,7 @@ class Tracker:
         self.objects: dict[str, Any] = {}
         self.changed = saved is not None
         self.rebound: list[str] = []
+        self.gradient_weights = GradientWeights()
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._first_seen: dict[str, Packed] = {}
         self._in_loop = False
@@ -59,7 +61,8 @@ class Tracker:
             self._pass(name, point, restore=saved is not None)
         if saved:
             # Only here, so that set-up code above the loop draws the same numbers in every generation.
-            restore_generators(unpack(saved.generators, self._pieces))
+            restore_generators(states := unpack(saved.generators, self._pieces))
+            self.gradient_weights.restore(states.get("gradient weights"))
             self._saved = None
             self._owed = {name: packed for name, packed in self._owed.items() if name not in self.objects}
             if not self._owed:
@@ -82,10 +85,12 @@ class Tracker:
         self.changed |= any(packed != self._first_seen.get(name) for name, packed in tracked.items())
         self.rebound = sorted(name for name in self._let_go if self._is_stale(name, tracked[name]))
         kept = {key: in_place.find_kept(self.objects[key[0]], found) for key, found in self._anchors.items()}
+        states = self._generators_at_loop_end or generator_states()
+        states["gradient weights"] = self.gradient_weights.state()
         state = RankState(
             tracked,
             pack(kept, "a key of a tracked dict", pieces),
-            pack(self._generators_at_loop_end or generator_states(), "the random generators", pieces),
+            pack(states, "the random generators", pieces),
             None if value is NO_VALUE else pack(value, "the training function's return value", pieces),
         )
         return state, pieces
