@@ -176,7 +176,9 @@ def test_only_columns_that_are_sorted_by_a_label_have_one():
     def labels(first):
         frame = pl.DataFrame({"id": np.arange(first, first + 5000), "mixed": rng.integers(3, size=5000)})
         frame = frame.with_columns(label=pl.col("id") // 2000, rare=rng.random(5000) < 0.002).with_columns(
-            text=label.cast(pl.String), one_hot=pl.concat_arr(label == n for n in range(5)), day=label.cast(pl.Date)
+            text=label.cast(pl.String),
+            one_hot=pl.concat_arr(label == n for n in range(5)),
+            day=label.cast(pl.Date),
         )
         return dict(read_note(encode(frame)[1])[1])
 

@@ -34,25 +34,12 @@ class _Question(NamedTuple):
 
 
 async def open_rows(
-    session: Session,
-    plan: Plan,
-    *,
-    name: str,
-    workers: int,
-    seed: int,
-    shuffle: bool,
-    saved: bytes | None,
-    like: bytes | None = None,
+    session: Session, plan: Plan, *, name: str, workers: int, seed: int, shuffle: bool, saved: bytes | None
 ) -> "RowService":
-    """Pin the input files, or with `saved` take up a predecessor's record. No rows are made yet.
-
-    Without `saved`, the epoch plan has the version and sizes of the record `like`, if one is given.
-    """
+    """Pin the input files, or with `saved` take up a predecessor's record. No rows are made yet."""
     rules = Rules(workers, seed, shuffle)
     if saved is not None:
         rules, saved = read_header(saved, rules)
-    elif like is not None:
-        rules, _ = read_header(like, rules)
     feed = await asyncio.to_thread(open_feed, session, plan, BLOCK_FORMATS[rules.version].encode, name, saved)
     return RowService(session, feed, rules)
 
