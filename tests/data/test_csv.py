@@ -173,29 +173,21 @@ def test_a_late_surprise_is_named_with_its_line_and_remedy(tmp_path, record, adv
     write(tmp_path / "a.csv", "id,name,price\n" + numbered(5))
     write(tmp_path / "b.csv", "id,name,price\n" + numbered(998) + "\n" + record + numbered(500))
     with pytest.raises(dl.InputError, match=rf"b\.csv, line 1001: .*{advice}"):
-        read(dl.read_csv(tmp_path), split_bytes, columns)
+        read(dl.read_csv(tmp_path, infer_schema_length=100), split_bytes, columns)
 
 
 @pytest.mark.parametrize(
     ("content", "advice"),
     [
-        (ROWS.write_csv(separator=";"), "line 1: .*separator=';'"),
-        (ROWS.write_csv(separator="\t"), r"line 1: .*separator='\\t'"),
-        ("sep=;\n" + ROWS.write_csv(separator=";"), "separator=';' and skip_rows=1"),
-        ("Prices for May\n" + CLEAN, "line 2: .*skip_rows"),
-        ("Prices for May,,\n" + CLEAN, "line 1: .*skip_rows"),
         (ROWS.write_csv(include_header=False), "has_header=False"),
-        (CLEAN.replace("\n", "\r"), "eol_char"),
         (CLEAN.encode("utf-16"), "encoding="),
         (CLEAN.encode("cp1252"), "line 3: .*encoding="),
         (CLEAN[:-14], "line 4: .*truncated"),
         (CLEAN[:-6], "line 4: .*truncated"),
         ('id,price\n1,"1,5"\n', "line 2: .*decimal_comma"),
-        ("id,price\n1,2.5\n2,n/a\n", "line 3: 'n/a'.*null_values"),
+        ("id,price\n1,2.5\n2,#DIV/0!\n", "line 3: '#DIV/0!'.*null_values"),
         ("id,price\n1,2.5\nTotal,2.5\n", "line 3: 'Total'"),
-        ("id, price\n1, 2.5\n", "line 1: a space follows"),
         (",Details,,Values\nid,name,day,price\n", "line 1: .*skip_rows"),
-        (CLEAN + CLEAN, "line 5: the header comes again"),
         ("", "empty.*schema="),
     ],
 )
@@ -239,12 +231,12 @@ def test_a_column_that_starts_empty_gets_the_type_of_its_later_values(tmp_path):
     assert dl.read_csv(path).schema == {"a": pl.Int64, "b": pl.Int64}
 
 
-def test_conflicting_types_name_the_file_the_column_and_both_types(tmp_path):
+def test_ids_with_letters_in_one_file_are_text_in_all(tmp_path):
     write(tmp_path / "1.csv", "a,b\n1,2\n")
     write(tmp_path / "2.csv", "a,b\nx,2\n")
-    with pytest.raises(dl.InputError, match=r"2\.csv: the column 'a' is String, but it is Int64 in .*1\.csv"):
-        dl.read_csv(tmp_path)
-    assert read(dl.read_csv(tmp_path, schema_overrides={"a": pl.String}))["a"].to_list() == ["1", "x"]
+    assert read(dl.read_csv(tmp_path))["a"].to_list() == ["1", "x"]
+    with pytest.raises(dl.InputError, match=r"2\.csv, line 2: `x` in the column 'a' is no Int64"):
+        read(dl.read_csv(tmp_path, infer_schema_files=1))
 
 
 @pytest.mark.parametrize("sampled", [1, 10])

@@ -158,7 +158,7 @@ def test_json_lines_as_people_save_them(tmp_path, content, split_bytes):
 def test_a_late_json_surprise_is_named_with_its_line(tmp_path, line, advice, split_bytes):
     path = write(tmp_path / "a.jsonl", '{"id": 1, "at": {"x": 1}}\n' * 300 + line + '\n{"id": 2}\n')
     with pytest.raises(dl.InputError, match=rf"a\.jsonl, line 301: .*{advice}"):
-        read(dl.read_ndjson(path), split_bytes)
+        read(dl.read_ndjson(path, infer_schema_length=100), split_bytes)
 
 
 @pytest.mark.parametrize("shape", ['{"tags": %s}', '{"at": {"tags": [%s]}}'])
@@ -167,13 +167,13 @@ def test_late_items_of_lists_that_began_empty_are_not_lost(tmp_path, shape):
     assert read(dl.read_ndjson(path)).height == 301
     write(path, f"{shape % '[]'}\n" * 300 + shape % "[7]")
     with pytest.raises(dl.InputError, match=r"line 301: .*has items.*infer_schema_length"):
-        read(dl.read_ndjson(path))
+        read(dl.read_ndjson(path, infer_schema_length=100))
     assert "[7]" in str(read(dl.read_ndjson(path, infer_schema_length=None)).row(-1))
 
 
 @pytest.mark.parametrize(
     ("content", "cause"),
-    [('{"x": NaN}', "no NaN"), ('[{"x": 1}]', "one JSON array"), ('{"x": 1}\r{"x": 2}', "carriage return")],
+    [('{"x": Infinity}', "no Infinity"), ('[{"x": 1}]', "one JSON array"), ('{"x": 1},', "No comma")],
 )
 def test_what_only_looks_like_json_lines_is_explained(tmp_path, content, cause):
     with pytest.raises(dl.InputError, match=f"line 1: .*{cause}"):

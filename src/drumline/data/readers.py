@@ -10,14 +10,16 @@ from polars._typing import PolarsDataType, SchemaDict
 from drumline.data.dataset import Dataset, check_count
 from drumline.data.plan import Scan
 from drumline.data.sources.csv import CsvFormat
+from drumline.data.sources.csv_header import HeaderOptions
 from drumline.data.sources.csv_syntax import CsvSyntax
-from drumline.data.sources.drift import ColumnRules, ExtraColumns, MissingColumns
+from drumline.data.sources.csv_values import CsvColumnRules
+from drumline.data.sources.drift import ColumnRules, ExtraColumns, MissingColumns, folded, spelled_as
 from drumline.data.sources.files import FileSource, SchemaOptions
 from drumline.data.sources.listing import Listing, Paths
 from drumline.data.sources.memory import FrameSource, RangeSource
 from drumline.data.sources.ndjson import NdjsonFormat
 from drumline.data.sources.parquet import ParquetFormat
-from drumline.data.sources.text import Decoder
+from drumline.data.sources.text import Decoder, SampledRows
 from drumline.errors import PlanError
 
 _INSTEAD = {
@@ -47,7 +49,7 @@ def read_csv(
     schema: SchemaDict | None = None,
     schema_overrides: SchemaDict | Sequence[PolarsDataType] | None = None,
     infer_schema: bool = True,
-    infer_schema_length: int | None = 100,
+    infer_schema_length: SampledRows = "auto",
     infer_schema_files: int = 10,
     try_parse_dates: bool = False,
     decimal_comma: bool | None = None,
@@ -68,16 +70,18 @@ def read_csv(
 ) -> Dataset:
     """Reads CSV files, compressed or not, from a path, folder, glob, list or `s3://` URL.
 
-    `has_header`, `separator` and `decimal_comma` default to True, "," and False. While one is left
-    alone, a file that seems to need another value raises `InputError`.
+    While `has_header`, `separator` and `decimal_comma` are left alone, each file's first lines decide
+    them, and a title above the header is skipped. A file that can be read in two ways raises `InputError`.
     """
     _refuse("read_csv", unsupported)
     for option, count in (("skip_lines", skip_lines), ("skip_rows", skip_rows)):
         check_count("read_csv", option, count, least=0)
+    if infer_schema_length not in (None, "auto"):
+        check_count("read_csv", "infer_schema_length", infer_schema_length, least=0)
     choices = {"has_header": has_header, "separator": separator, "decimal_comma": decimal_comma}
     stated = [option for option, value in choices.items() if value is not None]
     if isinstance(schema_overrides, Mapping):
-        stated += [f"type of {name}" for name in schema_overrides]
+        stated += [f"type of {folded(name)}" for name in schema_overrides]
     if isinstance(null_values, str):
         null_values = [null_values]
     syntax = CsvSyntax(
@@ -86,18 +90,23 @@ def read_csv(
         quote=_byte("quote_char", quote_char) if quote_char else None,
         comment=comment_prefix.encode() if comment_prefix else None,
     )
+    decoder = Decoder(encoding, syntax.eol)
     format = CsvFormat(
-        syntax=syntax,
-        decoder=Decoder(encoding, syntax.eol),
-        rules=ColumnRules(missing_columns, extra_columns),
-        has_header=has_header is not False,
-        skip_lines=skip_lines,
-        skip_rows=skip_rows,
-        skip_rows_after_header=skip_rows_after_header,
+        header=HeaderOptions(
+            syntax=syntax,
+            finds_separator=separator is None,
+            has_header=has_header,
+            skip_lines=skip_lines,
+            skip_rows=skip_rows,
+            skip_rows_after_header=skip_rows_after_header,
+            decimal_comma=decimal_comma,
+            is_lossy=decoder.is_lossy,
+        ),
+        decoder=decoder,
+        rules=CsvColumnRules(missing_columns, extra_columns),
         renames=(),
         null_values=dict(null_values) if isinstance(null_values, Mapping) else tuple(null_values or ()),
         empty_string_is_null=empty_string_is_null,
-        decimal_comma=bool(decimal_comma),
         try_parse_dates=try_parse_dates,
         ragged=truncate_ragged_lines,
         ignore_errors=ignore_errors,
@@ -151,7 +160,7 @@ def read_ndjson(
     encoding: str = "utf8",
     schema: SchemaDict | None = None,
     schema_overrides: SchemaDict | None = None,
-    infer_schema_length: int | None = 100,
+    infer_schema_length: SampledRows = "auto",
     infer_schema_files: int = 10,
     ignore_errors: bool = False,
     hive_partitioning: bool | None = None,
@@ -165,7 +174,7 @@ def read_ndjson(
 ) -> Dataset:
     """Reads files of JSON lines, compressed or not, from a path, folder, glob, list or `s3://` URL."""
     _refuse("read_ndjson", unsupported)
-    if infer_schema_length is not None:
+    if infer_schema_length not in (None, "auto"):
         check_count("read_ndjson", "infer_schema_length", infer_schema_length, least=1)
     format = NdjsonFormat(Decoder(encoding), ignore_errors, infer_schema_length, is_guessed=schema is None)
     options = SchemaOptions(
@@ -220,7 +229,16 @@ def _dataset(
 ) -> Dataset:
     dataset = Dataset(Scan((), source))
     if columns is not None:
-        dataset = dataset.select(pl.nth(c) if isinstance(c, int) else pl.col(c) for c in columns)
+        names = [name for name in columns if isinstance(name, str)]
+        spellings = dict(zip(names, spelled_as(names, source.schema), strict=True))
+        dataset = dataset.select(
+            pl.nth(c)
+            if isinstance(c, int)
+            else pl.col(spellings[c]).alias(c)
+            if spellings[c] != c
+            else pl.col(c)
+            for c in columns
+        )
     return dataset if index_name is None else dataset.with_row_index(index_name, index_offset)
 
 

@@ -1,249 +1,307 @@
 """Reads CSV: finds each file's header, checks the records' structure, and has Polars parse the values."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import lru_cache, partial
-from typing import Any
+from functools import partial
+from typing import Any, NamedTuple
 
 import numpy as np
 import polars as pl
 import polars.selectors as cs
 
 from drumline.data.sources import csv_advice as advice
-from drumline.data.sources.csv_syntax import CsvSyntax, Records
-from drumline.data.sources.drift import ColumnRules, widen
+from drumline.data.sources import csv_values as values
+from drumline.data.sources.csv_header import HeaderOptions
+from drumline.data.sources.csv_layout import Layout, Names, cells, is_unnamed
+from drumline.data.sources.csv_values import CsvColumnRules, Example, Kind
+from drumline.data.sources.drift import folded
 from drumline.data.sources.files import ReadRequest
 from drumline.data.sources.listing import Listing, Piece
-from drumline.data.sources.source import FRAME_BYTES, Tally
-from drumline.data.sources.storage import BUFFER_BYTES, File, Storage
-from drumline.data.sources.text import Chunk, Decoder, Lines, RecordError, Text, check_utf8, first_failure
+from drumline.data.sources.numbers import may_be_rounded
+from drumline.data.sources.source import Tally
+from drumline.data.sources.storage import File, Storage
+from drumline.data.sources.text import (
+    TRUSTED_ROWS,
+    Chunk,
+    Decoder,
+    RecordError,
+    SampledRows,
+    Text,
+    check_utf8,
+    first_failure,
+    sample,
+)
 
-Names = tuple[str, ...]  # One file's columns, in its own order.
-_SEARCHED_BYTES = 1 << 20
 # Polars takes bytes that begin like this for a compressed file, or drops them as a byte-order mark.
 _MAGIC = (b"x^", b"x\x01", b"x\x9c", b"x\xda", b"\x1f\x8b", b"\x28\xb5", b"\xef\xbb\xbf")
 
 
+class _Rows(NamedTuple):
+    """The records of a chunk that are rows."""
+
+    data: bytes
+    starts: Any  # Their offsets in the chunk.
+    ends: Any
+
+
 @dataclass(frozen=True)
 class CsvFormat:
-    syntax: CsvSyntax
+    """Reads each file by its own layout. A record gives the same row wherever the file is cut into chunks.
+
+    Polars parses a chunk straight into the columns' types. Only if that fails, or might change a value
+    silently, is the chunk read as texts, which are then converted.
+    """
+
+    header: HeaderOptions
     decoder: Decoder
-    rules: ColumnRules
-    has_header: bool
-    skip_lines: int
-    skip_rows: int
-    skip_rows_after_header: int
+    rules: CsvColumnRules
     renames: tuple[tuple[str, str], ...]
     null_values: Names | Mapping[str, str]
     empty_string_is_null: bool
-    decimal_comma: bool
     try_parse_dates: bool
     ragged: bool
     ignore_errors: bool
-    sampled_rows: int | None
+    sampled_rows: SampledRows
     stated: Names  # The options that the user set, and that are therefore not questioned.
 
     operator = "read_csv"
     is_columnar = False
     unknown_type = pl.String()
 
-    def _header(self, text: Text, declared: Mapping[str, Any] | None) -> tuple[int, Names]:
-        """Moves to the first row. Returns the header's offset and its names, which an empty file lacks."""
-        for _ in range(self.skip_lines):
-            text.record(Lines(self.syntax.eol))
-        for _ in range(self.skip_rows):
-            self._next_record(text, keep_blank=True)
-        record = self._next_record(text, keep_blank=False)
-        offset = text.offset - len(record)
-        if not record:
-            return offset, ()
-        try:
-            is_named = self.has_header or not declared
-            names = _names(record, self.syntax, self.decoder.is_lossy) if is_named else tuple(declared or ())
-        except RecordError as error:
-            raise RecordError(offset, error.cause) from None
-        if not self.has_header:
-            text.unread(record)
-            names = names if declared else tuple(f"column_{index}" for index in range(len(names)))
-        for _ in range(self.skip_rows_after_header):
-            self._next_record(text, keep_blank=True)
-        renames = dict(self.renames)
-        return offset, tuple(renames.get(name, name) for name in names) if renames else names
-
-    def _next_record(self, text: Text, keep_blank: bool) -> bytes:
-        while record := text.record(self.syntax):
-            is_comment = self.syntax.comment and record.startswith(self.syntax.comment)
-            if not is_comment and (keep_blank or record.strip(b" \t\r\n")):
-                break
-        return record
-
-    def _check_columns(self, offset: int, names: Names, expected: Mapping[str, Any]) -> None:
-        if complaint := self.rules.complaint(names, expected):
-            raise RecordError(offset, advice.on_other_columns(names, expected, self.syntax) or complaint)
+    def _layout(self, text: Text, expected: Collection[str]) -> tuple[int, Layout]:
+        return self.header.read(text, expected, dict(self.renames))
 
     # In the driver
 
     def first_header(self, listing: Listing) -> Names:
         for file in listing.files()[0]:
             with self.decoder.open(listing.storage, file) as text:
-                if names := self._header(text, None)[1]:
+                if names := self._layout(text, ())[1].names:
                     return names
         return ()
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
+        """For each column the kinds of its texts, from which the rules choose a type."""
         with self.decoder.open(storage, file) as text:
-            offset, names = self._header(text, None if self.renames else declared)
-            if declared or not names:
-                return dict.fromkeys(names, pl.Null())
-            if doubt := advice.on_header(names, self.syntax, self.stated):
+            offset, layout = self._layout(text, declared or ())
+            if declared or not layout.names:
+                return dict.fromkeys(layout.names, pl.Null())
+            found: dict[str, dict[Any, Example]] = {name: {} for name in layout.names}
+            rows = TRUSTED_ROWS if self.sampled_rows == 0 else self.sampled_rows
+            if doubt := advice.on_header(_named(layout.names) or layout.names, layout.syntax, self.stated):
                 raise RecordError(offset, doubt)
-            types = self._guess_types(text, names)
-            if self.has_header and (doubt := advice.on_typed_header(types, self.stated)):
-                raise RecordError(offset, doubt)
-            return types
-
-    def _guess_types(self, text: Text, names: Names) -> dict[str, Any]:
-        """From the first rows. A column that is empty in those is looked for a little further on."""
-        types: dict[str, Any] = dict.fromkeys(names, pl.Null())
-        left = self.sampled_rows
-        if left == 0:
-            return types
-        for start, data in text.chunks(self.syntax, None, FRAME_BYTES if left is None else 4 * BUFFER_BYTES):
-            end = len(data) if left != 0 else 0
-            if left and len(ends := self.syntax.records(data).ends[:left]):
-                end, left = int(ends[-1]), left - len(ends)
-            try:
-                for name, dtype in self._guess(data[:end], names, names).items():
-                    types[name] = widen(types[name], dtype) or pl.String()
-            except RecordError as error:
-                raise RecordError(start + error.offset, error.cause) from None
-            if left == 0:
-                unknown = [name for name in names if types[name] == pl.Null]
-                if not unknown or start > _SEARCHED_BYTES:
+            for index, (start, data) in enumerate(sample(text, layout.syntax, file, rows)):
+                try:
+                    for name, kinds in self._survey(data, layout, start, is_first=not index).items():
+                        found[name] = kinds | found[name]
+                except RecordError as error:
+                    raise RecordError(start + error.offset, error.cause) from None
+            for name in layout.names[len(_named(layout.names)) :][::-1]:
+                if found[name].keys() - {Kind.MISSING} or f"type of {folded(name)}" in self.stated:
                     break
-                with suppress(RecordError):  # Reading will report it, if it matters.
-                    types |= self._guess(data[end:], names, unknown)
-        return types
+                del found[name]  # It is only a separator at the end of each line.
+            if self.sampled_rows == 0:
+                return dict.fromkeys(found, frozenset())
+            types = {name: values.type_of(name, kinds) for name, kinds in found.items()}
+            if doubt := advice.on_typed_header(types, self.stated):
+                raise RecordError(offset, doubt)
+            for name, kinds in found.items():
+                if odd := advice.on_kinds(name, kinds, layout, self.stated):
+                    raise RecordError(*odd)
+            return {name: frozenset(kinds) for name, kinds in found.items()}
 
-    def _guess(self, data: bytes, names: Names, columns: Sequence[str]) -> dict[str, Any]:
-        if not data:
+    def _survey(
+        self, data: bytes, layout: Layout, start: int, is_first: bool
+    ) -> dict[str, dict[Any, Example]]:
+        """The kinds of texts in a chunk, each with an example and its offset in the file."""
+        rows = self._rows(layout.syntax.tidy(data), layout, Tally(), drops_header=True)
+        if not rows.data:
             return {}
-        records, kept = self._sound_records(data, names, Tally())
-        if not kept.any():
-            return {}
-        texts = dict.fromkeys(names, pl.String)
-        values = self._values(data, records, kept, partial(self._polars, types=texts, columns=columns))
-        guessed = pl.scan_csv(
-            b"-\n" + values.write_csv(separator=";").encode(),
-            skip_lines=1,
-            separator=";",
-            decimal_comma=self.decimal_comma,
-            try_parse_dates=self.try_parse_dates,
-            infer_schema_length=None,
-            null_values=[""],
-        ).collect_schema()
-        types = {
-            column.name: dtype if (column != "").any() else pl.Null()
-            for column, dtype in zip(values, guessed.dtypes(), strict=True)
+        texts = self._texts(rows, layout, layout.names)
+        found = values.survey(texts, layout.notation)
+        if self.sampled_rows != 0 and is_first and texts.height > 2:
+            self._check_first_row(texts, found, layout, int(rows.starts[0]))
+        worded = [name for name, kinds in found.items() if Kind.WORD in kinds] if self.try_parse_dates else []
+        for name, dtype in values.time_types(texts[worded]).items() if worded else ():
+            if odd := advice.on_dates(texts[name], self.stated):
+                raise RecordError(int(rows.starts[odd[0]]), odd[1])
+            found[name] = {dtype: found[name][Kind.WORD]}
+        if self.ignore_errors and self.sampled_rows == "auto":
+            for name, kinds in found.items():
+                late = {kind for kind in values.NO_NUMBERS & kinds.keys() if kinds[kind].row >= TRUSTED_ROWS}
+                if values.type_of(name, kinds.keys() - late) not in (pl.Null, pl.String):
+                    found[name] = {kind: kinds[kind] for kind in kinds.keys() - late}
+        return {
+            name: {kind: Example(start + int(rows.starts[row]), text) for kind, (row, text) in kinds.items()}
+            for name, kinds in found.items()
         }
-        if doubt := advice.on_values(values, types, self.stated):
-            raise RecordError(int(records.starts[kept][doubt[0]]), doubt[1])
-        return types
+
+    def _check_first_row(
+        self, texts: pl.DataFrame, found: Mapping[str, Mapping[Any, Example]], layout: Layout, offset: int
+    ) -> None:
+        first = {name: [kind for kind in kinds if kinds[kind].row == 0] for name, kinds in found.items()}
+        if not any(values.type_of(name, kinds).is_numeric() for name, kinds in first.items()):
+            others = values.survey(texts.slice(1, TRUSTED_ROWS), layout.notation)
+            if doubt := advice.on_first_row(first, others, self.stated):
+                raise RecordError(offset, doubt)
 
     # In executors
 
     def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
-        def parse(data: bytes, names: Names) -> pl.DataFrame:
-            rows = self._parse(data, names, request).lazy()
-            if absent := [name for name in request.needed if name not in names]:
+        def parse(data: bytes, layout: Layout) -> pl.DataFrame:
+            rows = self._parse(layout.syntax.tidy(data), layout, request).lazy()
+            if absent := [name for name in request.needed if name not in layout.names]:
                 rows = rows.with_columns(pl.lit(None, request.schema[name]).alias(name) for name in absent)
             return request.finish(rows).collect(engine="in-memory")
 
         chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
         return self.decoder.parse(request.storage, chunks, parse)
 
-    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Names]]:
+    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Layout]]:
         with self.decoder.open(request.storage, piece.file) as text:
-            offset, names = self._header(text, None if self.renames else request.schema)
-            if not names:
+            offset, layout = self._layout(text, request.schema)
+            syntax, width = layout.syntax, len(layout.names)
+            if not width:
                 return
-            self._check_columns(offset, names, request.schema)
+            padding = _padding(layout, request.schema)
+            names = [name for name in layout.names if name not in padding]
+            if complaint := self.rules.complaint(names, request.schema):
+                raise RecordError(offset, advice.on_other_columns(names, request.schema, syntax) or complaint)
             stop = None
-            if text.is_plain and self.syntax.comment is None:
+            if text.is_plain and syntax.comment is None:
                 body, stop = text.offset, piece.stop
                 if stop < piece.file.size:
-                    stop = self.syntax.boundary(text, body, stop, len(names))
-                text.seek(self.syntax.boundary(text, body, piece.start, len(names)))
+                    stop = syntax.boundary(text, body, stop, width)
+                text.seek(syntax.boundary(text, body, piece.start, width))
             elif piece.start:
                 return  # Such a file is read whole, with its first piece.
-            for start, data in text.chunks(self.syntax, stop):
-                if (end := self.syntax.last_end(data)) < len(data):
-                    raise RecordError(start + end, self.syntax.unending())
-                yield Chunk(piece.file, start, data, names)
+            for start, data in text.chunks(syntax, stop):
+                if (end := syntax.last_end(data)) < len(data):
+                    raise RecordError(start + end, syntax.unending())
+                yield Chunk(piece.file, start, data, layout)
 
-    def _parse(self, data: bytes, names: Names, request: ReadRequest) -> pl.DataFrame:
-        needed = [name for name in names if name in request.needed] or names[:1]
-        types = {name: request.schema[name] if name in request.needed else pl.String for name in names}
-        frame = None
-        # Polars refuses long rows if it parses every column, and a short row has a null in the last.
-        # That proves the structure sound for less than a pass over the bytes would cost.
-        is_simple = self.empty_string_is_null and not self.syntax.comment and not self.syntax.has_quotes(data)
-        if is_simple and 3 * len(needed) > 2 * len(names):
+    def _parse(self, data: bytes, layout: Layout, request: ReadRequest) -> pl.DataFrame:
+        names, syntax = layout.names, layout.syntax
+        padding = _padding(layout, request.schema) if self.rules.extra == "raise" else []
+        needed = [name for name in names if name in request.needed or name in padding] or names[:1]
+        types = {name: request.schema[name] if name in request.needed else pl.String() for name in names}
+        guessed = [name for name in needed if types[name].is_numeric() and name in request.guessed]
+        is_plain = layout.notation.suits_polars(data) and not (syntax.is_spaced or padding)
+        if is_plain and guessed:
+            is_plain = syntax.zero_padded_fields(data).isdisjoint(map(names.index, guessed))
+
+        def quickly(rows: bytes, columns: Sequence[str]) -> pl.DataFrame | None:
             with suppress(pl.exceptions.PolarsError):
-                frame = self._polars(data, types, names)
-                if not frame.to_series(-1).has_nulls():
+                frame = self._polars(rows, layout, types, columns)
+                if not any(may_be_rounded(frame[name]) for name in guessed):
                     return frame
-        records, kept = self._sound_records(data, names, request.tally)
-        if frame is not None and kept.all():
-            return frame
-        if not kept.any():
+            return None
+
+        frame = None
+        # Polars refuses long rows if it parses every column, and a short or empty row has a null in the last.
+        # That proves the structure sound for less than a pass over the bytes would cost.
+        is_simple = (
+            is_plain and self.empty_string_is_null and not syntax.comment and not syntax.has_quotes(data)
+        )
+        if is_tried := is_simple and 3 * len(needed) > 2 * len(names):
+            frame = quickly(data, names)
+            if frame is not None and _is_whole(frame, data, layout):
+                return frame
+        # A single column of texts may hold its own name.
+        drops_header = len(names) > 1 or not values.is_text(request.schema.get(names[0], pl.String()))
+        rows = self._rows(data, layout, request.tally, drops_header)
+        if not rows.data:
             return pl.DataFrame(schema=types)
-        parse = partial(self._polars, types=types, columns=needed)
-        if not self.ignore_errors:
-            return self._values(data, records, kept, parse)
-        frame = self._values(data, records, kept, partial(parse, lenient=True))
-        if any(column.has_nulls() for column in frame):
-            texts = self._values(data, records, kept, partial(parse, types=dict.fromkeys(names, pl.String)))
-            lost = [column.is_null() & (texts[column.name].str.strip_chars() != "") for column in frame]
-            request.tally.bad_records += pl.select(pl.any_horizontal(lost).sum()).item()
+        if is_plain and not (is_tried and rows.data is data):
+            frame = quickly(rows.data, needed)
+        if frame is None:
+            frame = self._converted(rows, layout, {name: types[name] for name in needed}, guessed, request)
         return frame
 
-    def _sound_records(self, data: bytes, names: Names, tally: Tally) -> tuple[Records, Any]:
-        """The records, and which of them are rows."""
-        records = self.syntax.records(data)
+    def _converted(
+        self, rows: _Rows, layout: Layout, types: Mapping[str, Any], guessed: list[str], request: ReadRequest
+    ) -> pl.DataFrame:
+        padding = _padding(layout, request.schema) if self.rules.extra == "raise" else []
+        columns, is_bad, problems = [], [], []
+        for texts in self._texts(rows, layout, list(types)):
+            name, dtype = texts.name, types[texts.name]
+            column, is_lost = values.parse(texts, dtype, layout.notation)
+            if name in padding:
+                is_lost = (texts.str.strip_chars() != "").fill_null(False)
+            if name in guessed and (changed := values.changed_by_guess(texts, dtype)).any():
+                row = changed.arg_true()[0]
+                problems.append((row, advice.on_changed_value(texts[row], name, dtype)))
+            if is_lost.any() and not self.ignore_errors:
+                text = texts[row := is_lost.arg_true()[0]]
+                cause = (
+                    advice.on_unnamed_value(text) if name in padding else advice.on_value(text, name, dtype)
+                )
+                problems.append((row, cause))
+            columns.append(column)
+            is_bad.append(is_lost)
+        for row, cause in sorted(problems)[:1]:
+            raise RecordError(int(rows.starts[row]), cause)
+        request.tally.bad_records += pl.select(pl.any_horizontal(is_bad).sum()).item()
+        return pl.DataFrame({column.name: column for column in columns})
+
+    def _rows(self, data: bytes, layout: Layout, tally: Tally, drops_header: bool) -> _Rows:
+        """Leaves out comments, empty rows and the header where it comes again. Refuses unsound records."""
+        syntax, names = layout.syntax, layout.names
+        records = syntax.records(data)
         if not len(records.ends):
-            raise RecordError(0, self.syntax.unending())
-        kept = records.fields > 0 if self.ragged else records.fields == len(names)
-        bad = np.flatnonzero(~kept & (records.fields != 0))
+            raise RecordError(0, syntax.unending())
+        is_row = (records.fields != 0) & ~syntax.empty_rows(data, records)
+        if drops_header:
+            is_row[syntax.find(data, records, layout.header_lines)] = False
+        kept = is_row & (records.fields > 0 if self.ragged else records.fields == len(names))
+        bad = np.flatnonzero(is_row & ~kept)
         # Past a stray quote there is no telling where records end, so that one cannot be skipped.
         for index in bad[records.fields[bad] < 0][:1] if self.ignore_errors else bad[:1]:
             record = data[records.starts[index] : records.ends[index]]
-            cause = advice.on_record(record, records.fields[index], names, self.syntax)
+            cause = advice.on_record(record, records.fields[index], names, syntax)
             raise RecordError(int(records.starts[index]), cause)
+        if records.ends[-1] < len(data):
+            raise RecordError(int(records.ends[-1]), syntax.unending())
         tally.bad_records += len(bad)
         if len(names) == 1:  # There, an empty line is how a null is written.
             for index in np.flatnonzero(records.fields == 0):
-                kept[index] = not data.startswith(self.syntax.comment or (), records.starts[index])
-        return records, kept
+                kept[index] = not data.startswith(syntax.comment or (), records.starts[index])
+        if kept.all():
+            return _Rows(data, records.starts, records.ends)
+        return _Rows(records.keep(data, kept), records.starts[kept], records.ends[kept])
 
-    def _values(
-        self, data: bytes, records: Records, kept: Any, parse: Callable[[bytes], pl.DataFrame]
-    ) -> pl.DataFrame:
-        rows = records.keep(data, kept)
+    def _texts(self, rows: _Rows, layout: Layout, columns: Sequence[str]) -> pl.DataFrame:
+        parse = partial(
+            self._polars, layout=layout, types=dict.fromkeys(layout.names, pl.String), columns=columns
+        )
         try:
-            return parse(rows)
+            texts = parse(rows.data)
         except pl.exceptions.PolarsError:
-            starts, ends = records.starts[kept], records.ends[kept]
-            index, complaint = first_failure(rows, np.cumsum(ends - starts).tolist(), parse)
-        if not self.decoder.is_lossy:
-            check_utf8(data, int(starts[index]), int(ends[index]))
-        raise RecordError(int(starts[index]), advice.on_value(complaint))
+            ends = np.cumsum(rows.ends - rows.starts).tolist()
+            index, complaint = first_failure(rows.data, ends, parse)
+            try:
+                check_utf8(rows.data, ends[index - 1] if index else 0, ends[index])
+            except RecordError as error:
+                complaint = error.cause
+            raise RecordError(int(rows.starts[index]), complaint) from None
+        if not layout.syntax.is_spaced:
+            return texts
+        nulls = [""] if self.empty_string_is_null else []
+        stated = self.null_values
+        return pl.DataFrame(
+            {
+                column.name: column.str.strip_chars_start(" ").replace(
+                    nulls + ([stated.get(column.name)] if isinstance(stated, Mapping) else [*stated]), None
+                )
+                for column in texts
+            }
+        )
 
     def _polars(
-        self, data: bytes, types: Mapping[str, Any], columns: Sequence[str], lenient: bool = False
+        self, data: bytes, layout: Layout, types: Mapping[str, Any], columns: Sequence[str]
     ) -> pl.DataFrame:
-        syntax, nulls = self.syntax, self.null_values
+        syntax, nulls = layout.syntax, self.null_values
         has_guard = self.ragged or data.startswith(_MAGIC) or len(types) == 1
         if has_guard:  # A header of our own, which also tells Polars the width.
             data = syntax.separator.join(b"c%d" % index for index in range(len(types))) + syntax.eol + data
@@ -259,30 +317,40 @@ class CsvFormat:
             if isinstance(nulls, Mapping)
             else nulls or None,
             empty_string_is_null=self.empty_string_is_null,
-            decimal_comma=self.decimal_comma,
+            decimal_comma=layout.notation.decimal_comma,
             encoding="utf8-lossy" if self.decoder.is_lossy else "utf8",
             truncate_ragged_lines=self.ragged,
-            ignore_errors=lenient,
         )
-        return (rows if len(columns) == len(types) else rows.select(cs.by_name(columns))).collect(
-            engine="in-memory"
-        )
+        if len(columns) < len(types):
+            rows = rows.select(cs.by_name(columns))
+        if layout.quotes_nulls and self.empty_string_is_null:
+            rows = rows.with_columns(cs.string().replace("", None))
+        return rows.collect(engine="in-memory")
 
 
-@lru_cache(maxsize=64)
-def _names(header: bytes, syntax: CsvSyntax, is_lossy: bool) -> Names:
-    if not is_lossy:
-        check_utf8(header, 0, len(header))
-    header = header.decode(errors="replace").encode().removesuffix(syntax.eol) + syntax.eol
-    if doubt := advice.on_header_bytes(header, syntax):
-        raise RecordError(0, doubt)
-    return tuple(
-        pl.scan_csv(
-            b"-" + syntax.eol + header,
-            skip_lines=1,
-            infer_schema=False,
-            separator=syntax.separator.decode(),
-            quote_char=(syntax.quote and syntax.quote.decode()) or None,
-            eol_char=syntax.eol.decode(),
-        ).collect_schema()
-    )
+def _is_whole(frame: pl.DataFrame, data: bytes, layout: Layout) -> bool:
+    """Whether each record of a chunk that Polars parsed in full is sure to be a row."""
+    last = frame.to_series(-1)
+    if last.has_nulls():
+        return False
+    # The searches below cost 6% of a scan, and a column of numbers nearly always makes them needless.
+    numbers = [at for at, column in enumerate(frame) if column.dtype.is_numeric() and not column.has_nulls()]
+    if not numbers and last.dtype == pl.String and last.is_in([" ", "  "]).any():
+        return False
+    for line in layout.header_lines:
+        words = {at for at, cell in enumerate(cells(line, layout.syntax)) if values.is_word(cell)}
+        if words.isdisjoint(numbers) and line in data:
+            return False
+    return True
+
+
+def _named(names: Names) -> Names:
+    """Without the unnamed ones at the end."""
+    while names and is_unnamed(names[-1]):
+        names = names[:-1]
+    return names
+
+
+def _padding(layout: Layout, schema: Collection[str]) -> list[str]:
+    """The columns that are only separators at the end of each line."""
+    return [name for name in layout.names[len(_named(layout.names)) :] if name not in schema]

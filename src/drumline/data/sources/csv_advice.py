@@ -1,4 +1,4 @@
-"""What a CSV file that does not fit its options most likely is, and which option would read it.
+"""What a CSV file that can be read in two ways, or in none, most likely is, and which option would read it.
 
 Nothing here changes how a file is read. A doubt is raised only about an option that the user left alone.
 """
@@ -9,48 +9,22 @@ from typing import Any
 
 import polars as pl
 
-from drumline.data.sources.csv_syntax import CsvSyntax
+from drumline.data.sources.csv_layout import Layout, is_number, is_sparse
+from drumline.data.sources.csv_syntax import SEPARATORS, CsvSyntax
+from drumline.data.sources.csv_values import Example, Kind, type_of
+from drumline.data.sources.drift import folded
+from drumline.data.sources.numbers import DAY_OR_MONTH
 
-_SEPARATORS = ",;\t|"
-_NUMBER = re.compile(r"-?\d+(\.\d+)?")
 _TITLE = "If there is a title above the header, pass skip_rows= with the number of lines to skip."
-# The option that settles it, the doubtful values, what all other values look like, and the doubt.
-_DOUBTFUL_NUMBERS = (
-    (
-        "decimal_comma",
-        r"^-?\d+,\d+$",
-        r"^-?\d+$",
-        "may have a decimal comma or a thousands separator. Pass decimal_comma=True for the first, or "
-        "decimal_comma=False to keep it as text.",
-    ),
-    (
-        None,
-        r"^(?i:n/?a|null|none|\\N|-+|#[A-Z/0]+[!?]?|(sub|grand )?total|"
-        r"\([0-9.]+\)|[0-9.]+-|\x{2212}[0-9.]+)$",
-        r"^-?[0-9]+(\.[0-9]+)?$",
-        "is no number, though the other values are. If it marks a missing one, add it to null_values=. "
-        "To keep the column as text, say so in schema_overrides=.",
-    ),
-)
-_DOUBTFUL_DATES = (
-    (
-        None,
-        r"^(0?[1-9]|1[0-2])[/-](0?[1-9]|1[0-2])[/-]\d{4}",
-        "^$",
-        "may have the day or the month first. Read it as text with schema_overrides=, and parse it with "
-        "str.to_date(format).",
-    ),
-)
+_AS_TEXT = "To keep the column as text, say so in schema_overrides=."
+_MORE_ROWS = "guess it from more rows with infer_schema_length=None"
 
 
 def on_header_bytes(header: bytes, syntax: CsvSyntax) -> str | None:
-    unquoted = b"".join(header.split(syntax.quote)[::2]) if syntax.quote else header
     if b"\0" in header:
         return "it holds NUL bytes. If it is UTF-16 text, pass encoding='utf-16'."
-    if syntax.eol == b"\n" and b"\r" in unquoted.rstrip(b"\r\n"):
-        return "its lines end with a carriage return alone. Pass eol_char='\\r'."
-    if declared := re.fullmatch(rb'"?sep=(.)"?\s*', header):
-        return f"it declares its separator. Pass separator={declared[1].decode()!r} and skip_rows=1."
+    if syntax.eol == b"\n" and b"\r" in syntax.without_quoted(header).rstrip(b"\r\n"):
+        return "some of its lines end with a carriage return alone, and others do not. Save it again."
     if syntax.last_end(header) < len(header):
         return syntax.unending()
     return None
@@ -59,23 +33,17 @@ def on_header_bytes(header: bytes, syntax: CsvSyntax) -> str | None:
 def on_header(names: Sequence[str], syntax: CsvSyntax, stated: Collection[str]) -> str | None:
     if "separator" not in stated and (advice := _other_separator(names, syntax)):
         return advice
-    if "separator" not in stated and len(names) > 1 and all(name.startswith(" ") for name in names[1:]):
-        return (
-            "a space follows each separator, and would become part of the names and values. To read it so, "
-            "pass separator=','; then new_columns= gives clean names, "
-            "and schema_overrides= parses the numbers."
-        )
-    unnamed = sum(re.fullmatch(r"\s*|_duplicated_\d+", name) is not None for name in names)
-    if "has_header" not in stated and 2 * unnamed >= len(names) and (names[0] or unnamed > 1):
+    if "has_header" not in stated and is_sparse(names):
         return f"many columns have no name. {_TITLE} If this is the header, pass has_header=True."
     return None
 
 
 def on_typed_header(types: Mapping[str, Any], stated: Collection[str]) -> str | None:
     numeric = [re.sub(r"_duplicated_\d+$", "", name) for name, dtype in types.items() if dtype.is_numeric()]
-    if "has_header" in stated or not numeric or not all(map(_NUMBER.fullmatch, numeric)):
+    if "has_header" in stated or not numeric or not all(map(is_number, numeric)):
         return None
-    if len(numeric) > 2 and all(float(name) == float(numeric[0]) + at for at, name in enumerate(numeric)):
+    first = int(numeric[0]) if numeric[0].isdigit() else 0
+    if len(numeric) > 2 and numeric == [str(first + at) for at in range(len(numeric))]:
         return None  # Years, or the positions that pandas writes.
     return (
         f"the header looks like a row: {list(types)[:6]}. Pass has_header=False if it is one, or "
@@ -105,45 +73,99 @@ def on_record(record: bytes, fields: int, names: Sequence[str], syntax: CsvSynta
     )
     if record.startswith(b"#"):
         remedy = "If it is a comment, pass comment_prefix='#'."
+    if record.startswith(b"```"):
+        remedy = "It is the fence of a block of code. Delete it, or pass comment_prefix='```'."
     return f"the record has {fields} fields, and the header {len(names)}: {shown!r}. {remedy}"
 
 
-def on_value(complaint: str) -> str:
+def on_value(text: str, name: str, dtype: Any) -> str:
+    remedy = (
+        "If it has a decimal comma, pass decimal_comma=True. " if re.fullmatch(r"-?\d+,\d+", text) else ""
+    )
     return (
-        f"{complaint}. Choose the column's type with schema_overrides=, guess it from more rows with "
-        "infer_schema_length=None, add the value to null_values=, "
+        f"`{text[:80]}` in the column {name!r} is no {dtype}. {remedy}Choose the column's type with "
+        f"schema_overrides=, {_MORE_ROWS}, add the value to null_values=, "
         "or pass ignore_errors=True to read it as null."
     )
 
 
-def on_values(
-    values: pl.DataFrame, types: Mapping[str, Any], stated: Collection[str]
+def on_changed_value(text: str, name: str, dtype: Any) -> str:
+    harm = "lose its leading zeros" if text.strip().startswith("0") else "be rounded"
+    return (
+        f"`{text[:80]}` in the column {name!r} would {harm} as {dtype}, the type that was guessed. "
+        "Choose the column's type with schema_overrides=, where pl.String keeps every digit."
+    )
+
+
+def on_unnamed_value(text: str) -> str:
+    return (
+        f"{text[:80]!r} stands in a column that has no name, and was empty where the columns were guessed. "
+        "Pass extra_columns='ignore' to leave it out."
+    )
+
+
+def on_first_row(
+    first: Mapping[str, Collection[Any]], others: Mapping[str, Collection[Any]], stated: Collection[str]
+) -> str | None:
+    numeric = [name for name in others if f"type of {folded(name)}" not in stated]
+    numeric = [name for name in numeric if type_of(name, others[name]).is_numeric()]
+    worded = [name for name in numeric if {Kind.WORD, Kind.ODD} & {*first[name]}]
+    if len(worded) < 2 or any(type_of(name, first[name]).is_numeric() for name in first):
+        return None
+    return (
+        f"this row has words in the columns {worded[:6]}, above numbers. If it holds units or more of the "
+        f"header, pass skip_rows_after_header=1. {_AS_TEXT}"
+    )
+
+
+def on_kinds(
+    name: str, kinds: Mapping[Any, Example], layout: Layout, stated: Collection[str]
 ) -> tuple[int, str] | None:
-    """A sampled row whose guessed reading is doubtful, and why."""
-    is_header = pl.select(pl.all_horizontal(column == column.name for column in values)).to_series()
-    if values.width > 1 and is_header.any() and "has_header" not in stated:
-        return is_header.arg_true()[0], (
-            "the header comes again, as when files are joined end to end. Read the files themselves, or pass "
-            "has_header=True and infer_schema=False, and filter these rows out."
-        )
-    for column in values:
-        dtype, text = types[column.name], column.replace("", None)
-        if f"type of {column.name}" in stated or not (dtype == pl.String or dtype.is_temporal()):
-            continue
-        for option, odd, usual, doubt in _DOUBTFUL_DATES if dtype.is_temporal() else _DOUBTFUL_NUMBERS:
-            is_odd = text.str.contains(odd)
-            if option in stated or not is_odd.any():
-                continue
-            others = text.filter(~is_odd)
-            if others.str.contains(usual).all() and (option or dtype.is_temporal() or len(others)):
-                row = is_odd.arg_true()[0]
-                return row, f"{text[row]!r} in the column {column.name!r} {doubt}"
-    return None
+    """A sampled row that keeps its column from being numbers, though it may be one or mark a missing one."""
+    others = type_of(name, kinds.keys() - {Kind.SEPARATED, Kind.ODD})
+    if f"type of {folded(name)}" in stated or not (others.is_numeric() or others == pl.Null):
+        return None
+    if Kind.ODD in kinds and others.is_numeric():
+        row, text = kinds[Kind.ODD]
+        doubt = f"is no number, though the other values are. {_odd_remedy(text.strip())}"
+    elif Kind.SEPARATED in kinds and (layout.notation.decimal_comma or "decimal_comma" not in stated):
+        row, text = kinds[Kind.SEPARATED]
+        if re.fullmatch(r"-?\d+,\d+", text.strip()):
+            doubt = (
+                "may have a decimal comma or a thousands separator. For the first, pass decimal_comma=True."
+            )
+        elif text.count(".") > 1 and not layout.notation.decimal_comma:
+            return None  # An address or a version.
+        else:
+            doubt = "may have a thousands separator, which str.replace_all can take out of a text."
+    else:
+        return None
+    return row, f"{text!r} in the column {name!r} {doubt} {_AS_TEXT}"
+
+
+def on_dates(texts: pl.Series, stated: Collection[str]) -> tuple[int, str] | None:
+    is_doubtful = texts.str.strip_chars().str.contains(DAY_OR_MONTH)
+    is_date = texts.str.contains("[0-9]")
+    if f"type of {folded(texts.name)}" in stated or not is_doubtful.filter(is_date).all():
+        return None
+    row = is_doubtful.arg_true()[0]
+    return row, (
+        f"{texts[row]!r} in the column {texts.name!r} may have the day or the month first. Read it as text "
+        "with schema_overrides=, and parse it with str.to_date(format)."
+    )
+
+
+def _odd_remedy(text: str) -> str:
+    if text.lower().endswith("total"):
+        return f"If it begins a row of totals, leave that out with comment_prefix={text!r}."
+    if re.match(r"[(0-9.,]", text):
+        return "If it is a negative amount, read it as text, and move the sign with str.replace."
+    return "If it marks a missing one, add it to null_values=."
 
 
 def _other_separator(names: Sequence[str], syntax: CsvSyntax) -> str | None:
     counts = {
-        other: "".join(names).count(other) for other in _SEPARATORS if other.encode() != syntax.separator
+        other: "".join(names).count(other) for other in SEPARATORS if other.encode() != syntax.separator
     }
     other = max(counts, key=counts.__getitem__)
     if counts[other] < len(names):

@@ -4,8 +4,10 @@ Polars fills short rows with nulls, and sees neither long rows nor stray quotes 
 skips. So the structure is checked here, with one bit for each byte.
 """
 
+import codecs
 import re
-from dataclasses import dataclass
+from collections.abc import Collection
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any, NamedTuple
 
@@ -17,6 +19,8 @@ from drumline.data.sources.storage import BUFFER_BYTES
 from drumline.data.sources.text import Lines, Text
 
 LOOKAHEAD_BYTES = 1 << 20
+SEPARATORS = ",;\t|"
+_CACHED_BYTES = 256 << 10
 Bits = NDArray[Any]  # Words of 64.
 
 
@@ -37,6 +41,37 @@ class CsvSyntax(Lines):
     separator: bytes = b","
     quote: bytes | None = b'"'
     comment: bytes | None = None
+    is_spaced: bool = False  # Spaces follow each separator.
+    doubles_cr: bool = False  # Lines end in CR CR LF, as when CRLF is written through text mode on Windows.
+
+    def as_in(self, header: bytes, width: int) -> "CsvSyntax":
+        """With the habits that the header shows."""
+        is_spaced = self.without_quoted(header).count(self.separator + b" ") == width - 1 > 0
+        doubles_cr = header.endswith(b"\r\r\n") and width > 1
+        return replace(self, is_spaced=is_spaced, doubles_cr=doubles_cr) if is_spaced or doubles_cr else self
+
+    def tidy(self, data: bytes) -> bytes:
+        """Whole records in the form that Polars reads. Each stays where it is."""
+        if self.doubles_cr:
+            data = data.replace(b"\r\r\n", b"\n\r\n")
+        if self.is_spaced and self.quote and b" " + self.quote in data:
+            # The spaces go inside the quotes, and are stripped with those of the other fields.
+            parts = {b"q": re.escape(self.quote), b"s": re.escape(self.separator)}
+            data = re.sub(b"(?:(?<=%(s)b)( +))?(%(q)b)([^%(q)b]*%(q)b)" % parts, rb"\2\1\3", data)
+        return data
+
+    def split(self, data: bytes, count: int) -> list[bytes]:
+        """The first records, without comments."""
+        records, start = list[bytes](), 0
+        while len(records) < count and (end := self.first_end(data, start)):
+            if not (self.comment and data.startswith(self.comment, start)):
+                records.append(data[start:end])
+            start = end
+        return records
+
+    def without_quoted(self, record: bytes) -> bytes:
+        """With a `q` for each quoted text."""
+        return b"q".join(record.split(self.quote)[::2]) if self.quote else record
 
     def first_end(self, data: bytes, start: int) -> int:
         end = data.find(self.eol, start) + 1
@@ -84,7 +119,7 @@ class CsvSyntax(Lines):
             closes_early = quotes & ~inside & ~_before(edges | _bits(array, b"\r"))
             strays = opens_late | closes_early
             separators &= ~inside
-            ends = ends[(inside[ends >> 6] >> (ends & 63).astype(np.uint64)) & 1 == 0]
+            ends = ends[~_is_set(inside, ends)]
         ends += 1
         starts = np.concatenate(([0], ends))[:-1]
         fields = _counts(separators, ends) + 1
@@ -96,6 +131,62 @@ class CsvSyntax(Lines):
             if not self._sound_record.fullmatch(data, starts[index], ends[index]):
                 fields[index] = -1
         return Records(starts, ends, fields)
+
+    def empty_rows(self, data: bytes, records: Records) -> NDArray[np.bool_]:
+        """Which records have several fields, and nothing in them."""
+        array = np.frombuffer(data, np.uint8)
+        starts, ends, fields = records
+        sizes = ends - starts
+        blank = self.separator + self.eol + b" \r"
+        if not (empty := (sizes <= 3 * fields + 1) & (fields > 1)).any():
+            return empty
+        is_blank = np.isin(np.arange(256), list(blank + (self.quote or b"")))
+        for step in range(4):  # Rules out nearly all rows that have values, without a loop over them.
+            empty[empty] = is_blank[array[np.minimum(starts[empty] + step, ends[empty] - 1)]]
+        for index in np.flatnonzero(empty):
+            cells = data[starts[index] : ends[index]].rstrip(self.eol).split(self.separator)
+            empty[index] = {cell.strip() for cell in cells} <= {b"", (self.quote or b"") * 2}
+        return empty
+
+    def find(self, data: bytes, records: Records, lines: Collection[bytes]) -> list[int]:
+        """The records that equal one of `lines`, with or without a byte-order mark."""
+        found = []
+        for line in lines:
+            at = -1
+            while (at := data.find(line, at + 1, records.ends[-1])) >= 0:
+                index = int(np.searchsorted(records.ends, at, side="right"))
+                record = data[records.starts[index] : records.ends[index] - 1]
+                if record.removeprefix(codecs.BOM_UTF8).rstrip(b"\r") == line:
+                    found.append(index)
+        return found
+
+    def zero_padded_fields(self, data: bytes) -> set[int]:
+        """The columns in which a field may be an integer with a leading zero."""
+        array = np.frombuffer(data, np.uint8)
+        found = []
+        for start in range(0, len(array), _CACHED_BYTES):
+            part = array[start : start + _CACHED_BYTES + 2]
+            # All that may come before a field, but the separator, is below "#" in ASCII.
+            matches = (part[:-2] == self.separator[0]) | (part[:-2] < ord("#"))
+            for other in {self.eol, self.quote} - {None, b"\n", b'"'}:
+                matches |= part[:-2] == ord(other or b"")
+            matches &= part[1:-1] == ord("0")
+            matches &= part[2:] - ord("0") < 10
+            if matches.any():
+                found.append(np.flatnonzero(matches) + start + 1)
+        if data[:1] == b"0" and data[1:2].isdigit():
+            found.insert(0, np.zeros(1, np.intp))
+        if not found:
+            return set()
+        places = np.concatenate(found)
+        array = np.frombuffer(self._without_comments(data), np.uint8)
+        separators, ends = _bits(array, self.separator), np.flatnonzero(array == self.eol[0])
+        if self.quote and self.quote in data:
+            inside = _prefix_parity(_bits(array, self.quote))
+            separators, ends = separators & ~inside, ends[~_is_set(inside, ends)]
+        starts = np.concatenate(([0], ends + 1))[np.searchsorted(ends, places)]
+        columns = _counts(separators, np.column_stack((starts, places)).ravel())[1::2]
+        return set(np.flatnonzero(np.bincount(columns)).tolist())
 
     def boundary(self, text: Text, body: int, offset: int, width: int) -> int:
         """The first record that begins at or after `offset`. Records begin at `body` and have `width` fields.
@@ -125,8 +216,8 @@ class CsvSyntax(Lines):
 
     def _fields(self, data: bytes) -> NDArray[np.intp]:
         """One stray quote rules a reading out, and a wrong reading has thousands, which are slow to check."""
-        fields = self.records(data[:4096]).fields
-        return fields if (fields < 0).any() else self.records(data).fields
+        fields = self.records(self.tidy(data[:4096])).fields
+        return fields if (fields < 0).any() else self.records(self.tidy(data)).fields
 
     def _count_quotes(self, text: Text, start: int, stop: int) -> int:
         assert self.quote is not None
@@ -159,11 +250,15 @@ class CsvSyntax(Lines):
 def _bits(array: NDArray[np.uint8], byte: bytes) -> Bits:
     """Bit i is set if byte i is this one. There is always a spare bit at the end."""
     packed = np.zeros((len(array) // 64 + 1) * 8, np.uint8)
-    step = 256 << 10  # Stays in the cache.
-    for start in range(0, len(array), step):
-        part = np.packbits(array[start : start + step] == byte[0], bitorder="little")
+    for start in range(0, len(array), _CACHED_BYTES):
+        part = np.packbits(array[start : start + _CACHED_BYTES] == byte[0], bitorder="little")
         packed[start // 8 : start // 8 + len(part)] = part
     return packed.view("<u8")
+
+
+def _is_set(bits: Bits, places: NDArray[np.intp]) -> NDArray[np.bool_]:
+    is_set: NDArray[np.bool_] = (bits[places >> 6] >> (places & 63).astype(np.uint64)) & 1 == 1
+    return is_set
 
 
 def _prefix_parity(bits: Bits) -> Bits:

@@ -1,7 +1,7 @@
 """The source that reads files. What is particular to CSV, NDJSON or Parquet is in a `Format`."""
 
 import copy
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 from typing import Any, Protocol, Self
@@ -10,8 +10,8 @@ import polars as pl
 import polars.selectors as cs
 
 from drumline.data.expressions import conjuncts
-from drumline.data.sources.drift import ColumnRules
-from drumline.data.sources.hive import partition_schema, partition_values
+from drumline.data.sources.drift import ColumnRules, spelled_as
+from drumline.data.sources.hive import check_dates, partition_schema, partition_values
 from drumline.data.sources.listing import Listing, Piece, cut
 from drumline.data.sources.source import FRAME_BYTES, Split, Tally
 from drumline.data.sources.storage import File, Storage
@@ -29,6 +29,7 @@ class ReadRequest:
     predicate: pl.Expr | None
     columns: Sequence[str]
     tally: Tally
+    guessed: Collection[str] = ()  # The columns whose types the user did not choose.
 
     def finish(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         """From the needed columns to the result."""
@@ -77,6 +78,7 @@ class FileSource:
         self._path_column, self.is_columnar = options.path_column, format.is_columnar
         files, roots = listing.files()
         hive: dict[str, Any] = {}
+        folders = []
         if options.hive_partitioning is not False:
             folders = sorted({_folder(file) for file in files})
             hive = partition_schema(folders, None if options.hive_partitioning else roots)
@@ -89,7 +91,12 @@ class FileSource:
         self._stored = {name: dtype for name, dtype in found.items() if dtype is not None}
         chosen = {**(options.overrides if isinstance(options.overrides, Mapping) else {}), **(declared or {})}
         chosen |= options.hive_schema or {}
+        check_dates(
+            folders, {key: hive[key] for key in hive if key not in chosen and key not in self._stored}
+        )
         self._hive = {name: chosen.get(name, hive[name]) for name in hive if name not in self._stored}
+        by_place = 0 if isinstance(options.overrides, Mapping) else len(options.overrides or ())
+        self._guessed = [name for name in list(self._stored)[by_place:] if name not in chosen]
         columns = found | self._hive
         if unknown := [name for name in chosen if name not in columns]:
             raise PlanError(f"{format.operator}: there is no column {unknown[0]!r} among {list(columns)}.")
@@ -148,6 +155,10 @@ class FileSource:
         if not isinstance(overrides, Mapping):
             overrides = dict(zip(first, overrides, strict=False))
         chosen = pl.Schema(overrides)
+        samples = {
+            path: dict(zip(spelled_as(own, chosen), own.values(), strict=True))
+            for path, own in samples.items()
+        }
         merged = self._format.rules.merge(
             {path: {name: chosen.get(name, own[name]) for name in own} for path, own in samples.items()}
         )
@@ -201,7 +212,9 @@ class FileSource:
             constants = [pl.lit(value).first() for value in partition if value.name in used]
             if path and self._path_column:
                 constants.append(pl.lit(path).alias(self._path_column))
-            request = ReadRequest(self._storage, self._stored, needed, constants, predicate, columns, tally)
+            request = ReadRequest(
+                self._storage, self._stored, needed, constants, predicate, columns, tally, self._guessed
+            )
             yield from self._format.read(list(run), request)
 
 

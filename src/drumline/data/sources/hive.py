@@ -1,11 +1,13 @@
 """Columns that are kept in folder names, as in `logs/day=2027-01-05/part-0.csv`."""
 
+import re
 from collections.abc import Collection, Mapping
 from typing import Any
 from urllib.parse import unquote
 
 import polars as pl
 
+from drumline.data.sources.numbers import DAY_OR_MONTH, may_be_rounded, zero_padded
 from drumline.errors import InputError
 
 _NULLS = ("", "__HIVE_DEFAULT_PARTITION__")
@@ -28,7 +30,19 @@ def partition_schema(folders: Collection[str], roots: Collection[str] | None) ->
             below = folder[len(root) :] if root in roots else ""
         keys |= dict.fromkeys(partition_of(below))
     partitions = [partition_of(folder) for folder in folders] if keys else []
-    return {key: _type_of({partition.get(key) for partition in partitions}) for key in keys}
+    return {key: _type_of(key, {partition.get(key) for partition in partitions}) for key in keys}
+
+
+def check_dates(folders: Collection[str], guessed: Mapping[str, Any]) -> None:
+    """Refuses dates that could all be read with the day or with the month first."""
+    for key in (key for key, dtype in guessed.items() if dtype.is_temporal()):
+        dates = {folder: value for folder in folders if (value := partition_of(folder).get(key))}
+        if all(re.match(DAY_OR_MONTH, date) for date in dates.values()):
+            folder, date = next(iter(dates.items()))
+            raise InputError(
+                f"{folder}: {date!r} may have the day or the month first. Pass "
+                f"hive_schema={{{key!r}: pl.String}}, and parse it with str.to_date(format)."
+            )
 
 
 def partition_values(folder: str, schema: Mapping[str, Any]) -> list[pl.Series]:
@@ -50,11 +64,17 @@ def partition_values(folder: str, schema: Mapping[str, Any]) -> list[pl.Series]:
     return values
 
 
-def _type_of(values: set[str | None]) -> Any:
+def _type_of(key: str, values: set[str | None]) -> Any:
+    """Text for ids with leading zeros, and for names that would become one float, as 1.1 and 1.10 would."""
+    names = values - {None}
+    if any(re.match(zero_padded(key), name or "") for name in names):
+        return pl.String()
     try:
-        return _parse(values - {None} or values, infer_schema_length=None, try_parse_dates=True).dtype
+        parsed = _parse(names or values, infer_schema_length=None, try_parse_dates=True)
     except pl.exceptions.PolarsError:
         return pl.String()
+    is_lossy = parsed.dtype.is_float() and (parsed.n_unique() < len(names) or may_be_rounded(parsed))
+    return pl.String() if is_lossy else parsed.dtype
 
 
 def _parse(values: set[str | None], **options: Any) -> pl.Series:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Any
@@ -9,22 +10,35 @@ from typing import Any
 import msgspec
 import polars as pl
 
-from drumline.data.sources.drift import ColumnRules, widen
+from drumline.data.sources.drift import ColumnRules, spelled_as
 from drumline.data.sources.files import ReadRequest
+from drumline.data.sources.json_values import Guess, mended, rounded
 from drumline.data.sources.listing import Piece
+from drumline.data.sources.numbers import may_be_rounded
 from drumline.data.sources.source import FRAME_BYTES, Tally
-from drumline.data.sources.storage import BUFFER_BYTES, File, Storage
-from drumline.data.sources.text import Chunk, Decoder, Lines, RecordError, check_utf8, first_failure
+from drumline.data.sources.storage import File, Storage
+from drumline.data.sources.text import (
+    TRUSTED_ROWS,
+    Chunk,
+    Decoder,
+    Lines,
+    RecordError,
+    SampledRows,
+    check_utf8,
+    first_failure,
+    sample,
+)
 
-_LINES = Lines()
+Spellings = tuple[tuple[str, str], ...]  # Keys, each with the column that it names in another letter case.
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
+_TEXT_OR_NAN = re.compile(rb'("(?:[^"\\\n]++|\\.)*+")|NaN')
 
 
 @dataclass(frozen=True)
 class NdjsonFormat:
     decoder: Decoder
     ignore_errors: bool
-    sampled_rows: int | None
+    sampled_rows: SampledRows
     is_guessed: bool  # Then a key that the sample lacked is an error, and is not left out silently.
 
     operator = "read_ndjson"
@@ -33,69 +47,116 @@ class NdjsonFormat:
     unknown_type = pl.Null()
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
-        types: dict[str, Any] = {}
-        left = self.sampled_rows
-        with self.decoder.open(storage, file) as text:
-            for start, data in text.chunks(_LINES, None, FRAME_BYTES if left is None else BUFFER_BYTES):
-                lines = _lines(data)[:left]
-                try:
-                    rows = self._objects(lines, Tally())
-                    guesses = _guess(rows) if rows.strip() else {}
-                except RecordError as error:
-                    raise RecordError(start + error.offset, error.cause) from None
-                for name, dtype in guesses.items():
-                    types[name] = widen(types.get(name, pl.Null), dtype) or pl.String()
-                if left is not None and types and (left := left - len(lines)) == 0:
-                    break
+        rows = TRUSTED_ROWS if declared else self.sampled_rows
+        types = self._guess(storage, file, rows)
+        if self.ignore_errors and rows == "auto":
+            early = self._guess(storage, file, TRUSTED_ROWS).items()
+            types |= {
+                name: dtype for name, dtype in early if types.get(name) == pl.String and dtype != pl.Null
+            }
         return types
 
-    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
-        def parse(data: bytes, _: None) -> pl.DataFrame:
-            return request.finish(self._parse(data, request).lazy()).collect(engine="in-memory")
+    def _guess(self, storage: Storage, file: File, rows: SampledRows) -> dict[str, Any]:
+        guess = Guess()
+        with self.decoder.open(storage, file) as text:
+            for start, data in sample(text, Lines(text.eol), file, rows):
+                try:
+                    with _without_nan(data.replace(text.eol, b"\n")) as lines:
+                        self._add(guess, lines)
+                except RecordError as error:
+                    raise RecordError(start + error.offset, error.cause) from None
+        if not guess and isinstance(rows, int):  # Those lines were all blank or bad.
+            return self._guess(storage, file, "auto")
+        return guess.types()
 
-        chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request.storage))
+    def _add(self, guess: Guess, data: bytes) -> None:
+        try:
+            is_sound = len(_OBJECT.decode_lines(data.decode())) == data.count(b"\n")
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            is_sound = False
+        if not (rows := data if is_sound else self._objects(_lines(data), Tally())).isspace():
+            try:
+                guess.add(rows)
+            except pl.exceptions.PolarsError as error:
+                raise RecordError(
+                    0, f"the values from here on have no common type ({error}). Pass schema=."
+                ) from None
+
+    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
+        def parse(data: bytes, spellings: Spellings) -> pl.DataFrame:
+            with _without_nan(data) as lines:
+                rows = self._parse(lines, request, dict(spellings))
+            return request.finish(rows.lazy()).collect(engine="in-memory")
+
+        chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
         return self.decoder.parse(request.storage, chunks, parse)
 
-    def _chunks(self, piece: Piece, storage: Storage) -> Iterator[Chunk[None]]:
-        with self.decoder.open(storage, piece.file) as text:
-            stop = None
+    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Spellings]]:
+        with self.decoder.open(request.storage, piece.file) as text:
+            lines, stop = Lines(text.eol), None
+            first = text.record(lines)
+            text.unread(first)
+            spellings = tuple(_spellings([first], request.schema).items())
             if text.is_plain:
                 body, stop = text.offset, piece.stop
                 if stop < piece.file.size:
-                    stop = text.next_line(stop - 1, _LINES.eol)
-                text.seek(text.next_line(piece.start - 1, _LINES.eol) if piece.start else body)
+                    stop = text.next_line(stop - 1, lines.eol)
+                text.seek(text.next_line(piece.start - 1, lines.eol) if piece.start else body)
             elif piece.start:
                 return  # Such a file is read whole, with its first piece.
             # Parsing JSON takes several times its size in memory.
-            for start, data in text.chunks(_LINES, stop, FRAME_BYTES // 2):
-                yield Chunk(piece.file, start, data, None)
+            for start, data in text.chunks(lines, stop, FRAME_BYTES // 2):
+                data = data if lines.eol == b"\n" else data.replace(lines.eol, b"\n")
+                yield Chunk(piece.file, start, data, spellings)
 
-    def _parse(self, data: bytes, request: ReadRequest) -> pl.DataFrame:
-        schema = (
-            request.schema if self.is_guessed else {name: request.schema[name] for name in request.needed}
-        )
+    def _parse(self, data: bytes, request: ReadRequest, spellings: dict[str, str]) -> pl.DataFrame:
+        schema = {
+            name: request.schema[name] for name in (request.schema if self.is_guessed else request.needed)
+        }
+        spellings = {key: name for key, name in spellings.items() if name in schema}
+        schema |= {key: schema[name] for key, name in spellings.items()}
+        tally, original = Tally(), data
         try:
             frame = _polars(data, schema)
         except pl.exceptions.PolarsError:
-            lines = _lines(data)
-            data = self._objects(lines, request.tally)
-            if not self.ignore_errors:
-                ends = list(accumulate(map(len, lines)))
-                index, complaint = first_failure(data, ends, lambda part: _polars(part, schema))
-                raise RecordError(
-                    ends[index] - len(lines[index]),
-                    f"{_culprit(lines[index], schema)}{complaint}. Choose the type with schema_overrides=, "
-                    "guess "
-                    "it from more rows with infer_schema_length=None, "
-                    "or pass ignore_errors=True to read it as null.",
-                ) from None
-            frame = _polars(data, schema, lenient=True)
-            texts = _polars(data, dict.fromkeys(schema, pl.String))
-            lost = [column.is_null() & texts[column.name].is_not_null() for column in frame]
-            request.tally.bad_records += pl.select(pl.any_horizontal(lost).sum()).item()
+            data, frame = self._parse_mended(data, schema, tally)
         if self.is_guessed and not _holds_every_value(frame, data):
+            if others := _spellings(_lines(data), request.schema).items() - spellings.items():
+                return self._parse(original, request, spellings | dict(sorted(others)))
             _refuse_new_keys(data, pl.Struct(schema))
+        request.tally.bad_records += tally.bad_records
+        for key in schema:
+            name = spellings.get(key, key)
+            if name in request.guessed and name in request.needed and may_be_rounded(frame[key]):
+                _refuse_rounding(data, key, schema[key])
+        for key, name in spellings.items():
+            frame = frame.with_columns(frame[name].zip_with(frame[name].is_not_null(), frame[key]))
         return frame
+
+    def _parse_mended(
+        self, data: bytes, schema: Mapping[str, Any], tally: Tally
+    ) -> tuple[bytes, pl.DataFrame]:
+        """The frame, and the text with what it leaves out blanked."""
+        data = self._objects(_lines(data), tally)
+        originals, row_type = _lines(data), pl.Struct(schema)
+        lines = [mended(line, row_type) for line in originals]
+        rows = b"".join(lines)
+        with suppress(pl.exceptions.PolarsError):
+            return data, _polars(rows, schema)
+        if not self.ignore_errors:
+            ends = list(accumulate(map(len, lines)))
+            index, complaint = first_failure(rows, ends, lambda part: _polars(part, schema))
+            raise RecordError(
+                sum(map(len, originals[:index])),
+                f"{_culprit(lines[index], schema)}{complaint}. Choose the type with schema_overrides=, "
+                "guess it from more rows with infer_schema_length=None, "
+                "or pass ignore_errors=True to read it as null.",
+            )
+        frame = _polars(rows, schema, lenient=True)
+        texts = _polars(rows, dict.fromkeys(schema, pl.String))
+        lost = [column.is_null() & texts[column.name].is_not_null() for column in frame]
+        tally.bad_records += pl.select(pl.any_horizontal(lost).sum()).item()
+        return data, frame
 
     def _objects(self, lines: list[bytes], tally: Tally) -> bytes:
         """The lines, with those that are no JSON objects blanked out, if that was asked for."""
@@ -120,13 +181,27 @@ class NdjsonFormat:
         return b"".join(kept)
 
 
+@contextmanager
+def _without_nan(data: bytes) -> Iterator[bytes]:
+    """Python writes a missing value as NaN where other writers put null. Errors keep their lines."""
+    has_nan = b"NaN" in data and re.search(rb"NaN\s*[,}\]]", data)
+    strict = _TEXT_OR_NAN.sub(lambda match: match[1] or b"null", data) if has_nan else data
+    try:
+        yield strict
+    except RecordError as error:
+        before = _lines(data)[: strict.count(b"\n", 0, error.offset)]
+        raise RecordError(sum(map(len, before)), error.cause) from None
+
+
 def _likely_cause(line: bytes) -> str:
-    if re.search(rb"[:,\[]\s*(NaN|-?Infinity)\s*[,}\]]", line):
-        return "JSON has no NaN or Infinity, so write null for them."
+    if re.search(rb"[:,\[]\s*-?Infinity\s*[,}\]]", line):
+        return "JSON has no Infinity, so write null or a large number for it."
     if line.lstrip().startswith(b"["):
         return "If the file is one JSON array, write its items one to a line, as `jq -c '.[]'` does."
-    if b"\r" in line.rstrip():
-        return "A carriage return alone does not end a line."
+    if line.lstrip().startswith((b"//", b"#", b"```")):
+        return "JSON has no comments, and no fences around code."
+    if re.search(rb"(},|,\s*})\s*$", line):
+        return "No comma may follow an object or its last value."
     return "Each object must be on a line of its own."
 
 
@@ -157,13 +232,25 @@ def _items_as_text(dtype: Any) -> Any:
     return dtype
 
 
-def _guess(rows: bytes) -> Mapping[str, Any]:
-    try:
-        return pl.scan_ndjson(rows, infer_schema_length=None).collect_schema()
-    except pl.exceptions.PolarsError as error:
-        raise RecordError(
-            0, f"the values from here on have no common type ({error}). Pass schema=."
-        ) from None
+def _spellings(lines: list[bytes], schema: Mapping[str, Any]) -> dict[str, str]:
+    shapes = set()
+    for line in lines:
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            shapes.add(tuple(_OBJECT.decode(line)))
+    pairs = (pair for keys in shapes for pair in zip(keys, spelled_as(keys, schema), strict=True))
+    return {key: name for key, name in sorted(pairs) if key != name and len(name) > 1}
+
+
+def _refuse_rounding(data: bytes, key: str, dtype: Any) -> None:
+    offset = 0
+    for line in _lines(data):
+        if line.strip() and (integer := rounded(msgspec.json.decode(line).get(key), dtype)):
+            raise RecordError(
+                offset,
+                f"{integer} in the column {key!r} would be rounded as {dtype}, the type that was guessed. "
+                "Choose the column's type with schema_overrides=, where pl.String keeps every digit.",
+            )
+        offset += len(line)
 
 
 def _culprit(line: bytes, schema: Mapping[str, Any]) -> str:

@@ -11,8 +11,8 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from itertools import groupby
-from typing import Any, Generic, NamedTuple, TypeVar
+from itertools import groupby, islice
+from typing import Any, Generic, Literal, NamedTuple, TypeVar
 
 import polars as pl
 
@@ -21,7 +21,12 @@ from drumline.data.sources.storage import BUFFER_BYTES, File, Storage, is_hidden
 from drumline.errors import InputError, PlanError
 
 MAX_RECORD_BYTES = 32 << 20
+SMALL_FILE_BYTES = 4 << 20  # Types are guessed from all of such a file.
+SAMPLE_BYTES = 1 << 20
+TRUSTED_ROWS = 100  # With ignore_errors, a word that first comes after these is a bad value.
+SampledRows = int | Literal["auto"] | None
 _BZIP2 = re.compile(rb"BZh[1-9](1AY&SY|\x17rE8P\x90)")
+_ZLIB = (b"x\x01", b"x\x9c", b"x\xda")
 _DAMAGE = (OSError, EOFError, zlib.error, lzma.LZMAError, zipfile.BadZipFile)
 L = TypeVar("L")
 
@@ -54,11 +59,21 @@ class Lines:
 class Text:
     """A reader of whole records. Offsets count bytes of UTF-8."""
 
-    def __init__(self, stream: Any, is_plain: bool) -> None:
+    def __init__(self, stream: Any, is_plain: bool, eol: bytes) -> None:
         self.is_plain = is_plain  # Offsets are those of the file, so that it can be read from the middle.
         self._stream = stream
         self._buffer: bytes = stream.read(BUFFER_BYTES)
         self.offset = self._used = 3 if self._buffer.startswith(codecs.BOM_UTF8) else 0
+        self.eol = b"\r" if eol == b"\n" and _ends_lines_with_cr(self._buffer) else eol
+
+    def ahead(self, syntax: Lines, size: int = BUFFER_BYTES) -> bytes:
+        """The whole records in the next `size` bytes, which stay unread."""
+        if len(self._buffer) - self._used < size:
+            self._buffer, self._used = self._buffer[self._used :] + self._stream.read(size), 0
+        data = self._buffer[self._used : self._used + size]
+        if data and len(data) < size and not data.endswith(syntax.eol):
+            data += syntax.eol
+        return data[: syntax.last_end(data)]
 
     def seek(self, offset: int) -> None:
         if offset != self.offset:
@@ -170,7 +185,7 @@ class Decoder:
                 if codecs.lookup(name).name not in ("utf-8", "utf-8-sig"):
                     errors = "replace" if self.is_lossy else "strict"
                     stream = _Utf8(stack.enter_context(io.TextIOWrapper(stream, name, errors, newline="")))
-                yield Text(stream, is_plain=stream is raw)
+                yield Text(stream, is_plain=stream is raw, eol=self.eol)
         except RecordError as error:
             raise self.locate(storage, file, error.offset, error.cause) from None
         except UnicodeError as error:
@@ -182,7 +197,7 @@ class Decoder:
 
     def locate(self, storage: Storage, file: File, offset: int, cause: str) -> InputError:
         with self.open(storage, file) as text:
-            line = 1 + text.count(self.eol, offset)
+            line = 1 + text.count(text.eol, offset)
         return InputError(f"{file.path}, line {line}: {cause}")
 
     def parse(
@@ -199,6 +214,23 @@ class Decoder:
                         break
                     offset -= len(chunk.data)
                 raise self.locate(storage, chunk.file, chunk.offset + offset, error.cause) from None
+
+
+def sample(text: Text, syntax: Lines, file: File, rows: SampledRows) -> Iterator[tuple[int, bytes]]:
+    """The runs of records that types are guessed from, with their offsets."""
+    if rows is None:
+        yield from text.chunks(syntax, None)
+    elif rows == "auto":
+        size = SMALL_FILE_BYTES if file.size <= SMALL_FILE_BYTES else SAMPLE_BYTES
+        yield from islice(text.chunks(syntax, None, size + 1), 1)
+    else:
+        for start, data in text.chunks(syntax, None, 4 * BUFFER_BYTES):
+            end = 0
+            while rows and (later := syntax.first_end(data, end)):
+                end, rows = later, rows - 1
+            yield start, data[:end] or data
+            if not rows:
+                return
 
 
 def first_failure(data: bytes, ends: Sequence[int], parse: Callable[[bytes], object]) -> tuple[int, str]:
@@ -234,6 +266,38 @@ class _Utf8:
         return self._text.read(size).encode()
 
 
+class _Inflated(io.RawIOBase):
+    """zlib streams, as Hadoop's default codec writes them."""
+
+    def __init__(self, raw: io.BufferedReader) -> None:
+        self._raw, self._zlib = raw, zlib.decompressobj()
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        while True:
+            packed = self._zlib.unused_data or self._zlib.unconsumed_tail or self._raw.read(BUFFER_BYTES)
+            if self._zlib.eof:
+                if not packed:
+                    return 0
+                self._zlib = zlib.decompressobj()
+            if data := self._zlib.decompress(packed, len(buffer)):
+                buffer[: len(data)] = data
+                return len(data)
+            if not packed and not self._zlib.eof:
+                raise EOFError("the compressed data end early")
+
+
+def _ends_lines_with_cr(head: bytes) -> bool:
+    """As old Macs did. Line feeds within quoted texts do not count."""
+    first = head.find(b"\r", 0, BUFFER_BYTES - 2)
+    if first < 0 or head[first : first + 3].lstrip(b"\r").startswith(b"\n"):
+        return False
+    unquoted = b"".join(head.split(b'"')[::2])
+    return b"\r" in unquoted and b"\n" not in unquoted.rstrip(b"\n")
+
+
 def _batches(chunks: Iterable[Chunk[L]]) -> Iterator[list[Chunk[L]]]:
     for _, run in groupby(chunks, lambda chunk: chunk.layout):
         batch, size = [], 0
@@ -255,6 +319,9 @@ def _decompressed(raw: io.BufferedReader, file: File, stack: ExitStack) -> Any:
         import pyarrow
 
         return stack.enter_context(pyarrow.CompressedInputStream(raw, "zstd"))
+    # `x^` may also begin a text, so there the name must agree.
+    if head.startswith(_ZLIB) or (head.startswith(b"x^") and file.path.endswith((".deflate", ".zz"))):
+        return io.BufferedReader(_Inflated(raw), BUFFER_BYTES)
     if _BZIP2.match(head):
         return stack.enter_context(bz2.open(raw))
     if head.startswith(b"\xfd7zXZ\x00"):
@@ -271,6 +338,8 @@ def _decompressed(raw: io.BufferedReader, file: File, stack: ExitStack) -> Any:
                 f"{file.path}: it is a zip archive or workbook of {len(names)} files. Unpack or export it."
             )
         return stack.enter_context(archive.open(names[0]))
+    if file.path.endswith((".snappy", ".lz4", ".lzo", ".br", ".7z")):
+        raise InputError(f"{file.path}: its kind of compression is not read. Unpack it, or use gzip or zstd.")
     if head.startswith(b"PAR1\x15"):
         raise InputError(
             f"{file.path}: it is a Parquet file. Use dl.read_parquet, or a glob that leaves it out."
