@@ -5,6 +5,7 @@ import os
 
 import pytest
 
+from tests.support import fake_s3, network
 from tests.support.cluster import Cluster
 
 SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
@@ -21,6 +22,20 @@ def _no_outside_cluster(tmp_path_factory):
         for name in ("AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE", "BOTO_CONFIG"):
             patch.setenv(name, os.devnull)
         yield
+
+
+@pytest.fixture(scope="module")
+def only_loopback():
+    """For every file that uses S3. Name it in `pytestmark`, so that the file's clusters start inside it."""
+    with network.only_loopback():
+        yield
+
+
+@pytest.fixture
+def s3_store(only_loopback):
+    """An empty `tests.support.fake_s3.FakeS3`."""
+    with fake_s3.serve() as s3:
+        yield s3
 
 
 @contextlib.contextmanager

@@ -13,8 +13,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import polars as pl
 import pytest
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+from botocore.session import Session
 from polars.testing import assert_frame_equal
-from pyarrow import fs
 
 import drumline as dl
 from drumline.data.sources.source import Tally
@@ -24,7 +26,10 @@ from tests.data import paused_writer
 from tests.data.reading import read
 from tests.support.waiting import wait_for
 
-pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="needs `weed`, from conda-forge's seaweedfs")
+pytestmark = [
+    pytest.mark.skipif(not shutil.which("weed"), reason="needs `weed`, from conda-forge's seaweedfs"),
+    pytest.mark.usefixtures("only_loopback"),
+]
 
 ROWS = pl.select(id=pl.int_range(60_000)).with_columns(text=pl.format('line\n"{}"', pl.col("id").hash()))
 
@@ -32,12 +37,13 @@ ROWS = pl.select(id=pl.int_range(60_000)).with_columns(text=pl.format('line\n"{}
 class Server:
     def __init__(self, port):
         self.port = port
-        self.client = fs.S3FileSystem(
-            access_key="key",
-            secret_key="secret",
-            region="us-east-1",
-            endpoint_override=f"http://127.0.0.1:{port}",
-            allow_bucket_creation=True,
+        self.client = Session().create_client(
+            "s3",
+            aws_access_key_id="key",
+            aws_secret_access_key="secret",
+            region_name="us-east-1",
+            endpoint_url=f"http://127.0.0.1:{port}",
+            config=Config(retries={"total_max_attempts": 1}, request_checksum_calculation="when_required"),
         )
 
     def options(self, port=None, **changes):
@@ -49,20 +55,20 @@ class Server:
         } | changes
 
     def put(self, key, data):
-        with self.client.open_output_stream(f"logs/{key}", compression=None) as stream:
-            stream.write(data)
+        self.client.put_object(Bucket="logs", Key=key, Body=data)
 
     def is_ready(self):
         try:
-            self.client.create_dir("logs")
+            if not self.client.list_buckets().get("Buckets"):
+                self.client.create_bucket(Bucket="logs")
             self.put("ready", b"yes")
-        except OSError:
+        except (BotoCoreError, ClientError):
             return False
         return True
 
 
 @pytest.fixture(scope="module")
-def s3(tmp_path_factory):
+def s3(only_loopback, tmp_path_factory):
     folder = tmp_path_factory.mktemp("weed")
     keys = [{"accessKey": "key", "secretKey": "secret"}]
     identity = {"name": "test", "credentials": keys, "actions": ["Admin", "Read", "Write", "List"]}
@@ -187,8 +193,9 @@ def test_rows_are_written_once_though_executors_die(s3, connected, tmp_path):
 
 
 def written_ids(s3, folder):
-    names = [entry.base_name for entry in s3.client.get_file_info(fs.FileSelector(folder)) if entry.is_file]
-    assert all(name.startswith("part-") for name in names)
+    bucket, prefix = f"{folder}/".split("/", 1)
+    files = s3.client.list_objects_v2(Bucket=bucket, Prefix=prefix, Delimiter="/")["Contents"]
+    assert all(file["Key"].startswith(f"{prefix}part-") for file in files)
     return dl.read_parquet(f"s3://{folder}", storage_options=s3.options()).collect()["id"].to_list()
 
 

@@ -1,6 +1,7 @@
 """Hosts in network namespaces, joined by a switch in one more. The machine's own network is untouched."""
 
 import contextlib
+import ctypes
 import secrets
 import shutil
 import subprocess
@@ -8,6 +9,8 @@ import sys
 from pathlib import Path
 
 import pytest
+
+CLONE_NEWNET = 0x40000000
 
 
 class Network:
@@ -72,6 +75,20 @@ class Network:
             self._slow_switch.communicate()
         for name in self._made:
             _ip(f"netns delete {name}")
+
+
+@contextlib.contextmanager
+def only_loopback():
+    """Leaves this thread, and the threads and processes that it starts, no network but their own loopback."""
+    libc = ctypes.CDLL(None)  # `os.unshare` needs Python 3.12.
+    with open("/proc/thread-self/ns/net") as outside:
+        if not shutil.which("ip") or libc.unshare(CLONE_NEWNET):
+            pytest.skip("needs iproute2, and the right to make network namespaces")
+        try:
+            _ip("link set lo up")
+            yield
+        finally:
+            assert libc.setns(outside.fileno(), CLONE_NEWNET) == 0
 
 
 def _ip(words):

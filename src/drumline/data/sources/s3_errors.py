@@ -44,10 +44,11 @@ def as_s3_errors() -> Iterator[None]:
     except exceptions.ClientError as error:
         status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
         code = error.response.get("Error", {}).get("Code")
+        message = str(error).replace(" (reached max retries: 0)", "")  # Botocore's count, not ours.
         if status in (408, 429) or (status >= 500 and status != 501) or code in _PASSING_CODES:
-            raise BusyError(str(error)) from None
+            raise BusyError(message) from None
         kinds = {400: RefusedError, 401: RefusedError, 403: RefusedError, 404: NotFoundError}
-        raise kinds.get(status, S3Error)(str(error)) from None
+        raise kinds.get(status, S3Error)(message) from None
     except (
         exceptions.ConnectionError,
         exceptions.HTTPClientError,

@@ -72,6 +72,8 @@ def settings_of(storage_options: Mapping[str, Any]) -> Settings:
 def _login(options: Mapping[str, Any], profile: str | None, region: str | None) -> Login:
     role = None
     if arn := options.get("role_arn"):
+        if not str(arn).startswith("arn:"):
+            raise PlanError(f"storage_options: role_arn {arn!r} is not like arn:aws:iam::ACCOUNT:role/NAME.")
         name, external_id = options.get("role_session_name", "drumline"), options.get("external_id")
         role = Role(arn, name, external_id, options.get("endpoint_url_sts"), region or "us-east-1")
     if options.keys() & {"access_key_id", "secret_access_key", "session_token"}:

@@ -1,0 +1,126 @@
+"""An S3 and STS server in memory, whose requests a test can see and refuse. It checks no signatures."""
+
+import contextlib
+import hashlib
+import re
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import NamedTuple
+from urllib.parse import parse_qsl, unquote, urlsplit
+
+MODIFIED = "Fri, 01 Jan 2027 00:00:00 GMT"  # Of every object, as if all were written within one second.
+
+
+class Request(NamedTuple):
+    action: str  # The HTTP method, "LIST" or "AssumeRole".
+    key: str  # Or the listed prefix, or the role.
+    signer: str | None  # The access key.
+    fields: dict[str, str]
+
+
+class FakeS3:
+    """All buckets share `objects`. `refuse(request)` may return a status and an error code to answer with."""
+
+    def __init__(self, port):
+        self.url = f"http://127.0.0.1:{port}"
+        self.objects, self.requests, self.granted = {}, [], []
+        self.refuse = lambda request: None
+
+    def options(self, **changes):
+        keys = {"aws_access_key_id": "key", "aws_secret_access_key": "secret"}
+        return {"aws_endpoint_url": self.url, "aws_region": "us-east-1"} | keys | changes
+
+
+@contextlib.contextmanager
+def serve():
+    with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
+        server.s3 = FakeS3(server.server_port)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server.s3
+        server.shutdown()
+
+
+class _Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def answer(self):
+        self.s3, url = self.server.s3, urlsplit(self.path)
+        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        fields = dict(parse_qsl(self.body.decode() if self.command == "POST" else url.query))
+        action = fields.get("Action") or ("LIST" if "list-type" in fields else self.command)
+        key = fields.get("RoleArn") or fields.get("prefix") or _key(url.path)
+        signer = re.search(r"Credential=([^/]+)", self.headers.get("Authorization", ""))
+        self.s3.requests.append(request := Request(action, key, signer and signer[1], fields))
+        if refusal := self.s3.refuse(request):
+            error = _xml(Error=_xml(Code=refusal[1], Message="Refused by the test"))
+            return self.reply(refusal[0], _xml(ErrorResponse=error) if self.command == "POST" else error)
+        getattr(self, f"on_{action.lower()}")(request)
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = answer
+
+    def on_get(self, request):
+        if (data := self.s3.objects.get(request.key)) is None:
+            return self.reply(404, _xml(Error=_xml(Code="NoSuchKey")))
+        headers = {"Last-Modified": MODIFIED, "ETag": _etag(data)}
+        if "Range" not in self.headers:
+            return self.reply(200, data, headers)
+        first, last = map(int, re.findall(r"\d+", self.headers["Range"]))
+        if not (part := data[first : last + 1]):
+            return self.reply(416, _xml(Error=_xml(Code="InvalidRange")))
+        self.reply(
+            206, part, headers | {"Content-Range": f"bytes {first}-{first + len(part) - 1}/{len(data)}"}
+        )
+
+    on_head = on_get
+
+    def on_list(self, request):
+        entries = {}
+        for key, data in sorted(self.s3.objects.copy().items()):
+            if not key.startswith(request.key):
+                continue
+            name, slash, _ = key.removeprefix(request.key).partition("/")
+            if slash and "delimiter" in request.fields:
+                entries[name + slash] = _xml(CommonPrefixes=_xml(Prefix=f"{request.key}{name}/"))
+            else:
+                facts = _xml(
+                    Key=key, Size=len(data), ETag=_etag(data), LastModified="2027-01-01T00:00:00.000Z"
+                )
+                entries[key] = _xml(Contents=facts)
+        self.reply(200, _xml(ListBucketResult="".join(entries.values())))
+
+    def on_put(self, request):
+        source = self.headers.get("x-amz-copy-source")
+        self.s3.objects[request.key] = self.s3.objects[_key(source)] if source else self.body
+        self.reply(200, _xml(CopyObjectResult="") if source else "")
+
+    def on_delete(self, request):
+        self.s3.objects.pop(request.key, None)
+        self.reply(204)
+
+    def on_assumerole(self, request):
+        self.s3.granted.append(key := f"granted-{len(self.s3.granted)}")
+        keys = _xml(
+            AccessKeyId=key, SecretAccessKey="secret", SessionToken="t", Expiration="2999-01-01T00:00:00Z"
+        )
+        self.reply(200, _xml(AssumeRoleResponse=_xml(AssumeRoleResult=_xml(Credentials=keys))))
+
+    def reply(self, status, body="", headers=None):
+        body = body.encode() if isinstance(body, str) else body
+        self.send_response_only(status)
+        for name, value in ({"Content-Length": len(body)} | (headers or {})).items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(b"" if self.command == "HEAD" else body)
+
+
+def _key(path):
+    return unquote(path).lstrip("/").partition("/")[2]
+
+
+def _etag(data):
+    return f'"{hashlib.md5(data).hexdigest()}"'
+
+
+def _xml(**elements):
+    return "".join(f"<{name}>{value}</{name}>" for name, value in elements.items())
