@@ -100,4 +100,4 @@ class Trio:
             print(f"--- {id}", *(line[:300] for line in program.stderr.splitlines()[-25:]), sep="\n")
         self._claim.close()
         for path in self.root.glob("c*"):
-            shutil.rmtree(path)
+            shutil.rmtree(path, ignore_errors=True)  # It may be a mount point.

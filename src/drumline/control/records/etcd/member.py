@@ -46,6 +46,8 @@ class EtcdMember:
         self.head: Entry | None = None  # As read in the last round, if a quorum answered.
         self.leads_raft = False
         self.has_served = False
+        self.votes = False  # The running process has caught up, whether or not it has a quorum now.
+        self._is_set_aside = False
         self.restarts: set[str] = set()  # Its own, and those that it has heard of.
         self._me, self._peers = me, {peer.id: peer for peer in peers}
         self._clients = {peer.id: EtcdClient(peer, credentials) for peer in peers}
@@ -71,13 +73,23 @@ class EtcdMember:
             for client in self._clients.values():
                 client.close()
 
+    def set_aside(self, is_aside: bool) -> None:
+        """End the member and keep it down, or let it rejoin."""
+        self._is_set_aside = is_aside
+        if is_aside:
+            self.head, self.leads_raft = None, False
+            self.votes = self.has_served = False
+            self._process.kill()
+
     async def _await_move(self, contacts: Mapping[str, Contact]) -> Move:
-        self.head, self.leads_raft = None, False
+        self.head, self.leads_raft, self.votes = None, False, False
         self.standing = mine = await self._inspect()
         last: Move | None = None
         rounds = 0
         while True:
             await asyncio.sleep(INTERVAL_S)
+            if self._is_set_aside:
+                continue
             heard = {self._me.id: mine} | current_standings(contacts)
             absent_s = min((c.silent_s for id, c in contacts.items() if id not in heard), default=0)
             move = choose_move(self._me.id, list(self._peers), heard, absent_s)
@@ -139,7 +151,7 @@ class EtcdMember:
                 if not served:
                     await asyncio.to_thread(self._process.seal)
                     log.info("etcd has caught up, and votes")
-                served = self.has_served = True
+                served = self.has_served = self.votes = True
             await asyncio.sleep(max(0, began + INTERVAL_S - time.monotonic()))
             while self._process.running and is_calm() and time.monotonic() < began + CALM_INTERVAL_S:
                 await asyncio.sleep(INTERVAL_S)

@@ -94,9 +94,14 @@ class EtcdProcess:
             preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, int(signal.SIGKILL)),
         )
 
-    def stop(self) -> None:
+    def kill(self) -> None:
+        """Without waiting: a process that is stuck on its disk ends only when the disk answers."""
         if self._child:
             self._child.kill()
+
+    def stop(self) -> None:
+        self.kill()
+        if self._child:
             self._child.wait()
 
     def drop_files(self) -> None:

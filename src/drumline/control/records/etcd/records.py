@@ -1,9 +1,11 @@
 """Which of the controllers leads. Safety rests on the head alone; what is decided here is only timing."""
 
 import asyncio
+import logging
 from collections.abc import Sequence
 from pathlib import Path
 
+from drumline.control.records.etcd.disk_watch import DiskWatch
 from drumline.control.records.etcd.member import EtcdMember, current_standings
 from drumline.control.records.etcd.survey import INTERVAL_S, Report, Survey
 from drumline.control.records.etcd.term import PATIENCE_S, EtcdTerm, Head, begin_term
@@ -11,6 +13,8 @@ from drumline.control.records.interface import ControllerPeer
 from drumline.wire.certificates import write_credentials
 from drumline.wire.rpc import spawn
 from drumline.wire.sockets import LOOPBACK, split_address
+
+log = logging.getLogger(__name__)
 
 VACANT_ROUNDS = 3  # Gives a new leader's report the time to arrive.
 
@@ -22,8 +26,10 @@ class EtcdRecords:
         self._member = EtcdMember(self._me, peers, dir, host, credentials)
         self._term: EtcdTerm | None = None
         self._announcements: dict[str, bytes] = {}
+        self._disk = DiskWatch(dir)
         self._survey = Survey(self._me, peers, host, token.encode(), self._report)
         self._keeper = spawn(self._member.keep_running(self._survey.contacts, self._is_calm))
+        self._disk_tasks = [spawn(self._disk.run()), spawn(self._give_way_while_disk_hangs())]
 
     async def campaign(self) -> EtcdTerm:
         self._end_term()
@@ -54,7 +60,8 @@ class EtcdRecords:
     async def close(self) -> None:
         self._end_term()
         self._survey.close()
-        self._keeper.cancel()
+        for task in (self._keeper, *self._disk_tasks):
+            task.cancel()
         await asyncio.wait([self._keeper])
 
     def _is_calm(self) -> bool:
@@ -81,6 +88,20 @@ class EtcdRecords:
             if unconfirmed_s > PATIENCE_S or (seen and term.is_superseded_by(seen)):
                 term.lost.set()
 
+    async def _give_way_while_disk_hangs(self) -> None:
+        """Only if the other two can go on without this one: a slow quorum is better than none."""
+        was_aside = False
+        while True:
+            await asyncio.sleep(INTERVAL_S)
+            sound = sum(report.is_sound for report in self._reports().values())
+            is_aside = self._disk.hangs and sound == len(self._survey.contacts)
+            self._member.set_aside(is_aside)
+            if is_aside and not was_aside:
+                self._end_term()
+                # Last, since the log may be on that disk.
+                log.warning("the disk hangs, so the other controllers go on without this one")
+            was_aside = is_aside
+
     def _reports(self) -> dict[str, Report]:
         return {id: contact.report for id, contact in self._survey.contacts.items() if contact.report}
 
@@ -88,7 +109,9 @@ class EtcdRecords:
         term = self._term.number if self._term and not self._term.lost.is_set() else None
         # Until its member votes, a controller adds nothing to the cluster's safety, and is not listed.
         announcements = self._announcements if self._member.has_served else {}
-        return Report(self._member.standing, term, self._member.leads_raft, announcements, self._restarts())
+        member = self._member
+        is_sound = member.votes and self._disk.is_prompt
+        return Report(member.standing, term, member.leads_raft, announcements, self._restarts(), is_sound)
 
     def _restarts(self) -> frozenset[str]:
         self._member.restarts.update(*(report.restarts for report in self._reports().values()))

@@ -25,6 +25,7 @@ class Report(Struct, frozen=True):
     leads_raft: bool
     announcements: dict[str, bytes]
     restarts: frozenset[str]
+    is_sound: bool  # Its member votes, and its disk answers promptly.
 
 
 class GetReport(Request[Report]):
