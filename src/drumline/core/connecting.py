@@ -3,13 +3,13 @@
 import atexit
 import contextlib
 import os
-import sys
 import threading
+from collections.abc import Iterator
 from functools import cache
 
 from drumline.core.context import current_worker, in_worker
 from drumline.core.failures import fatal_error, shorten_uncaught_errors
-from drumline.core.session import Session
+from drumline.core.session import Session, current_session
 from drumline.daemons import allow_many_files
 from drumline.errors import Error
 from drumline.launch.discovery import find_cluster
@@ -27,8 +27,9 @@ def connect(
     """Join a cluster, and return the session, which is also a context manager.
 
     With no arguments this is the session that is already open, or else one on the cluster named by
-    `$DRUMLINE_DIR` or `$DRUMLINE_ADDRESS`, or else one on a private cluster. With any argument it is
-    always a new private cluster: `nodes` logical nodes, each with `slots` slots and a store of `memory`.
+    `$DRUMLINE_DIR` or `$DRUMLINE_ADDRESS`, or else one on a private cluster, which keeps its named runs
+    for later programs. With any argument it is always a new private cluster, which keeps nothing:
+    `nodes` logical nodes, each with `slots` slots and a store of `memory`.
     """
     private = (nodes, slots, memory) != (None, None, None)
     with _lock:
@@ -48,7 +49,10 @@ def connect(
             if not private and (endpoint := find_cluster()):
                 session = Session(endpoint.addresses, endpoint.token.encode(), _submitted_as())
             else:
-                session = _start_private(nodes, slots, memory)
+                # A program that joins a cluster is spared these imports.
+                from drumline.core.private_sessions import start_private
+
+                session = start_private(nodes, slots, memory)
         sessions.append(session)
         session.at_close.callback(sessions.remove, session)
         return session
@@ -60,23 +64,23 @@ def disconnect() -> None:
         sessions[-1].close()
 
 
+@contextlib.contextmanager
+def session_for_run(name: str | None, is_new: bool) -> Iterator[Session]:
+    """The session in which to begin the run of this name, or to find it."""
+    session = current_session()
+    if name is None or not session.keeps_runs:
+        yield session
+        return
+    from drumline.core.private_sessions import session_of_run
+
+    with session_of_run(session, name, is_new) as found:
+        yield found
+
+
 def _submitted_as() -> Caller | None:
     if "DRUMLINE_JOB" not in os.environ:
         return None
     return Caller(os.environ["DRUMLINE_JOB"], int(os.environ["DRUMLINE_ATTEMPT"]))
-
-
-def _start_private(nodes: int | None, slots: int | None, memory: str | int | None) -> Session:
-    from drumline.launch.private import PrivateCluster  # A program that joins a cluster is spared these.
-
-    with contextlib.ExitStack() as unless_connected:
-        cluster = PrivateCluster(nodes, slots, memory)
-        unless_connected.callback(cluster.close)
-        print(f"Started a private Drumline cluster in {cluster.dir}", file=sys.stderr, flush=True)
-        session = Session(cluster.endpoint.addresses, cluster.endpoint.token.encode())
-        session.dir = cluster.dir
-        session.at_close.push(unless_connected.pop_all())
-    return session
 
 
 @cache

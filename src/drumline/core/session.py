@@ -95,6 +95,7 @@ class Session:
         self.leader_connection: Connection | None = None
         self.pool = ConnectionPool(key)
         self.dir: Path | None = None  # A private cluster's folder.
+        self.keeps_runs = False  # That folder outlasts the program, if it has named runs.
         self.closed = False
         self.is_shared = worker is not None  # If so, a `with` block did not open it, and leaves it open.
         self._blocks_that_close: list[bool] = []

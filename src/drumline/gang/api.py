@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any, Generic, TypeVar
 
+from drumline.core.connecting import session_for_run
 from drumline.core.serialization import dumps
-from drumline.core.session import current_session
 from drumline.data.dataset import Dataset
 from drumline.data.plan import Plan
 from drumline.errors import ResumeError
@@ -101,12 +101,12 @@ def train(
         resume=bool(resume),
         deterministic=bool(deterministic),
     )
-    session = current_session()
 
     async def coordinate() -> Ending:
         return await Coordinator(session, order).run()
 
-    ending = session.run(coordinate())
+    with session_for_run(name, is_new=not resume) as session:
+        ending = session.run(coordinate())
     values = [unpack(value, ending.pieces) for value in ending.values]
     return Result(values, ending.bundle.step, ending.bundle.generation + 1)
 
@@ -116,7 +116,6 @@ def load_checkpoint(name: str) -> Checkpoint:
 
     Raises `ResumeError` if there is none, and `DataLostError` if no copy of it can be reached.
     """
-    session = current_session()
 
     async def find() -> Saved:
         if saved := await session.leader.call(FindCheckpoint(name)):
@@ -127,7 +126,8 @@ def load_checkpoint(name: str) -> Checkpoint:
         tracked = checkpoint.manifest.ranks[0].tracked.values()
         return checkpoint.manifest, await checkpoint.read(d for packed in tracked for d in packed.digests())
 
-    manifest, pieces = session.run(read_patiently(session, find, read))
+    with session_for_run(name, is_new=False) as session:
+        manifest, pieces = session.run(read_patiently(session, find, read))
     state = {key: unpack(packed, pieces) for key, packed in manifest.ranks[0].tracked.items()}
     return Checkpoint(manifest.position.step, state)
 

@@ -2,14 +2,15 @@
 
 import atexit
 import os
-import shutil
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
+from drumline.launch import sizes
 from drumline.launch.discovery import Endpoint
 from drumline.launch.folder import ClusterFolder
+from drumline.launch.kept import Claim, clear_away
 from drumline.launch.local import LocalCluster, Wishes
 
 _open_clusters: set["PrivateCluster"] = set()
@@ -19,13 +20,22 @@ class PrivateCluster:
     """Ready on return. Only this process holds the lifeline, so the kernel cuts it however the program ends.
 
     The daemons then end by themselves, and the sweeper ends those that cannot and removes the folder.
+    The folder is a temporary one, or that of `claim`, which stays if it has named runs.
     """
 
     def __init__(
-        self, nodes: int | None = None, slots: int | None = None, memory: str | int | None = None
+        self,
+        nodes: int | None = None,
+        slots: int | None = None,
+        memory: str | int | None = None,
+        claim: Claim | None = None,
     ) -> None:
         wishes = Wishes(nodes, slots, memory)
-        self.dir = Path(tempfile.mkdtemp(prefix="drumline-"))
+        self.claim = claim
+        self.dir = claim.dir if claim else Path(tempfile.mkdtemp(prefix="drumline-"))
+        if before := ClusterFolder(self.dir).read_shape():
+            # The nodes hold the checkpoints, so they stay. This program's limits may be other ones.
+            wishes = Wishes(None, sizes.default_slots(before.nodes), sizes.default_memory(before.nodes))
         lifeline_end, self._lifeline = os.pipe()
         presence_end, presence = os.pipe()  # Open for as long as any daemon lives.
         self._cluster = LocalCluster(ClusterFolder(self.dir), lifeline_end, [presence])
@@ -34,7 +44,7 @@ class PrivateCluster:
             stdin=lifeline_end,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
-            pass_fds=[presence_end],
+            pass_fds=[presence_end, claim.sweeper_fd] if claim else [presence_end],
             start_new_session=True,
         )
         _open_clusters.add(self)
@@ -49,17 +59,22 @@ class PrivateCluster:
         self.endpoint = Endpoint(self.shape.controllers, self._cluster.folder.read_token())
 
     def close(self) -> None:
-        """Return once the processes and the folder are gone. Safe to repeat."""
+        """Return once the processes are gone, and the folder too unless it stays. Safe to repeat."""
         if self not in _open_clusters:
             return
         _open_clusters.remove(self)
         try:
             self._cluster.down()
-            shutil.rmtree(self.dir, ignore_errors=True)
+            clear_away(self.dir)
             self._sweeper.kill()
             self._sweeper.wait()
         finally:
-            os.close(self._lifeline)
+            self._let_go()
+
+    def _let_go(self) -> None:
+        os.close(self._lifeline)
+        if self.claim:
+            self.claim.close()
 
 
 @atexit.register
@@ -71,7 +86,7 @@ def _close_all() -> None:
 def _disown_all() -> None:
     """A forked child must neither keep its parent's cluster alive nor end it."""
     while _open_clusters:
-        os.close(_open_clusters.pop()._lifeline)
+        _open_clusters.pop()._let_go()
 
 
 os.register_at_fork(after_in_child=_disown_all)

@@ -92,7 +92,9 @@ class _NodePlanner:
             case Materialized():
                 stored: StoredBlocks = node.keeper.stored
                 if node.keeper.query.runtime is not self.query.runtime:
-                    raise PlanError("this dataset was materialized in a session that has ended")
+                    raise PlanError(
+                        "this dataset was materialized in a session that has ended, or in another"
+                    )
                 return stored.flow()
             case nodes.ByRow():
                 return _by_row(node, inputs[0], schema, self._row_wise_step(inputs[0], schema))

@@ -1,0 +1,91 @@
+"""The folders of the clusters that a plain `connect()` starts. One stays if a named run was begun in it.
+
+Each serves one program at a time, so programs that run side by side have a folder each.
+"""
+
+import contextlib
+import fcntl
+import os
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import xxhash
+
+from drumline.durable import make_folder, replace_file, sync
+from drumline.launch.folder import DEFAULT_DIR
+
+NAMES = "names"  # A file for each name, which was last written when a run of that name began.
+PROGRAM_LOCK, SWEEPER_LOCK = "program.lock", "sweeper.lock"
+
+
+class Claim:
+    """One program's sole use of a folder. Raises `OSError` if the folder is in use, or has gone.
+
+    The cluster's sweeper inherits `sweeper_fd`, so the next program waits until a killed one's
+    processes have ended.
+    """
+
+    def __init__(self, dir: Path) -> None:
+        self.dir = dir
+        with contextlib.ExitStack() as locks:
+            self._lock(locks, PROGRAM_LOCK, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            self.sweeper_fd = self._lock(locks, SWEEPER_LOCK, fcntl.LOCK_EX)
+            os.utime(dir / PROGRAM_LOCK)  # Fails if the last user has removed the folder meanwhile.
+            self.close = locks.pop_all().close
+
+    def _lock(self, locks: contextlib.ExitStack, name: str, operation: int) -> int:
+        file = locks.enter_context((self.dir / name).open("a"))
+        fcntl.flock(file, operation)
+        return file.fileno()
+
+
+def claims() -> Iterator[Claim]:
+    """Claim each free folder in turn, the most recently used first, and at last a new one."""
+    for lock in _newest_first(_root().glob(f"*/{PROGRAM_LOCK}")):
+        with contextlib.suppress(OSError):
+            yield Claim(lock.parent)
+    make_folder(_root())
+    while True:
+        with contextlib.suppress(BlockingIOError):  # Another program saw it, and was quicker.
+            yield Claim(Path(tempfile.mkdtemp(prefix="cluster-", dir=_root())))
+            return
+
+
+def note_name(dir: Path, name: str) -> None:
+    """Call it before the run begins. From then on the folder stays."""
+    make_folder(dir / NAMES)
+    sync(dir.parent)
+    replace_file(dir / NAMES / _file_name(name), b"")
+
+
+def has_names(dir: Path) -> bool:
+    return (dir / NAMES).exists()
+
+
+def clear_away(dir: Path) -> None:
+    if not has_names(dir):
+        shutil.rmtree(dir, ignore_errors=True)
+
+
+def folder_of(name: str) -> Path | None:
+    """Where the newest run of this name began."""
+    notes = _newest_first(_root().glob(f"*/{NAMES}/{_file_name(name)}"))
+    return notes[0].parents[1] if notes else None
+
+
+def _root() -> Path:
+    return Path(DEFAULT_DIR).expanduser() / "private"
+
+
+def _file_name(name: str) -> str:
+    return xxhash.xxh3_128_hexdigest(name.encode(errors="surrogatepass"))
+
+
+def _newest_first(paths: Iterable[Path]) -> list[Path]:
+    times = {}
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):
+            times[path] = path.stat().st_mtime_ns
+    return sorted(times, key=times.__getitem__, reverse=True)

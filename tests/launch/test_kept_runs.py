@@ -1,0 +1,116 @@
+"""With no cluster started, named runs outlast their programs."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from tests.support.waiting import wait_for
+
+PROGRAM = """
+    import os, sys, time
+    import numpy as np
+    import drumline as dl
+    from drumline.launch import sizes
+
+    sizes.usable_cores = lambda: 2
+    command, name, epochs = sys.argv[1:]
+
+    def fit(gang):
+        total = np.zeros(1)
+        gang.track(total=total)
+        began = gang.step
+        for epoch in gang.epochs(int(epochs)):
+            for batch in epoch.batches(10):
+                total += gang.all_reduce(np.ones(1))
+                if command == "stall" and gang.step >= 6:
+                    time.sleep(600)
+        return began
+
+    print(dl.connect().dir)
+    if command == "idle":
+        print("connected")
+        time.sleep(600)
+    elif command == "load":
+        print("loaded", dl.load_checkpoint(name).state["total"][0])
+    else:
+        rows, resume = dl.range(200), command == "resume"
+        result = dl.train(fit, rows, workers=2, name=name or None, resume=resume, checkpoint_every=2)
+        print("from", result.values[0], "to", result.steps)
+"""
+
+
+class Home:
+    def __init__(self, outside, path):
+        self.outside, self.private = outside, path / ".drumline" / "private"
+        del outside.env["DRUMLINE_DIR"]
+        outside.env["HOME"] = str(path)
+
+    def start(self, command, name="", epochs=1):
+        return self.outside.start(PROGRAM, command, name, epochs)
+
+    def run(self, *arguments):
+        return self.start(*arguments).wait().stdout.splitlines()[-1]
+
+    def folders(self):
+        return sorted(self.private.iterdir())
+
+
+@pytest.fixture
+def home(make_cluster, tmp_path):
+    return Home(make_cluster(up=False), tmp_path)
+
+
+def test_only_named_runs_are_kept_and_they_resume_and_load(home):
+    home.run("train")
+    assert home.folders() == []
+    assert home.run("train", "model") == "from 0 to 10"
+    home.run("train")
+    assert home.run("resume", "model", 2) == "from 10 to 20"
+    assert home.run("load", "model") == "loaded 40.0"
+    (folder,) = home.folders()
+    home.outside.cli("up", "--dir", folder)
+    try:
+        assert {run["name"] for run in home.outside.json("checkpoints", "list", "--dir", folder)} == {"model"}
+        assert home.run("load", "model") == "loaded 40.0"
+        assert home.outside.json("status", "--dir", folder)["nodes"]
+    finally:
+        home.outside.cli("down", "--dir", folder)
+
+
+def test_a_killed_program_resumes_at_once_from_its_checkpoint(home):
+    first = home.start("stall", "model").wait_for_output("cluster-")
+    (folder,) = home.folders()
+    wait_for(lambda: home.outside.json("checkpoints", "list", "--dir", folder), "a checkpoint")
+    os.kill(first.pid, signal.SIGKILL)
+    first.wait(check=False)
+    assert home.run("resume", "model") in [f"from {step} to 10" for step in (2, 4, 6)]
+    assert home.run("load", "model") == "loaded 20.0"
+
+
+def test_a_name_means_its_newest_run_whichever_folder_has_it(home):
+    home.run("train", "model")
+    home.run("train", "other", 3)
+    idle = home.start("idle").wait_for_output("connected")
+    assert home.run("load", "other") == "loaded 60.0"  # From the folder that is in use.
+    home.run("train", "model", 2)
+    assert len(home.folders()) == 2
+    idle.interrupt()
+    idle.wait(check=False)
+    assert home.run("resume", "other", 4) == "from 30 to 40"
+    assert home.run("resume", "model", 3) == "from 20 to 30"
+
+
+def test_a_restored_folder_stops_only_the_programs_that_ask_for_its_runs(home, tmp_path):
+    home.run("train", "model")
+    (folder,) = home.folders()
+    shutil.copytree(folder.rename(tmp_path / "backup"), folder)
+    assert home.run("train") == "from 0 to 10"
+    refused = home.start("resume", "model", 2).wait(check=False)
+    assert refused.returncode and str(folder) in refused.stderr and "confirm-records" in refused.stderr
+
+
+def test_a_program_runs_with_no_home_to_write_in(home):
+    home.private.parent.write_text("not a folder")
+    assert "Checkpoints will end with this program" in home.start("train", "model").wait().stderr
