@@ -92,3 +92,12 @@ def test_three_hosts_go_on_when_the_leaders_is_cut_off_and_take_it_back(make_clu
         assert [job["state"] for job in json.loads(start(leader, "jobs", "--json").wait().stdout)] == [
             "finished"
         ]
+
+
+def test_a_token_opts_out_of_encryption_only_when_it_is_made_so(make_cluster):
+    c = make_cluster(up=False)
+    opted_out, usual = c.cli("token", "--unencrypted", "--dir=a").stdout, c.cli("token", "--dir=b").stdout
+    assert opted_out.startswith("unencrypted-") and not usual.startswith("unencrypted-")
+    assert c.cli("token", "--dir=a").stdout == opted_out
+    assert "a token that encrypts" in c.cli("token", "--unencrypted", "--dir=b", check=False).stderr
+    assert c.cli("token", "--dir=b").stdout == usual

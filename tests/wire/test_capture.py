@@ -12,10 +12,14 @@ from tests.support.waiting import wait_for
 
 pytestmark = pytest.mark.skipif(not namespaces_work(), reason="needs the right to make network namespaces")
 
-KINDS = ("S3 secret", "task result", "shuffled row", "training row", "gradient", "checkpoint")
+KINDS = ("S3 secret", "task result", "shuffled row", "training row", "gradient", "checkpoint", "record")
 # Each mark is made where it is first used, so that only its own path can carry it.
 PROGRAM = """
+import os
 import random
+import sys
+import time
+from pathlib import Path
 
 import numpy as np
 import polars as pl
@@ -35,6 +39,14 @@ def add(kind):
     return lambda frame: frame.with_columns(pl.lit(number(kind), pl.Int64).alias(kind))
 
 
+def on_two_nodes(frame, folder=Path(sys.argv[1])):
+    # A node has one slot. If one node did all the work, no shuffled row would cross the network.
+    (folder / str(os.stat("/proc/self/ns/net").st_ino)).touch()
+    while frame.height and len(list(folder.iterdir())) < 2:
+        time.sleep(0.01)
+    return frame
+
+
 def fit(gang):
     weights = np.zeros(5000, np.int64)
     gang.track(weights=weights)
@@ -47,19 +59,21 @@ def fit(gang):
 
 options = {"aws_secret_access_key": mark("S3 secret").hex()}
 assert dl.get(dl.remote(lambda options: mark("task result")).remote(options)) == mark("task result")
-rows = dl.range(20_000).repartition(8)
-shuffled = rows.map_batches(add("shuffled row")).repartition(4)
+rows = dl.range(20_000, blocks=8)
+shuffled = rows.map_batches(on_two_nodes).map_batches(add("shuffled row")).repartition(4, by="id")
 assert shuffled.map_batches(lambda frame: frame.select(pl.col("shuffled row") > 0)).count() == 20_000
-dl.train(fit, rows.map_batches(add("training row")), workers=2, checkpoint_every=2)
+run_name = mark("record").hex()  # The controllers keep it in etcd.
+dl.train(fit, rows.map_batches(add("training row")), workers=2, checkpoint_every=2, name=run_name)
 """
 
 
 @pytest.mark.parametrize("opts_out", [False, True], ids=["by default", "opted out"])
 def test_secrets_rows_and_gradients_cross_the_network_in_the_clear_only_on_request(tmp_path, opts_out):
-    with contextlib.closing(Hosts(tmp_path, nodes=3, slots=1, memory="64MB")) as cluster:
+    (met := tmp_path / "met").mkdir()
+    with contextlib.closing(Hosts(tmp_path, nodes=3, slots=1, memory="64MB", controllers=3)) as cluster:
         token = cluster.env["DRUMLINE_TOKEN"] = UNENCRYPTED_PREFIX * opts_out + cluster.env["DRUMLINE_TOKEN"]
         with cluster._network.capture(tmp_path / "seen"):
-            cluster.up().run(PROGRAM)
+            cluster.up().run(PROGRAM, str(met))
     seen = (tmp_path / "seen").read_bytes()
     marks = {kind: random.Random(kind).randbytes(8) for kind in KINDS}
     found = [kind for kind, mark in marks.items() if mark in seen or mark.hex().encode() in seen]

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from drumline.wire import handshake, tls
+from drumline.wire import handshake, tls, tls_records
 from drumline.wire.auth import Gate, WrongKeyError, dial
 from drumline.wire.control_messages import FindLeader, NotLeaderError
 from drumline.wire.frames import ConnectionLostError
@@ -20,7 +20,8 @@ from drumline.wire.idle import is_readable
 from drumline.wire.leader import LeaderLink
 from drumline.wire.rpc import Routes, connect, serve
 from drumline.wire.sockets import receive_exactly, scatter_async, send_async, split_address
-from drumline.wire.tls import RECORD_BYTES, TlsSocket
+from drumline.wire.tls import TlsSocket
+from drumline.wire.tls_records import RECORD_BYTES
 from tests.wire.test_wire import KEY, Echo, echo_routes
 
 
@@ -61,7 +62,9 @@ def test_a_socket_is_readable_exactly_while_a_message_waits(pair):
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_bytes_arrive_whole_however_either_side_cuts_them(pair, seed):
+@pytest.mark.parametrize("records_per_key", [3, tls_records.RECORDS_PER_KEY])
+def test_bytes_arrive_whole_however_either_side_cuts_them(pair, seed, records_per_key, monkeypatch):
+    monkeypatch.setattr(tls_records, "RECORDS_PER_KEY", records_per_key)
     rng = random.Random(seed)
     data, received = memoryview(rng.randbytes(6_000_000)), memoryview(bytearray(6_000_000))
 
@@ -96,15 +99,17 @@ def test_a_send_in_the_middle_of_a_send_follows_it(pair, monkeypatch):
     assert receive_exactly(server, 12) == b"first second"
 
 
-@pytest.mark.parametrize("damage", ["flipped", "replayed", "dropped", "plain"])
+@pytest.mark.parametrize("damage", ["flipped", "replayed", "dropped", "plain", "short", "reflected"])
 def test_a_damaged_stream_is_a_lost_connection(pair, damage):
     raw, cipher = pair[0].split()
-    first, second = (cipher.encrypt(text)[0] for text in (b"one", b"two"))
+    first, second = (b"".join(cipher.encrypt([text])) for text in (b"one", b"two"))
     streams = {
         "flipped": first + second[:6] + bytes([second[6] ^ 1]) + second[7:],
         "replayed": first + first,
         "dropped": second,
         "plain": first + b"text that is no record",
+        "short": first + b"\x17\x03\x03\x00\x01x",
+        "reflected": b"".join(pair[1]._cipher.encrypt([b"its own"])),
     }
     with raw, pytest.raises(ConnectionLostError):
         raw.sendall(streams[damage])
@@ -121,12 +126,22 @@ def test_calls_go_both_ways_on_an_event_loop():
     asyncio.run(scenario())
 
 
+@pytest.mark.parametrize("is_near", [False, True])
 @pytest.mark.parametrize(
-    ("ours", "theirs"), [(KEY, b"another"), (KEY, b"unencrypted-" + KEY), (b"unencrypted-" + KEY, KEY)]
+    ("ours", "theirs", "cause"),
+    [
+        (KEY, b"another", "another cluster"),
+        (b"unencrypted-" + KEY, b"unencrypted-another", "another cluster"),
+        (KEY, b"unencrypted-" + KEY, "that cluster's token opts out of encryption"),
+        (b"unencrypted-" + KEY, KEY, "this token opts out of encryption"),
+    ],
 )
-def test_another_token_is_refused_and_so_is_half_an_opt_out(ours, theirs):
+def test_another_token_is_refused_and_so_is_half_an_opt_out(ours, theirs, cause, is_near, monkeypatch):
+    if is_near:
+        monkeypatch.undo()
+
     def call(address):
-        with pytest.raises(WrongKeyError):
+        with pytest.raises(WrongKeyError, match=cause):
             dial(address, ours)
 
     assert meet(call, theirs)[1] == []
@@ -180,6 +195,51 @@ def test_an_ordinary_tls_client_is_admitted_only_with_the_clusters_certificate(h
             assert receive_exactly(server, 5) == b"hello"
 
 
+ECHO_BY_OPENSSL = """
+import socket, sys
+from drumline.wire import tls
+with socket.create_server(("127.0.0.1", 0)) as listener:
+    print(listener.getsockname()[1], flush=True)
+    with tls.prepare(sys.argv[1].encode())[True].wrap_socket(listener.accept()[0], server_side=True) as sock:
+        sock.sendall(sock.cipher()[0].encode())
+        while data := sock.recv(50_000):
+            sock.sendall(data)
+"""
+
+
+@pytest.mark.parametrize(
+    "suite", ["TLS_AES_256_GCM_SHA384", "TLS_AES_128_GCM_SHA256", "TLS_CHACHA20_POLY1305_SHA256"]
+)
+def test_openssl_reads_and_writes_our_records_across_key_updates(suite, tmp_path, monkeypatch):
+    monkeypatch.setattr(tls_records, "RECORDS_PER_KEY", 2)
+    settings = f"openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\nCiphersuites={suite}\n"
+    (tmp_path / "openssl.cnf").write_text(settings)
+    monkeypatch.setenv("OPENSSL_CONF", str(tmp_path / "openssl.cnf"))
+    command = [sys.executable, "-c", ECHO_BY_OPENSSL, KEY]
+    with (
+        subprocess.Popen(command, stdout=subprocess.PIPE) as server,
+        dial(f"127.0.0.1:{int(server.stdout.readline())}", KEY) as sock,
+    ):
+        first_keys = sock._cipher._own
+        assert receive_exactly(sock, len(suite)) == suite.encode()
+        for size in (1, RECORD_BYTES, 50_000, 100, RECORD_BYTES + 1, 50_000, 7):
+            sock.sendall(message := random.Random(size).randbytes(size))
+            assert receive_exactly(sock, size) == message
+        assert sock._cipher._own is not first_keys
+
+
+def test_handshakes_in_many_threads_each_get_their_own_secrets():
+    def call(address):
+        with ThreadPoolExecutor(8) as pool:
+            return list(pool.map(lambda _: dial(address, KEY), range(40)))
+
+    callers, servers = meet(call)
+    for number, caller in enumerate(callers):
+        with caller:
+            caller.sendall(bytes([number]))
+    assert sorted(receive_exactly(server, 1)[0] for server in servers) == list(range(40))
+
+
 def test_a_standby_is_dialled_once_however_long_there_is_no_leader():
     async def scenario():
         asked, routes = [], Routes()
@@ -200,6 +260,7 @@ def test_a_standby_is_dialled_once_however_long_there_is_no_leader():
     asyncio.run(scenario())
 
 
-def test_a_process_that_encrypts_does_not_load_the_certificate_library():
-    code = "import sys, drumline.node.main, drumline.wire.tls as t; t.prepare(b'key'); print(*sys.modules)"
+def test_a_node_on_loopback_does_not_load_the_cryptography_library():
+    code = "import sys, drumline.node.main, drumline.wire.auth as a; a.Gate(b'key', '127.0.0.1'); "
+    code += "print(*sys.modules)"
     assert "cryptography" not in subprocess.check_output([sys.executable, "-c", code], text=True).split()

@@ -7,8 +7,10 @@ from typer import Option
 from drumline.cli.cluster import Memory, Slots
 from drumline.cli.common import Dir
 from drumline.launch import hosts
+from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Wishes
+from drumline.wire.handshake import UNENCRYPTED_PREFIX, opts_out
 
 Listen = Annotated[str | None, Option(metavar="IP", help="Listen here, if not where others reach this host.")]
 
@@ -45,8 +47,19 @@ def node(
     hosts.become_node(ClusterFolder(dir), controllers, Wishes(slots=slots, memory=memory), id, host, listen)
 
 
-def token(dir: Dir = None) -> None:
+def token(
+    unencrypted: Annotated[
+        bool, Option("--unencrypted", help="Make a token that turns encryption off, for a trusted network.")
+    ] = False,
+    dir: Dir = None,
+) -> None:
     """Print the cluster's token, making one if there is none. Whoever has it can run code on every node."""
     folder = ClusterFolder(dir)
     with folder.locked():
-        print(folder.ensure_token())
+        token = folder.ensure_token(UNENCRYPTED_PREFIX if unencrypted else "")
+    if unencrypted and not opts_out(token.encode()):
+        raise LaunchError(
+            f"{folder.token_file} already holds a token that encrypts. To opt out, stop the cluster, "
+            "delete that file, run this again, and copy the new file to every host"
+        )
+    print(token)

@@ -75,9 +75,9 @@ class ClusterFolder:
             raise LaunchError(f"the token in {self.token_file} is empty")
         return token
 
-    def ensure_token(self) -> str:
+    def ensure_token(self, prefix: str = "") -> str:
         if not self.token_file.exists():
-            replace_file(self.token_file, secrets.token_hex(32).encode() + b"\n")
+            replace_file(self.token_file, f"{prefix}{secrets.token_hex(32)}\n".encode())
         return self.read_token()
 
     def read_shape(self) -> Shape | None:

@@ -1,11 +1,7 @@
-"""Certificates that come from the token. Whoever has it can make them, and nobody else.
-
-As a program, it reads the token and prints `cluster_identity`, so that no node need load `cryptography`.
-"""
+"""Certificates that come from the token. Whoever has it can make them, and nobody else."""
 
 import hmac
 import ipaddress
-import sys
 from collections.abc import Iterable
 from datetime import UTC, datetime
 from pathlib import Path
@@ -95,7 +91,3 @@ def _general_name(host: str) -> x509.GeneralName:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
         return x509.DNSName(host)
-
-
-if __name__ == "__main__":
-    sys.stdout.buffer.write(cluster_identity(sys.stdin.buffer.read()))

@@ -11,7 +11,8 @@ from drumline.errors import Error
 from drumline.wire import frames
 from drumline.wire.auth import DIAL_TIMEOUT_S, Gate, dial_async
 from drumline.wire.frames import HEADER, ConnectionLostError, Header, Kind, R, Request
-from drumline.wire.tls import Cipher, TlsSocket
+from drumline.wire.tls import TlsSocket
+from drumline.wire.tls_records import Cipher
 
 log = logging.getLogger(__name__)
 Q = TypeVar("Q", bound=Request[Any])
@@ -142,7 +143,7 @@ class Connection(asyncio.Protocol):
 
     def _write(self, frame: bytes) -> None:
         if not self.closed and not self._transport.is_closing():
-            self._transport.write(b"".join(self._cipher.encrypt(frame)) if self._cipher else frame)
+            self._transport.write(b"".join(self._cipher.encrypt([frame])) if self._cipher else frame)
 
     def _settle(self, header: Header, body: bytearray) -> None:
         if header.call_id not in self._calls:

@@ -1,53 +1,40 @@
-"""TLS 1.3 by the standard library, with reads and writes of our own. See journal/encryption.md."""
+"""TLS 1.3 connections: the standard library's handshake, and a socket for the records that follow."""
 
 import contextlib
 import os
 import socket
 import ssl
-import subprocess
-import sys
 import threading
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator
 from functools import cache
 from typing import Any, NoReturn
 
-from drumline.errors import Error
-from drumline.wire.frames import ConnectionLostError
 from drumline.wire.sockets import drop_written
+from drumline.wire.tls_records import HEADER_BYTES, OVERHEAD_BYTES, RECORD_BYTES, Cipher, record_bytes
 
-HANDSHAKE_RECORD = b"\x16"  # The first byte of a TLS connection.
-RECORD_TYPES = range(20, 24)
-RECORD_BYTES = 2**14  # The most plain text in a record.
-HEADER_BYTES, OVERHEAD_BYTES = 5, 22  # The overhead is the header, the inner type and the tag.
-# For one system call. A write stays under the size from which malloc maps fresh pages.
+# For one system call. A write stays under the size from which malloc gives freed pages back.
 WRITE_BYTES, READ_BYTES = 7 * RECORD_BYTES, 16 * RECORD_BYTES
 
-_making_contexts = threading.Lock()
+_logging_secrets = threading.Lock()
 _per_thread = threading.local()
 
 
-def prepare(key: bytes) -> dict[bool, ssl.SSLContext]:
-    """The contexts, by whether they serve. The first call takes 0.1 s, and forked children inherit them."""
-    with _making_contexts:
-        return _contexts(key)
-
-
 @cache
-def _contexts(key: bytes) -> dict[bool, ssl.SSLContext]:
-    command = [sys.executable, "-P", "-m", "drumline.wire.certificates"]
-    made = subprocess.run(command, input=key, capture_output=True)
-    if made.returncode:
-        raise Error(f"cannot make the cluster's certificate: {made.stderr.decode(errors='replace')}")
+def prepare(key: bytes) -> dict[bool, ssl.SSLContext]:
+    """The contexts, by whether they serve. The first call is slow, and forked children inherit its work."""
+    from drumline.wire.certificates import cluster_identity
+
+    identity = cluster_identity(key)
     contexts = {True: ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), False: ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)}
     for context in contexts.values():
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False  # Having the token is a member's whole identity.
         context.verify_mode = ssl.CERT_REQUIRED
-        with _as_path(made.stdout) as authority, _as_path(made.stdout) as chain, _as_path(made.stdout) as own:
+        with _as_path(identity) as authority, _as_path(identity) as chain, _as_path(identity) as own:
             context.load_verify_locations(authority)
             context.load_cert_chain(chain, own)
-    contexts[True].num_tickets = 0  # A ticket would make an idle socket readable.
+    contexts[True].num_tickets = 0  # OpenSSL must seal no record after the handshake: `Cipher` counts from 0.
     return contexts
 
 
@@ -63,90 +50,56 @@ def _as_path(data: bytes) -> Iterator[str]:
         os.close(reader)
 
 
-def _record_bytes(data: bytes | memoryview, at: int = 0) -> int:
-    """The size of the record whose header is at that place."""
-    size = HEADER_BYTES + (data[at + 3] << 8 | data[at + 4])
-    if data[at] not in RECORD_TYPES or size > RECORD_BYTES + 256 + HEADER_BYTES:
-        raise ConnectionLostError("the peer does not speak this version of Drumline's protocol")
-    return size
-
-
-class Cipher:
-    """One end of a TLS connection, without its I/O.
-
-    OpenSSL gets one whole record at a time, because its memory buffers never shrink. A record that was
-    changed, replayed or reordered raises `ConnectionLostError`.
-    """
-
-    def __init__(self, key: bytes, serves: bool) -> None:
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = prepare(key)[serves].wrap_bio(self._incoming, self._outgoing, server_side=serves)
-        self.unfinished = b""  # The start of a record whose end has not arrived.
-
-    def shake_hands(self, sock: socket.socket, begun: bytes = b"") -> Generator[int, bytes, None]:
-        """Yields how many bytes it needs next. `begun` is the start of a header that was already read."""
-        while True:
-            try:
-                return self._tls.do_handshake()
-            except ssl.SSLWantReadError:
-                pass
-            finally:
-                if self._outgoing.pending:
-                    sock.sendall(self._outgoing.read())
-            header, begun = begun + (yield HEADER_BYTES - len(begun)), b""
-            self._incoming.write(header + (yield _record_bytes(header) - HEADER_BYTES))
-
-    def encrypt(self, data: bytes | memoryview) -> list[bytes]:
-        view, records = memoryview(data), []
-        for at in range(0, len(view), RECORD_BYTES):
-            self._tls.write(view[at : at + RECORD_BYTES])
-            records.append(self._outgoing.read())
-        return records
-
-    def decrypt(self, data: bytes) -> bytes:
-        """The plain text of every record that these bytes complete."""
+@contextlib.contextmanager
+def _collecting_secrets(context: ssl.SSLContext, secrets: dict[str, bytes]) -> Iterator[None]:
+    """`ssl` tells secrets only to a context's log file. So that is a pipe, for one connection at a time."""
+    reader, writer = os.pipe()
+    with open(reader) as log, _logging_secrets:
         try:
-            records = self._feed(memoryview(self.unfinished + data))
-            return b"".join([self._tls.read(RECORD_BYTES) for _ in records])
-        except ssl.SSLError as error:
-            raise _damaged(error) from None
-
-    def decrypt_into(self, data: memoryview, targets: deque[memoryview]) -> int:
-        """`data` begins with `unfinished`. Only the last record may overflow the targets."""
-        try:
-            return sum([self.read_into(targets) for _ in self._feed(data)])
-        except ssl.SSLError as error:
-            raise _damaged(error) from None
-
-    @property
-    def holds_plain_text(self) -> bool:
-        return bool(self._tls.pending())
-
-    def read_into(self, targets: deque[memoryview]) -> int:
-        """Move the current record's plain text into the targets, and drop what was filled from them."""
-        total = 0
-        while targets:
-            target = targets.popleft()
-            count: int = self._tls.read(RECORD_BYTES, target)  # type: ignore[assignment]
-            total += count
-            if count < len(target):
-                targets.appendleft(target[count:])
-                break
-            if not self._tls.pending():
-                break
-        return total
-
-    def _feed(self, data: memoryview) -> Iterator[None]:
-        at, size = 0, len(data)
-        while at + HEADER_BYTES <= size and (end := at + _record_bytes(data, at)) <= size:
-            self._incoming.write(data[at:end])
+            context.keylog_filename = f"/proc/self/fd/{writer}"
             yield
-            at = end
-        self.unfinished = bytes(data[at:])
+        finally:
+            context.keylog_filename = None  # type: ignore[assignment]
+            os.write(writer, b"\n")  # A child that was forked meanwhile would keep the pipe from ending.
+            os.close(writer)
+            for line in iter(log.readline, "\n"):
+                if not line.startswith("#"):
+                    label, _, secret = line.split()
+                    secrets[label] = bytes.fromhex(secret)
 
 
-def _damaged(error: ssl.SSLError) -> ConnectionLostError:
-    return ConnectionLostError(f"the peer's bytes were changed on the way ({error.reason})")
+def receive_record(begun: bytes = b"") -> Generator[int, bytes, bytes]:
+    """Yields how many bytes it needs next. `begun` is the start of a header that was already read."""
+    header = begun + (yield HEADER_BYTES - len(begun))
+    return header + (yield record_bytes(header) - HEADER_BYTES)
+
+
+def shake_hands(
+    sock: socket.socket, key: bytes, serves: bool, begun: bytes = b""
+) -> Generator[int, bytes, "TlsSocket"]:
+    """Reads as `receive_record` does. Raises `ssl.SSLError` unless the peer has the same key."""
+    context, incoming, outgoing = prepare(key)[serves], ssl.MemoryBIO(), ssl.MemoryBIO()
+    tls = context.wrap_bio(incoming, outgoing, server_side=serves)
+    secrets: dict[str, bytes] = {}
+    while True:
+        try:
+            with _collecting_secrets(context, secrets):
+                tls.do_handshake()
+            break
+        except ssl.SSLWantReadError:
+            pass
+        finally:
+            if outgoing.pending:
+                sock.sendall(outgoing.read())
+        incoming.write((yield from receive_record(begun)))
+        begun = b""
+    suite, client, server = (
+        tls.cipher(),
+        secrets["CLIENT_TRAFFIC_SECRET_0"],
+        secrets["SERVER_TRAFFIC_SECRET_0"],
+    )
+    assert suite is not None
+    return TlsSocket(sock, Cipher(suite[0], server, client) if serves else Cipher(suite[0], client, server))
 
 
 class TlsSocket(socket.socket):
@@ -161,7 +114,7 @@ class TlsSocket(socket.socket):
         timeout_s = sock.gettimeout()
         super().__init__(sock.family, sock.type, sock.proto, sock.detach())
         self.settimeout(timeout_s)
-        self._cipher, self._using_cipher = cipher, threading.RLock()
+        self._cipher = cipher
         self._unsent: deque[bytes | memoryview] = deque()
         self._unsent_plain_bytes = 0
         self._queued: deque[memoryview] = deque()
@@ -179,11 +132,14 @@ class TlsSocket(socket.socket):
                 parts.append(buffer if len(buffer) <= room else memoryview(buffer)[:room])
                 if not (room := room - len(parts[-1])):
                     break
-            with self._using_cipher:
-                self._unsent += self._cipher.encrypt(parts[0] if len(parts) == 1 else b"".join(parts))
+            self._unsent += self._cipher.encrypt(parts)
             self._unsent_plain_bytes = WRITE_BYTES - room
         while self._unsent:
-            drop_written(self._unsent, super().sendmsg(self._unsent, (), socket.MSG_NOSIGNAL))
+            count = super().sendmsg(self._unsent, (), socket.MSG_NOSIGNAL)
+            if count == sum(map(len, self._unsent)):
+                self._unsent.clear()
+            else:
+                drop_written(self._unsent, count)
         return self._unsent_plain_bytes
 
     def sendall(self, data: Any) -> None:  # type: ignore[override]
@@ -205,19 +161,17 @@ class TlsSocket(socket.socket):
     def recvmsg_into(self, buffers: Iterable[Any]) -> tuple[int, list[Any], int, None]:  # type: ignore[override]
         """Ask for no more than the peer has to send without being asked again."""
         targets, cipher = deque(filter(None, buffers)), self._cipher
-        with self._using_cipher:
-            if cipher.holds_plain_text or not targets:
-                return cipher.read_into(targets), [], 0, None
+        if cipher.unread or not targets:
+            return cipher.read_into(targets), [], 0, None
         wanted = min(sum(map(len, targets)), READ_BYTES)
         surely_coming = wanted + -(-wanted // RECORD_BYTES) * OVERHEAD_BYTES
         landing, count = _landing(), 0
         while not count:
             landing[: (held := len(cipher.unfinished))] = cipher.unfinished
-            end = max(surely_coming, _record_bytes(landing) if held >= HEADER_BYTES else 0)
+            end = max(surely_coming, record_bytes(landing) if held >= HEADER_BYTES else 0)
             if not (received := super().recv_into(landing[held:end])):
                 break
-            with self._using_cipher:
-                count = cipher.decrypt_into(landing[: held + received], targets)
+            count = cipher.decrypt_into(landing[: held + received], targets)
         return count, [], 0, None
 
     def recv_into(self, buffer: Any) -> int:  # type: ignore[override]
