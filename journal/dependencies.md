@@ -64,7 +64,7 @@ only while some node has them, and survives an upgrade of them all.
 
 ## S3, through Arrow
 
-Read in `cpp/src/arrow/filesystem/s3fs.cc`.
+Read in `cpp/src/arrow/filesystem/s3fs.cc`. [botocore has since replaced this client](folders-and-s3.md).
 
 **`AWS_ENDPOINT_URL_S3` did not travel with the job.** Arrow knows it, as the more specific of the two variables. With only
 that one set, executors had no endpoint, and the default is Amazon's.
