@@ -80,8 +80,8 @@ def read_csv(
         check_count("read_csv", "infer_schema_length", infer_schema_length, least=0)
     choices = {"has_header": has_header, "separator": separator, "decimal_comma": decimal_comma}
     stated = [option for option, value in choices.items() if value is not None]
-    if isinstance(schema_overrides, Mapping):
-        stated += [f"type of {folded(name)}" for name in schema_overrides]
+    chosen = pl.Schema(schema_overrides if isinstance(schema_overrides, Mapping) else schema or {})
+    stated += [f"type of {folded(name)}" for name in chosen]
     if isinstance(null_values, str):
         null_values = [null_values]
     syntax = CsvSyntax(
@@ -112,6 +112,7 @@ def read_csv(
         ignore_errors=ignore_errors,
         sampled_rows=infer_schema_length if infer_schema else 0,
         stated=tuple(stated),
+        dated=tuple(folded(name) for name in chosen if chosen[name] in (pl.Date, pl.Datetime)),
     )
     listing = Listing(source, glob, storage_options)
     if new_columns is not None or with_column_names is not None:
@@ -231,14 +232,9 @@ def _dataset(
     if columns is not None:
         names = [name for name in columns if isinstance(name, str)]
         spellings = dict(zip(names, spelled_as(names, source.schema), strict=True))
-        dataset = dataset.select(
-            pl.nth(c)
-            if isinstance(c, int)
-            else pl.col(spellings[c]).alias(c)
-            if spellings[c] != c
-            else pl.col(c)
-            for c in columns
-        )
+        # An alias changes a plan's fingerprint, so only a name in another spelling gets one.
+        named = {c: pl.col(c) if own == c else pl.col(own).alias(c) for c, own in spellings.items()}
+        dataset = dataset.select(pl.nth(c) if isinstance(c, int) else named[c] for c in columns)
     return dataset if index_name is None else dataset.with_row_index(index_name, index_offset)
 
 

@@ -22,6 +22,7 @@ from drumline.data.sources.numbers import may_be_rounded
 from drumline.data.sources.source import Tally
 from drumline.data.sources.storage import File, Storage
 from drumline.data.sources.text import (
+    SMALL_FILE_BYTES,
     TRUSTED_ROWS,
     Chunk,
     Decoder,
@@ -29,6 +30,7 @@ from drumline.data.sources.text import (
     SampledRows,
     Text,
     check_utf8,
+    errors_from,
     first_failure,
     sample,
 )
@@ -64,6 +66,7 @@ class CsvFormat:
     ignore_errors: bool
     sampled_rows: SampledRows
     stated: Names  # The options that the user set, and that are therefore not questioned.
+    dated: Names  # The columns that the user made dates, which does not say whether the day comes first.
 
     operator = "read_csv"
     is_columnar = False
@@ -85,6 +88,8 @@ class CsvFormat:
         """For each column the kinds of its texts, from which the rules choose a type."""
         with self.decoder.open(storage, file) as text:
             offset, layout = self._layout(text, declared or ())
+            if dated := [name for name in layout.names if folded(name) in self.dated]:
+                self._check_chosen_dates(text, layout, dated)
             if declared or not layout.names:
                 return dict.fromkeys(layout.names, pl.Null())
             found: dict[str, dict[Any, Example]] = {name: {} for name in layout.names}
@@ -92,11 +97,9 @@ class CsvFormat:
             if doubt := advice.on_header(_named(layout.names) or layout.names, layout.syntax, self.stated):
                 raise RecordError(offset, doubt)
             for index, (start, data) in enumerate(sample(text, layout.syntax, file, rows)):
-                try:
+                with errors_from(start):
                     for name, kinds in self._survey(data, layout, start, is_first=not index).items():
                         found[name] = kinds | found[name]
-                except RecordError as error:
-                    raise RecordError(start + error.offset, error.cause) from None
             for name in layout.names[len(_named(layout.names)) :][::-1]:
                 if found[name].keys() - {Kind.MISSING} or f"type of {folded(name)}" in self.stated:
                     break
@@ -111,6 +114,14 @@ class CsvFormat:
                     raise RecordError(*odd)
             return {name: frozenset(kinds) for name, kinds in found.items()}
 
+    def _check_chosen_dates(self, text: Text, layout: Layout, names: Sequence[str]) -> None:
+        if not (data := text.ahead(layout.syntax, SMALL_FILE_BYTES)):
+            return
+        with errors_from(text.offset):
+            rows = self._rows(layout.syntax.tidy(data), layout, Tally(), drops_header=True)
+            for texts in self._texts(rows, layout, names) if rows.data else ():
+                _check_dates(texts, rows)
+
     def _survey(
         self, data: bytes, layout: Layout, start: int, is_first: bool
     ) -> dict[str, dict[Any, Example]]:
@@ -124,8 +135,8 @@ class CsvFormat:
             self._check_first_row(texts, found, layout, int(rows.starts[0]))
         worded = [name for name, kinds in found.items() if Kind.WORD in kinds] if self.try_parse_dates else []
         for name, dtype in values.time_types(texts[worded]).items() if worded else ():
-            if odd := advice.on_dates(texts[name], self.stated):
-                raise RecordError(int(rows.starts[odd[0]]), odd[1])
+            if f"type of {folded(name)}" not in self.stated:
+                _check_dates(texts[name], rows)
             found[name] = {dtype: found[name][Kind.WORD]}
         if self.ignore_errors and self.sampled_rows == "auto":
             for name, kinds in found.items():
@@ -234,10 +245,8 @@ class CsvFormat:
                 problems.append((row, advice.on_changed_value(texts[row], name, dtype)))
             if is_lost.any() and not self.ignore_errors:
                 text = texts[row := is_lost.arg_true()[0]]
-                cause = (
-                    advice.on_unnamed_value(text) if name in padding else advice.on_value(text, name, dtype)
-                )
-                problems.append((row, cause))
+                cause = advice.on_value(text, name, dtype, name in request.guessed)
+                problems.append((row, advice.on_unnamed_value(text) if name in padding else cause))
             columns.append(column)
             is_bad.append(is_lost)
         for row, cause in sorted(problems)[:1]:
@@ -326,6 +335,11 @@ class CsvFormat:
         if layout.quotes_nulls and self.empty_string_is_null:
             rows = rows.with_columns(cs.string().replace("", None))
         return rows.collect(engine="in-memory")
+
+
+def _check_dates(texts: pl.Series, rows: _Rows) -> None:
+    if doubt := advice.on_dates(texts):
+        raise RecordError(int(rows.starts[doubt[0]]), doubt[1])
 
 
 def _is_whole(frame: pl.DataFrame, data: bytes, layout: Layout) -> bool:

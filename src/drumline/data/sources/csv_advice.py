@@ -14,10 +14,10 @@ from drumline.data.sources.csv_syntax import SEPARATORS, CsvSyntax
 from drumline.data.sources.csv_values import Example, Kind, type_of
 from drumline.data.sources.drift import folded
 from drumline.data.sources.numbers import DAY_OR_MONTH
+from drumline.data.sources.text import another_type
 
 _TITLE = "If there is a title above the header, pass skip_rows= with the number of lines to skip."
 _AS_TEXT = "To keep the column as text, say so in schema_overrides=."
-_MORE_ROWS = "guess it from more rows with infer_schema_length=None"
 
 
 def on_header_bytes(header: bytes, syntax: CsvSyntax) -> str | None:
@@ -78,14 +78,13 @@ def on_record(record: bytes, fields: int, names: Sequence[str], syntax: CsvSynta
     return f"the record has {fields} fields, and the header {len(names)}: {shown!r}. {remedy}"
 
 
-def on_value(text: str, name: str, dtype: Any) -> str:
+def on_value(text: str, name: str, dtype: Any, is_guessed: bool) -> str:
     remedy = (
         "If it has a decimal comma, pass decimal_comma=True. " if re.fullmatch(r"-?\d+,\d+", text) else ""
     )
     return (
-        f"`{text[:80]}` in the column {name!r} is no {dtype}. {remedy}Choose the column's type with "
-        f"schema_overrides=, {_MORE_ROWS}, add the value to null_values=, "
-        "or pass ignore_errors=True to read it as null."
+        f"`{text[:80]}` in the column {name!r} is no {dtype}. {remedy}{another_type(is_guessed)}, "
+        "add the value to null_values=, or pass ignore_errors=True to read it as null."
     )
 
 
@@ -127,7 +126,7 @@ def on_kinds(
         return None
     if Kind.ODD in kinds and others.is_numeric():
         row, text = kinds[Kind.ODD]
-        doubt = f"is no number, though the other values are. {_odd_remedy(text.strip())}"
+        doubt = f"is no number, though the other values are. {_odd_remedy(text, name == layout.names[0])}"
     elif Kind.SEPARATED in kinds and (layout.notation.decimal_comma or "decimal_comma" not in stated):
         row, text = kinds[Kind.SEPARATED]
         if re.fullmatch(r"-?\d+,\d+", text.strip()):
@@ -143,20 +142,20 @@ def on_kinds(
     return row, f"{text!r} in the column {name!r} {doubt} {_AS_TEXT}"
 
 
-def on_dates(texts: pl.Series, stated: Collection[str]) -> tuple[int, str] | None:
+def on_dates(texts: pl.Series) -> tuple[int, str] | None:
     is_doubtful = texts.str.strip_chars().str.contains(DAY_OR_MONTH)
     is_date = texts.str.contains("[0-9]")
-    if f"type of {folded(texts.name)}" in stated or not is_doubtful.filter(is_date).all():
+    if not is_doubtful.any() or not is_doubtful.filter(is_date).all():
         return None
     row = is_doubtful.arg_true()[0]
     return row, (
-        f"{texts[row]!r} in the column {texts.name!r} may have the day or the month first. Read it as text "
-        "with schema_overrides=, and parse it with str.to_date(format)."
+        f"{texts[row]!r} in the column {texts.name!r} may have the day or the month first. Give it the type "
+        "pl.String, in schema_overrides= or schema=, and parse it with str.to_date(format)."
     )
 
 
-def _odd_remedy(text: str) -> str:
-    if text.lower().endswith("total"):
+def _odd_remedy(text: str, begins_line: bool) -> str:
+    if begins_line and text.lower().endswith("total"):
         return f"If it begins a row of totals, leave that out with comment_prefix={text!r}."
     if re.match(r"[(0-9.,]", text):
         return "If it is a negative amount, read it as text, and move the sign with str.replace."

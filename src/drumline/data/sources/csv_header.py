@@ -9,7 +9,7 @@ from drumline.data.sources import csv_layout
 from drumline.data.sources.csv_layout import TITLE_LINES, Layout, Names, cells, header_names, is_number
 from drumline.data.sources.csv_syntax import CsvSyntax
 from drumline.data.sources.drift import spelled_as
-from drumline.data.sources.text import Lines, RecordError, Text, check_utf8
+from drumline.data.sources.text import Lines, RecordError, Text, check_utf8, errors_from
 
 _SEPARATOR_LINE = re.compile(rb'"?sep=([ -~\t])"?[\s,;]*')
 _NOTATION_BYTES = 16 << 10
@@ -44,10 +44,8 @@ class HeaderOptions:
         syntax, above = self._find_header(text, syntax, record, [originals.get(n, n) for n in expected])
         lines = [_next_record(text, syntax) for _ in range(above + 1)]
         record, offset = lines[-1], text.offset - len(lines[-1])
-        try:
+        with errors_from(offset):
             self._check(record, syntax)
-        except RecordError as error:
-            raise RecordError(offset, error.cause) from None
         names = header_names(record, syntax)
         if self.has_header is False:
             text.unread(record)

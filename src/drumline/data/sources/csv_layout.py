@@ -104,6 +104,8 @@ def header_index(rows: Sequence[Sequence[str]], expected: Collection[str]) -> in
         return at
     if len(set(names)) < len(names) or any(cell in MISSING or _VALUE.fullmatch(cell) for cell in names):
         return 0
+    if rows[at] in rows[at + 1 :] and first not in rows[at + 1 :]:
+        return 0  # A header comes again only with its title, so this is a value.
     is_set_apart = not any(rows[at - 1])
     below = [row for row in rows[at + 1 :] if len(row) == width and any(row)]
     heads_values = any(_holds_values([row[column] for row in below]) for column in used)

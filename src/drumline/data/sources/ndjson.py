@@ -24,7 +24,9 @@ from drumline.data.sources.text import (
     Lines,
     RecordError,
     SampledRows,
+    another_type,
     check_utf8,
+    errors_from,
     first_failure,
     sample,
 )
@@ -60,11 +62,8 @@ class NdjsonFormat:
         guess = Guess()
         with self.decoder.open(storage, file) as text:
             for start, data in sample(text, Lines(text.eol), file, rows):
-                try:
-                    with _without_nan(data.replace(text.eol, b"\n")) as lines:
-                        self._add(guess, lines)
-                except RecordError as error:
-                    raise RecordError(start + error.offset, error.cause) from None
+                with errors_from(start), _without_nan(data.replace(text.eol, b"\n")) as lines:
+                    self._add(guess, lines)
         if not guess and isinstance(rows, int):  # Those lines were all blank or bad.
             return self._guess(storage, file, "auto")
         return guess.types()
@@ -148,8 +147,7 @@ class NdjsonFormat:
             index, complaint = first_failure(rows, ends, lambda part: _polars(part, schema))
             raise RecordError(
                 sum(map(len, originals[:index])),
-                f"{_culprit(lines[index], schema)}{complaint}. Choose the type with schema_overrides=, "
-                "guess it from more rows with infer_schema_length=None, "
+                f"{_culprit(lines[index], schema)}{complaint}. {another_type(self.is_guessed)}, "
                 "or pass ignore_errors=True to read it as null.",
             )
         frame = _polars(rows, schema, lenient=True)

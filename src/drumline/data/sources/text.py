@@ -38,6 +38,25 @@ class RecordError(Exception):
         self.offset, self.cause = offset, cause
 
 
+@contextmanager
+def errors_from(start: int) -> Iterator[None]:
+    """For work on bytes that begin at `start`: makes the offset of an error count from the file's top."""
+    try:
+        yield
+    except RecordError as error:
+        raise RecordError(start + error.offset, error.cause) from None
+
+
+def another_type(is_guessed: bool) -> str:
+    """The advice for a value that its column's type cannot hold."""
+    if not is_guessed:
+        return "Choose another type for the column"
+    return (
+        "Choose the column's type with schema_overrides=, guess it from more rows and files with "
+        "infer_schema_length=None and infer_schema_files="
+    )
+
+
 @dataclass(frozen=True)
 class Lines:
     """Records that each take one line."""

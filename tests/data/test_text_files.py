@@ -1,0 +1,241 @@
+"""CSV and JSON lines as people save them: the clean rows, or a message whose advice works."""
+
+import codecs
+import gzip
+import random
+import zlib
+from datetime import date
+
+import polars as pl
+import pytest
+from polars.testing import assert_frame_equal
+
+import drumline as dl
+from drumline.data.sources.text import SMALL_FILE_BYTES
+from tests.data.reading import read, write
+
+CLEAN = "stop,name,riders,km\n0042,Quay,12,1.5\n042,Mill Road,,1200.25\n42,Park,-7,3.0\n"
+ROWS = pl.DataFrame(
+    {
+        "stop": ["0042", "042", "42"],
+        "name": ["Quay", "Mill Road", "Park"],
+        "riders": [12, None, -7],
+        "km": [1.5, 1200.25, 3.0],
+    }
+)
+SEMICOLONS = CLEAN.replace(",", ";")
+SAVED_AS = {
+    "clean": CLEAN,
+    "semicolons": SEMICOLONS,
+    "tabs": CLEAN.replace(",", "\t"),
+    "bars": CLEAN.replace(",", "|"),
+    "decimal commas": SEMICOLONS.replace(".", ","),
+    "thousands points": SEMICOLONS.replace(".", ",").replace("1200", "1.200"),
+    "thousands commas": CLEAN.replace("1200.25", '"1,200.25"'),
+    "sep line": "sep=;\r\n" + SEMICOLONS,
+    "title": "Counts for May\n" + CLEAN,
+    "padded title": "Counts for May,,,\n,,,\n" + CLEAN,
+    "title with a comma over semicolons": "Counts, May\n\n" + SEMICOLONS,
+    "carriage returns": CLEAN.replace("\n", "\r"),
+    "doubled carriage returns": CLEAN.replace("\n", "\r\r\n"),
+    "spaces after commas": CLEAN.replace(",", ", "),
+    "spaces around names": CLEAN.replace("name,riders", " name , riders"),
+    "spaces around numbers": CLEAN.replace(",12,", ", 12 ,").replace("1.5", "1.5 "),
+    "trailing separator": CLEAN.replace("\n", ",\n"),
+    "trailing separator in rows": CLEAN.replace("\n", ",\n").replace("km,", "km"),
+    "empty rows": CLEAN.replace("\n42", "\n,,,\n42") + ",,,\n , , , \n",
+    "header again": CLEAN.replace("\n42", "\n\ufeffstop,name,riders,km\r\n42"),
+    "every field quoted": "".join('"' + line.replace(",", '","') + '"\n' for line in CLEAN.splitlines()),
+    "plus sign": CLEAN.replace(",12,", ",+12,"),
+    "NA": CLEAN.replace(",,", ",NA,"),
+    "typography": CLEAN.replace("-7", "\u22127").replace("1.5", "\uff11\uff0e\uff15"),
+    "deflate": zlib.compress(CLEAN.encode()),
+}
+
+
+@pytest.mark.parametrize("form", SAVED_AS)
+def test_a_saved_form_gives_the_clean_rows_alone_and_among_clean_files(tmp_path, form):
+    clean, saved = write(tmp_path / "a.csv", CLEAN), write(tmp_path / "b.csv", SAVED_AS[form])
+    for split_bytes in (7, 1 << 20):
+        assert_frame_equal(read(dl.read_csv(saved), split_bytes), ROWS)
+        assert_frame_equal(read(dl.read_csv(saved, schema=ROWS.schema), split_bytes), ROWS)
+        assert_frame_equal(read(dl.read_csv(saved), split_bytes, ["name"]), ROWS.select("name"))
+    for sampled in (1, 2):
+        both = dl.read_csv([clean, saved], infer_schema_files=sampled)
+        assert_frame_equal(read(both), pl.concat([ROWS, ROWS]))
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_clean_table_is_not_taken_for_another_layout(tmp_path, seed):
+    rng = random.Random(seed)
+    pools = [
+        [-5, 0, 2027],
+        [0.25, 99.5],
+        [True, False],
+        ["a;b", "c;d"],
+        ["x|y|z", "one, two", "t\tu"],
+        ["Quay", "two\nlines", 'say "x"'],
+    ]
+    names, height = (
+        rng.sample(["id", "stop name", "fare (EUR)", "tags"], rng.randint(2, 4)),
+        rng.choice([1, 30]),
+    )
+    columns = {name: rng.choice(pools) for name in names}
+    rows = pl.DataFrame(
+        {name: [*rng.choices([*pool, None], k=height), pool[0]] for name, pool in columns.items()}
+    ).filter(pl.any_horizontal(pl.all().is_not_null()))
+    path = write(tmp_path / "a.csv", rows.write_csv(separator=rng.choice(",;\t|")))
+    assert_frame_equal(read(dl.read_csv(path), rng.choice([50, 1 << 20])), rows)
+
+
+def test_a_single_column_of_lists_keeps_its_header(tmp_path):
+    path = write(tmp_path / "a.csv", "tags\n\na|b\nc|d\na|b\n")
+    assert read(dl.read_csv(path)).to_dict(as_series=False) == {"tags": [None, "a|b", "c|d", "a|b"]}
+
+
+@pytest.mark.parametrize("header", ["name,riders", "name,2027"])
+@pytest.mark.parametrize("title", ["", "Counts,\n,\n"])
+def test_files_that_were_joined_lose_their_repeated_headers(tmp_path, header, title):
+    member = gzip.compress(codecs.BOM_UTF8 + f"{title}{header}\nQuay,1\nMill,2\n".encode())
+    schema = dict(zip(header.split(","), [pl.String, pl.Int64], strict=True))
+    dataset = dl.read_csv(write(tmp_path / "a.csv.gz", member * 2), schema=schema)
+    assert read(dataset).rows() == [("Quay", 1), ("Mill", 2)] * 2
+
+
+@pytest.mark.parametrize("sampled", [1, 2])
+def test_names_are_matched_across_letter_case(tmp_path, sampled):
+    csvs = [write(tmp_path / "a.csv", "toll,id\n1,2\n"), write(tmp_path / "b.csv", "ID,Toll\n4,3\n")]
+    lines = [
+        write(tmp_path / "a.json", '{"toll": 1, "id": 2}'),
+        write(tmp_path / "b.json", '{"ID": 4, "Toll": 3}'),
+    ]
+    for reader, paths in ((dl.read_csv, csvs), (dl.read_ndjson, lines)):
+        assert_frame_equal(
+            read(reader(paths, infer_schema_files=sampled)), pl.DataFrame({"toll": [1, 3], "id": [2, 4]})
+        )
+
+
+@pytest.mark.parametrize(
+    ("name", "texts", "values"),
+    [
+        ("id", ["7", "007"], ["7", "007"]),
+        ("month", ["07", "12"], [7, 12]),
+        ("code", ["+44", "+49"], ["+44", "+49"]),
+        ("country", ["NA", "DE"], ["NA", "DE"]),
+        ("id", ["9007199254740993", "5.0"], [9007199254740993, 5]),
+        ("mm", ["0"] * 5_000 + ["0.25", "NA"], [0.0] * 5_000 + [0.25, None]),
+        ("id", ["55"] * 5_000 + ["5N"], ["55"] * 5_000 + ["5N"]),
+    ],
+)
+def test_a_guessed_type_keeps_every_value(tmp_path, name, texts, values):
+    path = write(tmp_path / "a.csv", f"row,{name}\n" + "".join(f"x,{text}\n" for text in texts))
+    assert_frame_equal(read(dl.read_csv(path), columns=[name]), pl.DataFrame({name: values}))
+
+
+@pytest.mark.parametrize(
+    ("early", "late", "cause"),
+    [("1", "0042", "leading zeros"), ("1.5", "9007199254740993", "rounded"), ("1", "0.25", "is no Int64")],
+)
+def test_a_value_past_the_sample_of_a_large_file_is_never_changed(tmp_path, early, late, cause):
+    count = SMALL_FILE_BYTES // 100
+    path = write(tmp_path / "a.csv", "note,id\n" + f"{'x' * 100},{early}\n" * count + f"x,{late}\n")
+    with pytest.raises(dl.InputError, match=rf"line {count + 2}: .*{cause}.*schema_overrides"):
+        read(dl.read_csv(path))
+    assert read(dl.read_csv(path, schema_overrides={"id": pl.String}))["id"][-1] == late
+
+
+@pytest.mark.parametrize(
+    ("content", "advice", "options", "last"),
+    [
+        ('a,b\n1,"1,5"\n', "decimal_comma=True", {"decimal_comma": True}, (1, 1.5)),
+        ("a;b\n1;1,200\n", "decimal_comma=True", {"decimal_comma": True}, (1, 1.2)),
+        ("a,b\n1,2\n3,#DIV/0!\n", "null_values=", {"null_values": "#DIV/0!"}, (3, None)),
+        ("a,b\n1,2\n3,(4)\n", "negative.*schema_overrides=", {"schema_overrides": {"b": str}}, (3, "(4)")),
+        ("a,b\n1,2\nTotal,2\n", "comment_prefix='Total'", {"comment_prefix": "Total"}, (1, 2)),
+        ("a,b\nkm,min\n1,2\n3,4\n", "skip_rows_after_header=1", {"skip_rows_after_header": 1}, (3, 4)),
+        ("```csv\na,b\n1,2\n3,4\n```\n", "comment_prefix='```'", {"comment_prefix": "```"}, (3, 4)),
+        ("1,5\n3,4\n", "has_header=False", {"has_header": False}, (3, 4)),
+        ('a,b\n1,5" disk\n', "quote_char=None", {"quote_char": None}, (1, '5" disk')),
+        ("a,b\n1,Zoë\n".encode("cp1252"), "'windows-1252'", {"encoding": "windows-1252"}, (1, "Zoë")),
+        ("a;b\r1;Zoë\r".encode("utf-16"), "'utf-16'", {"encoding": "utf-16"}, (1, "Zoë")),
+    ],
+)
+def test_the_option_that_a_message_advises_works(tmp_path, content, advice, options, last):
+    path = write(tmp_path / "a.csv", content)
+    with pytest.raises(dl.InputError, match=advice):
+        read(dl.read_csv(path))
+    assert read(dl.read_csv(path, **options)).row(-1) == last
+
+
+def test_a_declared_schema_is_not_advised_to_guess(tmp_path):
+    for reader, content in ((dl.read_csv, "a\nx\n"), (dl.read_ndjson, '{"a": "x"}\n')):
+        with pytest.raises(dl.InputError, match="another type") as caught:
+            read(reader(write(tmp_path / "a", content), schema={"a": pl.Int64}))
+        assert "infer_schema" not in str(caught.value)
+
+
+@pytest.mark.parametrize("option", ["schema", "schema_overrides"])
+def test_choosing_the_date_type_does_not_settle_day_against_month(tmp_path, option):
+    options = {option: {"id": pl.Int64, "day": pl.Date}}
+    with pytest.raises(dl.InputError, match=r"line 2: '01/02/2027'.*day or the month"):
+        dl.read_csv(write(tmp_path / "a.csv", "id,day\n1,01/02/2027\n"), **options)
+    path = write(tmp_path / "a.csv", "id,day\n1,01/02/2027\n2,13/02/2027\n")
+    assert read(dl.read_csv(path, **options))["day"].to_list() == [date(2027, 2, 1), date(2027, 2, 13)]
+
+
+@pytest.mark.parametrize(
+    ("texts", "values"),
+    [
+        (["1", '"NA"', "2"], [1, None, 2]),
+        (['"NA"', '"DE"'], ["NA", "DE"]),
+        (["1.5", "NaN"], [1.5, None]),
+        (["NaN", '"x: NaN, y"'], [None, "x: NaN, y"]),
+        (["9007199254740993", "5.0"], [9007199254740993, 5]),
+        (["0"] * 5_000 + ["0.25"], [0.0] * 5_000 + [0.25]),
+    ],
+)
+@pytest.mark.parametrize("eol", ["\n", "\r"])
+def test_a_guessed_json_type_keeps_every_value(tmp_path, texts, values, eol):
+    path = write(tmp_path / "a.jsonl", "".join(f'{{"v": {text}}}{eol}' for text in texts))
+    assert_frame_equal(read(dl.read_ndjson(path)), pl.DataFrame({"v": values}))
+
+
+def test_quoted_json_numbers_are_read_into_a_chosen_type(tmp_path):
+    path = write(tmp_path / "a.jsonl", '{"id": "9007199254740993", "at": {"x": "2.5"}, "stop": "7"}\n')
+    schema = {"id": pl.Int64, "at": pl.Struct({"x": pl.Float64}), "stop": pl.String}
+    assert read(dl.read_ndjson(path, schema=schema)).rows() == [(9007199254740993, {"x": 2.5}, "7")]
+
+
+def test_a_json_error_after_nans_has_its_own_line(tmp_path):
+    path = write(tmp_path / "a.jsonl", '{"v": NaN}\n' * 50 + '{"v"\n' + '{"v": 1}\n' * 9)
+    with pytest.raises(dl.InputError, match="line 51: "):
+        dl.read_ndjson(path)
+
+
+def test_a_long_json_integer_among_fractions_is_not_rounded(tmp_path):
+    path = write(tmp_path / "a.jsonl", '{"v": 1.5}\n{"v": 9007199254740993}\n')
+    with pytest.raises(dl.InputError, match=r"line 2: .*rounded.*pl\.String"):
+        read(dl.read_ndjson(path))
+    assert read(dl.read_ndjson(path, schema_overrides={"v": pl.String}))["v"][1] == "9007199254740993"
+
+
+@pytest.mark.parametrize(
+    ("key", "names", "values"),
+    [
+        ("stop", ["0042", "42"], ["0042", "42"]),
+        ("month", ["07", "12"], [7, 12]),
+        ("version", ["1.1", "1.10"], ["1.1", "1.10"]),
+        ("day", ["01-02-2027", "13-02-2027"], [date(2027, 2, 1), date(2027, 2, 13)]),
+    ],
+)
+def test_folder_names_keep_their_values(tmp_path, key, names, values):
+    for name in names:
+        write(tmp_path / f"{key}={name}" / "a.csv", "x\n1\n")
+    assert read(dl.read_csv(tmp_path))[key].to_list() == values
+
+
+def test_folders_that_may_have_the_day_or_the_month_first_are_refused(tmp_path):
+    write(tmp_path / "day=01-02-2027" / "a.csv", "x\n1\n")
+    with pytest.raises(dl.InputError, match=r"day or the month.*hive_schema"):
+        dl.read_csv(tmp_path)
+    assert read(dl.read_csv(tmp_path, hive_schema={"day": pl.String})).rows() == [(1, "01-02-2027")]
