@@ -1,6 +1,7 @@
 """The shuffle window: how well sorted input is mixed, against the memory and reads that it costs.
 
 python benchmarks/shuffle_window.py mixing    # Trains on the real epoch plan; needs no cluster.
+python benchmarks/shuffle_window.py labels    # The same, by what the plan does about sorted labels.
 python benchmarks/shuffle_window.py reading   # Times the loader on a local cluster, by the shape of a hand.
 python benchmarks/shuffle_window.py dealing   # The driver's cost of dealing 100,000 blocks; needs no cluster.
 """
@@ -26,7 +27,7 @@ from harness import local_cluster, status
 import drumline as dl
 from drumline.data.engine import feed
 from drumline.gang.rows import service
-from drumline.gang.rows.blocks import encode
+from drumline.gang.rows.blocks import encode, read_note
 from drumline.gang.rows.plan import MB, Deal, EpochPlan, Rules
 from drumline.gang.rows.shares import Dealer
 
@@ -38,6 +39,7 @@ BATCH, EPOCHS, SEEDS = 128, 2, 5
 class Block(NamedTuple):
     rows: int
     size: int
+    labels: tuple = ()
 
 
 class Design(NamedTuple):
@@ -46,6 +48,7 @@ class Design(NamedTuple):
     partition_order: str = "spread"  # Or "random", or "dataset".
     presorted: bool = True
     partition_bytes: int = 4 * MB
+    sees_labels: bool = False
 
 
 def narrow(width: int, **settings: int) -> dict:
@@ -58,18 +61,38 @@ DESIGNS = [
     *(Design(f"random order, {width}", narrow(width), "random") for width in (8, 16, 64)),
     *(Design(f"spread, {width}", narrow(width)) for width in (4, 8, 16, 32, 64, 256)),
     *(Design(f"spread, 256; {runs} runs a hand", narrow(256, runs_per_hand=runs)) for runs in (1, 8, 128)),
-    Design("default", {}),
-    Design("default, if the rows take 128 MB", {}, partition_bytes=MB // 2),
+    Design("labels unseen", {}),
+    Design("labels unseen, if the rows take 128 MB", {}, partition_bytes=MB // 2),
+]
+LABEL_DESIGNS = [
+    DESIGNS[0],
+    Design("labels unseen", {}),
+    *(
+        Design(f"{count} partitions a label", {"partitions_per_label": count}, sees_labels=True)
+        for count in (1, 3)
+    ),
+    *(
+        Design(f"at most {runs} runs a hand", {"most_runs_per_hand": runs}, sees_labels=True)
+        for runs in (32, 128)
+    ),
+    Design("default", {}, sees_labels=True),
 ]
 
 
-def epoch_order(design: Design, workers: int, seed: int, epoch: int) -> tuple[np.ndarray, int, int]:
+def blocks_of(design: Design, labels: np.ndarray) -> list[list[Block]]:
+    def block(part: np.ndarray) -> Block:
+        seen = read_note(encode(pl.DataFrame({"y": part}))[1])[1] if design.sees_labels else ()
+        return Block(len(part), design.partition_bytes, seen)
+
+    return [[block(part)] for part in np.split(labels, PARTITIONS)]
+
+
+def epoch_order(
+    design: Design, blocks: list, workers: int, seed: int, epoch: int
+) -> tuple[np.ndarray, int, int]:
     """Return the rows by step, the largest window's bytes, and the number of ranges read."""
-    rules, block = (
-        Rules(workers, seed, True, **design.settings),
-        Block(ROWS // PARTITIONS, design.partition_bytes),
-    )
-    plan = EpochPlan(rules, epoch, PARTITIONS, lambda _: [block])
+    rules, block = Rules(workers, seed, True, **design.settings), blocks[0][0]
+    plan = EpochPlan(rules, epoch, PARTITIONS, blocks.__getitem__, lambda each: each.labels)
     if design.partition_order == "dataset":
         plan.order.sort()
     elif design.partition_order == "random":
@@ -115,8 +138,9 @@ def train(case: tuple[Design, str, int, int]) -> list[float]:
         odds = np.exp((scores := inputs @ weights) - scores.max(axis=1, keepdims=True))
         return odds / odds.sum(axis=1, keepdims=True)
 
+    blocks = blocks_of(design, labels[stored])
     for epoch in range(EPOCHS):
-        for rows in stored[epoch_order(design, workers, seed, epoch)[0]]:
+        for rows in stored[epoch_order(design, blocks, workers, seed, epoch)[0]]:
             error = predict(inputs := x[rows])
             error[np.arange(len(rows)), labels[rows]] -= 1
             velocity = 0.9 * velocity + inputs.T @ error / len(rows)
@@ -125,17 +149,21 @@ def train(case: tuple[Design, str, int, int]) -> list[float]:
     return losses
 
 
-def mixing(workers: int) -> None:
-    tasks = ["time", "10 labels", "100 labels"]
-    print(f"Loss above that of shuffled input after each epoch; {workers} ranks, mean of {SEEDS} seeds.\n")
-    print("| Design | Window, MB | Ranges |", " | ".join(tasks), "|\n" + "|---" * 6 + "|")
+def mixing(designs: list[Design], tasks: list[str], workers: int) -> None:
+    print(f"Loss above that of shuffled input after each epoch; {workers} ranks, mean of {SEEDS} seeds.")
+    print("In brackets: the first epoch's largest window in MB, and the thousands of ranges that it reads.\n")
+    print("| Design |", " | ".join(tasks), "|\n" + "|---" * (len(tasks) + 1) + "|")
     with ProcessPoolExecutor(6) as pool:
-        losses = list(pool.map(train, product(DESIGNS, tasks, [workers], range(SEEDS))))
-    by_design = np.reshape(losses, (len(DESIGNS), len(tasks), SEEDS, EPOCHS)).mean(axis=2)
-    for design, excess in zip(DESIGNS, by_design / by_design[0] - 1, strict=True):
-        _, window_bytes, ranges = epoch_order(design, workers, 0, 0)
-        cells = (", ".join(f"{value:.1%}" for value in by_epoch) for by_epoch in excess)
-        print(f"| {design.name} | {window_bytes // MB} | {ranges:,} |", " | ".join(cells), "|")
+        losses = list(pool.map(train, product(designs, tasks, [workers], range(SEEDS))))
+    by_design = np.reshape(losses, (len(designs), len(tasks), SEEDS, EPOCHS)).mean(axis=2)
+    labels = [make_task(task, np.random.default_rng(0))[1] for task in tasks]
+    for design, excess in zip(designs, by_design / by_design[0] - 1, strict=True):
+        cells = []
+        for by_epoch, of_task in zip(excess, labels, strict=True):
+            _, window_bytes, ranges = epoch_order(design, blocks_of(design, of_task), workers, 0, 0)
+            cost = f" ({window_bytes // MB}, {ranges / 1000:.0f})"
+            cells.append(", ".join(f"{value:.1%}" for value in by_epoch) + cost)
+        print(f"| {design.name} |", " | ".join(cells), "|")
 
 
 def widen(frame: pl.DataFrame) -> pl.DataFrame:
@@ -169,7 +197,8 @@ def reading(workers: int) -> None:
     with local_cluster(workers, 2, "256MB"), dl.connect():
         nodes = [psutil.Process(node["pid"]) for node in status()["nodes"]]
         data = dl.range(workers * 10**6, blocks=64).map_batches(widen)
-        for hand_mb, runs in [(2, 1), (2, 8), (2, 32), (2, 128), (0.5, 32), (1, 32), (4, 32), (8, 32)]:
+        shapes = [(2, runs) for runs in (1, 8, 32, 128, 512)] + [(size, 32) for size in (0.5, 1, 4, 8)]
+        for hand_mb, runs in shapes:
             with mock.patch.object(
                 service, "Rules", partial(Rules, hand_bytes=int(hand_mb * MB), runs_per_hand=runs)
             ):
@@ -204,7 +233,13 @@ def dealing(workers: int) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("part", choices=["mixing", "reading", "dealing"])
+    parts = {
+        "mixing": partial(mixing, DESIGNS, ["time", "10 labels", "100 labels"]),
+        "labels": partial(mixing, LABEL_DESIGNS, ["10 labels", "100 labels", "1000 labels"]),
+        "reading": reading,
+        "dealing": dealing,
+    }
+    parser.add_argument("part", choices=parts)
     parser.add_argument("--workers", type=int, default=4)
     arguments = parser.parse_args()
-    {"mixing": mixing, "reading": reading, "dealing": dealing}[arguments.part](arguments.workers)
+    parts[arguments.part](arguments.workers)

@@ -180,7 +180,7 @@ def test_only_columns_that_are_sorted_by_a_label_have_one():
             one_hot=pl.concat_arr(label == n for n in range(5)),
             day=label.cast(pl.Date),
         )
-        return dict(read_note(encode(frame)[1])[1])
+        return {each.column: each.middle for each in read_note(encode(frame)[1])[1]}
 
     first, second = labels(0), labels(5000)
     assert {name for name in first.keys() & second if first[name] != second[name]} == {

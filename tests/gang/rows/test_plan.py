@@ -8,6 +8,7 @@ import pytest
 import xxhash
 
 from drumline.gang.rows import version1
+from drumline.gang.rows.labels import Label
 from drumline.gang.rows.plan import MB, VERSION, Deal, EpochPlan, Rules
 
 Block = namedtuple("Block", "rows size labels", defaults=[()])
@@ -146,16 +147,23 @@ def test_ranks_get_other_rows_in_each_epoch_and_for_each_seed():
     [(1, [8] * 20), (2, [16] * 10), (10, [64, 96]), (160, [160])],
 )
 def test_windows_are_as_wide_as_sorted_labels_need(labels, widths):
-    dataset = [[Block(10, 4 * MB, [("y", partition * labels // 160)])] for partition in range(160)]
+    dataset = [[Block(10, 4 * MB, [Label("y", partition * labels // 160, 1)])] for partition in range(160)]
     plan = whole_plan(Rules(4, 0, True), dataset, 0)
     assert [window.stop - window.start for window in plan.windows] == widths
+
+
+@pytest.mark.parametrize(("per_block", "runs"), [(1, 32), (10, 200), (60, 512)])
+def test_a_hand_has_a_run_for_each_sorted_label_up_to_a_limit(per_block, runs):
+    dataset = [[Block(12_000, 4 * MB, [Label("y", at, per_block)])] for at in range(20)]
+    hand = next(Deal(whole_plan(Rules(2, 0, True), dataset, 0), 0).hands(0, 0))
+    assert runs <= len(hand.runs) <= runs + len(dataset)  # A run is cut where a block ends.
 
 
 @pytest.mark.parametrize("seed", range(20))
 def test_the_last_window_has_every_label_in_proportion(seed):
     rng = np.random.default_rng(seed)
     labels = np.repeat(np.arange(count := rng.integers(2, 40)), rng.integers(8, 60, count))
-    plan = whole_plan(Rules(4, seed, True), [[Block(10, 4 * MB, [("y", y)])] for y in labels], 0)
+    plan = whole_plan(Rules(4, seed, True), [[Block(10, 4 * MB, [Label("y", y, 1)])] for y in labels], 0)
     last = labels[plan.order[plan.windows[-1].start :]]
     shares = np.bincount(last, minlength=count) / len(last) / (np.bincount(labels) / len(labels))
     assert shares.min() > 0.6 and shares.max() < 1.4
@@ -169,6 +177,8 @@ def test_the_last_window_has_every_label_in_proportion(seed):
     ],
 )
 def test_the_plan_changes_only_with_its_version_or_sizes(rules, labels, digest):
-    dataset = [[Block(100 + 7 * at, (1 + at % 5) * MB, [("y", at * labels // 150)])] for at in range(150)]
+    dataset = [
+        [Block(100 + 7 * at, (1 + at % 5) * MB, [Label("y", at * labels // 150, 1)])] for at in range(150)
+    ]
     dealt = [streams(whole_plan(rules, dataset, epoch), dataset) for epoch in (0, 1)]
     assert xxhash.xxh3_64_hexdigest(repr(dealt).encode()) == digest

@@ -19,11 +19,11 @@ from numpy.typing import NDArray
 
 from drumline.errors import PlanError
 from drumline.gang.rows.column_types import to_array
-from drumline.gang.rows.labels import label_of, sampled_rows
+from drumline.gang.rows.labels import Label, label_of, sampled_rows
 
 Arrays = dict[str, NDArray[Any]]
 Stored = NDArray[Any] | list[bytes | None]  # One column of a block: a field of the records, or heap values.
-Labels = tuple[tuple[str, int], ...]  # A column's name and a label, for each column that looks sorted by one.
+Labels = tuple[Label, ...]  # Of the columns that look sorted by one.
 
 _NULL_LENGTH = -1
 
@@ -104,10 +104,10 @@ def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
     """Return a block's buffers, and the note that `read_note` reads."""
     stored, rows = [store_column(series, to_array) for series in frame], sampled_rows(frame.height)
     labels = [
-        (column.name, label)
+        label
         for series, (column, values) in zip(frame, stored, strict=True)
         # Rows in order of time change gradually, and narrow windows mix them well.
-        if not series.dtype.is_temporal() and (label := label_of(_sample(values, rows))) is not None
+        if not series.dtype.is_temporal() and (label := label_of(column.name, _sample(values, rows)))
     ]
     note = _Note(tuple(column for column, _ in stored), tuple(labels))
     return pack(stored, frame.height), msgspec.msgpack.encode(note)

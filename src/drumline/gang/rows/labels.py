@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from itertools import groupby
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -12,17 +13,25 @@ FEWEST_ROWS = 24  # Fewer can look sorted by chance.
 SHORTEST_MEAN_RUN = 4  # In samples. Ids and measurements are sorted too, but do not repeat.
 
 
+class Label(NamedTuple):
+    """Of one column in one block."""
+
+    column: str
+    middle: int  # A hash of the middle row's value.
+    values: int  # How many different ones the sample has.
+
+
 def sampled_rows(rows: int) -> NDArray[np.intp]:
     count = min(rows, SAMPLES) if rows >= FEWEST_ROWS else 0
     return np.arange(count) * rows // max(count, 1)
 
 
-def label_of(sample: Sequence[bytes | None]) -> int | None:
-    """A hash of the middle value, if the sample has few values and each one's rows lie together.
+def label_of(column: str, sample: Sequence[bytes | None]) -> Label | None:
+    """None unless the sample has few values and each one's rows lie together.
 
     In shuffled rows, only a column that is nearly constant passes, and it has one label in every block.
     """
     runs = [value for value, _ in groupby(sample)]
     if not runs or len(runs) * SHORTEST_MEAN_RUN > len(sample) or len(set(runs)) < len(runs):
         return None
-    return xxhash.xxh32_intdigest(sample[len(sample) // 2] or b"")
+    return Label(column, xxhash.xxh32_intdigest(sample[len(sample) // 2] or b""), len(runs))

@@ -22,6 +22,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from drumline.gang.rows.labels import Label
+
 VERSION = 2
 MB = 2**20
 
@@ -63,6 +65,7 @@ class Rules(Struct, frozen=True):
     hand_bytes: int = 2 * MB
     runs_per_hand: int = 32
     partitions_per_label: int = 6  # In each window, if the rows are sorted by label.
+    most_runs_per_hand: int = 512  # Likewise: a hand needs about one run for each label.
     fewest_batch_rows: int = 2  # Batch normalisation refuses one row.
 
     def width(self, epoch: int, partitions: int) -> int:
@@ -161,8 +164,8 @@ class _LabelCounts:
     def __init__(self) -> None:
         self._by_column: defaultdict[str, Counter[int]] = defaultdict(Counter)
 
-    def add(self, labels: Iterable[tuple[str, int]]) -> None:
-        for column, label in labels:
+    def add(self, labels: Iterable[Label]) -> None:
+        for column, label in {(each.column, each.middle) for each in labels}:
             self._by_column[column][label] += 1
 
     def rarest(self) -> int | None:
@@ -183,7 +186,7 @@ class EpochPlan(Generic[B]):
         epoch: int,
         partitions: int,
         blocks_of: Callable[[int], Sequence[B] | None],
-        labels_of: Callable[[B], Iterable[tuple[str, int]]] = lambda block: (),
+        labels_of: Callable[[B], Iterable[Label]] = lambda block: (),
     ) -> None:
         self.rules = rules
         self.epoch = epoch
@@ -208,7 +211,7 @@ class EpochPlan(Generic[B]):
                 rows += block.rows
                 size += block.size
             if self.rules.shuffle:
-                self._labels.add({label for block in blocks for label in self._labels_of(block)})
+                self._labels.add(label for block in blocks for label in self._labels_of(block))
             if stop < group_end:
                 continue
             window = Window(start, stop, seat, rows, size)
@@ -227,6 +230,14 @@ class EpochPlan(Generic[B]):
         if rarest is not None and (rarest < rules.partitions_per_label or left < count):
             return False
         return rules.is_full(window, self.epoch, len(self.order))
+
+    def labels_in(self, window: Window) -> int:
+        """Estimate how many sorted labels the window has, in the column that has most."""
+        labels = {label for _, _, block in self.blocks(window) for label in self._labels_of(block)}
+        counts: Counter[str] = Counter()
+        for label in labels:
+            counts[label.column] += label.values
+        return max(counts.values(), default=0)
 
     def group_end(self, index: int) -> int:
         """The first place after `order[index]` where a window could end."""
@@ -281,7 +292,8 @@ class Deal:
         self._rounds = min(-(-size // (rules.workers * rules.hand_bytes)), most_rows)
         self._runs_by_rank: dict[int, tuple[Numbers, Numbers, Numbers]] = {}
         if rules.shuffle:
-            self._arcs = min(rules.runs_per_hand, most_rows // self._rounds)
+            runs = max(rules.runs_per_hand, min(plan.labels_in(window), rules.most_runs_per_hand))
+            self._arcs = min(runs, most_rows // self._rounds)
             strips = share_of(self._rows, np.arange(self._arcs)[:, None], self._arcs)
             bits = rules.draw(strips.shape, _STRIPS, *self._stream)
             arc_rows = strips.sum(axis=1, keepdims=True)

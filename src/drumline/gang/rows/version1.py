@@ -27,6 +27,7 @@ SIZES = {
     "hand_bytes": 2 * MB,
     "runs_per_hand": 32,
     "partitions_per_label": 0,
+    "most_runs_per_hand": 0,
     "fewest_batch_rows": 0,
 }
 

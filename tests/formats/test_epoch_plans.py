@@ -1,0 +1,21 @@
+"""A run gets the batches, seeds and gradient weights of the epoch plan that its record names."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from drumline.gang.rows import service
+from drumline.gang.rows.plan import VERSION, Rules
+from drumline.gang.rows.versions import read_header
+from tests.formats.batches import observe
+
+
+@pytest.mark.parametrize("version", range(1, VERSION + 1))
+def test_a_recorded_plan_gives_what_it_gave_when_it_was_new(connected, monkeypatch, version):
+    kept = json.loads(Path(__file__).with_name(f"epoch-plan-{version}.json").read_text())
+    monkeypatch.setattr(
+        service, "Rules", lambda *terms: read_header(kept["header"].encode(), Rules(*terms))[0]
+    )
+    found = observe()
+    assert found == {name: kept["runs"][name] for name in found}
