@@ -30,7 +30,7 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     weight, is_first = gang._gradient_weight(module)
     if is_first and module not in _compared:
         end_set_up()
-        _make_equal(gang, parameters)
+        _make_equal(gang, list(module.parameters()))
         _compared.add(module)
 
     tables = _sparse_tables(module)

@@ -159,6 +159,7 @@ def test_weights_that_the_shared_seed_misses_are_made_equal_and_a_restart_change
 
         model = torch.nn.Sequential(torch.nn.Linear(1, 8), torch.nn.Dropout(), torch.nn.Linear(8, 1))
         model[0].bias.data = torch.from_numpy(np.random.rand(8)).float()
+        model[2].bias.requires_grad_(False).fill_(np.random.rand())
         optimiser = torch.optim.SGD(model.parameters(), 0.001)
         gang.track(model=model, optimiser=optimiser)
         for epoch in gang.epochs(2):
