@@ -22,6 +22,13 @@ class OnlyNulls:
 
 
 @dataclass(frozen=True)
+class FarTimes:
+    """In a sample, a column with times that nanoseconds cannot hold. All files are read in microseconds."""
+
+    dtype: Any
+
+
+@dataclass(frozen=True)
 class ColumnRules:
     """Columns are matched by name, so their order never matters."""
 
@@ -69,9 +76,10 @@ class ColumnRules:
 
     def common_type(self, name: str, by_path: Mapping[str, Any]) -> Any:
         merged, origin = pl.Null(), ""
-        for path, dtype in by_path.items():
-            if isinstance(dtype, OnlyNulls):
+        for path, sampled in by_path.items():
+            if isinstance(sampled, OnlyNulls):
                 continue
+            dtype = sampled.dtype if isinstance(sampled, FarTimes) else sampled
             if (wider := widen(merged, dtype)) is None:
                 raise InputError(
                     f"{path}: the column {name!r} is {dtype}, but it is {merged} in {origin}. "
@@ -83,7 +91,8 @@ class ColumnRules:
             # pandas stores any empty column as Float64, so that type says nothing about other files.
             if isinstance(empty, OnlyNulls) and (empty.dtype != pl.Float64 or not merged.is_integer()):
                 merged = widen(merged, empty.dtype) or merged
-        return merged
+        is_far = any(isinstance(sampled, FarTimes) for sampled in by_path.values())
+        return in_microseconds(merged) if is_far else merged
 
 
 def spelled_as(found: Collection[str], expected: Collection[str]) -> tuple[str, ...]:
@@ -128,11 +137,29 @@ def widen(one: Any, other: Any) -> Any:
     return None
 
 
-def convert(column: pl.Series, dtype: Any) -> pl.Series | None:
-    """The same values in the dataset's type, or None if any would change."""
+def in_microseconds(dtype: Any) -> Any:
+    """The type with microseconds in place of nanoseconds, at any depth."""
+    if isinstance(dtype, pl.Datetime) and dtype.time_unit == "ns":
+        return pl.Datetime("us", dtype.time_zone)
+    if isinstance(dtype, pl.List):
+        return pl.List(in_microseconds(dtype.inner))
+    if isinstance(dtype, pl.Array):
+        return pl.Array(in_microseconds(dtype.inner), dtype.size)
+    if isinstance(dtype, pl.Map):
+        return pl.Map(in_microseconds(dtype.key), in_microseconds(dtype.value))
+    if isinstance(dtype, pl.Struct):
+        return pl.Struct({field.name: in_microseconds(field.dtype) for field in dtype.fields})
+    return dtype
+
+
+def convert(column: pl.Series, dtype: Any, is_stated: bool) -> pl.Series | None:
+    """The same values in the dataset's type, or None if any would change.
+
+    Values cross into another kind of type, as from Decimal to Float64, only if the user stated that type.
+    """
     if column.null_count() == len(column):
         return pl.repeat(None, len(column), dtype=dtype, eager=True).alias(column.name)
-    if widen(column.dtype, dtype) is None and dtype != pl.String:
+    if widen(column.dtype, dtype) is None and dtype != pl.String and not is_stated:
         return None
     try:
         converted = _cast(column, dtype)
