@@ -1,7 +1,5 @@
-"""Random Parquet files, each with the frame that it stores, and a stand-in for remote storage."""
+"""Random Parquet files, each with the frame that it stores."""
 
-import io
-from contextlib import contextmanager
 from decimal import Decimal
 
 import numpy as np
@@ -9,33 +7,8 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-
 DAY_US = 86_400 * 10**6
 FOR_EVER_US = 2_932_896 * DAY_US  # 9999-12-31
-
-
-class RemoteStorage:
-    """Local files that are read as remote ones are. Each read counts as a request."""
-
-    is_local = False
-    requests = []
-
-    @contextmanager
-    def open(self, file):
-        with open(file.path, "rb") as stream:
-            yield _Counted(stream.read())
-
-
-class _Counted(io.BytesIO):
-    def read(self, size=-1):
-        RemoteStorage.requests.append(len(data := super().read(size)))
-        return data
-
-
-def as_remote(dataset):
-    dataset.plan.source._storage = RemoteStorage()
-    RemoteStorage.requests.clear()
-    return dataset
 
 
 def leaf_columns(rng, rows):

@@ -199,7 +199,7 @@ def test_bad_json_lines_are_counted_when_ignored(tmp_path):
 @pytest.mark.parametrize("group_bytes", [1_000, 1 << 25])
 @pytest.mark.parametrize("split_bytes", [40_000, 1 << 25])
 def test_parquet_row_groups_are_read_once_with_their_types(tmp_path, monkeypatch, group_bytes, split_bytes):
-    monkeypatch.setattr(parquet, "_GROUP_BYTES", group_bytes)
+    monkeypatch.setattr(parquet, "GROUP_BYTES", group_bytes)
     number = pl.int_range(40_000)
     rows = pl.select(
         id=number.hash(),

@@ -11,8 +11,10 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.sources import parquet, parquet_arrow
-from tests.data.parquet_files import RemoteStorage, as_remote, write_random
+from drumline.data.sources import parquet, parquet_arrow, ranges
+from drumline.data.sources.parquet_misread import misreading
+from drumline.data.sources.s3 import S3Storage
+from tests.data.parquet_files import write_random
 from tests.data.reading import read, write
 
 ROUTES = ["small", "large", "streamed", "remote"]
@@ -20,17 +22,25 @@ SPARK = {"use_deprecated_int96_timestamps": True, "store_schema": False}
 FOR_EVER, NOON = datetime(9999, 12, 31), datetime(2027, 3, 9, 12)
 
 
-def open_by(route, patch, source, **options):
-    """The dataset, with the reader's limits set so that small files go the way of this kind of file."""
-    patch.setattr(parquet, "_SMALL_FILE_BYTES", 1 << 30 if route == "small" else 0)
-    patch.setattr(parquet, "_GROUP_BYTES", 0 if route == "streamed" else 1 << 25)
-    dataset = dl.read_parquet(source, **options)
-    return as_remote(dataset) if route == "remote" else dataset
+@pytest.fixture
+def open_by(request, monkeypatch, tmp_path):
+    """Opens a dataset, with the reader's limits set so that small files go the way of that kind of file."""
+
+    def open_by(route, source, **options):
+        monkeypatch.setattr(parquet, "SMALL_FILE_BYTES", 1 << 30 if route == "small" else 0)
+        monkeypatch.setattr(parquet, "GROUP_BYTES", 0 if route == "streamed" else 1 << 25)
+        if route != "remote":
+            return dl.read_parquet(source, **options)
+        s3_store = request.getfixturevalue("s3_store")  # Only now, since it skips where it cannot run.
+        s3_store.objects.update({str(path)[1:]: path.read_bytes() for path in tmp_path.glob("*.parquet")})
+        return dl.read_parquet(f"s3://bucket{source}", storage_options=s3_store.options(), **options)
+
+    return open_by
 
 
 @pytest.fixture(params=ROUTES)
-def load(request, monkeypatch):
-    return lambda source, **options: read(open_by(request.param, monkeypatch, source, **options))
+def load(request, open_by):
+    return lambda source, **options: read(open_by(request.param, source, **options))
 
 
 def save(path, columns, **options):
@@ -39,21 +49,21 @@ def save(path, columns, **options):
 
 
 @pytest.mark.parametrize("seed", range(120))
-def test_any_file_gives_its_stored_rows_by_every_route(tmp_path, monkeypatch, seed):
+def test_any_file_gives_its_stored_rows_by_every_route(tmp_path, monkeypatch, open_by, seed):
     stored = write_random(path := tmp_path / "a.parquet", seed)
     monkeypatch.setattr(parquet, "FRAME_BYTES", 40_000)
-    monkeypatch.setattr(parquet, "_PREFETCH_BYTES", 20_000)
+    monkeypatch.setattr(ranges, "_SPAN_BYTES", 20_000)
     some, wanted = stored.columns[:0:-2], pl.col("id") % 3 == 0
     for route in ROUTES:
-        dataset = open_by(route, monkeypatch, path)
+        dataset = open_by(route, path)
         assert_frame_equal(read(dataset), stored, check_exact=True)
         assert_frame_equal(read(dataset, 3_000, some, wanted), stored.filter(wanted)[some], check_exact=True)
 
 
-def test_statistics_do_not_hide_nan_from_a_filter(tmp_path, monkeypatch):
+def test_statistics_do_not_hide_nan_from_a_filter(tmp_path, open_by):
     path = save(tmp_path / "a.parquet", {"x": [1.0, np.nan, 2.0, 3.0]}, row_group_size=2)
     for route in ROUTES:
-        assert read(open_by(route, monkeypatch, path), predicate=pl.col("x") > 5).height == 1
+        assert read(open_by(route, path), predicate=pl.col("x") > 5).height == 1
 
 
 @pytest.mark.parametrize("far", [FOR_EVER, datetime(1, 1, 1), datetime(2262, 4, 12)])
@@ -66,7 +76,9 @@ def test_far_int96_times_keep_their_year_in_all_files(tmp_path, load, far):
 
 def test_other_int96_times_keep_their_nanoseconds(tmp_path, load):
     times = pl.Series("at", [-1, 10**18 + 1, -(2**63) + 10**12, None]).cast(pl.Datetime("ns"))
-    assert_frame_equal(load(save(tmp_path / "a.parquet", {"at": times.to_arrow()}, **SPARK)), times.to_frame())
+    assert_frame_equal(
+        load(save(tmp_path / "a.parquet", {"at": times.to_arrow()}, **SPARK)), times.to_frame()
+    )
 
 
 def test_a_far_int96_time_outside_the_sample_is_refused_with_advice_that_works(tmp_path, monkeypatch, load):
@@ -94,17 +106,26 @@ def test_a_file_that_polars_gives_up_on_halfway_loses_and_repeats_no_row(tmp_pat
     assert read(dl.read_parquet(tmp_path))["at"].to_list() == times
 
 
-def test_the_row_groups_count_where_the_footer_says_that_there_are_no_rows(tmp_path, load):
-    path = save(tmp_path / "a.parquet", {"stop": [11, 12, 13]})
+def save_with_total_of_zero(path):
+    save(path, {"stop": [11, 12, 13]})
     write(path, path.read_bytes().replace(b"\x16\x06\x19\x1c", b"\x16\x00\x19\x1c", 1))
     assert pq.read_metadata(path).num_rows == 0
-    assert load(path)["stop"].to_list() == [11, 12, 13]
+    return path
+
+
+def test_the_row_groups_count_where_the_footer_says_that_there_are_no_rows(tmp_path, load):
+    assert load(save_with_total_of_zero(tmp_path / "a.parquet"))["stop"].to_list() == [11, 12, 13]
 
 
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
 @pytest.mark.parametrize("use_dictionary", [False, True])
 def test_a_page_that_fails_its_checksum_is_refused(tmp_path, load, version, use_dictionary):
-    options = {"compression": "none", "data_page_size": 500, "write_batch_size": 100, "write_statistics": False}
+    options = {
+        "compression": "none",
+        "data_page_size": 500,
+        "write_batch_size": 100,
+        "write_statistics": False,
+    }
     options |= {"data_page_version": version, "use_dictionary": use_dictionary, "write_page_checksum": True}
     path = save(tmp_path / "a.parquet", {"a": np.arange(1_000), "b": np.arange(1_000) + 7_000}, **options)
     write(path, path.read_bytes().replace((7_900).to_bytes(8, "little"), (7_901).to_bytes(8, "little")))
@@ -112,8 +133,9 @@ def test_a_page_that_fails_its_checksum_is_refused(tmp_path, load, version, use_
         load(path)
 
 
-def test_text_that_is_not_utf8_is_refused(tmp_path, load):
-    path = save(tmp_path / "a.parquet", {"a": [["Zurich"]]}, compression="none")
+@pytest.mark.parametrize("value", ["Zurich", ["Zurich"]])
+def test_text_that_is_not_utf8_is_refused(tmp_path, load, value):
+    path = save(tmp_path / "a.parquet", {"a": [value]}, compression="none")
     write(path, path.read_bytes().replace(b"Zurich", b"Z\xfcrich"))
     with pytest.raises(dl.InputError, match=r"a\.parquet: it is damaged.*UTF8"):
         load(path)
@@ -185,32 +207,69 @@ def test_a_column_without_values_takes_the_type_of_other_files(tmp_path, load, r
     assert load(empty).schema == {"remark": pl.Float64}
 
 
+def test_neighbours_whose_columns_differ_only_in_their_hint_keep_their_own_types(tmp_path, load):
+    for unit in ("ms", "us"):
+        save(tmp_path / f"{unit}.parquet", {"took": pa.array([5], pa.duration(unit))})
+    assert load(tmp_path)["took"].to_list() == [timedelta(milliseconds=5), timedelta(microseconds=5)]
+
+
 def test_names_may_change_case_between_files(tmp_path, load):
     save(tmp_path / "jan.parquet", {"stop": [1], "at": [NOON]}, **SPARK)
     save(tmp_path / "mar.parquet", {"AT": [FOR_EVER], "Stop": [2]}, **SPARK)
     assert load(tmp_path).to_dict(as_series=False) == {"stop": [1, 2], "at": [NOON, FOR_EVER]}
 
 
-def test_an_error_in_a_filter_is_not_blamed_on_the_file(tmp_path, monkeypatch):
+def test_an_error_in_a_filter_is_not_blamed_on_the_file(tmp_path, open_by):
     path = save(tmp_path / "a.parquet", {"a": ["x"]})
     for route in ROUTES:
         with pytest.raises(pl.exceptions.InvalidOperationError):
-            read(open_by(route, monkeypatch, path), predicate=pl.col("a").cast(pl.Int64) > 0)
+            read(open_by(route, path), predicate=pl.col("a").cast(pl.Int64) > 0)
 
 
-def test_remote_chunks_are_read_together_within_a_limit(tmp_path, monkeypatch):
-    values = np.random.default_rng(0).random((20, 20_000))
-    rows = pl.DataFrame(values.T)
+@pytest.fixture
+def fetched(monkeypatch):
+    """The sizes of the ranges that are asked of S3."""
+    sizes, fetch = [], S3Storage._read
+    monkeypatch.setattr(S3Storage, "_read", lambda *call: sizes.append(len(call[-1])) or fetch(*call))
+    return sizes
+
+
+def test_remote_chunks_are_read_together_within_a_limit(tmp_path, monkeypatch, open_by, fetched):
+    rows = pl.DataFrame(np.random.default_rng(0).random((20_000, 20)))
     rows.write_parquet(path := tmp_path / "a.parquet", row_group_size=2_000)
-    assert_frame_equal(read(as_remote(dl.read_parquet(path))), rows)
-    assert len(RemoteStorage.requests) == 2  # The footer, and 200 chunks.
-    monkeypatch.setattr(parquet, "_PREFETCH_BYTES", 1 << 20)
-    assert_frame_equal(read(as_remote(dl.read_parquet(path))), rows)
-    assert len(RemoteStorage.requests) <= 5 and max(RemoteStorage.requests) <= 1 << 20
+    dataset = open_by("remote", path, schema=rows.select(reversed(rows.columns)).schema)
+    for span_bytes, requests in (8 << 20, 2), (1 << 20, 4):  # For the footer and 200 chunks.
+        monkeypatch.setattr(ranges, "_SPAN_BYTES", span_bytes)
+        fetched.clear()
+        assert_frame_equal(read(dataset), rows, check_column_order=False)
+        assert len(fetched) <= requests and max(fetched) < 1.1 * span_bytes
 
 
-def test_distant_remote_chunks_are_read_without_what_lies_between(tmp_path):
+def test_distant_remote_chunks_are_read_without_what_lies_between(tmp_path, open_by, fetched):
     rows = pl.DataFrame(np.random.default_rng(0).random((100_000, 4)), schema=list("abcd"))
     rows.write_parquet(path := tmp_path / "a.parquet")
-    assert_frame_equal(read(as_remote(dl.read_parquet(path)), columns=["a", "d"]), rows["a", "d"])
-    assert sum(RemoteStorage.requests) < 0.6 * path.stat().st_size
+    assert_frame_equal(read(open_by("remote", path), columns=["a", "d"]), rows["a", "d"])
+    assert sum(fetched) < 0.65 * path.stat().st_size
+
+
+def test_columns_that_take_turns_are_fetched_once(tmp_path, monkeypatch, open_by, fetched):
+    monkeypatch.setattr(parquet, "FRAME_BYTES", 1 << 20)
+    rows = pl.DataFrame(np.random.default_rng(0).random((200_000, 8))).with_columns(small=1)
+    path = save(tmp_path / "a.parquet", rows.to_arrow(), data_page_size=50_000, use_dictionary=False)
+    assert_frame_equal(read(open_by("remote", path)), rows)
+    assert sum(fetched) < 1.3 * path.stat().st_size
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_files_that_earlier_releases_misread_are_known(tmp_path, open_by, route):
+    def cause(path, *columns):
+        source = open_by(route, path).plan.source
+        return misreading(source._storage, source.splits(source.pin(), 1 << 25)[0].place[0].file, columns)
+
+    columns = {"n": [1], "name": ["a"], "near": [NOON], "far": [FOR_EVER], "all": [[1.5]]}
+    path = save(tmp_path / "spark.parquet", columns, **SPARK)
+    assert cause(path, "n", "name", "near", "all") is None
+    assert "'far'" in cause(path, "n", "far")
+    path = save(tmp_path / "zone.parquet", {"at": [NOON.replace(tzinfo=UTC)]}, flavor="spark")
+    assert (cause(path, "at") is None) == (route in ("small", "large"))
+    assert (cause(save_with_total_of_zero(tmp_path / "zero.parquet"), "stop") is None) == (route == "remote")

@@ -1,6 +1,7 @@
 """An S3 and STS server in memory, whose requests a test can see and refuse. It checks no signatures."""
 
 import contextlib
+import functools
 import hashlib
 import re
 import threading
@@ -118,6 +119,7 @@ def _key(path):
     return unquote(path).lstrip("/").partition("/")[2]
 
 
+@functools.lru_cache(maxsize=16)  # Or each range of a large object would hash all of it.
 def _etag(data):
     return f'"{hashlib.md5(data).hexdigest()}"'
 

@@ -12,24 +12,20 @@ from drumline.data.sources.parquet_footer import Footer
 from drumline.data.sources.parquet_types import as_type, times, to_polars
 from drumline.errors import InputError
 
-_BUFFERS_BYTES = 32 << 20  # For the stored bytes of all columns together.
-_MIN_BUFFER_BYTES = 64 << 10
 _SAMPLED_GROUPS, _SAMPLED_ROWS = 4, 1 << 16
 _MAX_MICROSECONDS = (2**63 - 1) // 1000 - 1  # Of a time that nanoseconds can hold.
 
 
 def decode(
-    footer: Footer, stream: io.IOBase, group: int, columns: Sequence[str], step: int, read_bytes: int
+    footer: Footer, stream: io.IOBase, group: int, columns: Sequence[str], step: int, buffer_bytes: int
 ) -> Iterator[pl.DataFrame]:
-    """A row group in frames of `step` rows, for which it reads up to `read_bytes` of a column at a time.
+    """A row group in frames of `step` rows, for which it reads up to `buffer_bytes` of a column at a time.
 
     The types are the footer's, but for INT96 times that only microseconds can hold.
     """
-    share = _BUFFERS_BYTES // max(1, len(footer.leaves(columns)))
-    buffer_bytes = max(_MIN_BUFFER_BYTES, min(read_bytes, share))
     # INT96 spans more years than nanoseconds do, and has more digits than microseconds.
     # Arrow checks neither, so these columns are decoded in both units.
-    twice = nanosecond_int96(footer, columns)
+    twice = _nanosecond_int96(footer, columns)
     fine_frames = _frames(footer, stream, group, twice, step, buffer_bytes, "ns")
     fine, rows = pl.DataFrame(), 0
     for frame in _frames(footer, stream, group, columns, step, buffer_bytes, "us"):
@@ -48,15 +44,15 @@ def decode(
         raise ValueError(f"a row group has {rows:,} rows, where the footer says {expected:,}")
 
 
-def nanosecond_int96(footer: Footer, columns: Sequence[str]) -> list[str]:
+def _nanosecond_int96(footer: Footer, columns: Sequence[str]) -> list[str]:
     """The columns whose INT96 times may lie beyond the years of their type."""
-    types = {name: footer.schema[name] for name in columns if name in footer.int96_columns}
+    types = {name: footer.schema[name] for name in columns if name in footer.columns.int96}
     return [name for name, dtype in types.items() if in_microseconds(dtype) != dtype]
 
 
-def far_columns(footer: Footer, stream: io.IOBase) -> set[str]:
-    """The INT96 columns in which a sample of rows has a time that nanoseconds cannot hold."""
-    columns = nanosecond_int96(footer, list(footer.schema))
+def far_columns(footer: Footer, stream: io.IOBase, columns: Sequence[str]) -> set[str]:
+    """Those INT96 columns in which a sample of rows has a time that nanoseconds cannot hold."""
+    columns = _nanosecond_int96(footer, columns)
     last = footer.metadata.num_row_groups - 1
     if not columns or last < 0:
         return set()
@@ -86,7 +82,9 @@ def _frames(
         coerce_int96_timestamp_unit=int96_unit,
         page_checksum_verification=True,
     )
-    for batch in reader.iter_batches(step, [group], columns, use_threads=False):
+    wanted = set(columns)
+    in_order = [name for name in footer.schema if name in wanted]  # So that the file is read forwards.
+    for batch in reader.iter_batches(step, [group], in_order, use_threads=False):
         yield to_polars(pa.Table.from_batches([batch]).select(columns))
 
 

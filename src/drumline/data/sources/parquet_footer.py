@@ -10,7 +10,12 @@ from typing import Any
 import polars as pl
 import pyarrow as pa
 
-from drumline.data.sources.parquet_types import MAX_DIGITS, hint_without_dictionaries, importable_hint, to_polars
+from drumline.data.sources.parquet_types import (
+    MAX_DIGITS,
+    hint_without_dictionaries,
+    importable_hint,
+    to_polars,
+)
 from drumline.data.sources.storage import File
 from drumline.errors import InputError
 
@@ -21,12 +26,33 @@ _TAIL_BYTES = 64 << 10  # Holds most footers whole, which saves a request.
 _HINT = b"ARROW:schema"  # The key under which writers note the types that Parquet itself lacks.
 
 
-class Footer:
-    """One file's columns and row groups.
+class Columns:
+    """A file's columns. `schema` is what Polars makes of them, or what Arrow does where Polars cannot."""
 
-    `schema` is what Polars makes of the footer, or what Arrow does where Polars cannot.
-    `metadata` is Arrow's, changed so far that Arrow can decode every column.
-    """
+    def __init__(self, metadata: Any, footer: bytes) -> None:
+        leaves = [metadata.schema.column(at) for at in range(metadata.num_columns)]
+        by_polars = None
+        # Polars prints a panic for an interval, and names a type that it lacks for a very wide decimal.
+        if all(leaf.converted_type != "INTERVAL" and leaf.precision <= MAX_DIGITS for leaf in leaves):
+            with suppress(*POLARS_ERRORS):
+                by_polars = dict(pl.read_parquet_schema(_as_file(footer)))
+        self.suit_polars = bool(by_polars)
+        self.schema = by_polars or arrow_types(metadata)
+        self.paths: list[str] = [leaf.path for leaf in leaves]
+        int96 = [f"{leaf.path}." for leaf in leaves if leaf.physical_type == "INT96"]
+        self.int96 = {name for path in int96 for name in self.schema if path.startswith(f"{name}.")}
+
+    def leaves(self, names: Iterable[str]) -> list[int]:
+        """The positions, within a row group, of the chunks that hold these columns."""
+        prefixes = tuple(f"{name}." for name in names)
+        return [at for at, path in enumerate(self.paths) if f"{path}.".startswith(prefixes)]
+
+
+_last_columns: dict[tuple[str, bytes | None], Columns] = {}
+
+
+class Footer:
+    """One file's columns and row groups. `metadata` is Arrow's, changed so that it can decode any column."""
 
     def __init__(self, file: File, stream: io.BufferedIOBase) -> None:
         self.file = file
@@ -36,40 +62,30 @@ class Footer:
         except (pa.ArrowException, OSError):
             # Arrow refuses the whole file if the hint names Polars' 128-bit integers.
             self.metadata = _parse(_replace_last(footer, _HINT, _HINT.lower()))
-        hint = (self.metadata.metadata or {}).get(_HINT)
-        if hint and (better := importable_hint(hint)) != hint:
+        keys = self.metadata.metadata or {}
+        # Neighbours nearly always have the same columns, and to describe them costs more than a tiny file.
+        described = str(self.metadata.schema).partition("\n")[2], keys.get(_HINT) or keys.get(_HINT.lower())
+        if (hint := keys.get(_HINT)) and (better := importable_hint(hint)) != hint:
             footer = _replace_last(footer, hint, better)
             self.metadata = _parse(footer)
-        self._footer = footer
-        self._leaves = [self.metadata.schema.column(at) for at in range(self.metadata.num_columns)]
+        if (columns := _last_columns.get(described)) is None:
+            _last_columns.clear()
+            columns = _last_columns[described] = Columns(self.metadata, footer)
+        self.columns, self.schema, self._footer = columns, columns.schema, footer
         rows = (self.metadata.row_group(at).num_rows for at in range(self.metadata.num_row_groups))
         self.first_rows = list(accumulate(rows, initial=0))
         self.rows = self.first_rows[-1]
-        by_polars = self._polars_schema(footer)
-        self.schema = by_polars or dict(
-            to_polars(self.metadata.schema.to_arrow_schema().empty_table()).schema
-        )
         # Polars trusts the footer's total, which some writers leave at 0.
-        self.suits_polars = bool(by_polars) and footer is stored and self.rows == self.metadata.num_rows
-
-    def _polars_schema(self, footer: bytes) -> dict[str, Any] | None:
-        # Polars prints a panic for an interval, and names a type that it lacks for a very wide decimal.
-        if all(leaf.converted_type != "INTERVAL" and leaf.precision <= MAX_DIGITS for leaf in self._leaves):
-            with suppress(*POLARS_ERRORS):
-                return dict(pl.read_parquet_schema(_as_file(footer)))
-        return None
-
-    def leaves(self, columns: Iterable[str]) -> list[int]:
-        """The positions, within a row group, of the chunks that hold these columns."""
-        prefixes = tuple(f"{name}." for name in columns)
-        return [at for at, leaf in enumerate(self._leaves) if f"{leaf.path}.".startswith(prefixes)]
+        self.suits_polars = columns.suit_polars and footer is stored and self.rows == self.metadata.num_rows
 
     def chunks(self, group: int, leaves: Iterable[int]) -> list[Any]:
         return list(map(self.metadata.row_group(group).column, leaves))
 
     def metadata_for(self, group: int, columns: Iterable[str]) -> Any:
         """Arrow cannot decode delta-encoded texts as categories, so it then has to give them as texts."""
-        encodings = {each for chunk in self.chunks(group, self.leaves(columns)) for each in chunk.encodings}
+        encodings = {
+            each for chunk in self.chunks(group, self.columns.leaves(columns)) for each in chunk.encodings
+        }
         has_deltas = encodings & {"DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"}
         return self._metadata_without_dictionaries if has_deltas else self.metadata
 
@@ -79,24 +95,23 @@ class Footer:
             return self.metadata
         return _parse(_replace_last(self._footer, hint, hint_without_dictionaries(hint)))
 
-    @cached_property
-    def int96_columns(self) -> set[str]:
-        """Those that hold INT96 times, at any depth."""
-        paths = [f"{leaf.path}." for leaf in self._leaves if leaf.physical_type == "INT96"]
-        return {name for path in paths for name in self.schema if path.startswith(f"{name}.")}
-
     def all_null_columns(self) -> set[str]:
         """Those that the statistics show to have no value."""
         if not self.rows:
             return set(self.schema)
         groups = [self.metadata.row_group(at) for at in range(self.metadata.num_row_groups)]
         return {
-            leaf.path
-            for at, leaf in enumerate(self._leaves)
-            if leaf.path in self.schema
-            and not self.schema[leaf.path].is_nested()
+            path
+            for at, path in enumerate(self.columns.paths)
+            if path in self.schema
+            and not self.schema[path].is_nested()
             and all(_null_count(group.column(at)) == group.num_rows for group in groups if group.num_rows)
         }
+
+
+def arrow_types(metadata: Any) -> dict[str, Any]:
+    """The columns as Arrow would decode them."""
+    return dict(to_polars(pa.Table.from_batches([], metadata.schema.to_arrow_schema())).schema)
 
 
 def byte_range(chunk: Any) -> tuple[int, int]:
@@ -128,9 +143,11 @@ def _as_file(footer: bytes) -> bytes:
 
 
 def _parse(footer: bytes) -> Any:
-    from pyarrow import parquet  # Tens of megabytes that a job on text files never needs.
+    from pyarrow import parquet  # Megabytes that a job on text files never needs.
 
-    return parquet.read_metadata(pa.BufferReader(_as_file(footer)))
+    reader = parquet.ParquetReader()
+    reader.open(pa.BufferReader(_as_file(footer)))
+    return reader.metadata
 
 
 def _replace_last(footer: bytes, old: bytes, new: bytes) -> bytes:

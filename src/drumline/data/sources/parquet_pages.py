@@ -3,21 +3,20 @@
 import io
 import zlib
 from collections.abc import Iterable
-from typing import Any
 
-from drumline.data.sources.parquet_footer import byte_range
+from drumline.data.sources.ranges import Range
 
 _KIND, _STORED_BYTES, _CRC = 1, 3, 4  # Fields of a page's header.
 _DATA_PAGES = (0, 3)
 _BOOLEANS, _INTEGERS, _BINARY, _STRUCT = (1, 2), (4, 5, 6), 8, 12  # Types of Thrift's compact protocol.
 
 
-def pages_are_sound(stream: io.BufferedIOBase, chunks: Iterable[Any]) -> bool:
+def pages_are_sound(stream: io.BufferedIOBase, chunks: Iterable[Range]) -> bool:
     """False if a page of these chunks of one row group fails its CRC, or its header cannot be parsed.
 
     A writer gives all data pages a CRC or none, so the first one without ends the check.
     """
-    for start, stop in map(byte_range, chunks):
+    for start, stop in chunks:
         stream.seek(start)
         while stream.tell() < stop:
             try:

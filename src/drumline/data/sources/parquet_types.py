@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from functools import lru_cache
 from typing import Any
 
+import numpy as np
 import polars as pl
 import pyarrow as pa
 
@@ -23,7 +24,7 @@ def hint_without_dictionaries(hint: bytes) -> bytes:
 
 def to_polars(table: pa.Table) -> pl.DataFrame:
     for column in table.columns:
-        if _has_text(column.type):
+        if _has_text(column.type) and not all(map(_is_ascii, column.chunks)):
             column.validate(full=True)  # Arrow decodes any bytes as text, and Polars would trust them.
     schema = _map_schema(table.schema, _without_decimal256)
     return pl.DataFrame(table if schema == table.schema else table.cast(schema))
@@ -81,6 +82,13 @@ def _has_map(dtype: Any) -> bool:
     return isinstance(dtype, pl.Map)
 
 
+def _is_ascii(array: pa.Array) -> bool:
+    """For plain texts, a check that is several times quicker than Arrow's."""
+    if array.type not in (pa.string(), pa.large_string()):
+        return False
+    return bool(np.frombuffer(array.buffers()[2] or b"", np.uint8).max(initial=0) < 0x80)
+
+
 def _has_text(kind: pa.DataType) -> bool:
     if isinstance(kind, pa.BaseExtensionType):
         return _has_text(kind.storage_type)
@@ -95,7 +103,7 @@ def _with_known_zone(kind: pa.DataType) -> pa.DataType:
     """Polars has no zone for an offset such as +05:30. In UTC, the instants stay the same."""
     if pa.types.is_timestamp(kind) and kind.tz:
         try:
-            pl.Series(pa.array([], kind))
+            pl.Series(pa.nulls(0, kind))
         except pl.exceptions.PolarsError:
             return pa.timestamp(kind.unit, "UTC")
     return kind
