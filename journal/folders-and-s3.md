@@ -58,6 +58,9 @@ call STS. The test of roles counts one call for the job and one more after an ex
 
 ## Checking it
 
+In one run on two nodes, our own server answered `SlowDown` to every read of an object for 180 s, and to every write until
+260 s. A job that copied eight files to Parquet finished after 267 s with the right rows, and was refused only 76 times.
+
 Checking found two faults. A malformed `role_arn` came out as an `InputError` that advised checking the endpoint; it is
 now a `PlanError`. The throttling warning quoted botocore's "reached max retries: 0" while we went on retrying.
 
