@@ -3,11 +3,14 @@
 Run by release 0.2.0, this file prints `fingerprints-1.json`.
 """
 
+import datetime as dt
+import functools
 import json
 import sys
 import tempfile
 from pathlib import Path
 
+import numpy as np
 import polars as pl
 
 import drumline as dl
@@ -72,6 +75,35 @@ def operators():
         "keys": rows.repartition(3, by="id").unique("id", keep="last").sort("x", descending=True),
         "join": rows.join(other, on="id", how="left").group_by("text").agg(c("x").sum()),
         "concat": dl.concat([other, other]).random_split([0.8, 0.2], seed=3)[1],
+    }
+
+
+SCALE = 2
+
+
+def scaled(frame, offset=1, *, name="id"):
+    """Comments and layout do not count."""
+    return frame.with_columns([c(each) * SCALE + offset for each in frame.columns if each == f"{name}"])
+
+
+class Shift:
+    by = 3
+
+    def __call__(self, frame):
+        return scaled(frame, self.by)
+
+
+def with_code():
+    """Only the second version is the same for these in every Python."""
+    rows, table = dl.range(10), {"weights": np.arange(3.0), "words": {"a", "b"}, "day": dt.date(2020, 1, 2)}
+    return {
+        "function": rows.map_batches(scaled),
+        "class": rows.map_batches(Shift),
+        "partial": rows.map_batches(functools.partial(scaled, offset=2), schema={"id": pl.Int64}),
+        "closure": rows.map_batches(lambda frame: frame.head(len(table))),
+        "in an expression": rows.select(
+            c("id").map_elements(lambda id: id.bit_length(), return_dtype=pl.Int64)
+        ),
     }
 
 

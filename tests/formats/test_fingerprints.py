@@ -3,8 +3,9 @@
 import json
 from pathlib import Path
 
+from drumline.data.engine.fingerprint import VERSION, fingerprint
 from drumline.data.engine.old_fingerprint import old_fingerprint
-from tests.formats.plans import datasets
+from tests.formats.plans import datasets, with_code
 
 HERE = Path(__file__).parent
 
@@ -12,3 +13,9 @@ HERE = Path(__file__).parent
 def test_plans_have_the_fingerprints_that_the_first_releases_saved(tmp_path):
     found = {name: old_fingerprint(rows.plan, ()) for name, rows in datasets(tmp_path).items()}
     assert found == json.loads((HERE / "fingerprints-1.json").read_text())
+
+
+def test_plans_have_the_fingerprints_of_the_current_version(tmp_path):
+    found = {name: fingerprint(rows.plan, ()) for name, rows in (datasets(tmp_path) | with_code()).items()}
+    assert found == json.loads((HERE / f"fingerprints-{VERSION}.json").read_text())
+    assert len(set(found.values())) == len(found)

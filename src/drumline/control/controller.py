@@ -6,6 +6,7 @@ from typing import Any
 
 from drumline.control import schema
 from drumline.control.allocator import Allocator
+from drumline.control.calls import CallNotes
 from drumline.control.copies import Copies
 from drumline.control.effects import (
     Answered,
@@ -28,7 +29,7 @@ from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
 from drumline.control.records import RESTORED_KEY
 from drumline.control.runs import Runs, is_run_id
-from drumline.control.schema import ClusterRecord, EventRecord, JobRecord, NodeRecord, RunRecord
+from drumline.control.schema import CallRecord, ClusterRecord, EventRecord, JobRecord, NodeRecord, RunRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
 from drumline.control.slots import Held, Machine
 from drumline.control.staleness import newer_knowledge
@@ -84,10 +85,11 @@ class Controller:
         self._jobs = jobs = Jobs(outbox, events, cluster, membership, copies, job_records)
         run_records = schema.load(stored, RunRecord)
         self._runs = runs = Runs(outbox, events, cluster, membership, allocator, copies, jobs, run_records)
+        self._calls = CallNotes(outbox, jobs, runs, schema.load(stored, CallRecord))
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, runs.forget_job
         self.board = StatusBoard(membership, allocator, copies, jobs, runs)
         self._program_handlers = ProgramService(
-            outbox, events, membership, allocator, jobs, runs, self.board
+            outbox, events, membership, allocator, jobs, runs, self._calls, self.board
         ).handlers
         self._program_handlers[GetStatus] = lambda call, _: outbox.reply(
             call, self.board.status(self._awaited())
@@ -313,6 +315,8 @@ class Controller:
     def _attempt_over(self, job: JobRecord, reason: str) -> None:
         self._allocator.pools.close_job(job.id)
         self._runs.attempt_over(job, reason)
+        if job.state != "running":
+            self._calls.forget(job.id)
 
     def _disconnect(self, peer: int) -> None:
         if member := self._membership.by_peer.get(peer):

@@ -1,6 +1,6 @@
 """Runs: their generations and commits. Both change one record, so a commit and an abort have one order."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -21,20 +21,25 @@ from drumline.wire.control_messages import (
     DATA_TERM,
     DATASET_VERSION_VARIABLE,
     FILES_TERM,
+    FINGERPRINT_TERM,
+    MISREAD_ADVICE,
     AdmitGang,
     Commit,
+    FindCheckpoint,
     GenerationAborted,
+    OldRunError,
     OpenRun,
     OtherDataError,
     Placement,
     Run,
     Saved,
+    has_raised,
 )
 from drumline.wire.frames import FencedError
 from drumline.wire.nouns import Caller, Lease
 from drumline.wire.status_messages import GangProgress
 
-MAX_ERROR_LENGTH = 8000
+MAX_ERROR_LENGTH, ERROR_START_LENGTH = 8000, 200
 
 
 @dataclass(eq=False, slots=True)
@@ -104,22 +109,31 @@ class Runs:
         run = Run(record.id, record.name, record.state, record.generations, None, record.error)
         self._reply_with_saved(call, gang, lambda saved: replace(run, saved=saved))
 
-    def reply_checkpoint(self, call: Call, name: str) -> None:
+    def reply_checkpoint(self, call: Call, request: FindCheckpoint) -> None:
         schema.confirm_term(self._outbox, self._cluster)
-        self._reply_with_saved(call, self.find(name), lambda saved: saved)
+        self._reply_with_saved(call, self.find(request.name, request.without), lambda saved: saved)
 
-    def find(self, name: str) -> GangRun | None:
-        """The newest run of a name that has a checkpoint, or else the run with that id."""
-        named = (
-            gang for gang in reversed(self.all.values()) if gang.record.name == name and gang.record.saved
-        )
-        return next(named, self.all.get(name))
+    def find(self, name: str, without: Container[str] = ()) -> GangRun | None:
+        """The newest run of a name that has a checkpoint, or else the run with that id.
+
+        A run whose code raised may have saved a ruined model, so it yields to an earlier one that finished.
+        """
+        named = [
+            gang
+            for gang in reversed(self.all.values())
+            if gang.record.name == name and gang.record.saved and gang.record.id not in without
+        ]
+        while named and self._has_raised(named[0]) and any(g.record.state == "finished" for g in named):
+            del named[0]
+        return named[0] if named else self.all.get(name)
 
     def open(self, request: OpenRun) -> GangRun:
         job = self._jobs.current(request.caller).record.id
         if gang := self._by_job.get(job, {}).get(request.index):
             refusal = f"job {job} was started again, and its call to train differs"
-            _check_terms(gang.record, request, refusal, ignored=FILES_TERM)
+            # The program has matched the call, unless an old release began it. Only its rows can differ.
+            if _is_old(gang.record, request) or (gang.record.saved and gang.record.state == "open"):
+                _check_terms(gang.record, request, refusal, ignored=FILES_TERM)
             if not gang.record.saved and gang.record.terms != request.terms:
                 gang.record.terms = request.terms
                 schema.save(self._outbox, gang.record)
@@ -189,8 +203,17 @@ class Runs:
 
     def fail(self, gang: GangRun, error: str) -> None:
         if gang.record.state == "open":
-            gang.record.state, gang.record.error = "failed", error[-MAX_ERROR_LENGTH:]
+            gang.record.state, gang.record.error = "failed", _shortened(error)
             self._close(gang, error.strip().rpartition("\n")[2])
+
+    def finish_unchanged(self, gang: GangRun) -> None:
+        """End a run that resumed a finished one, whose checkpoint stays its result."""
+        record = gang.record
+        if not (record.saved and record.saved.final):
+            raise Error(f"run {record.id} did not resume a finished run")
+        if record.state == "open":
+            record.state = "finished"
+            self._close(gang, f"with nothing to add to {record.saved.owner}")
 
     def delete_checkpoint(self, run: str) -> None:
         gang = self.get(run)
@@ -240,6 +263,11 @@ class Runs:
             gang.progress, gang.metrics = None, MetricHistory()
             if not gang.owns_checkpoint:
                 self._forget(gang)
+
+    def _has_raised(self, gang: GangRun) -> bool:
+        """Of the run that saved this run's checkpoint."""
+        owner = self.all.get(gang.record.saved.owner, gang) if gang.record.saved else gang
+        return has_raised(owner.record.error)
 
     def _to_resume(self, request: OpenRun) -> GangRun:
         if request.name is None:
@@ -366,12 +394,28 @@ def is_run_id(owner: str) -> bool:
     return owner.startswith("r") and owner[1:].isdecimal()
 
 
+def _shortened(error: str) -> str:
+    """Its start names the error's class, and its end the cause."""
+    if len(error) <= MAX_ERROR_LENGTH:
+        return error
+    return f"{error[:ERROR_START_LENGTH]} ... {error[ERROR_START_LENGTH + 5 - MAX_ERROR_LENGTH :]}"
+
+
+def _is_old(record: RunRecord, request: OpenRun) -> bool:
+    return FINGERPRINT_TERM in request.terms and FINGERPRINT_TERM not in record.terms
+
+
 def _check_terms(record: RunRecord, request: OpenRun, refusal: str, ignored: str | None = None) -> None:
+    terms = request.old_terms if _is_old(record, request) else request.terms
+    if terms is None:
+        raise OldRunError(f"run {record.id} has the terms of an earlier release")
     before = {"workers": str(record.workers)} | record.terms
-    after = {"workers": str(request.workers)} | request.terms
+    after = {"workers": str(request.workers)} | terms
     changed = [name for name in before | after if name != ignored and before.get(name) != after.get(name)]
     changes = "; ".join(f"{name} was {before.get(name)} and is now {after.get(name)}" for name in changed)
     if DATA_TERM in changed or FILES_TERM in changed:
+        if _is_old(record, request):
+            changes += f". {MISREAD_ADVICE}"
         changes += (
             ". If Drumline 0.1.0 began the run, and the program builds its data from the results of earlier "
             f"queries, run it with {DATASET_VERSION_VARIABLE}=1"

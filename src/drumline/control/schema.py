@@ -76,6 +76,13 @@ class RunRecord(Record):
     error: str | None = None
 
 
+class CallRecord(Record):
+    folder = "call"
+    job: str
+    index: int
+    note: bytes
+
+
 class EventRecord(Record):
     folder = "event"
     time: float

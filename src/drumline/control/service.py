@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from drumline.control.allocator import Allocator
+from drumline.control.calls import CallNotes
 from drumline.control.effects import Call, Reply
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
@@ -15,6 +16,7 @@ from drumline.control.runs import Runs
 from drumline.control.status import StatusBoard
 from drumline.errors import Error
 from drumline.wire import control_messages as messages
+from drumline.wire.call_messages import ListCalls, NoteCall
 from drumline.wire.status_messages import GetEvents, GetMetrics, ReportProgress
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already.
@@ -27,13 +29,16 @@ NEEDS_CURRENT_RECORDS = (
     messages.GetRun,
     messages.FindCheckpoint,
     messages.DeleteCheckpoint,
+    messages.FinishUnchanged,
+    ListCalls,
+    NoteCall,
 )
 MAX_RECORDED_BYTES = 256 * 1024
 
 
 def check_size(request: object) -> None:
     """Refuse a request that would make a record too large to write."""
-    is_recorded = isinstance(request, messages.OpenJob | messages.Submit | messages.OpenRun)
+    is_recorded = isinstance(request, messages.OpenJob | messages.Submit | messages.OpenRun | NoteCall)
     if is_recorded and len(msgspec.msgpack.encode(request)) > MAX_RECORDED_BYTES:
         raise Error(f"a job's or run's name and arguments may take at most {MAX_RECORDED_BYTES:,} bytes")
 
@@ -47,6 +52,7 @@ class ProgramService:
         allocator: Allocator,
         jobs: Jobs,
         runs: Runs,
+        calls: CallNotes,
         board: StatusBoard,
     ) -> None:
         self._outbox, self._membership, self._allocator = outbox, membership, allocator
@@ -70,7 +76,10 @@ class ProgramService:
             messages.AbortGeneration: answering(self._abort),
             messages.Commit: runs.commit,
             messages.FailRun: answering(self._fail_run),
-            messages.FindCheckpoint: lambda call, request: runs.reply_checkpoint(call, request.name),
+            messages.FindCheckpoint: runs.reply_checkpoint,
+            messages.FinishUnchanged: answering(self._finish_unchanged),
+            NoteCall: answering(calls.note),
+            ListCalls: answering(calls.list),
             messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),
             messages.RemoveNode: answering(self._remove_node),
             messages.ListNodes: answering(lambda _: membership.infos()),
@@ -116,6 +125,9 @@ class ProgramService:
 
     def _fail_run(self, request: messages.FailRun) -> None:
         self._runs.fail(self._runs.checked(request.caller, request.run), request.error)
+
+    def _finish_unchanged(self, request: messages.FinishUnchanged) -> None:
+        self._runs.finish_unchanged(self._runs.checked(request.caller, request.run))
 
     def _remove_node(self, request: messages.RemoveNode) -> None:
         if request.node not in self._membership.records:

@@ -32,7 +32,7 @@ from drumline.control.effects import (
 )
 from drumline.control.records import Records, Term, TermLostError
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.wire import control_messages, frames, node_messages, status_messages
+from drumline.wire import call_messages, control_messages, frames, node_messages, status_messages
 from drumline.wire.build import BUILD, build_mismatch
 from drumline.wire.control_messages import FindLeader, NotLeaderError
 from drumline.wire.frames import Header, Request
@@ -47,6 +47,7 @@ MAX_UNSENT_BYTES = 256 * 2**20
 _REQUEST_TYPES = {
     frames.code_of(kind): kind
     for kind in [
+        *vars(call_messages).values(),
         *vars(control_messages).values(),
         *vars(status_messages).values(),
         node_messages.UnnotedCopies,

@@ -4,7 +4,7 @@ import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import timedelta
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Literal, TypeVar
 
 from drumline.core.connecting import session_for_run
 from drumline.core.serialization import dumps
@@ -12,16 +12,17 @@ from drumline.data.dataset import Dataset
 from drumline.data.plan import Plan
 from drumline.errors import ResumeError
 from drumline.gang.arguments import checkpoint_interval, seconds, whole_number
-from drumline.gang.checkpoints.format import Manifest
+from drumline.gang.calls import identify, runs_ahead
 from drumline.gang.checkpoints.packing import unpack
 from drumline.gang.checkpoints.reader import OpenCheckpoint, read_patiently
 from drumline.gang.handle import Epoch, Gang
-from drumline.gang.run import Coordinator, Ending, TrainOrder
-from drumline.wire.control_messages import FindCheckpoint, Saved
+from drumline.gang.run import Coordinator, Ending, TrainCall, TrainOrder
+from drumline.wire.control_messages import FindCheckpoint, GetRun, Run, Saved, has_raised
 
 __all__ = ["Checkpoint", "Epoch", "Gang", "Result", "load_checkpoint", "train"]
 
 T = TypeVar("T")
+Outcome = Literal["running", "finished", "raised", "failed"]
 
 # Each takes seconds to import and is safe to fork after. Building any optimiser imports the second.
 TORCH_MODULES = ("torch", "torch._dynamo")
@@ -38,10 +39,17 @@ class Result(Generic[T]):
 
 @dataclass(frozen=True)
 class Checkpoint:
-    """Rank 0's tracked state by name, with a `state_dict` for each object that had one."""
+    """Rank 0's tracked state by name, with a `state_dict` for each object that had one.
+
+    `run` is the id of the run that saved it. `outcome` is "raised" if that run ended with an exception from
+    the user's code, and "failed" if it ended early for another reason. `error` then says why.
+    """
 
     step: int
     state: dict[str, Any]
+    run: str = ""
+    outcome: Outcome = "finished"
+    error: str | None = None
 
 
 def train(
@@ -102,11 +110,11 @@ def train(
         deterministic=bool(deterministic),
     )
 
-    async def coordinate() -> Ending:
-        return await Coordinator(session, order).run()
+    async def coordinate(call: TrainCall, order: TrainOrder) -> Ending:
+        return await Coordinator(session, call, order).run()
 
     with session_for_run(name, is_new=not resume) as session:
-        ending = session.run(coordinate())
+        ending = session.run(coordinate(*identify(session, fn, order)))
     values = [unpack(value, ending.pieces) for value in ending.values]
     return Result(values, ending.bundle.step, ending.bundle.generation + 1)
 
@@ -114,22 +122,32 @@ def train(
 def load_checkpoint(name: str) -> Checkpoint:
     """Return the newest saved checkpoint of a name, or of a run's id.
 
+    A name passes over a run whose code raised, if an earlier run of that name finished.
     Raises `ResumeError` if there is none, and `DataLostError` if no copy of it can be reached.
     """
 
     async def find() -> Saved:
-        if saved := await session.leader.call(FindCheckpoint(name)):
+        if saved := await session.leader.call(FindCheckpoint(name, passed_over)):
             return saved
         raise ResumeError(f"there is no saved checkpoint named {name!r}")
 
-    async def read(checkpoint: OpenCheckpoint) -> tuple[Manifest, dict[str, bytes]]:
+    async def read(checkpoint: OpenCheckpoint) -> tuple[OpenCheckpoint, dict[str, bytes]]:
         tracked = checkpoint.manifest.ranks[0].tracked.values()
-        return checkpoint.manifest, await checkpoint.read(d for packed in tracked for d in packed.digests())
+        return checkpoint, await checkpoint.read(d for packed in tracked for d in packed.digests())
 
     with session_for_run(name, is_new=False) as session:
-        manifest, pieces = session.run(read_patiently(session, find, read))
+        passed_over = runs_ahead(session)
+        checkpoint, pieces = session.run(read_patiently(session, find, read))
+        manifest, bundle = checkpoint.manifest, checkpoint.saved.bundle
+        run = session.run(session.leader.call(GetRun(bundle.owner)))
     state = {key: unpack(packed, pieces) for key, packed in manifest.ranks[0].tracked.items()}
-    return Checkpoint(manifest.position.step, state)
+    return Checkpoint(manifest.position.step, state, run.id, _outcome(run, bundle.final), run.error)
+
+
+def _outcome(run: Run, is_final: bool) -> Outcome:
+    if run.state == "failed":
+        return "raised" if has_raised(run.error) else "failed"
+    return "finished" if is_final else "running"
 
 
 def _plans(**datasets: Dataset | None) -> dict[str, Plan]:

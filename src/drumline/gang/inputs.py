@@ -7,13 +7,13 @@ from functools import partial
 
 from drumline.core.session import Session
 from drumline.data.engine.api import rematerialized
-from drumline.data.engine.fingerprint import fingerprint
+from drumline.data.engine.fingerprint import VERSION, fingerprint
 from drumline.data.plan import Plan
 from drumline.errors import Error
 from drumline.gang.checkpoints.format import Position
 from drumline.gang.rows.messages import RowTicket
 from drumline.gang.rows.service import RowService, open_rows
-from drumline.wire.control_messages import DATA_TERM, FILES_TERM
+from drumline.wire.control_messages import DATA_TERM, FILES_TERM, FINGERPRINT_TERM
 from drumline.wire.rpc import spawn
 
 _REWINDING = "rewinding"  # Starves like a dataset, before any rank has asked for rows.
@@ -37,9 +37,14 @@ class Inputs:
     async def terms(self) -> dict[str, str]:
         """What a resumed run must share. Other validation rows change no step, so they are left out."""
         if "data" not in self._plans:
-            return {DATA_TERM: "none"}
+            return {FINGERPRINT_TERM: str(VERSION), DATA_TERM: "none"}
         plan_alone = await asyncio.to_thread(fingerprint, self._plans["data"], ())
-        return {DATA_TERM: plan_alone, FILES_TERM: self._services["data"].fingerprint}
+        with_files = self._services["data"].fingerprint
+        return {FINGERPRINT_TERM: str(VERSION), DATA_TERM: plan_alone, FILES_TERM: with_files}
+
+    @property
+    def training_plan(self) -> Plan | None:
+        return self._plans.get("data")
 
     async def rematerialize(self) -> bool:
         """The terms name materialized rows by their blocks, which an earlier release may have cut otherwise.

@@ -2,12 +2,11 @@
 
 import asyncio
 import contextlib
-import secrets
 from collections.abc import Awaitable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 
-from drumline.core.context import in_worker
 from drumline.core.session import Session
 from drumline.data.plan import Plan
 from drumline.errors import DataLostError, Error, GangFailedError, ResumeError
@@ -24,12 +23,15 @@ from drumline.gang.failures import (
 from drumline.gang.generation import Generation
 from drumline.gang.inputs import Inputs
 from drumline.gang.messages import Recipe
-from drumline.gang.switchboard import switchboard_of
+from drumline.gang.old_runs import check_rows, old_terms
+from drumline.gang.rows.plan import Rules
 from drumline.wire.control_messages import (
     AbortGeneration,
     AdmitGang,
     FailRun,
+    FinishUnchanged,
     GetRun,
+    OldRunError,
     OpenRun,
     OtherDataError,
     Run,
@@ -65,6 +67,14 @@ class TrainOrder:
 
 
 @dataclass(frozen=True)
+class TrainCall:
+    """A call's number in its job, and its run if that ended in an earlier attempt of the program."""
+
+    index: int
+    ended_run: str | None = None
+
+
+@dataclass(frozen=True)
 class Ending:
     """A finished run, with its return values still packed."""
 
@@ -74,34 +84,25 @@ class Ending:
 
 
 class Coordinator:
-    def __init__(self, session: Session, order: TrainOrder) -> None:
+    def __init__(self, session: Session, call: TrainCall, order: TrainOrder) -> None:
         self.pace = CheckpointPace(order.checkpoint_s)
         self._session, self._order = session, order
         self._restarts = Restarts(order.max_restarts)
         self._progress = GangProgress("", order.name)
         self._warned: set[str] = set()
-        board = switchboard_of(session)
-        # A worker cannot count the job's calls, so its runs are never taken for another's.
-        self._index = secrets.randbits(60) + 2**32 if in_worker() else board.runs_begun
-        board.runs_begun += 1
+        self._call, self._is_old = call, False
         self._inputs = Inputs(
-            session, f"train{self._index}", order.plans, order.workers, order.seed, order.shuffle
+            session, f"train{call.index}", order.plans, order.workers, order.seed, order.shuffle
         )
 
     async def run(self) -> Ending:
         try:
-            await self._inputs.open({})
-            try:
-                run = await self._open_run()
-            except OtherDataError:
-                if not await self._inputs.rematerialize():
-                    raise
-                run = await self._open_run()
+            run = await self._find_run()
+            self._progress.run = run.id
             if run.state == "failed":
                 raise rebuild_error(run.error or "the run has failed")
             if run.state == "open":
-                with contextlib.suppress(AlreadyFinishedError):
-                    await self._train_or_fail(run)
+                await self._train_or_fail(run)
             return await read_patiently(self._session, self._newest_saved, _read_ending)
         finally:
             await self._inputs.close()
@@ -119,26 +120,35 @@ class Coordinator:
             self._warned.add(topic)
             self._tell(text)
 
+    async def _find_run(self) -> Run:
+        if self._call.ended_run:  # Its inputs may be gone by now.
+            return await self._session.leader.call(GetRun(self._call.ended_run))
+        await self._inputs.open({})
+        try:
+            return await self._open_run()
+        except OtherDataError:
+            if not await self._inputs.rematerialize():
+                raise
+            return await self._open_run()
+
     async def _open_run(self) -> Run:
         order, session = self._order, self._session
-        terms = await self._inputs.terms() | {"seed": str(order.seed), "shuffle": str(order.shuffle)}
-        size = order.workers, order.slots_per_worker
-        run = await session.leader.call(
-            OpenRun(session.caller, self._index, order.name, *size, terms, order.resume)
-        )
-        if run.name != order.name:
-            raise ResumeError(
-                f"train call {self._index + 1} of this job was named {run.name!r} before the program was "
-                f"restarted, and is named {order.name!r} now. It must make the same calls in the same order"
-            )
-        self._progress.run = run.id
-        return run
+        options = {"seed": str(order.seed), "shuffle": str(order.shuffle)}
+        size, terms = (order.workers, order.slots_per_worker), await self._inputs.terms() | options
+        request = partial(OpenRun, session.caller, self._call.index, order.name, *size, terms, order.resume)
+        try:
+            return await session.leader.call(request())
+        except OldRunError:
+            self._is_old = True
+            return await session.leader.call(request(await old_terms(self._inputs.training_plan) | options))
 
     async def _train_or_fail(self, run: Run) -> None:
         session = self._session
         session.progress.gangs.append(self._progress)
         try:
             await self._train(run)
+        except AlreadyFinishedError:
+            await session.leader.call(FinishUnchanged(session.caller, run.id))
         except BaseException as error:
             cause = error if isinstance(error, Error) else GangFailedError(f"train was ended by {error!r}")
             with contextlib.suppress(Error, TimeoutError):
@@ -171,6 +181,9 @@ class Coordinator:
         if run.saved:
             position, records = await read_patiently(self._session, self._newest_saved, self._read_beginning)
             await self._inputs.close()
+            if self._is_old and (plan := self._inputs.training_plan):
+                rules = Rules(self._order.workers, self._order.seed, self._order.shuffle)
+                await check_rows(self._session, plan, f"check{self._call.index}", rules, records["data"])
             await self._inputs.open(records)
             self._progress.saved_step = position.step
             self._tell(f"resumes from step {position.step}")

@@ -33,7 +33,6 @@ _boards: "WeakKeyDictionary[Session, Switchboard]" = WeakKeyDictionary()
 
 class Switchboard:
     def __init__(self) -> None:
-        self.runs_begun = 0
         self.listeners: dict[tuple[str, int], Callable[[Any], object]] = {}  # By run and generation.
 
     def deliver(self, _: Connection, message: Any) -> object:

@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 FORMAT = 1
 WITNESS_WRITE_GAP_S = 2.0
 WITNESS_WRITE_GAP_RESTS = 20  # Longer on a crowded host, since all of its nodes hear of every commit.
+CHECKPOINT_FOLDER = "vault"  # Stored: the folders of every release have this name.
 
 
 class _Versioned(Struct):
@@ -39,7 +40,7 @@ class Allegiance(_Versioned):
 class NodeFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.vault, self.store, self.logs = path / "vault", path / "store", path / "logs"
+        self.vault, self.store, self.logs = path / CHECKPOINT_FOLDER, path / "store", path / "logs"
         self._scratch, self._record = path / "scratch", path / "node.json"
         make_folder(path)
         try:

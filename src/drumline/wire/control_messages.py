@@ -181,12 +181,27 @@ class Lend(Request[None]):
 # A job's next attempt reads the files that its checkpoint pinned, so only a resume compares this term.
 FILES_TERM = "data with its files"
 DATA_TERM = "data"
+FINGERPRINT_TERM = "fingerprint"  # The version of those two. Runs of releases 0.1.0 and 0.2.0 lack it.
 # A query that runs before `train` cannot know that an older run will be resumed on its result.
 DATASET_VERSION_VARIABLE = "DRUMLINE_DATASET_VERSION"
+MISREAD_ADVICE = (
+    "Drumline 0.1.0 or 0.2.0 saved the run. If the program, its files and its Python are unchanged, that "
+    "release misread the files, and the run has trained on wrong rows or types. Start a new run, from "
+    "load_checkpoint if its model is worth keeping"
+)
 
 
 class OtherDataError(ResumeError):
     """`DATA_TERM` is among the terms that differ."""
+
+
+class OldRunError(ResumeError):
+    """The run lacks `FINGERPRINT_TERM`, so the request must bring `old_terms`."""
+
+
+def has_raised(error: str | None) -> bool:
+    """Whether a run's error is an exception from the user's code."""
+    return error is not None and error.startswith("TaskError: ")
 
 
 class Saved(Struct, frozen=True):
@@ -204,7 +219,7 @@ class Run(Struct, frozen=True):
 
 
 class OpenRun(Request[Run]):
-    """The job's `index`-th `train` call. A later attempt of the job gets the same run back.
+    """The job's `train` call with that `index`. A later attempt of the job gets the same run back.
 
     With `resume`, the run starts from the newest checkpoint of that name. Raises `ResumeError` if there
     is none, if its run is still going, or if `terms` differ from its own. Raises `GangRefusedError` if its
@@ -218,6 +233,7 @@ class OpenRun(Request[Run]):
     slots_per_worker: int
     terms: dict[str, str]
     resume: bool
+    old_terms: dict[str, str] | None = None  # The same terms, as the first releases wrote them.
 
 
 class Placement(Struct, frozen=True):
@@ -271,6 +287,13 @@ class FailRun(Request[None]):
     error: str
 
 
+class FinishUnchanged(Request[None]):
+    """Finish a run that resumed a finished one, with that run's checkpoint as its own result."""
+
+    caller: Caller
+    run: str
+
+
 class GetRun(Request[Run]):
     run: str
 
@@ -279,6 +302,7 @@ class FindCheckpoint(Request[Saved | None]):
     """The newest saved checkpoint of a name, or of a run's id."""
 
     name: str
+    without: list[str] = []  # Runs to pass over.
 
 
 # From the command line.

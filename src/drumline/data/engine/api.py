@@ -2,7 +2,7 @@
 
 import contextlib
 import weakref
-from collections.abc import Awaitable, Callable, Generator, Mapping
+from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cache
 from typing import Any, TypeVar
@@ -89,8 +89,8 @@ class _Keeper:
     whole_keys: WholeKeys
 
 
-def materialize(plan: Plan) -> Plan:
-    return _materialize(current_session(), pin(plan))
+def materialize(plan: Plan, pins: Sequence[bytes] | None = None) -> Plan:
+    return _materialize(current_session(), pin(plan, pins))
 
 
 def rematerialized(plan: Plan) -> Plan:
@@ -131,9 +131,9 @@ def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = N
 
 
 def write_parquet(plan: Plan, folder: str, overwrite: bool, storage_options: Mapping[str, Any]) -> None:
-    from drumline.data.engine import publish  # It loads Arrow's cloud clients, which would delay every start.
+    from drumline.data.engine import writes  # It loads cloud clients, which would delay every start.
 
-    _run(plan, lambda query: publish.write_parquet(query, folder, overwrite, storage_options))
+    writes.write_once(current_session(), plan, folder, overwrite, storage_options)
 
 
 def _concat(frames: list[pl.DataFrame], schema: pl.Schema) -> pl.DataFrame:

@@ -21,6 +21,7 @@ __all__ = ["Block", "Encoder", "Feed", "open_feed"]
 
 LAST = "last"
 PARTITIONS_PER_PIECE = 8192
+PARTITIONS_PER_CHECK = 256
 
 
 class Block(Struct, frozen=True, gc=False):
@@ -72,6 +73,14 @@ class Feed:
         """Runs what must come before the last stage, and returns the number of partitions."""
         self._starting = self._starting or spawn(self._plan())
         return len((await asyncio.shield(self._starting)).needs)
+
+    async def check_saved(self) -> None:
+        """Makes each saved partition again, and drops it. Raises `DataLostError` if one has other rows."""
+        saved = [partition for partition in range(await self.start()) if self.known(partition)]
+        for start in range(0, len(saved), PARTITIONS_PER_CHECK):
+            self.demand(partitions := saved[start : start + PARTITIONS_PER_CHECK])
+            await self._query.until(lambda: all(map(self.ready, self._demanded)))
+            self.release(partitions)
 
     def demand(self, partitions: Sequence[int]) -> None:
         """What to have ready, most urgent first. Nothing else is made, and lost ones are made again."""

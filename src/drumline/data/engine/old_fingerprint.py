@@ -14,28 +14,11 @@ import polars as pl
 import xxhash
 
 from drumline.data.engine import codec
-from drumline.data.plan import Plan, Scan, walk
+from drumline.data.engine.fingerprint import NODE_FORMS, settings_of
+from drumline.data.plan import Plan, Reshape, Scan, walk
 from drumline.data.sources.files import FileSource
 from drumline.data.sources.source import Source
 from drumline.data.trees import NOT_FINITE
-
-# The attributes that were hashed after each node's schema, in their order. Any other operator is a reshape.
-_FIELDS = {
-    "filter": ("predicate",),
-    "select": ("expressions",),
-    "with_columns": ("expressions",),
-    "with_row_index": ("name", "offset"),
-    "map_batches": ("fn", "declared"),
-    "repartition": ("partitions", "by"),
-    "group_by": ("keys", "aggregates"),
-    "join": ("left_on", "right_on", "how", "suffix", "nulls_equal", "coalesce"),
-    "unique": ("subset", "keep"),
-    "sort": ("by", "descending", "nulls_last"),
-    "concat": (),
-    "random_split": ("low", "high", "seed"),
-    "materialized": ("columns", "version"),
-}
-_RESHAPE_FIELDS = "method", "arguments", "options"
 
 
 def old_fingerprint(plan: Plan, pins: Sequence[bytes]) -> str:
@@ -43,13 +26,13 @@ def old_fingerprint(plan: Plan, pins: Sequence[bytes]) -> str:
     described: list[Any] = [pins]
     for node in walk(plan):
         numbers[node] = len(numbers)
-        settings: Any
+        name = NODE_FORMS[type(node)][0]
+        settings: Any = [node.schema, *settings_of(node).values()]
         if isinstance(node, Scan):
             settings = old_identity(node.source)
-        else:
-            names = _FIELDS.get(node.operator, _RESHAPE_FIELDS)
-            settings = [node.schema, *(getattr(node, name) for name in names)]
-        described.append((node.operator, [numbers[child] for child in node.inputs], settings))
+        elif isinstance(node, Reshape):
+            name = node.method
+        described.append((name, [numbers[child] for child in node.inputs], settings))
     _Describer(text := io.BytesIO()).dump(described)
     return xxhash.xxh3_128_hexdigest(text.getbuffer())
 

@@ -1,13 +1,17 @@
 """Fixes a plan's inputs as they are when its query begins."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 from drumline.core.serialization import dumps
 from drumline.data.engine.fingerprint import fingerprint
 from drumline.data.plan import MapBatches, Plan, Scan, walk
+from drumline.data.sources.files import FileSource
 from drumline.data.sources.source import Source
 from drumline.errors import ResumeError
+
+# By folder: the writes that a restarted program passed over, which must be made before it reads that folder.
+owed_writes: dict[str, Callable[[], None]] = {}
 
 
 @dataclass(frozen=True)
@@ -28,5 +32,15 @@ def pin(plan: Plan, saved: Sequence[bytes] | None = None) -> Pinned:
     for node in nodes:
         if isinstance(node, MapBatches):
             dumps(node.fn, "the function given to map_batches")
+    for folder in [folder for folder in list(owed_writes) if reads(nodes, folder)]:
+        owed_writes[folder]()
+        owed_writes.pop(folder, None)
     pins = [source.pin() for source in sources] if saved is None else list(saved)
     return Pinned(plan, dict(zip(sources, pins, strict=True)), fingerprint(plan, pins))
+
+
+def reads(nodes: Iterable[Plan], folder: str) -> bool:
+    """Whether a scan names the folder, or a path in it or above it."""
+    sources = (node.source for node in nodes if isinstance(node, Scan))
+    paths = (path for source in sources if isinstance(source, FileSource) for path in source.named_paths)
+    return any(f"{path}/".startswith(f"{folder}/") or folder.startswith(f"{path}/") for path in paths)

@@ -7,10 +7,9 @@ only from its staging folder, which a successor begins by removing.
 
 import asyncio
 import contextlib
-import hmac
 import os
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -26,16 +25,52 @@ from drumline.errors import Error, PlanError
 from drumline.wire.control_messages import ConfirmAttempt
 
 STAGING = ".drumline-staging-"
+UNFINISHED = "unfinished-write"
 MOVES_AT_ONCE = 16
 WARNING = b"write_parquet has not finished, so this folder may lack rows or repeat them.\n"
 
 
-async def write_parquet(query: Query, folder: str, overwrite: bool, options: Mapping[str, Any]) -> None:
+class Folder:
+    """A folder that calls write to. The names of a call's files end with its tag."""
+
+    def __init__(self, name: str, options: Mapping[str, Any]) -> None:
+        self.name = name
+        if name.startswith(SCHEME):
+            self.destination, self.url = Destination(S3Client(options)), name.rstrip("/")
+        elif "://" in name:
+            raise PlanError(f"write_parquet: {name} is neither a path nor an {SCHEME} URL.")
+        else:
+            self.destination, self.url = Destination(None), os.path.abspath(os.path.expanduser(name))
+        self.path = self.url.removeprefix(SCHEME)
+
+    def files(self) -> list[str]:
+        with self.naming_errors():
+            entries = self.destination.entries(self.path, recursive=True)
+        return [entry.path for entry in entries if entry.is_file and f"/{STAGING}" not in entry.path]
+
+    def holds_any(self, tags: Iterable[str]) -> bool:
+        suffixes = tuple(f"-{tag}.parquet" for tag in tags)
+        return any(path.endswith(suffixes) for path in self.files())
+
+    def holds_finished(self, tag: str) -> bool:
+        own = [path for path in self.files() if path.endswith(f"-{tag}.parquet")]
+        return bool(own) and not any(f"/{UNFINISHED}" in path for path in own)
+
+    @contextlib.contextmanager
+    def naming_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            if isinstance(error, Error):
+                raise
+            raise Error(f"write_parquet: {self.name}: {error}") from None
+
+
+async def write_parquet(query: Query, folder: Folder, tag: str, overwrite: bool) -> None:
+    """`tag` is the same for a successor of this driver, which may so replace what its predecessor began."""
     session = query.runtime.session
-    # The same for a successor of this driver, which may so replace what its predecessor wrote.
-    tag = hmac.digest(session.key, f"{session.caller.job}/{query.name}".encode(), "sha256").hex()[:8]
-    try:
-        target = await asyncio.to_thread(_Folder, folder, tag, session.caller.attempt, overwrite, options)
+    with folder.naming_errors():
+        target = await asyncio.to_thread(_Attempt, folder, tag, session.caller.attempt, overwrite)
         abandoned = await asyncio.to_thread(target.abandoned_staging)
         await session.leader.call(ConfirmAttempt(session.caller))
         try:
@@ -56,23 +91,12 @@ async def write_parquet(query: Query, folder: str, overwrite: bool, options: Map
             query.close()
             with contextlib.suppress(OSError):  # It is hidden from readers.
                 await asyncio.to_thread(target.remove, target.staging)
-    except OSError as error:
-        if isinstance(error, Error):
-            raise
-        raise Error(f"write_parquet: {folder}: {error}") from None
 
 
-class _Folder:
-    def __init__(
-        self, name: str, tag: str, attempt: int, overwrite: bool, options: Mapping[str, Any]
-    ) -> None:
-        if name.startswith(SCHEME):
-            self.destination = Destination(S3Client(options))
-            self._path = name.removeprefix(SCHEME).rstrip("/")
-        elif "://" in name:
-            raise PlanError(f"write_parquet: {name} is neither a path nor an {SCHEME} URL.")
-        else:
-            self.destination, self._path = Destination(None), os.path.abspath(os.path.expanduser(name))
+class _Attempt:
+    def __init__(self, folder: Folder, tag: str, attempt: int, overwrite: bool) -> None:
+        self.destination, self._path, self._files = folder.destination, folder.path, folder.files
+        name = folder.name
         if self.destination.is_file(self._path):
             raise PlanError(f"write_parquet: {name} is a file. It needs a folder.")
         self._suffix = f"-{attempt}-{tag}.parquet"
@@ -108,7 +132,7 @@ class _Folder:
         """
         files, digits = self.destination, max(len(str(len(staged))), 5)
         final = [f"{self._path}/part-{at:0{digits}}{self._suffix}" for at in range(len(staged))]
-        warning = f"{self._path}/unfinished-write{self._suffix}"
+        warning = f"{self._path}/{UNFINISHED}{self._suffix}"
         files.move(f"{self.staging}/warning", warning)
         files.sync(self._path)
         with ThreadPoolExecutor(MOVES_AT_ONCE) as threads:
@@ -125,7 +149,3 @@ class _Folder:
                 return self.destination.delete_folder(staging)
             time.sleep(0.05)
         self.destination.delete_folder(staging)
-
-    def _files(self) -> list[str]:
-        entries = self.destination.entries(self._path, recursive=True)
-        return [entry.path for entry in entries if entry.is_file and f"/{STAGING}" not in entry.path]

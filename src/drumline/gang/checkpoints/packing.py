@@ -7,10 +7,10 @@ from collections.abc import Mapping
 from typing import Any
 
 import cloudpickle
-import numpy as np
 
 from drumline.gang.checkpoints.format import Packed
 from drumline.node.bundle_client import digest_of
+from drumline.pickled import loads, rebuild_tensor
 
 OUT_OF_BAND_BYTES = 2**20
 PIECE_BYTES = 8 * 2**20  # Bounds what a node holds in memory while it copies a checkpoint.
@@ -30,13 +30,6 @@ def _is_plain(tensor: Any, torch: Any) -> bool:
     unusual = tensor.is_quantized or tensor.is_nested or tensor.is_conj() or tensor.is_neg()
     dense = tensor.is_cpu and tensor.layout is torch.strided and not unusual
     return bool(dense and tensor.is_contiguous() and tensor.numel())
-
-
-def rebuild_tensor(data: np.ndarray, dtype: Any, shape: tuple[int, ...], requires_grad: bool) -> Any:
-    """Stored checkpoints refer to this function by module and name."""
-    import torch
-
-    return torch.tensor(data).view(dtype).reshape(shape).requires_grad_(requires_grad)
 
 
 def pack(obj: object, what: str, pieces: dict[str, memoryview]) -> Packed:
@@ -69,4 +62,4 @@ def unpack(packed: Packed, pieces: Mapping[str, bytes]) -> Any:
     def join(digests: list[str]) -> bytearray:
         return bytearray().join(pieces[digest] for digest in digests)
 
-    return pickle.loads(join(packed.pickle), buffers=map(join, packed.buffers))
+    return loads(join(packed.pickle), map(join, packed.buffers))

@@ -8,6 +8,7 @@ from drumline.errors import Error
 from drumline.gang.checkpoints.format import decode_manifest
 from drumline.gang.checkpoints.packing import unpack
 from drumline.node import vault_files
+from drumline.node.folder import CHECKPOINT_FOLDER
 from drumline.node.vault_files import Layout
 
 
@@ -15,8 +16,8 @@ def saved_in(folders: Iterable[Path]) -> list[Layout]:
     """The intact copies of checkpoints whose commit is noted. Each run's highest step comes first."""
     copies = []
     for folder in folders:
-        if not (vault := folder / "vault").is_dir():
-            raise Error(f"{folder} is not a node's folder: it has no vault/")
+        if not (vault := folder / CHECKPOINT_FOLDER).is_dir():
+            raise Error(f"{folder} is not a node's folder: it has no {CHECKPOINT_FOLDER}/")
         found, _ = vault_files.scan(vault)
         copies += [copy for copy, revision in found if revision is not None and copy.bundle.owner[0] == "r"]
     return sorted(copies, key=lambda copy: (copy.bundle.owner, -copy.bundle.step, not copy.bundle.final))

@@ -37,11 +37,17 @@ async def open_rows(
     session: Session, plan: Plan, *, name: str, workers: int, seed: int, shuffle: bool, saved: bytes | None
 ) -> "RowService":
     """Pin the input files, or with `saved` take up a predecessor's record. No rows are made yet."""
-    rules = Rules(workers, seed, shuffle)
+    return RowService(session, *await open_blocks(session, plan, name, Rules(workers, seed, shuffle), saved))
+
+
+async def open_blocks(
+    session: Session, plan: Plan, name: str, rules: Rules, saved: bytes | None
+) -> tuple[Feed, Rules]:
+    """With `saved`, the rules are of the version that its run began with."""
     if saved is not None:
         rules, saved = read_header(saved, rules)
-    feed = await asyncio.to_thread(open_feed, session, plan, BLOCK_FORMATS[rules.version].encode, name, saved)
-    return RowService(session, feed, rules)
+    encode = BLOCK_FORMATS[rules.version].encode
+    return await asyncio.to_thread(open_feed, session, plan, encode, name, saved), rules
 
 
 class RowService:

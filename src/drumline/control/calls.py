@@ -1,0 +1,34 @@
+"""The notes that submitted programs keep of their calls, for as long as their jobs run."""
+
+from drumline.control import schema
+from drumline.control.jobs import Jobs
+from drumline.control.outbox import Outbox
+from drumline.control.runs import Runs
+from drumline.control.schema import CallRecord
+from drumline.wire.call_messages import ListCalls, LoggedCall, NoteCall
+
+
+class CallNotes:
+    def __init__(self, outbox: Outbox, jobs: Jobs, runs: Runs, records: list[CallRecord]) -> None:
+        self._outbox, self._jobs, self._runs = outbox, jobs, runs
+        self._by_job: dict[str, dict[int, CallRecord]] = {}
+        for record in records:
+            self._by_job.setdefault(record.job, {})[record.index] = record
+
+    def note(self, request: NoteCall) -> None:
+        job = self._jobs.current(request.caller).record.id
+        record = CallRecord(f"{job}-{request.index}", job, request.index, request.note)
+        self._by_job.setdefault(job, {})[record.index] = record
+        schema.save(self._outbox, record)
+
+    def list(self, request: ListCalls) -> list[LoggedCall]:
+        self._jobs.confirm(request.caller)
+        notes = {index: record.note for index, record in self._by_job.get(request.caller.job, {}).items()}
+        calls = {index: LoggedCall(index, note) for index, note in notes.items()}
+        for run in (gang.record for gang in self._runs.of_job(request.caller.job)):
+            calls[run.index] = LoggedCall(run.index, notes.get(run.index), run.id, run.name, run.state)
+        return [calls[index] for index in sorted(calls)]
+
+    def forget(self, job: str) -> None:
+        for record in self._by_job.pop(job, {}).values():
+            schema.delete(self._outbox, record)

@@ -1,0 +1,134 @@
+"""A function's code as its syntax tree, which neither Python's version nor layout and comments change."""
+
+import ast
+import dis
+import linecache
+import os
+import site
+import sys
+import sysconfig
+import types
+import warnings
+from collections.abc import Iterator
+from functools import lru_cache
+from typing import Any
+
+_LIBRARY_FOLDERS = tuple(
+    os.path.join(folder, "")
+    for folder in (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
+)
+# What does not change a result. Decorators have been applied, and are described as values.
+_IGNORED_FIELDS = {"annotation", "returns", "type_comment", "type_params", "kind", "ctx", "decorator_list"}
+_Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
+
+
+def is_library(module_name: str | None) -> bool:
+    """Whether a module is Python's, Drumline's or an installed package's, and so not the user's own."""
+    if module_name is None or module_name == "__main__":
+        return False
+    if module_name.partition(".")[0] == "drumline":
+        return True
+    if (path := getattr(sys.modules.get(module_name), "__file__", None)) is None:
+        return module_name.partition(".")[0] in sys.stdlib_module_names
+    return bool(path.startswith(_LIBRARY_FOLDERS))
+
+
+def code_form(function: types.FunctionType) -> Any:
+    """Plain values. Without the source that it was compiled from, a function has only its bytecode."""
+    code = function.__code__
+    # A function that was unpickled may name a file on another machine.
+    module = sys.modules.get(function.__globals__.get("__name__", ""))
+    for path in (code.co_filename, getattr(module, "__file__", None)):
+        if path and (node := _definition(code, "".join(linecache.getlines(path, function.__globals__)))):
+            return _tree_form(node.args), _tree_form(node.body)
+    return _bytecode_form(code)
+
+
+def global_names(code: types.CodeType) -> set[str]:
+    steps = (step for each in _nested(code) for step in dis.get_instructions(each))
+    return {step.argval for step in steps if step.opname in ("LOAD_GLOBAL", "LOAD_NAME")}
+
+
+def attribute_names(code: types.CodeType) -> set[str]:
+    steps = (step for each in _nested(code) for step in dis.get_instructions(each))
+    return {step.argval for step in steps if step.opname in ("LOAD_ATTR", "LOAD_METHOD")}
+
+
+def assignments(namespace: dict[str, Any], name: str) -> tuple[Any, set[str]]:
+    """The form of the module's statements that assign to a name, and the names that they read."""
+    source = "".join(linecache.getlines(namespace.get("__file__") or "", namespace))
+    statements = [
+        node
+        for node in _parse(source)[0].body
+        if isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign) and name in _names(node, ast.Store)
+    ]
+    return _tree_form(statements), {read for node in statements for read in _names(node, ast.Load)}
+
+
+def _names(tree: ast.AST, use: type) -> set[str]:
+    return {node.id for node in ast.walk(tree) if isinstance(node, ast.Name) and isinstance(node.ctx, use)}
+
+
+def _nested(code: types.CodeType) -> Iterator[types.CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from _nested(constant)
+
+
+@lru_cache(maxsize=32)
+def _parse(source: str) -> tuple[ast.Module, set[types.CodeType]]:
+    try:
+        with warnings.catch_warnings(action="ignore"):  # The user saw them when it was first compiled.
+            return ast.parse(source), set(_nested(compile(source, "", "exec", dont_inherit=True)))
+    except (SyntaxError, ValueError):
+        return ast.Module([], []), set()
+
+
+def _definition(code: types.CodeType, source: str) -> _Definition | None:
+    tree, compiled = _parse(source)
+    if code not in compiled:  # The file has been edited since.
+        return None
+    found = [
+        node
+        for node in ast.walk(tree)
+        if isinstance(node, _Definition)
+        and getattr(node, "name", "<lambda>") == code.co_name
+        and min(each.lineno for each in (node, *getattr(node, "decorator_list", ()))) == code.co_firstlineno
+    ]
+    if len(found) > 1:  # Of the lambdas on one line, it is the innermost whose body holds all its steps.
+        spans = [
+            ((line, column), (end_line, end_column))
+            for line, end_line, column, end_column in code.co_positions()
+            if column or end_column
+        ]
+        found = [node for node in found if spans and all(_holds(node.body, *span) for span in spans)]
+    return found[-1] if found else None
+
+
+def _holds(node: Any, start: tuple[Any, Any], end: tuple[Any, Any]) -> bool:
+    return bool((node.lineno, node.col_offset) <= start and end <= (node.end_lineno, node.end_col_offset))
+
+
+def _tree_form(node: Any) -> Any:
+    """Leaves out empty fields, since new versions of Python add such."""
+    if isinstance(node, list):
+        return [_tree_form(item) for item in node if not _is_docstring(item)]
+    if isinstance(node, ast.JoinedStr):  # Some versions add empty strings.
+        return "JoinedStr", [_tree_form(part) for part in node.values if getattr(part, "value", None) != ""]
+    if not isinstance(node, ast.AST):
+        return node
+    fields = [(name, value) for name, value in ast.iter_fields(node) if value is not None and value != []]
+    kept = {name: _tree_form(value) for name, value in sorted(fields) if name not in _IGNORED_FIELDS}
+    return type(node).__name__, kept, _tree_form(getattr(node, "decorator_list", []))
+
+
+def _is_docstring(node: Any) -> bool:
+    return isinstance(node, ast.Expr) and isinstance(node.value, ast.Constant)
+
+
+def _bytecode_form(code: types.CodeType) -> Any:
+    constants = [
+        _bytecode_form(each) if isinstance(each, types.CodeType) else each for each in code.co_consts
+    ]
+    return code.co_code, constants, code.co_names

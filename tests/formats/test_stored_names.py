@@ -1,0 +1,35 @@
+"""Names that stored data holds. They must outlast any move or renaming of the source."""
+
+import pickletools
+
+import pytest
+
+import drumline as dl
+from drumline import pickled
+from drumline.gang.checkpoints.packing import pack, unpack
+from drumline.node.folder import CHECKPOINT_FOLDER
+
+
+def test_checkpoints_lie_in_the_folder_that_earlier_releases_used():
+    assert CHECKPOINT_FOLDER == "va" + "ult"  # In two parts, so that renaming the word cannot change both.
+
+
+def test_a_tensor_names_only_the_module_that_never_moves():
+    torch = pytest.importorskip("torch")
+    packed = pack(torch.arange(3), "a tensor", pieces := {})
+    texts = [text for _, text, _ in pickletools.genops(bytes(pieces[packed.pickle[0]])) if type(text) is str]
+    assert [text for text in texts if "drumline" in text] == ["drumline.pickled"]
+    assert "rebuild_tensor" in texts
+    assert unpack(packed, pieces).tolist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("module", "name", "expected"),
+    [
+        (b"gang.checkpoints.packing", b"rebuild_tensor", pickled.rebuild_tensor),
+        (b"gang.api", b"Checkpoint", dl.Checkpoint),
+        (b"no.longer.there", b"Result", dl.Result),
+    ],
+)
+def test_a_name_that_an_earlier_release_pickled_is_found(module, name, expected):
+    assert pickled.loads(b"cdrumline.%s\n%s\n." % (module, name)) is expected

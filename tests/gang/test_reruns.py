@@ -1,0 +1,142 @@
+"""A submitted program that is started again gets each call's own result, and repeats no finished work."""
+
+import json
+
+PRELUDE = """
+import datetime as dt, json, os, pathlib, shutil, signal, sys, threading, time
+import numpy as np, polars as pl
+import drumline as dl
+
+c, top, again = pl.col, pathlib.Path(sys.argv[1]), os.environ["DRUMLINE_ATTEMPT"] != "0"
+
+def lose_machine():
+    if not again:
+        os.killpg(0, signal.SIGKILL)
+
+def summing(factor=1):
+    def fit(gang):
+        began_at, total = gang.step, np.zeros(1)
+        gang.track(total=total)
+        with open(top / "begun", "a") as begun:
+            print(factor, file=begun)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                while gang.step == 5 and (top / "hold").exists():
+                    time.sleep(0.02)
+                total += factor * batch["id"].sum()
+        return began_at, total.item()
+    return fit
+
+def train_and_lose_machine(rows):
+    def once_saved():
+        while True:
+            try:
+                dl.load_checkpoint("held"), lose_machine()
+            except dl.ResumeError:
+                time.sleep(0.02)
+
+    if again:
+        (top / "hold").unlink()
+    else:
+        (top / "hold").touch()
+        threading.Thread(target=once_saved).start()
+    return dl.train(summing(), rows, workers=1, name="held", checkpoint_every=4).values[0]
+
+def answer(*values):
+    (top / "answer").write_text(json.dumps(values))
+
+dl.connect()
+"""
+
+
+def answer_of(cluster, program):
+    cluster.cli("submit", cluster.write(PRELUDE + program), "--", cluster.work)
+    assert [job["attempt"] for job in cluster.status()["jobs"]] == [1]
+    return json.loads((cluster.work / "answer").read_text())
+
+
+def test_calls_in_another_order_and_thread_get_their_own_results(cluster):
+    program = """
+from concurrent.futures import ThreadPoolExecutor
+
+def trial(factor, rows):
+    return dl.train(summing(factor), dl.range(rows).materialize(), workers=1).values[0][1]
+
+if not again:
+    trial(1, 10), trial(2, 10), trial(2, 20), lose_machine()
+answer(*ThreadPoolExecutor(4).map(trial, [3, 2, 2, 1], [10, 20, 10, 10]))
+"""
+    assert answer_of(cluster, program) == [135, 380, 90, 45]
+    assert (cluster.work / "begun").read_text().split() == ["1", "2", "2", "3"]
+
+
+def test_a_filter_on_the_clock_keeps_the_first_attempts_rows(cluster):
+    program = """
+now = dt.datetime.now()
+if not again:
+    times = [now + dt.timedelta(microseconds=number - 99) for number in range(400)]
+    pl.DataFrame({"id": range(400), "at": times}).write_parquet(top / "rows.parquet")
+rows = dl.read_parquet(top / "rows.parquet")
+by_expression = rows.filter(c("at") > now, c("id") < 200).select("id")
+by_function = rows.map_batches(lambda frame: frame.filter(c("at") > now), schema=rows.schema).select("id")
+stored = rows.filter(c("at") > now, c("id") >= 300).select("id").materialize()
+answer(*train_and_lose_machine(dl.concat([by_expression, by_function, stored])))
+"""
+    assert answer_of(cluster, program) == [
+        4,
+        sum(range(100, 200)) + sum(range(100, 400)) + sum(range(300, 400)),
+    ]
+
+
+def test_finished_writes_are_not_made_again(cluster):
+    program = """
+data = top / "data"
+dl.range(100).write_parquet(data)
+for _ in range(2):
+    dl.read_parquet(data).select(c("id") * 2).write_parquet(data, overwrite=True)
+answer(*train_and_lose_machine(dl.read_parquet(data)))
+"""
+    assert answer_of(cluster, program) == [4, 4 * sum(range(100))]
+
+
+def test_a_write_is_made_again_if_its_files_are_gone_and_needed(cluster):
+    program = """
+shutil.rmtree(top / "cleared", ignore_errors=True)
+dl.range(5).write_parquet(top / "cleared")
+counts = [dl.read_parquet(top / "cleared").count()]
+for rows in (10, 20, 30):
+    dl.range(rows).write_parquet(top / "scratch", overwrite=True)
+    counts.append(dl.read_parquet(top / "scratch").count())
+lose_machine()
+answer(*counts)
+"""
+    assert answer_of(cluster, program) == [5, 10, 20, 30]
+
+
+def test_rows_that_a_later_write_replaced_in_place_are_not_read_in_silence(cluster):
+    program = """
+data, sums = top / "data", []
+if not again:
+    data.mkdir(), pl.DataFrame({"id": [1]}).write_parquet(data / "0.parquet")
+try:
+    for _ in range(2):
+        dl.read_parquet(data).select(c("id") * 2).write_parquet(data, overwrite=True)
+        sums.append(dl.read_parquet(data).collect().item())
+except dl.ResumeError as error:
+    sums.append(str(error))
+lose_machine()
+answer(*sums)
+"""
+    [refusal] = answer_of(cluster, program)
+    assert "between two writes" in refusal
+
+
+def test_a_warm_start_loads_what_the_first_attempt_loaded(cluster):
+    program = """
+dl.train(summing(), dl.range(10), workers=1, name="nightly")
+start = dl.load_checkpoint("nightly").state["total"].item()
+result = dl.train(summing(start), dl.range(10), workers=1, name="nightly").values[0][1]
+lose_machine()
+answer(start, result)
+"""
+    assert answer_of(cluster, program) == [45, 45 * 45]
