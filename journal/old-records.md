@@ -34,3 +34,23 @@ holds no copy forgets the last few seconds of commits in a power cut.
 
 **Recovery.** A commit note has a run's id and step, but not its name, terms or job, so the records cannot be rebuilt.
 `drumline checkpoints salvage` reads the model from the nodes' folders instead.
+
+## A lone controller that is restored from a backup
+
+What was left above could be provoked by an ordinary restore. Two nodes join after the backup, the first two leave, and
+step 50 is acknowledged on the new pair. The backup is put back, and only the first two return. The run resumed at step 10.
+
+| Option | Verdict |
+|---|---|
+| Wait longer, or for more nodes | The records do not know that the holders exist |
+| Ask an operator after every restart | Safe, but no reboot would recover unattended |
+| **Ask an operator when the files are not the ones last written** | Chosen |
+
+The database holds the inode and change time of a marker file beside it, which no copy can have. A restore of the
+database alone leaves the marker in place, so the last revision is also noted in a file, and the database must not be
+behind it. A restore of only the files that differ brings that note back too, but with an old modification time and a new
+change time. `tests/control/test_restored_records.py` restores in five such ways. The finding is written into the records,
+so a second restart does not clear it.
+
+A snapshot of the whole disk keeps inodes and times. With every witness away, nothing tells it from a restart, so that
+case remains. So does a whole folder from before there were markers.
