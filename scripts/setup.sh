@@ -7,7 +7,7 @@ unset PYTHONDONTWRITEBYTECODE  # Or each of a cluster's processes compiles the s
 # Runs pip only if the request, or what the package is made of, has changed since it last did.
 install_python() {
     local stamp
-    stamp=".venv/installed-$({ echo "$@"; cat pyproject.toml src/drumline/gang/*/*.c examples/nightly/*.py; } | cksum | tr ' ' -)"
+    stamp=".venv/installed-$({ echo "$@"; cat pyproject.toml requirements-dev.txt src/drumline/gang/*/*.c examples/nightly/*.py; } | cksum | tr ' ' -)"
     [ -e "$stamp" ] && return
     echo "Installing into .venv: $*" >&2
     pip install --quiet --disable-pip-version-check "$@"
@@ -38,7 +38,7 @@ install_program() {
 }
 
 install_for_tests() {
-    install_python --editable '.[dev]' torch==2.13.0 &
+    install_python --constraint requirements-dev.txt --editable '.[dev]' torch==2.13.0 &
     local python=$!
     install_program etcd etcd-server 'etcd=3.4'
     install_program weed "" seaweedfs

@@ -55,7 +55,8 @@ def test_default_sizes_stay_within_the_control_groups(tmp_path, monkeypatch, mem
 
 def test_nodes_run_on_a_python_that_lacks_the_newer_system_calls(make_cluster):
     outside = make_cluster(up=False)
-    hook = outside.write("import os\nos.memfd_create = os.pidfd_open = None\n", "site/sitecustomize.py")
+    source = "import os\nfor name in 'memfd_create', 'pidfd_open': vars(os).pop(name, None)\n"
+    hook = outside.write(source, "site/sitecustomize.py")
     program = "import drumline as dl; dl.connect(nodes=1, slots=1); print(dl.get(dl.remote(abs).remote(-7)))"
     assert outside.run(program, env={"PYTHONPATH": str(hook.parent)}).stdout == "7\n"
 

@@ -11,10 +11,10 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from drumline.control.records.etcd.client import peer_url
-from drumline.control.records.etcd.tls import Credentials
 from drumline.control.records.interface import ControllerPeer, RecordsError, find_etcd
 from drumline.control.records.marker import marker_identity, place_marker
 from drumline.durable import make_folder, replace_file
+from drumline.wire.certificates import Credentials
 from drumline.wire.sockets import split_address
 
 PR_SET_PDEATHSIG = 1
