@@ -83,8 +83,7 @@ class NdjsonFormat:
 
     def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
         def parse(data: bytes, spellings: Spellings) -> pl.DataFrame:
-            with _without_nan(data) as lines:
-                rows = self._parse(lines, request, dict(spellings))
+            rows = self._parse(data, request, dict(spellings))
             return request.finish(rows.lazy()).collect(engine="in-memory")
 
         chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
@@ -118,6 +117,9 @@ class NdjsonFormat:
         try:
             frame = _polars(data, schema)
         except pl.exceptions.PolarsError:
+            with _without_nan(data) as lines:
+                if lines != data:
+                    return self._parse(lines, request, spellings)
             data, frame = self._parse_mended(data, schema, tally)
         if self.is_guessed and not _holds_every_value(frame, data):
             if others := _spellings(_lines(data), request.schema).items() - spellings.items():
