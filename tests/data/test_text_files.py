@@ -45,6 +45,7 @@ SAVED_AS = {
     "trailing separator in rows": CLEAN.replace("\n", ",\n").replace("km,", "km"),
     "empty rows": CLEAN.replace("\n42", "\n,,,\n42") + ",,,\n , , , \n",
     "header again": CLEAN.replace("\n42", "\n\ufeffstop,name,riders,km\r\n42"),
+    "header again in capitals": CLEAN.replace("\n42", "\nSTOP,Name,Riders,KM\n42"),
     "every field quoted": "".join('"' + line.replace(",", '","') + '"\n' for line in CLEAN.splitlines()),
     "plus sign": CLEAN.replace(",12,", ",+12,"),
     "NA": CLEAN.replace(",,", ",NA,"),
@@ -100,6 +101,12 @@ def test_files_that_were_joined_lose_their_repeated_headers(tmp_path, header, ti
     schema = dict(zip(header.split(","), [pl.String, pl.Int64], strict=True))
     dataset = dl.read_csv(write(tmp_path / "a.csv.gz", member * 2), schema=schema)
     assert read(dataset).rows() == [("Quay", 1), ("Mill", 2)] * 2
+
+
+def test_a_table_of_texts_loses_its_repeated_header_wherever_it_is_split(tmp_path):
+    path = write(tmp_path / "a.csv", "from,to\nQuay,Mill\nFrom,To\nfrom,town\n")
+    for split_bytes in (7, 1 << 20):
+        assert read(dl.read_csv(path), split_bytes).rows() == [("Quay", "Mill"), ("from", "town")]
 
 
 @pytest.mark.parametrize("sampled", [1, 2])

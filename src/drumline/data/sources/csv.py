@@ -32,6 +32,7 @@ from drumline.data.sources.text import (
     check_utf8,
     errors_from,
     first_failure,
+    may_contain,
     sample,
 )
 
@@ -353,7 +354,8 @@ def _is_whole(frame: pl.DataFrame, data: bytes, layout: Layout) -> bool:
         return False
     for line in layout.header_lines:
         words = {at for at, cell in enumerate(cells(line, layout.syntax)) if values.is_word(cell)}
-        if words.isdisjoint(numbers) and line in data:
+        pattern = "(?i)" + pl.escape_regex(line.decode(errors="replace"))
+        if words.isdisjoint(numbers) and may_contain(data, pattern):
             return False
     return True
 

@@ -149,14 +149,18 @@ class CsvSyntax(Lines):
         return empty
 
     def find(self, data: bytes, records: Records, lines: Collection[bytes]) -> list[int]:
-        """The records that equal one of `lines`, with or without a byte-order mark."""
-        found = []
-        for line in lines:
-            at = -1
-            while (at := data.find(line, at + 1, records.ends[-1])) >= 0:
-                index = int(np.searchsorted(records.ends, at, side="right"))
-                record = data[records.starts[index] : records.ends[index] - 1]
-                if record.removeprefix(codecs.BOM_UTF8).rstrip(b"\r") == line:
+        """The records that equal one of `lines`, but for a byte-order mark and the case of ASCII letters."""
+        array, found = np.frombuffer(data, np.uint8), []
+        for line in (mark + line for line in lines for mark in (b"", codecs.BOM_UTF8)):
+            indexes = np.flatnonzero(records.ends - records.starts > len(line))
+            for step, byte in enumerate(line):
+                if not len(indexes := indexes[array[records.starts[indexes] + step] | 32 == byte | 32]):
+                    break
+            for index in indexes.tolist():
+                if (
+                    data[records.starts[index] : records.ends[index] - 1].rstrip(b"\r").lower()
+                    == line.lower()
+                ):
                     found.append(index)
         return found
 

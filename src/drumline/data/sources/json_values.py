@@ -10,6 +10,7 @@ import polars as pl
 
 from drumline.data.sources.drift import OnlyNulls, folded, widen
 from drumline.data.sources.numbers import MISSING, is_rounded
+from drumline.data.sources.text import may_contain
 
 _MARKS = "|".join(re.escape(msgspec.json.encode(mark).decode()) for mark in MISSING)
 _MARKED = re.compile(rf":\s*({_MARKS})".encode())
@@ -35,7 +36,7 @@ class Guess:
         types = _polars_guess(rows)
         unmarked, marks = _MARKED.subn(b":null", rows)
         others = _polars_guess(unmarked) if marks else dict(types)
-        if pl.Float64 in others.values() and _contains(rows, _LONG_INTEGER):
+        if pl.Float64 in others.values() and may_contain(rows, _LONG_INTEGER):
             others |= dict.fromkeys(_long_integers(unmarked, others), pl.Int64())
         self._spellings |= _other_spellings(rows, [*self._types, *types])
         for known, new in ((self._types, types), (self._unmarked, others)):
@@ -54,10 +55,6 @@ class Guess:
 
 def _polars_guess(rows: bytes) -> dict[str, Any]:
     return dict(pl.scan_ndjson(b" " + rows, infer_schema_length=None).collect_schema())
-
-
-def _contains(data: bytes, pattern: str) -> bool:
-    return bool(pl.Series([data]).cast(pl.String, strict=False).str.contains(pattern).item())
 
 
 def _prefer_numbers(dtype: Any, unmarked: Any) -> Any:

@@ -266,6 +266,11 @@ def first_failure(data: bytes, ends: Sequence[int], parse: Callable[[bytes], obj
     return min(good, len(ends) - 1), complaint.split("\n\n")[0][:400]
 
 
+def may_contain(data: bytes, pattern: str) -> bool:
+    """A search with Polars' quick regular expressions. They cannot look into bytes that are not UTF-8."""
+    return pl.Series([data]).cast(pl.String, strict=False).str.contains(pattern).item() is not False
+
+
 def check_utf8(data: bytes, start: int, stop: int) -> None:
     try:
         data[start:stop].decode()
