@@ -23,6 +23,7 @@ refuse an Int64 file of small numbers in an Int32 dataset.
 
 **Detect, never adapt.** A semicolon or a title line could be sniffed and handled. But a sniffer that is wrong
 once misreads silently, so `csv_advice.py` only ever raises, and only about an option that the user left alone.
+That was reversed later, as were the three differences under Variants: see [text-files.md](text-files.md).
 
 **Where Polars loses values silently,** found by putting one odd line after 300 plain ones:
 
