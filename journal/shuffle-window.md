@@ -65,8 +65,11 @@ ranges changes.
 - **Hands of 2 MB.** Larger ones are cheaper for the nodes, but a member reads four ahead, and a 32 MB store
   must be able to serve one.
 
-## What is still poor
+## What was still poor
 
 A *single* epoch over a few hundred partitions, sorted by about a hundred labels, ends 26% above the shuffled
 loss: a window cannot hold every label. No streaming order can fix that without holding most of the rows. One
 more epoch removes it. More sorted labels than 256 would show the same effect in every epoch; that was not measured.
+
+These figures are those of version 1 of the epoch plan. Its default is the benchmark's *labels unseen*.
+[Version 2 notices sorted labels](sorted-labels.md).

@@ -1,7 +1,7 @@
 """Notices rows that are sorted by a label, so that the epoch plan can mix them more widely."""
 
 from collections.abc import Sequence
-from itertools import groupby
+from itertools import groupby, islice
 from typing import NamedTuple
 
 import numpy as np
@@ -31,7 +31,8 @@ def label_of(column: str, sample: Sequence[bytes | None]) -> Label | None:
 
     In shuffled rows, only a column that is nearly constant passes, and it has one label in every block.
     """
-    runs = [value for value, _ in groupby(sample)]
-    if not runs or len(runs) * SHORTEST_MEAN_RUN > len(sample) or len(set(runs)) < len(runs):
+    most_runs = len(sample) // SHORTEST_MEAN_RUN
+    runs = [value for value, _ in islice(groupby(sample), most_runs + 1)]
+    if not 0 < len(runs) <= most_runs or len(set(runs)) < len(runs):
         return None
     return Label(column, xxhash.xxh32_intdigest(sample[len(sample) // 2] or b""), len(runs))
