@@ -213,6 +213,13 @@ def test_neighbours_whose_columns_differ_only_in_their_hint_keep_their_own_types
     assert load(tmp_path)["took"].to_list() == [timedelta(milliseconds=5), timedelta(microseconds=5)]
 
 
+def test_names_that_look_like_patterns_or_paths_are_plain_names(tmp_path, load):
+    columns = {"x.a": [1], "x": [{"a": 2, "b": 3}], "^a.*$": [4], "*": [5], "": [6]}
+    path = save(tmp_path / "a.parquet", columns)
+    assert load(path).to_dict(as_series=False) == columns
+    assert load(path, schema_overrides={"": pl.Int8}).to_dict(as_series=False) == columns
+
+
 def test_names_may_change_case_between_files(tmp_path, load):
     save(tmp_path / "jan.parquet", {"stop": [1], "at": [NOON]}, **SPARK)
     save(tmp_path / "mar.parquet", {"AT": [FOR_EVER], "Stop": [2]}, **SPARK)

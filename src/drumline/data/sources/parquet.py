@@ -23,7 +23,7 @@ from drumline.data.sources.parquet_footer import POLARS_ERRORS, Columns, Footer,
 from drumline.data.sources.parquet_groups import RowGroup, row_groups, runs
 from drumline.data.sources.parquet_pages import pages_are_sound
 from drumline.data.sources.parquet_types import times
-from drumline.data.sources.ranges import Coalesced
+from drumline.data.sources.ranges import RangeReader
 from drumline.data.sources.source import FRAME_BYTES
 from drumline.data.sources.storage import File, Storage
 from drumline.errors import InputError
@@ -158,11 +158,11 @@ class _Reader:
     ) -> Iterator[pl.DataFrame]:
         share = _REMOTE_BUFFERS_BYTES // len(footer.columns.leaves(columns))
         buffer_bytes = max(_BUFFER_BYTES, min(_REMOTE_BUFFER_BYTES, share))
-        # Arrow reads each of these at once, and in order. It takes turns at the larger ones.
-        whole = [
-            (start, stop) for group in groups for start, stop in group.ranges if stop - start <= buffer_bytes
-        ]
-        return self._by_arrow(footer, Coalesced(stream, whole), groups, columns, buffer_bytes)
+        if isinstance(stream.raw, RangeReader):
+            # Arrow reads each chunk that fits its buffer at once, and in order. It takes turns at the others.
+            ranges = (each for group in groups for each in group.ranges)
+            stream.raw.expect((start, stop) for start, stop in ranges if stop - start <= buffer_bytes)
+        return self._by_arrow(footer, stream, groups, columns, buffer_bytes)
 
     def _present(self, file: File, columns: Columns) -> list[str]:
         """The needed columns that the file has, or any one that tells how many rows there are."""
@@ -213,8 +213,9 @@ class _Reader:
         found = frame.schema
         if any(found.get(name) != self._request.schema[name] for name in self._request.needed):
             own, nulls = self._own_names(columns), pl.Series(dtype=pl.Null).clear(frame.height)
-            stored = {name: frame[own[name]] if name in own else nulls for name in self._request.needed}
-            frame = pl.DataFrame([self._conform(stored[name].alias(name), file, columns) for name in stored])
+            names = self._request.needed
+            needed = ((frame[own[name]] if name in own else nulls).alias(name) for name in names)
+            frame = pl.DataFrame({column.name: self._conform(column, file, columns) for column in needed})
         return self._request.finish(frame.lazy()).collect()
 
     def _conform(self, column: pl.Series, file: File, columns: Columns) -> pl.Series:

@@ -32,12 +32,12 @@ def decode(
         while twice and fine.height < frame.height:  # Arrow cuts a batch short if its text passes 2 GB.
             fine = pl.concat([fine, next(fine_frames)]) if fine.height else next(fine_frames)
         yield pl.DataFrame(
-            [
-                _int96(footer, frame[name], fine[name].head(frame.height))
+            {
+                name: _int96(footer, frame[name], fine[name].head(frame.height))
                 if name in twice
                 else as_type(frame[name], footer.schema[name])
                 for name in columns
-            ]
+            }
         )
         fine, rows = fine.slice(frame.height), rows + frame.height
     if rows != (expected := footer.metadata.row_group(group).num_rows):

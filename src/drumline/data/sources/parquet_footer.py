@@ -30,7 +30,7 @@ class Columns:
     """A file's columns. `schema` is what Polars makes of them, or what Arrow does where Polars cannot."""
 
     def __init__(self, metadata: Any, footer: bytes) -> None:
-        leaves = [metadata.schema.column(at) for at in range(metadata.num_columns)]
+        leaves = list(map(_stored_schema(metadata).column, range(metadata.num_columns)))
         by_polars = None
         # Polars prints a panic for an interval, and names a type that it lacks for a very wide decimal.
         if all(leaf.converted_type != "INTERVAL" and leaf.precision <= MAX_DIGITS for leaf in leaves):
@@ -64,7 +64,10 @@ class Footer:
             self.metadata = _parse(_replace_last(footer, _HINT, _HINT.lower()))
         keys = self.metadata.metadata or {}
         # Neighbours nearly always have the same columns, and to describe them costs more than a tiny file.
-        described = str(self.metadata.schema).partition("\n")[2], keys.get(_HINT) or keys.get(_HINT.lower())
+        described = (
+            str(_stored_schema(self.metadata)).partition("\n")[2],
+            keys.get(_HINT) or keys.get(_HINT.lower()),
+        )
         if (hint := keys.get(_HINT)) and (better := importable_hint(hint)) != hint:
             footer = _replace_last(footer, hint, better)
             self.metadata = _parse(footer)
@@ -111,7 +114,7 @@ class Footer:
 
 def arrow_types(metadata: Any) -> dict[str, Any]:
     """The columns as Arrow would decode them."""
-    return dict(to_polars(pa.Table.from_batches([], metadata.schema.to_arrow_schema())).schema)
+    return dict(to_polars(pa.Table.from_batches([], _stored_schema(metadata).to_arrow_schema())).schema)
 
 
 def byte_range(chunk: Any) -> tuple[int, int]:
@@ -148,6 +151,13 @@ def _parse(footer: bytes) -> Any:
     reader = parquet.ParquetReader()
     reader.open(pa.BufferReader(_as_file(footer)))
     return reader.metadata
+
+
+def _stored_schema(metadata: Any) -> Any:
+    """`metadata.schema` makes a reference cycle, which keeps footers in memory until the next collection."""
+    from pyarrow import parquet
+
+    return parquet.ParquetSchema(metadata)
 
 
 def _replace_last(footer: bytes, old: bytes, new: bytes) -> bytes:

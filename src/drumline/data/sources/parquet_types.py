@@ -27,7 +27,9 @@ def to_polars(table: pa.Table) -> pl.DataFrame:
         if _has_text(column.type) and not all(map(_is_ascii, column.chunks)):
             column.validate(full=True)  # Arrow decodes any bytes as text, and Polars would trust them.
     schema = _map_schema(table.schema, _without_decimal256)
-    return pl.DataFrame(table if schema == table.schema else table.cast(schema))
+    frame = pl.DataFrame(table if schema == table.schema else table.cast(schema))
+    frame.columns = table.column_names  # Polars renames a column whose name is empty.
+    return frame
 
 
 def as_type(column: pl.Series, dtype: Any) -> pl.Series:
