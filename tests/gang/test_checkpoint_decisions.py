@@ -18,7 +18,7 @@ def taken(rank, serial=1, batch_size=8, cost_s=0.0, waited_s=0.0):
     state = RankState({"w": Packed(["model"], [])}, nothing, nothing, None)
     parts = [] if rank else [Part("model", 10**6, objects=[("store", "name")])]
     position = Position(0, serial, serial, batch_size)
-    return SnapshotTaken(Sender("r1", 0, rank), serial, position, state, parts, True, [], cost_s, waited_s)
+    return SnapshotTaken(Sender("r1", 0, rank), serial, position, state, parts, cost_s, waited_s)
 
 
 def test_a_snapshot_needs_every_rank_at_one_step():

@@ -81,34 +81,33 @@ def test_state_that_one_rank_alone_tracks_is_saved():
         return steps
 
     result = dl.train(fit, dl.range(60), workers=2, name="lopsided", checkpoint_every=4)
-    assert result.values == [[0, 1, 2, 3, 4, 5], [4, 5]]
+    assert result.values == [[0, 1, 2, 3, 4, 5]] * 2
+    assert dl.load_checkpoint("lopsided").state == {"steps": [0, 1, 2, 3, 4, 5]}
 
 
 @pytest.mark.parametrize("tracks", [(), ("constant",), ("w",), ("w", "count")])
-def test_state_that_misses_the_model_is_not_resumed_from(tracks, capsys):
+def test_a_rebound_model_comes_back_whatever_is_tracked(tracks):
+    name = f"rebinds {tracks}"
+
     def fit(gang):
         began_at, w = gang.step, np.zeros(1)
         constant, count = np.ones(1), np.zeros(1)
+        names = ("w", "constant", "count")
         gang.track(
-            **{
-                name: array
-                for name, array in zip(("w", "constant", "count"), (w, constant, count), strict=True)
-                if name in tracks
-            }
+            **{name: each for name, each in zip(names, (w, constant, count), strict=True) if name in tracks}
         )
         for epoch in gang.epochs(1):
             for _ in epoch.batches(5):
                 w = w + 1
                 count += 1
-                if gang.step == 8 and gang.generation == 0:
-                    os._exit(1)
+                crash_once_saved(gang, name, 8)
         return began_at, w[0]
 
-    result = dl.train(fit, dl.range(100), workers=2, name="rebinds", checkpoint_every=2)
-    assert (result.values, result.generations) == ([(0, 10)] * 2, 2)
-    assert capsys.readouterr().err.count("rebinds the name") == bool(tracks)
-    with pytest.raises(dl.ResumeError, match="nothing that ever changed"):
-        dl.train(fit, dl.range(100), workers=2, name="rebinds", resume=True)
+    result = dl.train(fit, dl.range(100), workers=2, name=name, checkpoint_every=2)
+    assert (result.values, result.generations) == ([(8, 10)] * 2, 2)
+    expected = {"w": [10], "constant": [1], "count": [10]}
+    assert dl.load_checkpoint(name).state == {name: expected[name] for name in tracks}
+    assert dl.train(fit, dl.range(100), workers=2, name=name, resume=True).values == result.values
 
 
 @pytest.mark.parametrize("limit", [0, 2])

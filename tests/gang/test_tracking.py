@@ -4,7 +4,6 @@ from collections import Counter, deque
 from types import SimpleNamespace
 
 import numpy as np
-import pytest
 
 from drumline.gang.tracking import Tracker
 
@@ -81,33 +80,3 @@ def test_views_and_fortran_order_keep_their_layout():
     after = restarted(build, train)
     assert after.column.base.tolist() == [[0, 1, 0], [0, 2, 0], [0, 3, 0]]
     assert after.table[0].tolist() == list(range(600))
-
-
-def test_set_up_above_the_loop_is_not_a_change():
-    tracker, w = Tracker(), np.zeros(2)
-    tracker.track({"w": w})
-    w[:] = 5
-    tracker.enter("batches", restore=True)
-    tracker.capture()
-    assert not tracker.changed
-    w += 1
-    tracker.capture()
-    assert tracker.changed
-
-
-@pytest.mark.parametrize("point", ["epochs", "batches"])
-def test_rebinding_is_seen_though_other_state_changes(point):
-    layers, weights, counts = [np.zeros(2)], np.zeros(2), {"steps": 0}
-    wrapper, view = {"weights": weights}, weights[:1]
-    tracker = Tracker()
-    tracker.track({"layers": layers, "counts": counts, "wrapper": wrapper, "view": view, "fixed": [1]})
-    tracker.enter("epochs", restore=False)
-    if point == "epochs":
-        layers = [layer + 1 for layer in layers]
-    tracker.enter("batches", restore=False)
-    layers = [layer + 1 for layer in layers]
-    wrapper = view = None  # What they show is still trained in place.
-    weights += 1
-    counts["steps"] += 1
-    tracker.capture()
-    assert (tracker.changed, tracker.rebound) == (True, ["layers"])

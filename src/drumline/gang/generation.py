@@ -25,6 +25,7 @@ from drumline.gang.messages import (
     Recipe,
     Sender,
     SnapshotTaken,
+    StepSummary,
 )
 from drumline.gang.stalls import TICK_S, StallDetector
 from drumline.gang.switchboard import switchboard_of
@@ -182,6 +183,8 @@ class Generation:
                 except GangFailedError as error:
                     self.end(error)
                     raise
+            case StepSummary() if difference := self._owner.replays.difference(message):
+                self.end(GangFailedError(difference))
             case MemberFailed(error=description):
                 self.end(rebuild_error(description))
             case NoEpochsLeft():

@@ -1,5 +1,6 @@
 """`Gang` and `Epoch`: what the training function sees."""
 
+import weakref
 from collections.abc import Callable, Iterator
 from time import monotonic
 from typing import Any, Literal, SupportsFloat, TypeVar, cast
@@ -13,10 +14,11 @@ from drumline.gang.checkpoints.snapshots import Snapshots
 from drumline.gang.collectives.group import Group
 from drumline.gang.driver_link import DriverLink
 from drumline.gang.messages import Launch, NoEpochsLeft
+from drumline.gang.replays import Summariser
 from drumline.gang.reporter import Reporter
 from drumline.gang.rows.loader import Loader
 from drumline.gang.torch_seeds import end_set_up
-from drumline.gang.tracking import Point, Tracker
+from drumline.gang.tracking import Tracker
 
 T = TypeVar("T")
 Batch = dict[str, np.ndarray]
@@ -71,13 +73,18 @@ class Gang:
         self._epoch: Epoch | None = None
         self._epochs_called = self._batches_begun = False
         self._had_finished = bool(launch.resumption and launch.resumption.saved.bundle.final)
+        self._summariser = Summariser(link, tracker, launch.recipe.deterministic)
+        if launch.resumption:
+            self._summariser.begin_at(start.step)
+        tracker.carrier.epoch_index = lambda obj: obj.index if isinstance(obj, Epoch) else None
+        tracker.carrier.epoch_at = self._epoch_at
         group.epoch = start.epoch
 
     def track(self, **objects: object) -> None:
-        """Name the state to checkpoint.
+        """Name the state that `load_checkpoint` returns.
 
-        After a restart, each object gets its saved contents back, in place: now, and again at the point of
-        the loop where it was saved. So update it in place too: `w -= g`, not `w = w - g`.
+        After a restart, each object gets its saved contents back in place, here. Whatever the loop carries
+        comes back at the point where it was saved, whether or not it is tracked.
         """
         self._guarded(self._tracker.track, objects)
 
@@ -89,7 +96,9 @@ class Gang:
         self._epochs_called = True
         if self._had_finished and self._reporter.epochs <= (self._start.epochs or self._start.epoch):
             self._link.halt(NoEpochsLeft(self._link.sender))
-        return self._epochs(self._reporter.epochs)
+        epochs = self._epochs(self._reporter.epochs)
+        self._epochs_iterator = weakref.ref(epochs)  # Weakly, so that `break` closes it.
+        return epochs
 
     def validation(self, size: int) -> Iterator[Batch]:
         """Yield this rank's share of the validation rows. Every rank gets the same number of batches."""
@@ -104,7 +113,10 @@ class Gang:
         out: np.ndarray | None = None,
     ) -> np.ndarray:
         """Combine float32, float64 or int64 arrays into a new one, or `out`: the same bits on every rank."""
-        return self._together(self._group.all_reduce, array, op, out)
+        result = self._together(self._group.all_reduce, array, op, out)
+        if self.step < self._summariser.until and self.batch_rows is not None and not self._validating:
+            self._summariser.on_reduced(result)
+        return result
 
     def broadcast(self, obj: T, root: int = 0) -> T:
         """Return rank `root`'s object."""
@@ -148,20 +160,43 @@ class Gang:
         except Error as error:
             self._link.halt_for(error)
 
-    def _enter(self, point: Point, restore: bool) -> None:
-        self._guarded(self._tracker.enter, point, restore)
+    def _epoch_at(self, index: int) -> Epoch:
+        return self._epoch if self._epoch and self._epoch.index == index else Epoch(self, index)
 
     def _epochs(self, count: int) -> Iterator[Epoch]:
         end_set_up()
-        self._enter("epochs", restore=self._start.batch is None or self._start.epoch >= count)
+        tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
+        self._guarded(tracker.enter, "epochs", was_saved_here, self._epochs_iterator())
         for index in range(self._start.epoch, count):
             self._group.epoch, self._group.batch = index, 0
             self._epoch = Epoch(self, index)
-            yield self._epoch
+            tracker.carrier.begin_epoch()
+            try:
+                yield self._epoch
+            except GeneratorExit:
+                tracker.leave_epochs()
+                raise
+            self._check_restored()
             self._epoch = self.batch_rows = None
             self._together(self._group.mark, "epoch end")
             self._next_epoch, self._next_batch = index + 1, None
-        self._tracker.leave_epochs()
+            if self._snapshots.is_put_off:
+                self._take_snapshot()
+        tracker.leave_epochs()
+
+    def _take_snapshot(self) -> None:
+        self._snapshots.take(self._position())
+        self._summariser.begin_at(self.step)
+
+    def _check_restored(self) -> None:
+        if self._tracker.awaits_its_loop and not self._had_finished:
+            self._link.halt_for(
+                ResumeError(
+                    f"the checkpoint is from the middle of epoch {self._start.epoch}, but the function "
+                    "passed over that epoch's batches. Above the batch loop, gang.step and tracked objects "
+                    "already have the checkpoint's values: test them below that loop instead"
+                )
+            )
 
     def _steps(self, epoch: Epoch, size: int) -> Iterator[Batch]:
         group, reporter, snapshots = self._group, self._reporter, self._snapshots
@@ -171,7 +206,7 @@ class Gang:
                 ResumeError(f"the batch size is {size}, but the saved run's was {self._batch_size}")
             )
         self._batches_begun, self._batch_size = True, size
-        self._enter("batches", restore=True)
+        self._guarded(self._tracker.enter, "batches", True, epoch._batches)
         group.batch = self._next_batch = self._next_batch or 0
         for batch, rows in self._read("data", epoch.index, reporter.epochs, size, group.batch):
             calls = group.calls
@@ -183,13 +218,15 @@ class Gang:
             if group.calls == calls:
                 self._together(group.mark, "step")
             self.step += 1
+            if self.step <= self._summariser.until:
+                self._summariser.on_step(self.step)
             group.batch = self._next_batch = group.batch + 1
             reporter.rows += rows
             if monotonic() >= reporter.send_at:
                 reporter.send(self.step)
             if group.agreed_flags or (snapshots.every_steps and self.step % snapshots.every_steps == 0):
                 group.flags = 0
-                snapshots.take(self._position())
+                self._take_snapshot()
         self.batch_rows = None
         # Should the function return now, a longer run would go on with the next epoch.
         self._next_epoch, self._next_batch = epoch.index + 1, None
@@ -230,6 +267,7 @@ class Gang:
 
     def _finish(self) -> Position:
         """Wait until the function has returned on every rank."""
+        self._check_restored()
         self._together(self._group.mark, "return")
         self._reporter.send(self.step)
         return self._position()

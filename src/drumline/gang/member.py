@@ -1,5 +1,7 @@
 """The actor that runs the training function for one rank of one generation."""
 
+import sys
+
 from drumline.core.context import current_worker
 from drumline.core.failures import task_error
 from drumline.core.serialization import loads
@@ -44,6 +46,7 @@ class Member:
         try:
             function = loads(launch.recipe.function)
             seed_generators(launch.recipe.seed, rank, launch.recipe.tickets.get("data"))
+            tracker.call_from(sys._getframe())
             value = function(gang)
             final = snapshots.take_final(gang._finish(), value)
         except BaseException as error:
@@ -63,4 +66,5 @@ class Member:
                 )
         except DataLostError as error:
             link.halt(CheckpointUnreadable(launch.sender, str(error)))
-        return Tracker(resumption.state, pieces)
+        bundle = resumption.saved.bundle
+        return Tracker(resumption.state, pieces, bundle.final or bundle.owner != launch.sender.run)

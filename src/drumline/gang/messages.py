@@ -80,10 +80,17 @@ class SnapshotTaken(Request[float]):
     position: Position
     state: RankState
     parts: list[Part]  # Of a large piece that several ranks have, only one of them sends a part.
-    changed: bool  # Whether anything tracked has ever changed.
-    rebound: list[str]  # Tracked objects that the function has let go of.
     cost_s: float
     waited_s: float  # For the other ranks and the network, apart from that cost.
+
+
+class StepSummary(Request[None]):
+    """Of one of the first steps after a checkpoint."""
+
+    sender: Sender
+    step: int  # The steps finished.
+    numbers: dict[str, tuple[float, float]]  # By what was summarised.
+    unsaved: list[str]
 
 
 class MemberFailed(Request[None]):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -24,6 +25,7 @@ from drumline.gang.generation import Generation
 from drumline.gang.inputs import Inputs
 from drumline.gang.messages import Recipe
 from drumline.gang.old_runs import check_rows, old_terms
+from drumline.gang.replays import Replays
 from drumline.gang.rows.plan import Rules
 from drumline.wire.control_messages import (
     AbortGeneration,
@@ -86,6 +88,7 @@ class Ending:
 class Coordinator:
     def __init__(self, session: Session, call: TrainCall, order: TrainOrder) -> None:
         self.pace = CheckpointPace(order.checkpoint_s)
+        self.replays = Replays()
         self._session, self._order = session, order
         self._restarts = Restarts(order.max_restarts)
         self._progress = GangProgress("", order.name)
@@ -112,6 +115,7 @@ class Coordinator:
 
     def on_saved(self, bundle: Bundle) -> None:
         self._restarts.on_saved()
+        self.replays.forget_up_to(bundle.step)
         self._progress.saved_step = bundle.step
         self._progress.step = max(self._progress.step, bundle.step)  # The members' reports may lag.
 
@@ -193,8 +197,8 @@ class Coordinator:
     async def _read_beginning(self, checkpoint: OpenCheckpoint) -> tuple[Position, dict[str, bytes]]:
         if not checkpoint.manifest.resumable:
             raise ResumeError(
-                f"run {self._order.name!r} cannot be continued: it tracked nothing that ever changed, "
-                "or rebound a tracked object, so its checkpoint does not hold its model"
+                f"run {self._order.name!r} cannot be continued: its checkpoint does not hold its model, "
+                "since the function tracked nothing that ever changed"
             )
         records = await checkpoint.records()
         if checkpoint.saved.bundle.owner != self._progress.run:  # A resumed run may validate on other rows.
@@ -224,6 +228,7 @@ class Coordinator:
         position = start.manifest.position if start else Position()
         self._progress.epoch, self._progress.step = position.epoch, position.step
         self._progress.saved_step = position.step if start else None
+        self.replays.forget_up_to(position.step if start else math.inf)
         if loss:
             self._inputs.rewind(position)
             self._tell(f"restarts from step {position.step}: {loss.reason}")

@@ -1,39 +1,60 @@
-"""One rank's tracked state: what goes into a snapshot, and what comes back from a checkpoint."""
+"""One rank's state, tracked and carried: what goes into a snapshot, and what comes back from a checkpoint."""
 
-import sys
 from collections.abc import Mapping
+from itertools import islice
+from types import FrameType
 from typing import Any, Literal
-
-import numpy as np
 
 from drumline.errors import ResumeError
 from drumline.gang import in_place
-from drumline.gang.checkpoints.format import Packed, RankState
+from drumline.gang.carried.arrays import Path, arrays_in, is_dense, memory_of
+from drumline.gang.carried.carrier import Capture, Carrier
+from drumline.gang.checkpoints.format import RankState
 from drumline.gang.checkpoints.packing import pack, unpack
 from drumline.gang.generators import generator_states, restore_generators
 from drumline.gang.gradient_weights import GradientWeights
+from drumline.gang.rebinding import Holders
 
 Point = Literal["track", "epochs", "batches"]  # The places in the user's function where state returns.
 NO_VALUE = object()
+WATCHED_ARRAYS = 3  # For each tracked name.
 
 
 class Tracker:
-    def __init__(self, saved: RankState | None = None, pieces: Mapping[str, bytes] | None = None) -> None:
+    """Owns the tracked objects, and joins them with the carried state and the global generators.
+
+    `tracked_wins` is for a checkpoint whose tracked state may disagree with the carried state: one of a
+    function that may since have been edited, or that went on below its loop.
+    """
+
+    def __init__(
+        self,
+        saved: RankState | None = None,
+        pieces: Mapping[str, bytes] | None = None,
+        tracked_wins: bool = False,
+    ) -> None:
         self.objects: dict[str, Any] = {}
-        self.changed = saved is not None
-        self.rebound: list[str] = []
         self.gradient_weights = GradientWeights()
+        self.carrier = Carrier()
+        self.unsaved: list[str] = []  # As of the last capture.
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
-        self._first_seen: dict[str, Packed] = {}
-        self._in_loop = False
-        self._in_use: set[str] = set()  # What the function held when one of its loops began.
-        self._let_go: set[str] = set()
-        self._generators_at_loop_end: dict[str, Any] | None = None
-        self._saved, self._pieces = saved, pieces or {}
+        self._holders: dict[str, Holders] = {}
+        self._has_looped = False
+        self._at_loop_end: tuple[dict[str, Any], Capture] | None = None
+        self._saved, self._pieces, self._tracked_wins = saved, pieces or {}, tracked_wins
         self._owed = dict(saved.tracked) if saved else {}  # Names that have yet to be restored for good.
         self._kept: dict[tuple[str, Point], in_place.Kept] = (
             unpack(saved.anchors, self._pieces) if saved else {}
         )
+
+    @property
+    def awaits_its_loop(self) -> bool:
+        """True if the function has passed over the place where its checkpoint was saved."""
+        return self._has_looped and self._saved is not None
+
+    def call_from(self, top: FrameType) -> None:
+        """`top` is the frame that calls the training function."""
+        self.carrier.top = top
 
     def track(self, objects: dict[str, object]) -> None:
         for name, obj in objects.items():
@@ -47,19 +68,33 @@ class Tracker:
                 known = ", ".join(self._saved.tracked)
                 raise ResumeError(f"{name!r} is tracked now, but the checkpoint holds only: {known}")
             self.objects[name] = obj
-            self._in_use.discard(name)
+            self._holders[name] = Holders(self.carrier.top, name, obj)
+            if not self._has_looped:  # Before restoring, so that every generation sees the same.
+                saved_anyway = {memory_of(array) for _, array in arrays_in(_state_of(obj))}
+                self.carrier.baseline.add({name: obj}, saved_anyway)
+        for name in objects:
             self._pass(name, "track", restore=name in self._owed)
             if not self._saved:
                 self._owed.pop(name, None)
-        if self._in_loop:
-            self._note_first_sight()
 
-    def enter(self, point: Point, restore: bool) -> None:
-        """Call at the top of each loop. `restore` says that the checkpoint was saved in this one."""
-        saved = self._saved if restore else None
-        for name in self.objects:
-            self._pass(name, point, restore=saved is not None)
-        if saved:
+    def enter(self, point: Point, restore: bool, source: object = None) -> None:
+        """Call inside `source`, a loop's iterator. `restore` says that the checkpoint is from this loop."""
+        saved = self._saved
+        carried = saved.carried if saved else None
+        if point == "batches":
+            self.carrier.enter_batches(source)
+        else:
+            labels = carried.functions if carried else []
+            self.carrier.enter_epochs(source, _arrays_in(self._states()), labels)
+        self._has_looped = True
+        if not self._tracked_wins:
+            self._pass_all(point, restore=restore and saved is not None)
+        if saved and carried:
+            states = {name: unpack(packed, self._pieces) for name, packed in saved.tracked.items()}
+            self.carrier.restore(carried, self._pieces, _arrays_in(states), in_epoch=point == "batches")
+        if self._tracked_wins:
+            self._pass_all(point, restore=restore and saved is not None)
+        if saved and restore:
             # Only here, so that set-up code above the loop draws the same numbers in every generation.
             restore_generators(states := unpack(saved.generators, self._pieces))
             self.gradient_weights.restore(states.get("gradient weights"))
@@ -67,60 +102,63 @@ class Tracker:
             self._owed = {name: packed for name, packed in self._owed.items() if name not in self.objects}
             if not self._owed:
                 self._pieces = {}
-        self._in_use.update(filter(self._is_held, self.objects))
-        if point == "batches":
-            self._in_loop = True
-            self._note_first_sight()
 
     def leave_epochs(self) -> None:
-        """Code below the loop must not move the generators for a run that is later given more epochs."""
-        self._generators_at_loop_end = generator_states()
-        self._find_let_go()
+        """Code below the loop must not move the state of a run that is later given more epochs."""
+        tracked = _arrays_in(self._states())
+        capture = self.carrier.capture(tracked, in_epoch=False, is_last=True)
+        capture.set_aside(tracked)
+        self._at_loop_end = generator_states(), capture
 
-    def capture(self, value: object = NO_VALUE) -> tuple[RankState, dict[str, memoryview]]:
-        if value is NO_VALUE:  # After its return, the function holds nothing.
-            self._find_let_go()
+    def capture(
+        self, value: object = NO_VALUE, in_epoch: bool = True
+    ) -> tuple[RankState, dict[str, memoryview]]:
         pieces: dict[str, memoryview] = {}
-        tracked = {name: self._pack(name, pieces) for name in self.objects}
-        self.changed |= any(packed != self._first_seen.get(name) for name, packed in tracked.items())
-        self.rebound = sorted(name for name in self._let_go if self._is_stale(name, tracked[name]))
+        states = self._states()
+        tracked = {name: pack(state, f"tracked {name!r}", pieces) for name, state in states.items()}
+        arrays, carried = _arrays_in(states), None
+        generators, capture = self._at_loop_end or (generator_states(), None)
+        if self._has_looped and self.carrier.top:
+            is_last = value is not NO_VALUE
+            capture = capture or self.carrier.capture(arrays, in_epoch and not is_last, is_last)
+            rebound = [name for name, obj in self.objects.items() if obj is not self._holders[name].first]
+            carried, self.unsaved = capture.pack(arrays, rebound, pieces), capture.unsaved
+        generators["gradient weights"] = self.gradient_weights.state()
         kept = {key: in_place.find_kept(self.objects[key[0]], found) for key, found in self._anchors.items()}
-        states = self._generators_at_loop_end or generator_states()
-        states["gradient weights"] = self.gradient_weights.state()
         state = RankState(
             tracked,
             pack(kept, "a key of a tracked dict", pieces),
-            pack(states, "the random generators", pieces),
+            pack(generators, "the random generators", pieces),
             None if value is NO_VALUE else pack(value, "the training function's return value", pieces),
+            carried,
         )
         return state, pieces
 
-    def _pack(self, name: str, pieces: dict[str, memoryview]) -> Packed:
-        obj = self.objects[name]
-        return pack(obj.state_dict() if in_place.has_state_dict(obj) else obj, f"tracked {name!r}", pieces)
+    def watched_arrays(self) -> dict[str, Any]:
+        """A few tracked arrays of numbers, to stand for the model in a step's summary."""
+        return {
+            f"tracked {'.'.join(map(str, path))!r}": array
+            for name, state in self._states().items()
+            for path, array in islice(arrays_in(state, (name,)), WATCHED_ARRAYS)
+            if is_dense(array) and str(array.dtype).removeprefix("torch.").startswith(("float", "int", "bf"))
+        }
 
-    def _is_held(self, name: str) -> bool:
-        """Say whether it has references beyond the tracker's own and this call's."""
-        return sys.getrefcount(self.objects[name]) > 2
+    def _states(self) -> dict[str, Any]:
+        """What to save for each name, which is that of the new object if the function has rebound it."""
+        tracked = set(map(id, self.objects.values()))
+        for name, holders in self._holders.items():
+            self.objects[name] = holders.current(self.objects[name], tracked)
+        return {name: _state_of(obj) for name, obj in self.objects.items()}
 
-    def _find_let_go(self) -> None:
-        self._let_go = {name for name in self._in_use if not self._is_held(name)}
-
-    def _is_stale(self, name: str, packed: Packed) -> bool:
-        """Of an object that the function has let go of. A container or view may show what is still in use."""
-        obj = self.objects[name]
-        return (isinstance(obj, np.ndarray) and obj.base is None) or packed == self._first_seen.get(name)
-
-    def _note_first_sight(self) -> None:
-        if not self.changed:
-            self._first_seen |= {
-                name: self._pack(name, {}) for name in self.objects.keys() - self._first_seen
-            }
+    def _pass_all(self, point: Point, restore: bool) -> None:
+        for name in self.objects:
+            self._pass(name, point, restore)
 
     def _pass(self, name: str, point: Point, restore: bool) -> None:
         obj = self.objects[name]
         self._anchors[name, point] = in_place.find_anchors(obj)
-        if not restore:
+        # The first object of a rebound name may have other uses. The new one comes with the carried state.
+        if not restore or (self._saved and self._saved.carried and name in self._saved.carried.rebound):
             return
         saved = unpack(self._owed[name], self._pieces)
         if in_place.has_state_dict(obj):
@@ -129,3 +167,11 @@ class Tracker:
             raise ResumeError(f"tracked {name!r} does not fit the checkpoint: {problem}")
         else:
             in_place.overwrite(obj, saved, self._kept.get((name, point), {}))
+
+
+def _state_of(obj: Any) -> Any:
+    return obj.state_dict() if in_place.has_state_dict(obj) else obj
+
+
+def _arrays_in(states: dict[str, Any]) -> dict[Path, Any]:
+    return dict(arrays_in(states))

@@ -30,17 +30,21 @@ class Snapshot:
         return self.ranks[0].state.value is not None
 
     @property
-    def rebound_names(self) -> list[str]:
-        return list(dict.fromkeys(name for rank in self.ranks for name in rank.rebound))
+    def obstacle(self) -> str | None:
+        """Why some rank could not go on from here."""
+        carried = (rank.state.carried for rank in self.ranks)
+        return next((each.obstacle for each in carried if each and each.obstacle), None)
 
     @property
     def resumable(self) -> bool:
-        """False if the model must be somewhere other than in the tracked objects."""
-        return any(rank.changed for rank in self.ranks) and not self.rebound_names
+        """A final obstacle is left for a member to report, since a resume may have no epochs left to run."""
+        has_state = any(rank.state.tracked or rank.state.carried for rank in self.ranks)
+        return has_state and (self.final or not self.obstacle)
 
     @property
-    def tracked_names(self) -> list[str]:
-        return list(dict.fromkeys(name for rank in self.ranks for name in rank.state.tracked))
+    def is_complete(self) -> bool:
+        """True if every live object of every rank was saved, as far as the members can see."""
+        return all(rank.state.carried and rank.state.carried.is_complete for rank in self.ranks)
 
     def to_bundle(self, records: Mapping[str, Sequence[bytes]]) -> tuple[Bundle, list[Part]]:
         """Return the bundle and its parts, in which equal pieces appear once."""

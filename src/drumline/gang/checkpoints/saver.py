@@ -13,6 +13,7 @@ from drumline.gang.checkpoints.collector import Collector, Snapshot
 from drumline.gang.checkpoints.pace import CheckpointPace
 from drumline.gang.failures import GenerationLostError
 from drumline.gang.messages import SnapshotTaken
+from drumline.gang.replays import Replays
 from drumline.node.bundle_client import store_bundle
 from drumline.wire.control_messages import Commit
 from drumline.wire.frames import FencedError
@@ -31,6 +32,7 @@ class SavingRun(Protocol):
     """The run, which outlives each generation's saver."""
 
     pace: CheckpointPace
+    replays: Replays
 
     def records(self) -> Mapping[str, Sequence[bytes]]: ...
     def on_saved(self, bundle: Bundle) -> None: ...
@@ -67,7 +69,7 @@ class Saver:
         try:
             while True:
                 snapshot, began = await self._waiting.get(), time.monotonic()
-                self._warn_if_stale(snapshot)
+                self._warn_of_obstacle(snapshot)
                 if snapshot.final:
                     return await self._save_final(snapshot)
                 if snapshot.resumable:
@@ -139,18 +141,14 @@ class Saver:
             self._question[1].set_result(self._owner.pace.interval_s)
             self._question = None
 
-    def _warn_if_stale(self, snapshot: Snapshot) -> None:
-        if snapshot.resumable or not snapshot.tracked_names or not snapshot.position.step:
-            return
-        if snapshot.rebound_names:
-            problem = f"no longer uses the objects that it tracked as {', '.join(snapshot.rebound_names)}"
-        else:
-            problem = f"has changed nothing that it tracks ({', '.join(snapshot.tracked_names)})"
-        self._owner.warn_once(
-            "stale",
-            f"{problem} at step {snapshot.position.step}, so it cannot restart from there. Update tracked "
-            "state in place: `w -= g` changes it, but `w = w - g` rebinds the name and leaves it unchanged",
-        )
+    def _warn_of_obstacle(self, snapshot: Snapshot) -> None:
+        if snapshot.obstacle and not snapshot.final:
+            outcome = "No checkpoint is saved until that ends"
+            if snapshot.position.batch is not None:
+                outcome = "It will be saved at the epoch's end instead, if it can be"
+            self._owner.warn_once(
+                outcome, f"cannot be saved at step {snapshot.position.step}: {snapshot.obstacle}. {outcome}"
+            )
 
     def _delete(self, snapshot: Snapshot) -> None:
         names: dict[NodeInfo, set[str]] = defaultdict(set)

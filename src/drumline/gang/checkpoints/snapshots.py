@@ -28,6 +28,7 @@ class Snapshots:
         self._serial = 0
         self._unanswered: int | None = None
         self._taken_at, self._interval_s = time.monotonic(), launch.recipe.first_checkpoint_s
+        self.is_put_off = False  # Whether a rank could not be saved in mid-epoch, so that all try at its end.
         self.every_steps = launch.recipe.checkpoint_steps
         self.ask_at = math.inf  # Until then there is no need to call `is_due`.
         self._schedule()
@@ -78,23 +79,25 @@ class Snapshots:
     def _copy(self, position: Position, value: object) -> SnapshotTaken:
         began, tracker = time.monotonic(), self._tracker
         self._serial += 1
-        state, pieces = tracker.capture(value)
+        state, pieces = tracker.capture(value, in_epoch=position.batch is not None)
+        has_obstacle = bool(value is NO_VALUE and state.carried and state.carried.obstacle)
         waited_s = self._group.waited_s
         try:
-            parts = [self._place(duty, pieces[duty.digest]) for duty in self._share_out(pieces)]
+            duties = self._share_out(pieces, has_obstacle)
+            parts = [self._place(duty, pieces[duty.digest]) for duty in duties or ()]
         except Error as error:
             self._link.halt_for(error)
         waited_s = self._group.waited_s - waited_s
         times = time.monotonic() - began - waited_s, waited_s
-        return SnapshotTaken(
-            self._link.sender, self._serial, position, state, parts, tracker.changed, tracker.rebound, *times
-        )
+        self.is_put_off = duties is None and position.batch is not None
+        return SnapshotTaken(self._link.sender, self._serial, position, state, parts, *times)
 
-    def _share_out(self, pieces: dict[str, memoryview]) -> list[Duty]:
-        """Ranks mostly hold one model, so they agree on who hands over each large piece."""
+    def _share_out(self, pieces: dict[str, memoryview], has_obstacle: bool) -> list[Duty] | None:
+        """Agree on who hands over each large piece. Returns None if any rank cannot be saved."""
         large = [digest for digest, piece in pieces.items() if len(piece) > MAX_INLINE_BYTES]
         small = [Duty(digest, 1) for digest, piece in pieces.items() if len(piece) <= MAX_INLINE_BYTES]
-        return small + duties_of(self._group.rank, self._group.all_gather(large, "snapshot"))
+        offers = self._group.all_gather(None if has_obstacle else large, "snapshot")
+        return None if None in offers else small + duties_of(self._group.rank, offers)
 
     def _place(self, duty: Duty, piece: memoryview) -> Part:
         if duty.travels_inline(len(piece)):

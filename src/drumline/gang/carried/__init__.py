@@ -1,0 +1,1 @@
+"""Saving and restoring what the training function carries from step to step, tracked or not."""

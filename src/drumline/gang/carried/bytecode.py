@@ -1,0 +1,112 @@
+"""What a function's bytecode says about a place where it waits: its live variables, and its loops."""
+
+import dis
+from bisect import bisect_right
+from dataclasses import dataclass
+from functools import cache
+from itertools import pairwise
+from types import CodeType
+
+_NO_FALL_THROUGH = frozenset(
+    {"JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT", "JUMP_FORWARD"}
+    | {"RAISE_VARARGS", "RERAISE", "RETURN_CONST", "RETURN_VALUE"}
+)
+_JUMPS = frozenset(dis.hasjrel)
+_READS_ANY_VARIABLE = frozenset({"eval", "exec", "locals"})
+
+
+@dataclass(frozen=True)
+class Site:
+    """An instruction at which a frame waits for a call or an iterator."""
+
+    place: tuple[CodeType, dis.Positions | None]  # Equal for the compiler's copies of one expression.
+    live: frozenset[str]  # The variables that may be read before they are next assigned.
+    loops: frozenset[int]  # The offsets of the `for` loops around it, apart from its own.
+    own_loop: int | None  # Set if it is the head of a `for` loop.
+    takes_one_item: bool  # True of `for`, `yield from` and `next`, but not of `list` or `sum`.
+    in_comprehension: bool
+
+
+@cache
+def site_at(code: CodeType, offset: int) -> Site:
+    instructions = list(dis.get_instructions(code))
+    index = bisect_right([each.offset for each in instructions], offset) - 1
+    here = instructions[index]
+    loops = {
+        each.offset: _is_comprehension(instructions[max(at - 4, 0) : at])
+        for at, each in enumerate(instructions)
+        if each.opname == "FOR_ITER" and each.offset <= here.offset < each.argval
+    }
+    own_loop = here.offset if here.offset in loops else None
+    return Site(
+        (code, here.positions),
+        _live_variables(code)[index],
+        frozenset(loops.keys() - {here.offset}),
+        own_loop,
+        here.opname in ("FOR_ITER", "SEND") or _calls_next(here, instructions[:index]),
+        any(loops.values()),
+    )
+
+
+@cache
+def global_names(code: CodeType) -> tuple[str, ...]:
+    """The globals that the code, or code nested in it, reads or writes."""
+    names = [each.argval for each in dis.get_instructions(code) if each.opname.endswith("_GLOBAL")]
+    nested = [name for each in code.co_consts if isinstance(each, CodeType) for name in global_names(each)]
+    return tuple(dict.fromkeys(names + nested))
+
+
+def _is_comprehension(before: list[dis.Instruction]) -> bool:
+    """Its result is built just before its loop, and lies on the value stack."""
+    return any(
+        built.opname in ("BUILD_LIST", "BUILD_MAP", "BUILD_SET")
+        and (then.opname == "SWAP" or then.argval == ".0")
+        for built, then in pairwise(before)
+    )
+
+
+def _calls_next(call: dis.Instruction, before: list[dis.Instruction]) -> bool:
+    def start(instruction: dis.Instruction) -> tuple[int | None, int | None] | None:
+        return instruction.positions and (instruction.positions.lineno, instruction.positions.col_offset)
+
+    return any(
+        each.opname == "LOAD_GLOBAL" and each.argval == "next" and start(each) == start(call)
+        for each in before
+    )
+
+
+@cache
+def _live_variables(code: CodeType) -> list[frozenset[str]]:
+    """By instruction: the usual backward data-flow analysis. Closures may read their cells at any time."""
+    instructions = list(dis.get_instructions(code))
+    always = frozenset(code.co_cellvars + code.co_freevars)
+    if _READS_ANY_VARIABLE.intersection(global_names(code)):
+        always |= frozenset(code.co_varnames)
+    index_of = {each.offset: index for index, each in enumerate(instructions)}
+    handlers = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
+    flow = []
+    for index, each in enumerate(instructions):
+        successors = [index_of[entry.target] for entry in handlers if entry.start <= each.offset < entry.end]
+        if each.opcode in _JUMPS:
+            successors.append(index_of[each.argval])
+        if each.opname not in _NO_FALL_THROUGH and index + 1 < len(instructions):
+            successors.append(index + 1)
+        flow.append((index, successors, *_reads_and_writes(each)))
+    live, settled = [always] * len(instructions), False
+    while not settled:
+        settled = True
+        for index, successors, reads, writes in reversed(flow):
+            found = always | reads | (always.union(*(live[after] for after in successors)) - writes)
+            if found != live[index]:
+                live[index], settled = found, False
+    return live
+
+
+def _reads_and_writes(instruction: dis.Instruction) -> tuple[set[str], set[str]]:
+    name = instruction.opname
+    if "_FAST" not in name:
+        return set(), set()
+    variables = instruction.argval if isinstance(instruction.argval, tuple) else (instruction.argval,)
+    if name == "STORE_FAST_LOAD_FAST":
+        return {variables[1]} - {variables[0]}, {variables[0]}
+    return (set(), set(variables)) if name.startswith("STORE") else (set(variables), set())
