@@ -7,11 +7,13 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-import torch  # noqa: F401  Members then start with it imported.
-
 import drumline as dl
+from tests.gang.loops.generated import HAS_TORCH
 from tests.gang.loops.trial import trial
 from tests.support.cluster import Cluster
+
+if HAS_TORCH:
+    import torch  # noqa: F401  Members then start with it imported.
 
 first, count = map(int, sys.argv[1:])
 outcomes = Counter()

@@ -4,6 +4,7 @@ A program is a few habits in one layout. `$name` in a habit is a variable, which
 local, an attribute, a dict or a global. Each habit feeds the result, so any state that is lost shows.
 """
 
+import importlib.util
 import random
 import re
 import textwrap
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 
 ROWS, BATCH_SIZE, WORKERS, EPOCHS = 96, 6, 2, 4
 STEPS = EPOCHS * ROWS // BATCH_SIZE // WORKERS
+HAS_TORCH = importlib.util.find_spec("torch") is not None
 
 
 @dataclass
@@ -177,7 +179,14 @@ def blend(kept, model):
         ours.data = 0.9 * ours.data + 0.1 * theirs.data
 """
 LAYOUTS = {
-    "flat": "def fit(gang):\n    SET_UP\n    EPOCH_LOOP\n        TOP\n        BATCH_LOOP\n        BOTTOM\n    BELOW",
+    "flat": """\
+def fit(gang):
+    SET_UP
+    EPOCH_LOOP
+        TOP
+        BATCH_LOOP
+        BOTTOM
+    BELOW""",
     "closure": """\
 def fit(gang):
     SET_UP
@@ -209,10 +218,10 @@ def fit(gang):
 }
 
 
-def program(seed, with_torch=True):
+def program(seed):
     """The source of a module whose `fit(gang)` calls the global `fault(gang)` in each step and epoch."""
     rng = random.Random(seed)
-    uses_torch = rng.random() < 0.3 and with_torch
+    uses_torch = rng.random() < 0.3 and HAS_TORCH
     model = _torch_model(rng) if uses_torch else _numpy_model(rng)
     habits = rng.sample(HABITS, rng.randint(2, 6))
     if uses_torch:

@@ -26,9 +26,9 @@ def exactly(value):
     return f"{value.dtype}:{value.tolist()!r}" if hasattr(value, "dtype") else repr(value)
 
 
-def load(seed, fault, with_torch=True):
+def load(seed, fault):
     namespace = {"__name__": "generated_program", "fault": fault}
-    exec(compile(generated.program(seed, with_torch), f"<program {seed}>", "exec"), namespace)
+    exec(compile(generated.program(seed), f"<program {seed}>", "exec"), namespace)
     return namespace["fit"]
 
 
