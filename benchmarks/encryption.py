@@ -47,11 +47,12 @@ def measure(size: Size, data: Path, encrypts: bool) -> dict:
         sent, started = sent_bytes(cluster), time.time()
         job = last_figures(cluster, JOB, str(logs), f"--workers={size.workers}", "--epochs=20")
         sent = sent_bytes(cluster) - sent
-        options = "--running", f"--ranks={size.workers}", "--bytes=41996"
+        options = "--running", f"--ranks={size.workers}", "--bytes=41996", "--seconds=0.5"
         all_reduce = last_figures(cluster, JOB.with_name("all_reduce.py"), *options)
     return {
         "encrypts": encrypts,
         "total_s": job["ended_at"] - started,
+        "median_step_ms": job["median_step_ms"],
         "sent_gb": sent / 1e9,
         "all_reduce_us": all_reduce["median_us"],
         "node_mb": node_mb,

@@ -17,6 +17,11 @@ from drumline.wire.tls_records import HEADER_BYTES, OVERHEAD_BYTES, RECORD_BYTES
 WRITE_BYTES, READ_BYTES = 7 * RECORD_BYTES, 16 * RECORD_BYTES
 
 _logging_secrets = threading.Lock()
+os.register_at_fork(  # A child must inherit neither the held lock nor the log.
+    before=_logging_secrets.acquire,
+    after_in_parent=_logging_secrets.release,
+    after_in_child=_logging_secrets.release,
+)
 _per_thread = threading.local()
 
 
@@ -53,19 +58,17 @@ def _as_path(data: bytes) -> Iterator[str]:
 @contextlib.contextmanager
 def _collecting_secrets(context: ssl.SSLContext, secrets: dict[str, bytes]) -> Iterator[None]:
     """`ssl` tells secrets only to a context's log file. So that is a pipe, for one connection at a time."""
-    reader, writer = os.pipe()
-    with open(reader) as log, _logging_secrets:
+    with _logging_secrets:
+        reader, writer = os.pipe()
         try:
             context.keylog_filename = f"/proc/self/fd/{writer}"
             yield
         finally:
             context.keylog_filename = None  # type: ignore[assignment]
-            os.write(writer, b"\n")  # A child that was forked meanwhile would keep the pipe from ending.
             os.close(writer)
-            for line in iter(log.readline, "\n"):
-                if not line.startswith("#"):
-                    label, _, secret = line.split()
-                    secrets[label] = bytes.fromhex(secret)
+            with open(reader, "rb") as log:
+                lines = [line.split() for line in log if not line.startswith(b"#")]
+            secrets |= {label.decode(): bytes.fromhex(secret.decode()) for label, _, secret in lines}
 
 
 def receive_record(begun: bytes = b"") -> Generator[int, bytes, bytes]:

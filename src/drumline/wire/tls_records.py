@@ -6,7 +6,7 @@ about half the CPU time: see journal/encryption.md.
 
 import itertools
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 
 from drumline.wire.frames import ConnectionLostError
 
@@ -85,10 +85,10 @@ class Cipher:
         self.unfinished = b""  # The start of a record whose end has not arrived.
         self.unread = memoryview(b"")  # Plain text for which the targets had no room.
 
-    def encrypt(self, parts: Iterable[bytes | memoryview]) -> list[bytes]:
+    def encrypt(self, parts: Sequence[bytes | memoryview]) -> list[bytes]:
         """Full records of the parts' bytes, and a last one of the rest, as buffers to send in order."""
         sealed: list[bytes] = []
-        if self._own.is_worn:
+        if self._own.is_worn and any(parts):  # Alone, it would make an idle socket readable.
             sealed += self._own.seal(KEY_UPDATE)
             self._own = self._own.successor()
         seal, room = self._own.seal, RECORD_BYTES
