@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from drumline.wire import handshake, tls, tls_records
+from drumline.wire import handshake, tls
 from drumline.wire.auth import Gate, WrongKeyError, dial
 from drumline.wire.control_messages import FindLeader, NotLeaderError
 from drumline.wire.frames import ConnectionLostError
@@ -21,8 +21,10 @@ from drumline.wire.leader import LeaderLink
 from drumline.wire.rpc import Routes, connect, serve
 from drumline.wire.sockets import receive_exactly, scatter_async, send_async, split_address
 from drumline.wire.tls import TlsSocket
-from drumline.wire.tls_records import RECORD_BYTES
+from drumline.wire.tls_keys import Keys
 from tests.wire.test_wire import KEY, Echo, echo_routes
+
+RECORD_BYTES = 2**14
 
 
 @pytest.fixture(autouse=True)
@@ -40,7 +42,8 @@ def meet(call, key=KEY):
 
 
 @pytest.fixture
-def pair():
+def pair(request, monkeypatch):
+    monkeypatch.setattr(tls, "RECORDS_PER_KEY", getattr(request, "param", tls.RECORDS_PER_KEY))
     caller, [server] = meet(lambda address: dial(address, KEY))
     assert isinstance(caller, TlsSocket) and isinstance(server, TlsSocket)
     with caller, server:
@@ -62,9 +65,8 @@ def test_a_socket_is_readable_exactly_while_a_message_waits(pair):
 
 
 @pytest.mark.parametrize("seed", range(5))
-@pytest.mark.parametrize("records_per_key", [3, tls_records.RECORDS_PER_KEY])
-def test_bytes_arrive_whole_however_either_side_cuts_them(pair, seed, records_per_key, monkeypatch):
-    monkeypatch.setattr(tls_records, "RECORDS_PER_KEY", records_per_key)
+@pytest.mark.parametrize("pair", [3, tls.RECORDS_PER_KEY], indirect=True, ids="{} records a key".format)
+def test_bytes_arrive_whole_however_either_side_cuts_them(pair, seed):
     rng = random.Random(seed)
     data, received = memoryview(rng.randbytes(6_000_000)), memoryview(bytearray(6_000_000))
 
@@ -86,34 +88,57 @@ def test_bytes_arrive_whole_however_either_side_cuts_them(pair, seed, records_pe
 
 def test_a_send_in_the_middle_of_a_send_follows_it(pair, monkeypatch):
     caller, server = pair
-    encrypt, latecomers = tls.Cipher.encrypt, [b"second"]
+    sendmsg, latecomers = TlsSocket.sendmsg, [b"second"]
 
-    def collect_garbage(cipher, data):
-        records = encrypt(cipher, data)
+    def collect_garbage(sock, buffers):
         while latecomers:
             caller.sendall(latecomers.pop())
-        return records
+        return sendmsg(sock, buffers)
 
-    monkeypatch.setattr(tls.Cipher, "encrypt", collect_garbage)
+    monkeypatch.setattr(TlsSocket, "sendmsg", collect_garbage)
     caller.sendall(b"first ")
     assert receive_exactly(server, 12) == b"first second"
 
 
-@pytest.mark.parametrize("damage", ["flipped", "replayed", "dropped", "plain", "short", "reflected"])
+@pytest.mark.parametrize("damage", ["flipped", "replayed", "dropped", "plain", "short", "long", "reflected"])
 def test_a_damaged_stream_is_a_lost_connection(pair, damage):
     raw, cipher = pair[0].split()
-    first, second = (b"".join(cipher.encrypt([text])) for text in (b"one", b"two"))
+    first, second = (cipher.encrypt(text) for text in (b"one", b"two"))
     streams = {
         "flipped": first + second[:6] + bytes([second[6] ^ 1]) + second[7:],
         "replayed": first + first,
         "dropped": second,
         "plain": first + b"text that is no record",
         "short": first + b"\x17\x03\x03\x00\x01x",
-        "reflected": b"".join(pair[1]._cipher.encrypt([b"its own"])),
+        "long": first + b"\x17\x03\x03\xff\xff" + bytes(2**16),
+        "reflected": pair[1].cipher.encrypt(b"its own"),
     }
     with raw, pytest.raises(ConnectionLostError):
         raw.sendall(streams[damage])
         receive_exactly(pair[1], 6)
+
+
+def test_nothing_is_read_after_a_damaged_record(pair):
+    sender, reader = (sock.cipher for sock in pair)
+    first, second = sender.encrypt(b"one"), sender.encrypt(b"two")
+    first[-1] ^= 1
+    for record in (first, second):
+        with pytest.raises(OSError, match="Bad message"):
+            reader.decrypt(bytes(record))
+
+
+def test_a_timeout_loses_no_bytes_of_a_record_that_is_half_in(pair):
+    raw, cipher = pair[0].split()
+    record = cipher.encrypt(b"in two halves")
+    pair[1].settimeout(0.01)
+    with raw:
+        for cut in (record[:3], record[3:20]):
+            raw.sendall(cut)
+            with pytest.raises(TimeoutError):
+                pair[1].recv(13)
+        raw.sendall(record[20:])
+    pair[1].settimeout(None)
+    assert receive_exactly(pair[1], 13) == b"in two halves" and pair[1].recv(1) == b""
 
 
 def test_calls_go_both_ways_on_an_event_loop():
@@ -211,7 +236,9 @@ with socket.create_server(("127.0.0.1", 0)) as listener:
     "suite", ["TLS_AES_256_GCM_SHA384", "TLS_AES_128_GCM_SHA256", "TLS_CHACHA20_POLY1305_SHA256"]
 )
 def test_openssl_reads_and_writes_our_records_across_key_updates(suite, tmp_path, monkeypatch):
-    monkeypatch.setattr(tls_records, "RECORDS_PER_KEY", 2)
+    monkeypatch.setattr(tls, "RECORDS_PER_KEY", 2)
+    updates, successor = [], Keys.successor
+    monkeypatch.setattr(Keys, "successor", lambda keys: updates.append(keys) or successor(keys))
     settings = f"openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\nCiphersuites={suite}\n"
     (tmp_path / "openssl.cnf").write_text(settings)
     monkeypatch.setenv("OPENSSL_CONF", str(tmp_path / "openssl.cnf"))
@@ -220,12 +247,11 @@ def test_openssl_reads_and_writes_our_records_across_key_updates(suite, tmp_path
         subprocess.Popen(command, stdout=subprocess.PIPE) as server,
         dial(f"127.0.0.1:{int(server.stdout.readline())}", KEY) as sock,
     ):
-        first_keys = sock._cipher._own
         assert receive_exactly(sock, len(suite)) == suite.encode()
         for size in (1, RECORD_BYTES, 50_000, 100, RECORD_BYTES + 1, 50_000, 7):
             sock.sendall(message := random.Random(size).randbytes(size))
             assert receive_exactly(sock, size) == message
-        assert sock._cipher._own is not first_keys
+    assert len(updates) >= 3
 
 
 def test_handshakes_in_many_threads_each_get_their_own_secrets():

@@ -14,8 +14,7 @@ from collections.abc import Generator
 from drumline.errors import ClusterUnavailableError
 from drumline.wire.frames import ConnectionLostError
 from drumline.wire.sockets import is_loopback
-from drumline.wire.tls import receive_record, shake_hands
-from drumline.wire.tls_records import HANDSHAKE
+from drumline.wire.tls import HANDSHAKE_RECORD, receive_record, shake_hands
 
 # The choice is part of the token, which is the one setting that a whole cluster must share.
 UNENCRYPTED_PREFIX = "unencrypted-"
@@ -92,7 +91,7 @@ def as_caller(sock: socket.socket, key: bytes, address: str) -> Handshake:
 
 def as_server(sock: socket.socket, key: bytes) -> Handshake:
     """Raises `OSError` for a caller that is not to be admitted."""
-    if (begun := (yield 1)) != HANDSHAKE:
+    if (begun := (yield 1)) != HANDSHAKE_RECORD:
         if begun + (yield len(MAGIC) - 1) != MAGIC:
             sock.sendall(USE_TLS)  # Tells another release which version this is.
             raise ConnectionLostError("the caller speaks another protocol")

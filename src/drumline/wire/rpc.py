@@ -5,14 +5,16 @@ import itertools
 import logging
 import socket
 from collections.abc import Awaitable, Callable, Coroutine
-from typing import Any, TypeVar, cast
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from drumline.errors import Error
 from drumline.wire import frames
 from drumline.wire.auth import DIAL_TIMEOUT_S, Gate, dial_async
 from drumline.wire.frames import HEADER, ConnectionLostError, Header, Kind, R, Request
 from drumline.wire.tls import TlsSocket
-from drumline.wire.tls_records import Cipher
+
+if TYPE_CHECKING:
+    from drumline.wire._tls_records import Cipher
 
 log = logging.getLogger(__name__)
 Q = TypeVar("Q", bound=Request[Any])
@@ -136,14 +138,14 @@ class Connection(asyncio.Protocol):
                     self._serve(header, body)
                 else:
                     self._settle(header, body)
-        except ConnectionLostError as error:
+        except OSError as error:
             log.warning("dropping a connection: %s", error)
             self.abort()
         del unparsed[:at]
 
     def _write(self, frame: bytes) -> None:
         if not self.closed and not self._transport.is_closing():
-            self._transport.write(b"".join(self._cipher.encrypt([frame])) if self._cipher else frame)
+            self._transport.write(self._cipher.encrypt(frame) if self._cipher else frame)
 
     def _settle(self, header: Header, body: bytearray) -> None:
         if header.call_id not in self._calls:

@@ -1,20 +1,26 @@
 """TLS 1.3 connections: the standard library's handshake, and a socket for the records that follow."""
 
 import contextlib
+import errno
 import os
+import select
 import socket
 import ssl
 import threading
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator
 from functools import cache
-from typing import Any, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 
-from drumline.wire.sockets import drop_written
-from drumline.wire.tls_records import HEADER_BYTES, OVERHEAD_BYTES, RECORD_BYTES, Cipher, record_bytes
+from drumline.wire.frames import ConnectionLostError
 
-# For one system call. A write stays under the size from which malloc gives freed pages back.
-WRITE_BYTES, READ_BYTES = 7 * RECORD_BYTES, 16 * RECORD_BYTES
+if TYPE_CHECKING:
+    from drumline.wire._tls_records import Cipher
+
+HANDSHAKE_RECORD = b"\x16"  # The first byte of a TLS connection.
+RECORD_TYPES = range(20, 24)
+HEADER_BYTES = 5
+RECORDS_PER_KEY = 2**24  # AES-GCM keeps its safety margin for 2**24.5.
 
 _logging_secrets = threading.Lock()
 os.register_at_fork(  # A child must inherit neither the held lock nor the log.
@@ -22,12 +28,12 @@ os.register_at_fork(  # A child must inherit neither the held lock nor the log.
     after_in_parent=_logging_secrets.release,
     after_in_child=_logging_secrets.release,
 )
-_per_thread = threading.local()
 
 
 @cache
 def prepare(key: bytes) -> dict[bool, ssl.SSLContext]:
     """The contexts, by whether they serve. The first call is slow, and forked children inherit its work."""
+    # Not at the top: a cluster on one host is spared the memory of `cryptography`.
     from drumline.wire.certificates import cluster_identity
 
     identity = cluster_identity(key)
@@ -74,13 +80,18 @@ def _collecting_secrets(context: ssl.SSLContext, secrets: dict[str, bytes]) -> I
 def receive_record(begun: bytes = b"") -> Generator[int, bytes, bytes]:
     """Yields how many bytes it needs next. `begun` is the start of a header that was already read."""
     header = begun + (yield HEADER_BYTES - len(begun))
-    return header + (yield record_bytes(header) - HEADER_BYTES)
+    if header[0] not in RECORD_TYPES:
+        raise ConnectionLostError("the peer does not speak this version of Drumline's protocol")
+    return header + (yield int.from_bytes(header[3:]))
 
 
 def shake_hands(
     sock: socket.socket, key: bytes, serves: bool, begun: bytes = b""
 ) -> Generator[int, bytes, "TlsSocket"]:
     """Reads as `receive_record` does. Raises `ssl.SSLError` unless the peer has the same key."""
+    from drumline.wire._tls_records import Cipher
+    from drumline.wire.tls_keys import Keys
+
     context, incoming, outgoing = prepare(key)[serves], ssl.MemoryBIO(), ssl.MemoryBIO()
     tls = context.wrap_bio(incoming, outgoing, server_side=serves)
     secrets: dict[str, bytes] = {}
@@ -96,13 +107,11 @@ def shake_hands(
                 sock.sendall(outgoing.read())
         incoming.write((yield from receive_record(begun)))
         begun = b""
-    suite, client, server = (
-        tls.cipher(),
-        secrets["CLIENT_TRAFFIC_SECRET_0"],
-        secrets["SERVER_TRAFFIC_SECRET_0"],
-    )
+    suite = tls.cipher()
     assert suite is not None
-    return TlsSocket(sock, Cipher(suite[0], server, client) if serves else Cipher(suite[0], client, server))
+    sides = ("SERVER", "CLIENT") if serves else ("CLIENT", "SERVER")
+    own, peer = (Keys(suite[0], secrets[f"{side}_TRAFFIC_SECRET_0"]) for side in sides)
+    return TlsSocket(sock, Cipher(own, peer, RECORDS_PER_KEY))
 
 
 class TlsSocket(socket.socket):
@@ -113,37 +122,21 @@ class TlsSocket(socket.socket):
     One thread may read while others call `sendall`.
     """
 
-    def __init__(self, sock: socket.socket, cipher: Cipher) -> None:
+    def __init__(self, sock: socket.socket, cipher: "Cipher") -> None:
         timeout_s = sock.gettimeout()
         super().__init__(sock.family, sock.type, sock.proto, sock.detach())
         self.settimeout(timeout_s)
-        self._cipher = cipher
-        self._unsent: deque[bytes | memoryview] = deque()
-        self._unsent_plain_bytes = 0
+        self.cipher = cipher
         self._queued: deque[memoryview] = deque()
         self._sending = threading.Lock()
 
-    def split(self) -> tuple[socket.socket, Cipher]:
+    def split(self) -> tuple[socket.socket, "Cipher"]:
         """Give up the descriptor and the cipher, for an event loop that does its own reads and writes."""
-        return socket.socket(self.family, self.type, self.proto, self.detach()), self._cipher
+        return socket.socket(self.family, self.type, self.proto, self.detach()), self.cipher
 
     def sendmsg(self, buffers: Iterable[Any]) -> int:  # type: ignore[override]
         """After `BlockingIOError`, call again with the same bytes: they are already encrypted."""
-        if not self._unsent:
-            parts, room = [], WRITE_BYTES
-            for buffer in buffers:
-                parts.append(buffer if len(buffer) <= room else memoryview(buffer)[:room])
-                if not (room := room - len(parts[-1])):
-                    break
-            self._unsent += self._cipher.encrypt(parts)
-            self._unsent_plain_bytes = WRITE_BYTES - room
-        while self._unsent:
-            count = super().sendmsg(self._unsent, (), socket.MSG_NOSIGNAL)
-            if count == sum(map(len, self._unsent)):
-                self._unsent.clear()
-            else:
-                drop_written(self._unsent, count)
-        return self._unsent_plain_bytes
+        return self._move(True, buffers)
 
     def sendall(self, data: Any) -> None:  # type: ignore[override]
         # A finalizer may send in the middle of a send. So whoever is sending also sends for the latecomer.
@@ -163,38 +156,29 @@ class TlsSocket(socket.socket):
 
     def recvmsg_into(self, buffers: Iterable[Any]) -> tuple[int, list[Any], int, None]:  # type: ignore[override]
         """Ask for no more than the peer has to send without being asked again."""
-        targets, cipher = deque(filter(None, buffers)), self._cipher
-        if cipher.unread or not targets:
-            return cipher.read_into(targets), [], 0, None
-        wanted = min(sum(map(len, targets)), READ_BYTES)
-        surely_coming = wanted + -(-wanted // RECORD_BYTES) * OVERHEAD_BYTES
-        landing, count = _landing(), 0
-        while not count:
-            landing[: (held := len(cipher.unfinished))] = cipher.unfinished
-            end = max(surely_coming, record_bytes(landing) if held >= HEADER_BYTES else 0)
-            if not (received := super().recv_into(landing[held:end])):
-                break
-            count = cipher.decrypt_into(landing[: held + received], targets)
-        return count, [], 0, None
+        return self._move(False, buffers), [], 0, None
 
     def recv_into(self, buffer: Any) -> int:  # type: ignore[override]
-        return self.recvmsg_into([memoryview(buffer)])[0]
+        return self._move(False, [buffer])
 
     def recv(self, size: int) -> bytes:  # type: ignore[override]
         data = bytearray(size)
         return bytes(data[: self.recv_into(data)])
 
+    def _move(self, sending: bool, buffers: Iterable[Any]) -> int:
+        if timeout_s := self.gettimeout():
+            buffers = list(buffers)
+        while (count := self.cipher.move(self.fileno(), sending, buffers)) == -errno.EAGAIN and timeout_s:
+            (poller := select.poll()).register(self, select.POLLOUT if sending else select.POLLIN)
+            if not poller.poll(timeout_s * 1000):
+                raise TimeoutError("timed out")
+        if count == -errno.EBADMSG:
+            raise ConnectionLostError("the peer's bytes were changed on the way")
+        if count < 0:
+            raise OSError(-count, os.strerror(-count))
+        return count
+
     def _refuse(self, *_: Any, **__: Any) -> NoReturn:
         raise NotImplementedError("this call would bypass the encryption")
 
     send = sendto = sendfile = recvfrom = recvfrom_into = recvmsg = dup = _refuse
-
-
-def _landing() -> memoryview:
-    """Where encrypted bytes arrive. It belongs to the thread, so that an idle socket holds no buffer."""
-    if not hasattr(_per_thread, "landing"):
-        _per_thread.landing = memoryview(
-            bytearray(READ_BYTES // RECORD_BYTES * (RECORD_BYTES + OVERHEAD_BYTES))
-        )
-    landing: memoryview = _per_thread.landing
-    return landing

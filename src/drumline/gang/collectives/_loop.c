@@ -48,15 +48,15 @@ typedef enum { DONE, WAITING, FAILED, MISMATCHED } Outcome;
 
 static size_t left(const Rest *rest) { return rest->header.iov_len + rest->payload.iov_len; }
 
-typedef struct { PyObject *link; int fd, encrypted; double spin_s; } Wire;
+typedef struct { PyObject *move; int fd; double spin_s; } Wire;
 
-/* TLS belongs to Python's `ssl`, so these bytes go through `link.move`. An exception is left set. */
-static ssize_t move_encrypted(PyObject *link, const struct iovec *parts, int sending) {
+/* Calls `Cipher.move`. An exception is left set. */
+static ssize_t move_encrypted(const Wire *wire, const struct iovec *parts, int sending) {
     PyGILState_STATE lock = PyGILState_Ensure();
     int access = sending ? PyBUF_READ : PyBUF_WRITE;
-    PyObject *moved = PyObject_CallMethod(link, "move", "iNN", sending,
-                                          PyMemoryView_FromMemory(parts[0].iov_base, parts[0].iov_len, access),
-                                          PyMemoryView_FromMemory(parts[1].iov_base, parts[1].iov_len, access));
+    PyObject *moved = PyObject_CallFunction(wire->move, "ii(NN)", wire->fd, sending,
+                                            PyMemoryView_FromMemory(parts[0].iov_base, parts[0].iov_len, access),
+                                            PyMemoryView_FromMemory(parts[1].iov_base, parts[1].iov_len, access));
     ssize_t count = moved ? PyLong_AsSsize_t(moved) : -EINTR;
     Py_XDECREF(moved);
     PyGILState_Release(lock);
@@ -66,9 +66,9 @@ static ssize_t move_encrypted(PyObject *link, const struct iovec *parts, int sen
 static ssize_t move(const Wire *wire, Rest *rest, int sending) {
     struct iovec parts[] = {rest->header, rest->payload};
     struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
-    ssize_t count = wire->encrypted ? move_encrypted(wire->link, parts, sending)
-                    : sending       ? sendmsg(wire->fd, &message, MSG_NOSIGNAL)
-                                    : recvmsg(wire->fd, &message, 0);
+    ssize_t count = wire->move ? move_encrypted(wire, parts, sending)
+                    : sending  ? sendmsg(wire->fd, &message, MSG_NOSIGNAL)
+                               : recvmsg(wire->fd, &message, 0);
     if (count > 0) {
         size_t first = (size_t)count < parts[0].iov_len ? (size_t)count : parts[0].iov_len;
         rest->header = (struct iovec){(char *)parts[0].iov_base + first, parts[0].iov_len - first};
@@ -106,7 +106,7 @@ static Outcome advance(const Wire *wire, Rest *out, Rest *in, const Stamp *stamp
     }
 }
 
-static PyObject *FD, *SPIN_S, *ENCRYPTED;
+static PyObject *FD, *SPIN_S, *MOVE;
 
 static int exchange(PyObject *link, Stamp *stamp, Span outgoing, Span incoming) {
     char ours[MOST_STAMP_BYTES + 1], theirs[MOST_STAMP_BYTES + 1];
@@ -119,9 +119,8 @@ static int exchange(PyObject *link, Stamp *stamp, Span outgoing, Span incoming) 
 
     Wire wire = {0};
     PyObject *fd_object = PyObject_GetAttr(link, FD), *spin = fd_object ? PyObject_GetAttr(link, SPIN_S) : NULL;
-    PyObject *encrypted = spin ? PyObject_GetAttr(link, ENCRYPTED) : NULL;
-    if (encrypted) wire = (Wire){link, PyLong_AsLong(fd_object), encrypted != Py_False, PyFloat_AsDouble(spin)};
-    Py_XDECREF(encrypted);
+    PyObject *mover = spin ? PyObject_GetAttr(link, MOVE) : NULL;
+    if (mover) wire = (Wire){mover == Py_None ? NULL : mover, PyLong_AsLong(fd_object), PyFloat_AsDouble(spin)};
     Py_XDECREF(fd_object);
     Py_XDECREF(spin);
     while (!PyErr_Occurred()) {
@@ -132,13 +131,14 @@ static int exchange(PyObject *link, Stamp *stamp, Span outgoing, Span incoming) 
         if (PyErr_Occurred()) break;
         if (outcome == DONE) {
             stamp->flags |= theirs[length];
-            return 0;
+            break;
         }
         if (outcome == WAITING) Py_XDECREF(PyObject_CallMethod(link, "wait", "i", wanted_events(&out, &in)));
         else if (outcome == FAILED) Py_XDECREF(PyObject_CallMethod(link, "fail", "i", code));
         else Py_XDECREF(PyObject_CallMethod(link, "refuse", "y#y#", ours, stamp->length, theirs, stamp->length));
     }
-    return -1;
+    Py_XDECREF(mover);
+    return PyErr_Occurred() ? -1 : 0;
 }
 
 /* The module. */
@@ -219,6 +219,6 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loop", NULL, -1, metho
 PyMODINIT_FUNC PyInit__loop(void) {
     FD = PyUnicode_InternFromString("fd");
     SPIN_S = PyUnicode_InternFromString("spin_s");
-    ENCRYPTED = PyUnicode_InternFromString("encrypted");
-    return FD && SPIN_S && ENCRYPTED ? PyModule_Create(&definition) : NULL;
+    MOVE = PyUnicode_InternFromString("move");
+    return FD && SPIN_S && MOVE ? PyModule_Create(&definition) : NULL;
 }

@@ -11,7 +11,7 @@ def exchange(
     """Send one frame while filling another, and return both sides' flags.
 
     It polls for `link.spin_s`, and then calls `link.wait`. It raises through `link.fail` and `link.refuse`.
-    The bytes of an encrypted link go through `link.move`.
+    The bytes go through `link.move`, which encrypts, unless that is None.
     """
 
 def combine(combiner: Combiner, lower: Buffer, upper: Buffer, out: Buffer, /) -> None: ...

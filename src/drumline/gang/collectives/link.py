@@ -1,6 +1,5 @@
 """The connection between two members: notices its loss and its silence."""
 
-import errno
 import os
 import select
 import socket
@@ -51,19 +50,12 @@ class Link:
 
     def use(self, sock: socket.socket) -> None:
         """Go on with the socket that a handshake has made of this link's."""
-        self.sock, self.encrypted = sock, isinstance(sock, TlsSocket)
+        self.sock, self.move = sock, sock.cipher.move if isinstance(sock, TlsSocket) else None
         sock.setblocking(False)
 
     def close(self) -> None:
         self.fd = -1
         self.sock.close()
-
-    def move(self, sending: bool, *parts: memoryview) -> int:
-        """How many bytes were sent or filled, or minus the error's number."""
-        try:
-            return self.sock.sendmsg(parts) if sending else self.sock.recvmsg_into(parts)[0]
-        except OSError as error:
-            return -(error.errno or errno.ECONNRESET)
 
     def fail(self, code: int) -> NoReturn:
         raise lost(self.rank, self.peer, OSError(code, os.strerror(code)))
