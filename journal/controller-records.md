@@ -77,6 +77,30 @@ find the old head, and the others read its result. A timeout therefore costs no 
 A write of 1 KB, over 1,000 writes: SQLite took 0.5 ms at the median and 4.5 ms at p99, and etcd 5.5 ms and 16 ms, with
 all three controllers in one Python process.
 
+## A leader whose disk hangs
+
+A leader that could write nothing has kept its term for over 50 s. Its process answers the other controllers, so they do
+not take over, and it steps down only when a call to etcd fails. A disk that answers now and then lets each call succeed just in time.
+
+| Option | Verdict |
+|---|---|
+| Give up on writes sooner | It would also end sound terms on a disk that is merely slow, which [was a bug once](dependencies.md#etcd) |
+| End the term, and leave the member running | If that member leads Raft, the next leader's writes still go through it, and Raft's leader is the first to campaign |
+| **Probe the disk, then end the term and kill the member** | Chosen. The member comes back by the usual rejoin |
+
+Each controller syncs one byte every half second, on a thread. Waits add up and are worked off at half that speed, and 3 s of them
+count as a hang, so a disk that stutters counts too. A controller gives way only while both others report a voting
+member and a prompt disk. Otherwise three members on one slow disk would all leave.
+
+Time until another controller writes, with the leader's ext4 frozen by `fsfreeze`. All twelve runs were made at once, on a busy host.
+
+| Disk | 0.2.0 | Now |
+|---|---|---|
+| Frozen | 7.9, 7.9 and 8.0 s | 3.6, 3.8 and 3.8 s |
+| Thawed for a moment every 3 s | 7.9, 8.0 and 13.6 s | 3.5, 4.5 and 4.8 s |
+
+These runs did not reproduce the 50 s. A frozen file system still serves reads, so a disk that hangs on reads too is untested.
+
 ## The client, the ports and the space
 
 `etcd3gw` has no learner calls, and its helpers drop the revisions that we need. We use its `post` and its errors, and

@@ -42,7 +42,8 @@ With these changes, the 32 tests of the records pass on 3.4.16, and so do those 
 the latter first failed, with the system in the right. It paused a controller so that its log would lag, but a stopped
 process's kernel goes on receiving, and the member woke to find the newest commit in its socket. The test now cuts it off first.
 On 3.5.16, from Debian 13, the 99 tests in the files that use etcd passed unchanged, and a cluster that 3.4.23 had written
-resumed its run. 3.6 has not been run. 3.6 still takes our flags, but its help says that 3.7 drops three of them.
+resumed its run. 3.6 has not been run. etcd exits on a flag that it does not know, and later versions rename or drop some of ours, so
+the flags now follow `etcd --version`. Neither Debian 12 nor conda-forge had 3.6 or 3.7, so only stand-ins test that.
 
 ## Polars 2.2
 
