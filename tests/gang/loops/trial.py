@@ -78,6 +78,8 @@ def _with_driver_killed(seed, name, step):
         try:
             return train(seed, name, resume=True)
         except dl.ResumeError as error:
+            if "before it saved a checkpoint" in str(error):
+                return train(seed, name)
             if "running" not in str(error) or time.monotonic() > deadline:
                 raise
             time.sleep(0.1)

@@ -48,13 +48,18 @@ def digest_of(array: Any) -> Hashable:
     return tuple(pack(data_of(array), "an array", {}).digests())
 
 
-def unchanged_elements(array: Any, before: Any) -> np.ndarray | None:
-    """A mask, if some elements of a NumPy array still have the bits that they had."""
+def unchanged_elements(array: Any, before: Any) -> bytes:
+    """A bit for each element of a NumPy array that is as it was, or nothing if none is."""
     if not isinstance(before, np.ndarray) or (before.shape, before.dtype) != (array.shape, array.dtype):
-        return None
-    bits = f"V{array.itemsize}"
+        return b""
+    bits = f"{'u' if array.itemsize in (1, 2, 4, 8) else 'V'}{array.itemsize}"
     mask = np.asarray(array.view(bits) == before.view(bits))
-    return mask if mask.any() else None
+    return np.packbits(mask).tobytes() if mask.any() else b""
+
+
+def copy_elements(array: np.ndarray, source: np.ndarray, bits: bytes) -> None:
+    mask = np.unpackbits(np.frombuffer(bits, np.uint8), count=array.size)
+    np.copyto(array, source, where=mask.view(bool).reshape(array.shape))
 
 
 def is_read_only(array: Any) -> bool:

@@ -8,13 +8,16 @@ from dataclasses import dataclass, field
 from types import GeneratorType
 from typing import Any
 
+import numpy as np
+
 from drumline.gang.carried import arrays
 from drumline.gang.carried.arrays import Path
 from drumline.gang.carried.frames import read_variables
 from drumline.gang.carried.kinds import PLAIN, Kind, behind, contents, kind_of
 from drumline.gang.checkpoints.packing import pack
 
-SMALL_ARRAY_BYTES = 2**16
+# Arrays are copied so that single elements can be told apart. Past these sizes there is only a digest.
+COPIED_ARRAY_BYTES, COPIED_BYTES = 8 * 2**20, 64 * 2**20
 MISSING: Any = type("Missing", (), {"__repr__": lambda _: "<a value that could not be saved>"})()
 
 
@@ -37,6 +40,7 @@ class Baseline:
     def __init__(self) -> None:
         self.nodes: dict[int, Node] = {}
         self.roots: dict[str, Any] = {}
+        self._bytes_left = COPIED_BYTES
 
     def add(self, roots: Mapping[str, Any], saved_anyway: Collection[Hashable] = ()) -> None:
         """Note what the roots lead to. Arrays whose memory is `saved_anyway` need no digest."""
@@ -57,11 +61,17 @@ class Baseline:
                 node.edges |= behind(obj)
             elif kind == "array" and not (arrays.memory_of(obj) in saved_anyway or arrays.is_read_only(obj)):
                 node.digest = arrays.digest_of(obj)
-                if arrays.is_dense(obj) and obj.nbytes <= SMALL_ARRAY_BYTES:
+                if arrays.is_dense(obj) and obj.nbytes <= min(COPIED_ARRAY_BYTES, self._bytes_left):
                     node.copy = arrays.copy_of(obj)
+                    self._bytes_left -= obj.nbytes
             elif kind == "whole":
                 node.digest = pickle_digest(obj) or progress_of(obj)
             queue.extend(((*path, key), child) for key, child in node.edges.items())
+
+    def is_view(self, array: Any) -> bool:
+        """Say whether restoring another of the baseline's arrays restores this one."""
+        base = self.nodes.get(id(array.base)) if isinstance(array, np.ndarray) else None
+        return base is not None and base.kind == "array" and not arrays.is_read_only(base.obj)
 
     def find(self, path: Path) -> Any:
         """Any path to an object will do, so an edit that adds another name for it does no harm."""

@@ -3,6 +3,7 @@
 import weakref
 from collections.abc import Callable, Hashable, Mapping
 from dataclasses import dataclass, field
+from itertools import islice
 from types import FrameType, GeneratorType
 from typing import Any
 
@@ -11,14 +12,15 @@ import numpy as np
 from drumline.errors import ResumeError
 from drumline.gang.carried import arrays, frames
 from drumline.gang.carried.arrays import Path
-from drumline.gang.carried.baseline import Baseline
+from drumline.gang.carried.baseline import Baseline, Node
 from drumline.gang.carried.changes import ChangeReader, ChangeWriter
 from drumline.gang.carried.frames import Call
 from drumline.gang.carried.kinds import PLAIN, Globals, contents, is_users, put_back
 from drumline.gang.checkpoints.format import Carried, CarriedValue
 from drumline.gang.checkpoints.packing import pack, unpack
 
-MOST_NUMBERS = 256  # In an object whose numbers are noted at each epoch's start.
+# Numbers are noted at each epoch's start in this many objects, nearest the variables first, of this size.
+MOST_HOLDERS, MOST_NUMBERS = 32, 256
 TrackedArrays = Mapping[Path, Any]
 
 
@@ -75,6 +77,7 @@ class Carrier:
         self._epoch_calls: list[Call] | None = None
         self._saved_labels: list[str] = []
         self._numbers: dict[Path, dict[Any, Any]] = {}
+        self._holding_numbers: list[Node] = []
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
 
     def enter_epochs(self, source: object, tracked: TrackedArrays, saved_labels: list[str]) -> None:
@@ -87,19 +90,18 @@ class Carrier:
                 roots[f"{label}.<globals>"] = Globals(frame.f_globals, frame.f_code)
         self.baseline.add(roots)
         self._mark_copies(tracked)
+        self._holding_numbers = list(
+            islice(filter(_holds_numbers, self.baseline.nodes.values()), MOST_HOLDERS)
+        )
 
     def begin_epoch(self) -> None:
         """Code above the batch loop runs again after a restart, and must see the numbers that it saw now."""
         self._epoch_calls = calls = frames.calls_below(self.top)
         self._batches = _Loop(lambda: None, None)
-        variables = self._variables(calls or [])
-        self._numbers = {(): _numbers_in(variables)}
-        for value in variables.values():
-            node = self.baseline.nodes.get(id(value))
-            if not node or node.kind not in ("mapping", "attributes") or len(node.held) > MOST_NUMBERS:
-                continue
-            if "." in str(node.path[0]) and (node.kind != "mapping" or len(value) <= MOST_NUMBERS):
-                self._numbers[node.path] = _numbers_in(contents(value, node.kind))
+        self._numbers = {(): _numbers_in(self._variables(calls or []))}
+        for node in self._holding_numbers:
+            if node.kind != "mapping" or len(node.obj) <= MOST_NUMBERS:
+                self._numbers[node.path] = _numbers_in(contents(node.obj, node.kind))
 
     def enter_batches(self, source: object) -> None:
         self._batches = _Loop(_weakly(source), frames.calls_below(self.top))
@@ -220,6 +222,12 @@ class Carrier:
 
 def _weakly(source: object) -> Callable[[], object]:
     return (lambda: None) if source is None else weakref.ref(source)
+
+
+def _holds_numbers(node: Node) -> bool:
+    """A tracked object is left out, since it has the checkpoint's values from `track` on."""
+    is_small = node.kind in ("mapping", "attributes") and len(node.held) <= MOST_NUMBERS
+    return is_small and "." in str(node.path[0]) and bool(_numbers_in(node.held))
 
 
 def _numbers_in(held: Mapping[Any, Any]) -> dict[Any, Any]:

@@ -18,7 +18,6 @@ from types import FunctionType, GeneratorType
 from typing import Any
 
 import cloudpickle
-import numpy as np
 
 from drumline.errors import ResumeError
 from drumline.gang import in_place
@@ -57,7 +56,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         self.obstacle: str | None = None
         self._nodes, self._roots, self._tracked_memory = baseline.nodes, baseline.roots, tracked_memory
         self._epoch_index, self._is_the_loops = epoch_index, is_the_loops
-        self._name = ""
+        self._baseline, self._name = baseline, ""
         self._replaced: set[int] = set()  # Objects of the baseline that cannot be restored in place.
         self._owners: dict[Hashable, Any] = {}
         self._seen: dict[int, tuple[Any, Any]] = {}
@@ -69,7 +68,9 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             if change := self._change_of(node):
                 entries[str(node.path[0])].append((node.path, node.kind, *change))
         for name, value in variables.items():
-            if kind_of(value) != "value" or self._roots.get(name, MISSING) is not value:
+            # An unchanged name for a mutable object is saved too: `track` may lead set-up to another.
+            is_constant = kind_of(value) in ("value", "link") and id(value) not in self._replaced
+            if not is_constant or self._roots.get(name, MISSING) is not value:
                 entries[name].append(((name,), VARIABLE, value))
             if kind_of(value) == "array":
                 self._note_owner(value)
@@ -148,12 +149,12 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _array_change(self, node: Node) -> Change | None:
         array = node.obj
-        if arrays.is_read_only(array):
+        if arrays.is_read_only(array) or self._baseline.is_view(array):
             return None
         is_tracked = arrays.memory_of(array) in self._tracked_memory
         if is_tracked or node.digest is None or arrays.digest_of(array) != node.digest:
             node.digest = None  # What has changed once is not worth hashing twice.
-            unchanged = pickle.dumps(arrays.unchanged_elements(array, node.copy))
+            unchanged = arrays.unchanged_elements(array, node.copy)
             return self._data(array, str(node.path[0])), arrays.autograd_of(array), unchanged
         autograd = arrays.autograd_of(array)
         return autograd and (None, autograd)
@@ -264,8 +265,8 @@ class ChangeReader(pickle.Unpickler):
                 f"{node.obj.dtype}{list(node.obj.shape)}, and was saved as {data.dtype}{list(data.shape)}"
             )
         # An element that the loop never wrote belongs to set-up, like any other constant.
-        if unchanged and node.copy is not None and (mask := pickle.loads(unchanged)) is not None:
-            np.copyto(node.obj, node.copy, where=mask)
+        if unchanged and node.copy is not None:
+            arrays.copy_elements(node.obj, node.copy, unchanged)
         arrays.with_autograd(node.obj, autograd)
 
     def _merged(self, saved: Any, fresh: Any, depth: int = 0) -> Any:
