@@ -11,7 +11,9 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-NIGHTLY = Path(__file__).resolve().parents[1] / "examples" / "nightly"
+ROOT = Path(__file__).resolve().parents[1]
+NIGHTLY = ROOT / "examples" / "nightly"
+PROGRAMS = ROOT / "benchmarks" / "programs"
 
 
 def cli(*arguments: object) -> str:
@@ -22,10 +24,14 @@ def status() -> dict:
     return json.loads(cli("status", "--json"))
 
 
+def scratch_folder() -> tempfile.TemporaryDirectory:
+    return tempfile.TemporaryDirectory(prefix="drumline-benchmark-")
+
+
 @contextlib.contextmanager
 def local_cluster(nodes: int, slots: int, memory: str, controllers: int = 1) -> Iterator[float]:
     """Make a cluster the default for this process and its children. Yields the seconds it took to start."""
-    with tempfile.TemporaryDirectory(prefix="drumline-benchmark-") as folder:
+    with scratch_folder() as folder:
         os.environ["DRUMLINE_DIR"] = folder
         try:
             started = time.monotonic()

@@ -3,7 +3,7 @@
 The nightly job makes 40,000 all-reduces of 42 KB, each between two steps of half a millisecond. Other jobs send
 megabytes. The result's bits may depend on the inputs and the number of ranks, and on nothing else.
 
-Unless it says otherwise, a figure is the median in µs of a tight loop (`benchmarks/all_reduce.py`), one rank on each
+Unless it says otherwise, a figure is the median in µs of a tight loop (`benchmarks/network/all_reduce.py`), one rank on each
 logical node, over loopback TCP, on a 32-core VM whose host was busy. Where there are three runs, the first was the
 calmest, and the host stole cores during the other two. [Real networks](real-machines.md) want another schedule.
 

@@ -14,7 +14,7 @@ Members stop only for steps 2 and 3. Rank 0 asks for the next checkpoint once th
 ## Measuring it
 
 The aim is under 1% of training time, and under 3% for a 100 MB model. Equal runs on this VM differ by up to 10%, so
-total times with and without checkpoints cannot show that alone. `benchmarks/checkpoints.py` also runs with a
+total times with and without checkpoints cannot show that alone. `benchmarks/training/checkpoints.py` also runs with a
 checkpoint every 40 ms or every few steps, where the cost stands out, and divides the extra time by their number.
 All figures are for 4 nodes on 16 cores.
 

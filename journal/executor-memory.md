@@ -1,7 +1,7 @@
 # What still grew with the input
 
 **Problem.** Several awkward inputs took a node of one slot and a 64 MB store past its 214 MB. A fixed excess is a nuisance,
-and one that grows ends a large job. So each case of `benchmarks/awkward_inputs.py` ran at two sizes, on two nodes.
+and one that grows ends a large job. So each case of `benchmarks/preprocessing/awkward_inputs.py` ran at two sizes, on two nodes.
 Figures are the largest node's MB, from single runs on a busy host.
 
 | Case | 30 million rows | 120 million | Fixed, 120 million |

@@ -31,7 +31,7 @@ Only the last was built (`operators/groups.py`). The key's rows are in the store
 - A `sort` or `join` between `repartition(by=)` and `map_batches` cut the frames anew, and the function silently
   saw parts of keys. The plan now repeats the repartition, which keeps the new order within each key.
 
-`benchmarks/awkward_inputs.py` measures these cases from outside.
+`benchmarks/preprocessing/awkward_inputs.py` measures these cases from outside.
 
 Cases share executors, so one that follows a large case can read too high: 100,000 tiny CSV files showed 569 MB
 after the huge row group, and 113 MB apart from it. What still grew with the input is in executor-memory.md.

@@ -1,7 +1,7 @@
 # Operator speed
 
 **Aim.** Within 2x of one Polars process on the same cores for large inputs, and under 100 ms for small ones.
-`benchmarks/operators.py` measures it, and `docs/datasets.md` has the figures. Small inputs meet the aim. On large
+`benchmarks/preprocessing/operators.py` measures it, and `docs/datasets.md` has the figures. Small inputs meet the aim. On large
 ones, the operators that compute a lot (text parsing, `sort`, `unique`, medians) do, and those that Polars
 finishes in half a second do not.
 

@@ -97,7 +97,7 @@ slow once three of its last five tasks took 2.5 times their stage's median. Its 
 other executor is idle, and it is offered work last. Overdue tasks now go ahead of new ones, on up to an
 eighth of the slots.
 
-`benchmarks/slow_machine.py` puts one node of four, store and all, on one core with six busy loops. Two runs each:
+`benchmarks/preprocessing/slow_machine.py` puts one node of four, store and all, on one core with six busy loops. Two runs each:
 
 | | Preprocessing, s |
 |---|---|

@@ -17,7 +17,7 @@ A round trip took 1.5 ms, against 15 µs on loopback. With a gang of 64, `baseli
 the all-reduce, with the cores mostly idle. A round of pairwise exchanges ends with its slowest pair, so it cost
 about 1.4 ms, not half a round trip.
 
-`benchmarks/schedules.py` (ce98a84, "Compare all-reduce schedules on a real network") tried the alternatives over
+`benchmarks/network/schedules.py` (ce98a84, "Compare all-reduce schedules on a real network") tried the alternatives over
 plain sockets. 42 KB, 32 ranks on 16 machines, mean ms:
 
 | Between machines | Its name there | Polling | Blocking |
@@ -115,7 +115,7 @@ spread, and 40 and 47 with at most 3 requests.
 Nothing came near 75. The last column gains about a tenth, which is also the drift, and it gives up the polling that
 one host needs. So nothing was kept.
 
-`network.py` flatters the network: it streams to three partners, and gave 176 MB/s here, with 93 for the slowest rank. Over
+`benchmarks/network/sockets.py` flatters the network: it streams to three partners, and gave 176 MB/s here, with 93 for the slowest rank. Over
 plain sockets in the loader's pattern, with each rank asking every other machine for one piece after another, the slowest
 rank got 99 and 97 MB/s with pieces of 64 KB, 125 and 137 with 256 KB, and 99 and 144 with 1 MB. So the loader reaches
 half of what its pattern allows. One suspect is untested: every hand needs nearly every store, so the busiest sets the

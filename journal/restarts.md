@@ -13,7 +13,7 @@ CPU, and building any optimiser imports `torch._dynamo` for 1.6 s more, in every
    next generation. Commit `34ab1e7`, "Try reusing surviving members across generations".
 3. **New processes from a parent that has PyTorch.** Every node starts a second warm parent when `train` is called.
 
-Seconds from the fault to the next step, from `benchmarks/recovery.py --faults member kill [--torch]`: 8 members on 4
+Seconds from the fault to the next step, from `python -m benchmarks.faults.recovery --faults member kill [--torch]`: 8 members on 4
 nodes, 16 cores, with few rows to remake. Each figure is one run.
 
 | | NumPy, a member | NumPy, a machine | PyTorch, a member | PyTorch, a machine |

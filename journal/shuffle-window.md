@@ -9,7 +9,7 @@ shuffles row by row. The questions were which partitions share a window, how man
 
 ## Mixing
 
-`python benchmarks/shuffle_window.py mixing` trains softmax regression on the real plan: 1 M sorted rows in 256
+`python -m benchmarks.training.shuffle_window mixing` trains softmax regression on the real plan: 1 M sorted rows in 256
 partitions that count as 4 MB each, 4 ranks, 5 seeds. Each cell is the loss above that of input shuffled
 beforehand, after the first and the second epoch. A window is what the cluster's stores must hold at once.
 
@@ -36,7 +36,7 @@ order that is two to four times as wide, and costs nothing, so it won outright.
 
 ## What a hand costs
 
-`python benchmarks/shuffle_window.py reading`: 4 members on 4 nodes, rows of 76 bytes, so nearly all cross a
+`python -m benchmarks.training.shuffle_window reading`: 4 members on 4 nodes, rows of 76 bytes, so nearly all cross a
 socket. Three runs on a 32-core VM whose host was busy.
 
 | Hand, MB | Runs | Nodes' CPU, s a GB | Flat out, MB/s a rank |

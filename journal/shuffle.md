@@ -34,7 +34,7 @@ maps x reducers, but maps, nodes and reducers paid for each pair, even an empty 
 29-35 µs to 25-27. At 40 TB, 470,000 objects and 8,192 buckets make 3.8 billion pieces of 2 KB. We guessed 50 to 100 µs
 to read one from disk. It measured 314 to 415, which is over an hour for each of 300 nodes.
 
-`benchmarks/task_counts.py --tasks 10000 5000`, on 16 cores of a busy host. The first two rows are one run each.
+`python -m benchmarks.scale.task_counts --tasks 10000 5000`, on 16 cores of a busy host. The first two rows are one run each.
 
 | Design | A tenth, s | The whole, s | Growth | Nodes' CPU, s | Workers' CPU, s | Stores, MB |
 |---|---|---|---|---|---|---|
@@ -110,7 +110,7 @@ the same result. `tests/formats/shuffled.json` keeps eight of the old records' d
 
 ## At 40 TB
 
-An extrapolation from `benchmarks/small_pieces.py`. A node has 13 million pieces in 25 merged objects. It merges them in
+An extrapolation from `benchmarks/scale/small_pieces.py`. A node has 13 million pieces in 25 merged objects. It merges them in
 about 90 s, while the reducers wait, and serves them in 5 to 6 minutes if it makes one read at a time. Reducers of 900 MB
 take each merged bucket in two or three parts, which that benchmark does not do. With made-up records of that size, the
 driver took 3 s to plan the merges and write a table of 3 MB, and a reducer 1.5 s and 39 MB to order its 470,000 pieces.

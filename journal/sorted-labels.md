@@ -32,7 +32,7 @@ already mix gradual drift.
 
 ## How wide
 
-`python benchmarks/shuffle_window.py labels`: 1 GB in 256 partitions, 4 ranks, 5 seeds. Each cell has the loss above
+`python -m benchmarks.training.shuffle_window labels`: 1 GB in 256 partitions, 4 ranks, 5 seeds. Each cell has the loss above
 that of shuffled input after one epoch, and the largest window.
 
 | Partitions for each label | 10 labels | 100 labels |

@@ -17,8 +17,8 @@ the fault. Each limit below also has 10 ms added for every other node on the sam
 - **Adaptive,** from a floor of 1.5 s or of 2 s: twice the longest recent gap between any live node's heartbeats,
   which is forgotten with a half-life of 10 s.
 
-False alarms are from `benchmarks/false_alarms.py` on 8 idle nodes, in one run each. Gaps are from
-`benchmarks/recovery.py`, with 8 members on 4 nodes and few rows to remake.
+False alarms are from `benchmarks/faults/false_alarms.py` on 8 idle nodes, in one run each. Gaps are from
+`benchmarks/faults/recovery.py`, with 8 members on 4 nodes and few rows to remake.
 
 | | Fixed 1 s | Adaptive from 1.5 s | Fixed 2 s | **Adaptive from 2 s** |
 |---|---|---|---|---|

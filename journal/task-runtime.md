@@ -31,7 +31,7 @@ batch has three costs, and each has a remedy:
 
 ## Measurements
 
-`python benchmarks/tasks.py` and `benchmarks/peers/ray_core.py`, in turn, on 16 cores of a 32-core VM whose other
+`python -m benchmarks.scale.tasks` and `benchmarks/peers/ray_core.py`, in turn, on 16 cores of a 32-core VM whose other
 cores were busy. Each has 8 nodes of 4 slots and one driver. The table has no-op calls a second: the range over
 all 2-second rounds, and the ratio of the medians.
 

@@ -1,6 +1,6 @@
 """Hot keys, one huge file, 100,000 tiny files and a thousandfold expansion, on small stores.
 
-    python benchmarks/awkward_inputs.py [--rows 30000000] [--only hot] [--data FOLDER]
+    python -m benchmarks.preprocessing.awkward_inputs [--rows 30000000] [--only hot] [--data FOLDER]
 
 Checks each answer, and prints its time and the peak memory of the largest node and of this program. A node's
 memory is the proportional set size of its process group, store included, sampled from outside.
@@ -17,9 +17,9 @@ from pathlib import Path
 
 import polars as pl
 import psutil
-from harness import local_cluster, print_figures, status
 
 import drumline as dl
+from benchmarks.harness import local_cluster, print_figures, status
 
 TINY_FILES = 100_000
 c = pl.col

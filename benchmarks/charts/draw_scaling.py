@@ -1,11 +1,12 @@
 """Draw docs/scaling.png from docs/scaling.jsonl, which has what `many_nodes.py` printed at each size."""
 
 import json
-from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-DOCS = Path(__file__).resolve().parents[1] / "docs"
+from benchmarks.harness import ROOT
+
+DOCS = ROOT / "docs"
 PANELS = {
     "Seconds": {
         "up_s": "drumline up",

@@ -1,9 +1,11 @@
 """The shuffle window: how well sorted input is mixed, against the memory and reads that it costs.
 
-python benchmarks/shuffle_window.py mixing    # Trains on the real epoch plan; needs no cluster.
-python benchmarks/shuffle_window.py labels    # The same, by what the plan does about sorted labels.
-python benchmarks/shuffle_window.py reading   # Times the loader on a local cluster, by the shape of a hand.
-python benchmarks/shuffle_window.py dealing   # The driver's cost of dealing 100,000 blocks; needs no cluster.
+python -m benchmarks.training.shuffle_window MODE
+
+mixing    Trains on the real epoch plan; needs no cluster.
+labels    The same, by what the plan does about sorted labels.
+reading   Times the loader on a local cluster, by the shape of a hand.
+dealing   The driver's cost of dealing 100,000 blocks; needs no cluster.
 """
 
 import os
@@ -22,9 +24,9 @@ import msgspec
 import numpy as np
 import polars as pl
 import psutil
-from harness import local_cluster, status
 
 import drumline as dl
+from benchmarks.harness import local_cluster, status
 from drumline.data.engine import feed
 from drumline.gang.rows import service
 from drumline.gang.rows.blocks import encode, read_note

@@ -1,6 +1,6 @@
 """Times each dataset operator beside one Polars process on as many cores, and checks the answers.
 
-    python benchmarks/operators.py [--nodes 4] [--slots 2] [--rows 1000 20000000] [--only sort]
+    python -m benchmarks.preprocessing.operators [--nodes 4] [--slots 2] [--rows 1000 20000000] [--only sort]
 
 Both read the same files. Drumline's result is either collected into this process, as Polars' is, or kept in
 the cluster. One JSON line for each operator and size.
@@ -13,7 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import local_cluster, print_figures
+from benchmarks.harness import local_cluster, print_figures
 
 FILES = 16
 

@@ -21,9 +21,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
-from harness import cli, local_cluster, print_figures, status
 
-PROGRAM = Path(__file__).with_name("mixed_jobs.py")
+from benchmarks.harness import PROGRAMS, cli, local_cluster, print_figures, status
+
+PROGRAM = PROGRAMS / "mixed_jobs.py"
 WORK = [
     ("train", 200, 3, 0.005),
     ("train", 100, 6, 0.005),
@@ -142,7 +143,7 @@ def measure(daemon: dict) -> dict:
             name = str(path.relative_to(folder))
             kind = next((kind for prefix, kind in FILE_KINDS.items() if name.startswith(prefix)), "disk")
             sizes[kind].append(path.stat().st_blocks * 512)
-    sizes["log"].append((folder.parents[1] / "logs" / f"{daemon['id']}.log").stat().st_size)
+    sizes["log"].append((folder.parents[2] / "logs" / f"{daemon['id']}.log").stat().st_size)
     return {
         "pid": process.pid,
         "memory_mb": anonymous_mb([process]),

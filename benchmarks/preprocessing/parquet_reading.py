@@ -1,6 +1,6 @@
 """Times the Parquet reader alone, on one thread, as an executor runs it.
 
-python benchmarks/parquet_reading.py FOLDER [PYTHON ...]
+python -m benchmarks.preprocessing.parquet_reading FOLDER [PYTHON ...]
 
 It needs the right to make a network namespace, in which it serves the S3 inputs itself.
 Each PYTHON is the interpreter of an installation to compare. They take turns, each read in a new process.
@@ -66,7 +66,7 @@ def measure(folder: str, storage_options: dict[str, str] | None) -> None:
 
 
 def main(root: Path, pythons: list[str]) -> None:
-    sys.path.insert(0, str(Path(__file__).parents[1]))
+    # Not at the top, since other installations run this file to measure.
     from tests.support import fake_s3, network
 
     with network.only_loopback(), fake_s3.serve() as s3:

@@ -11,8 +11,9 @@ import sys
 from pathlib import Path
 
 import psutil
-from harness import local_cluster, nightly_logs, print_figures, status
-from nightly import run_job, stage_figures
+
+from benchmarks.harness import local_cluster, nightly_logs, print_figures, status
+from benchmarks.jobs.nightly import run_job, stage_figures
 
 
 def pin(node: dict, cores: list[int]) -> None:

@@ -2,11 +2,12 @@
 
 import json
 import statistics
-from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-DOCS = Path(__file__).resolve().parents[1] / "docs"
+from benchmarks.harness import ROOT
+
+DOCS = ROOT / "docs"
 
 measured = json.loads((DOCS / "machines.json").read_text())
 figure, (scaling, job) = plt.subplots(1, 2, figsize=(10, 3), layout="constrained")

@@ -12,9 +12,9 @@ import time
 from pathlib import Path
 
 import psutil
-from harness import local_cluster, print_figures, status
 
 import drumline as dl
+from benchmarks.harness import local_cluster, print_figures, status
 from drumline.wire.channel import Channel
 from drumline.wire.store_messages import Keep, ListObjects, MergeBuckets, SumBuckets
 

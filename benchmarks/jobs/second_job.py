@@ -13,18 +13,18 @@ import time
 from functools import partial
 from pathlib import Path
 
-import nightly
 import numpy as np
 import polars as pl
-from harness import local_cluster, print_figures
 
 import drumline as dl
+from benchmarks.harness import local_cluster, print_figures
+from benchmarks.jobs import nightly
 
 CLICKS_PER_FILE, CLICKS_PER_SESSION, SESSIONS_PER_USER = 1_000_000, 4, 4
 PAGES, PAGES_PER_SESSION, AREAS = 1024, 3, 512
 HOT_SESSION = 0  # Where a logger puts clicks that have none.
 BATCH_SIZE = 4096
-JOB = Path(__file__)
+JOB = "-m", __spec__.name
 c = pl.col
 
 

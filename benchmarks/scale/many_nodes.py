@@ -17,10 +17,11 @@ import time
 from pathlib import Path
 
 import psutil
-from harness import cli, local_cluster, nightly_logs, print_figures, status
-from marks import follow_job
 
-JOB = Path(__file__).with_name("nightly_job.py")
+from benchmarks.harness import PROGRAMS, cli, local_cluster, nightly_logs, print_figures, status
+from benchmarks.marks import follow_job
+
+JOB = PROGRAMS / "nightly_job.py"
 IDLE_S = 5
 
 

@@ -14,9 +14,9 @@ from functools import partial
 
 import numpy as np
 import psutil
-from harness import print_figures
 
 import drumline as dl
+from benchmarks.harness import print_figures
 
 
 def mesh(gang: dl.Gang) -> dict[int, socket.socket]:

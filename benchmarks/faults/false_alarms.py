@@ -5,20 +5,13 @@ the controller. `stalls` stops each node in turn for 0.2 to 1.4 s. Each needs ne
 """
 
 import argparse
-import contextlib
-import io
 import itertools
 import os
 import subprocess
-import sys
-import tempfile
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-
-from harness import print_figures
-
+from benchmarks.breakable import breakable_cluster
+from benchmarks.harness import print_figures
 from tests.faults.hosts import Hosts
 
 STALLS_S = [0.2, 0.4, 0.6, 0.8, 1.0, 1.2, 1.4]
@@ -59,15 +52,10 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--loss-percent", type=int, default=10)
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="drumline-benchmark-") as folder:
-        cluster = Hosts(folder, nodes=args.nodes, slots=1, memory="32MB")
-        try:
-            TROUBLES[args.trouble](cluster.up(), args)
-            deaths = sum(event["kind"] == "node died" for event in cluster.json("events"))
-            print_figures(vars(args) | {"false_alarms": deaths})
-        finally:
-            with contextlib.redirect_stdout(io.StringIO()):  # It prints its logs.
-                cluster.close()
+    with breakable_cluster(Hosts, nodes=args.nodes, slots=1, memory="32MB") as cluster:
+        TROUBLES[args.trouble](cluster.up(), args)
+        deaths = sum(event["kind"] == "node died" for event in cluster.json("events"))
+        print_figures(vars(args) | {"false_alarms": deaths})
 
 
 if __name__ == "__main__":

@@ -1,12 +1,12 @@
 """Draw docs/performance.png from the runs of `compare.py`: a bar for each median, and a dot for each run."""
 
 import json
-from pathlib import Path
 from statistics import median
 
 import matplotlib.pyplot as plt
 
-HERE = Path(__file__).resolve().parent
+from benchmarks.harness import ROOT
+
 BARS = {
     "MPI script, no fault tolerance": ("mpi", None),
     "Drumline": ("host", None),
@@ -15,7 +15,7 @@ BARS = {
     "Ray, tuned": ("ray", None),
 }
 
-runs = [json.loads(line) for line in (HERE / "results" / "one-host.jsonl").read_text().splitlines()]
+runs = [json.loads(line) for line in (ROOT / "benchmarks/results/one-host.jsonl").read_text().splitlines()]
 figure, panel = plt.subplots(figsize=(8, 2.8), layout="constrained")
 for label, wanted in BARS.items():
     seconds = [run["total_s"] for run in runs if (run["case"], run.get("fault")) == wanted]
@@ -26,4 +26,4 @@ panel.set(title="The nightly job: 8 GB of logs, 20 epochs, 32 cores", xlabel="Se
 panel.margins(x=0.1)
 panel.invert_yaxis()
 panel.spines[["top", "right"]].set_visible(False)
-figure.savefig(HERE.parent / "docs" / "performance.png", dpi=100)
+figure.savefig(ROOT / "docs" / "performance.png", dpi=100)

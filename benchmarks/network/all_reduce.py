@@ -6,9 +6,9 @@ import time
 from functools import partial
 
 import numpy as np
-from harness import local_cluster, print_figures
 
 import drumline as dl
+from benchmarks.harness import local_cluster, print_figures
 
 
 def measure(gang: dl.Gang, sizes: list[int], seconds: float) -> list[dict]:

@@ -8,9 +8,9 @@ from functools import partial
 
 import numpy as np
 import psutil
-from harness import print_figures
 
 import drumline as dl
+from benchmarks.harness import print_figures
 
 CHUNK_BYTES = 2**20
 

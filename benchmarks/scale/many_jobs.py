@@ -14,14 +14,12 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from pathlib import Path
 
-from harness import local_cluster, print_figures
-
+from benchmarks.harness import PROGRAMS, local_cluster, print_figures
 from drumline.cli.common import connected
 from drumline.wire.status_messages import GetStatus, Status
 
-PROGRAM = Path(__file__).with_name("mixed_jobs.py")
+PROGRAM = PROGRAMS / "mixed_jobs.py"
 NODES, SLOTS = 8, 4
 GANGS = (2, 3, 4, 4, 6, 8, 8, 12, 16, 20, 24, 32)
 STEP_S, TASK_S = 0.05, 0.25

@@ -5,26 +5,20 @@ checkpoint. `cut` makes its packets vanish, and needs the right to make network 
 """
 
 import argparse
-import contextlib
-import io
 import json
 import os
 import signal
 import sys
-import tempfile
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-
-from harness import print_figures
-from marks import marks_in, recovery_figures
-
+from benchmarks.breakable import breakable_cluster
+from benchmarks.harness import PROGRAMS, print_figures
+from benchmarks.marks import marks_in, recovery_figures
 from tests.faults.hosts import Hosts
 from tests.support.cluster import Cluster
 from tests.support.waiting import wait_for
 
-JOB = Path(__file__).resolve().with_name("gang_job.py")
+JOB = PROGRAMS / "gang_job.py"
 FAULTS = ["member", "kill", "pause", "cut"]
 
 
@@ -67,20 +61,15 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     args, job = parser.parse_known_args()
     size = {"nodes": args.nodes, "slots": args.slots, "memory": "1GB"}
-    with tempfile.TemporaryDirectory(prefix="drumline-benchmark-") as folder:
-        cluster = Hosts(folder, **size) if "cut" in args.faults else Cluster(folder)
-        try:
-            cluster.up() if "cut" in args.faults else cluster.up(**size)
-            clean = json.loads(cluster.run(JOB, *job).stdout.splitlines()[-1])
-            print_figures({"first_step_s": clean["ends"][0] - clean["began"]})
-            for fault in args.faults * args.repeats:
-                run = run_with_fault(cluster, fault, job)
-                print_figures({"fault": fault} | run)
-                if run["weights"] != clean["weights"]:
-                    sys.exit("a run with a fault did not end with the clean run's bits")
-        finally:
-            with contextlib.redirect_stdout(io.StringIO()):  # It prints its logs.
-                cluster.close()
+    with breakable_cluster(Hosts, **size) if "cut" in args.faults else breakable_cluster(Cluster) as cluster:
+        cluster.up() if "cut" in args.faults else cluster.up(**size)
+        clean = json.loads(cluster.run(JOB, *job).stdout.splitlines()[-1])
+        print_figures({"first_step_s": clean["ends"][0] - clean["began"]})
+        for fault in args.faults * args.repeats:
+            run = run_with_fault(cluster, fault, job)
+            print_figures({"fault": fault} | run)
+            if run["weights"] != clean["weights"]:
+                sys.exit("a run with a fault did not end with the clean run's bits")
 
 
 if __name__ == "__main__":

@@ -18,10 +18,10 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from harness import local_cluster, nightly_logs, print_figures, status
-from marks import follow_job
+from benchmarks.harness import PROGRAMS, local_cluster, nightly_logs, print_figures, status
+from benchmarks.marks import follow_job
 
-JOB = Path(__file__).with_name("nightly_job.py")
+JOB = PROGRAMS / "nightly_job.py"
 PAUSE_S = 10
 
 
@@ -57,10 +57,11 @@ def strike(fault: str) -> float:
     return struck
 
 
-def run_job(arguments: list[str], fault: str | None = None, at_step: int = 0, job: Path = JOB) -> dict:
+def run_job(arguments: list[str], fault: str | None = None, at_step: int = 0, job: tuple = (JOB,)) -> dict:
+    """`job` is the words that name the program to Python."""
     started = time.time()
     figures, marks, recovery = follow_job(
-        [job, *arguments], partial(strike, fault) if fault else None, at_step
+        [*job, *arguments], partial(strike, fault) if fault else None, at_step
     )
     del figures["started_at"]
     figures = {"total_s": figures.pop("ended_at") - started} | figures

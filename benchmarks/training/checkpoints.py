@@ -9,12 +9,12 @@ import argparse
 import json
 import subprocess
 import sys
-from pathlib import Path
 
 import numpy as np
-from harness import local_cluster, print_figures
 
-JOB = Path(__file__).with_name("gang_job.py")
+from benchmarks.harness import PROGRAMS, local_cluster, print_figures
+
+JOB = PROGRAMS / "gang_job.py"
 NEVER_S = 10**6
 
 

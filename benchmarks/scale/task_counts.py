@@ -15,9 +15,9 @@ from pathlib import Path
 
 import numpy as np
 import psutil
-from harness import local_cluster, print_figures, status
 
 import drumline as dl
+from benchmarks.harness import local_cluster, print_figures, status
 
 SPLITS, BLOCKS, ROWS_PER_SPLIT = 160_000, 100_000, 16
 SAMPLE_S = 0.25
@@ -113,7 +113,9 @@ def main() -> None:
     for share in args.shares:
         with local_cluster(args.nodes, args.slots, "256MB"):
             nodes = status()["nodes"]
-            job = subprocess.Popen([sys.executable, *sys.argv, f"--job={share}"], stdout=subprocess.PIPE)
+            job = subprocess.Popen(
+                [sys.executable, *sys.orig_argv[1:], f"--job={share}"], stdout=subprocess.PIPE
+            )
             cluster = watch_cluster(job, nodes)
             if job.returncode:
                 sys.exit(job.returncode)

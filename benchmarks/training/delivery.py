@@ -10,10 +10,10 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-from harness import print_figures
-from nightly_job import MIXER, SHIFT, feature_rows
 
 import drumline as dl
+from benchmarks.harness import print_figures
+from benchmarks.programs.nightly_job import MIXER, SHIFT, feature_rows
 
 
 def consume(gang: dl.Gang, epochs: int, batch_size: int, gradient_bytes: int) -> list[dict]:

@@ -1,6 +1,6 @@
 """Run Drumline and its peers in turn, on fresh logs each round, and print one JSON line for each run.
 
-python benchmarks/compare.py --peers PEERS_VENV/bin/python --baseline BASELINE_CHECKOUT > runs.jsonl
+python -m benchmarks.jobs.compare --peers PEERS_VENV/bin/python --baseline BASELINE_CHECKOUT > runs.jsonl
 """
 
 import argparse
@@ -9,9 +9,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import NIGHTLY, nightly_logs
+from benchmarks.harness import NIGHTLY, ROOT, nightly_logs
 
-HERE = Path(__file__).resolve().parent
 # Some of the peers' servers listen on every interface, so they get a network with only loopback.
 ISOLATED = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 TIME_POLARS = """
@@ -28,17 +27,19 @@ def commands(args: argparse.Namespace, seed: int) -> dict[str, list]:
     logs = nightly_logs(args.data, 8, seed)
     answer = json.loads((logs / "reference.json").read_text())
 
-    def ours(*options: str, python: Path | str = sys.executable, folder: Path = HERE) -> list:
-        return [python, folder / "nightly.py", "--data", args.data, "--seed", seed, *options]
+    same_logs = "--data", args.data, "--seed", seed
+
+    def ours(*options: str) -> list:
+        return script("jobs.nightly", *same_logs, *options)
 
     def peer(script: str, *options: object) -> list:
-        return [*ISOLATED, args.peers, HERE / "peers" / script, *options]
+        return [*ISOLATED, args.peers, ROOT / "benchmarks" / "peers" / script, *options]
 
     def peer_job(script: str) -> list:
         return peer(script, logs, "--expect", answer["rows"], answer["fingerprint"])
 
-    def script(name: str, *options: str) -> list:
-        return [sys.executable, HERE / name, *options]
+    def script(name: str, *options: object) -> list:
+        return [sys.executable, "-m", f"benchmarks.{name}", *options]
 
     gang = ["--workers=16", "--repeats=1"]
     return {
@@ -46,25 +47,29 @@ def commands(args: argparse.Namespace, seed: int) -> dict[str, list]:
         "host": ours("--size=host", "--fault=kill"),
         "spark": peer_job("spark_job.py"),
         "ray": peer_job("ray_job.py"),
-        "baseline": ours(
-            "--size=host", python=args.baseline / ".venv/bin/python", folder=args.baseline / "benchmarks"
-        ),
+        # That tag has its scripts in one folder.
+        "baseline": [
+            args.baseline / ".venv/bin/python",
+            args.baseline / "benchmarks/nightly.py",
+            *same_logs,
+            "--size=host",
+        ],
         "prep": ours("--size=host", "--epochs=0"),
         "polars": [sys.executable, "-c", TIME_POLARS, NIGHTLY, logs],
         "host_6": ours("--size=host", "--epochs=6"),
         "tight": ours("--size=tight", "--epochs=6"),
         "rough": ours("--size=rough", "--epochs=6"),
         "pause": ours("--size=host", "--fault=pause", "--epochs=2", "--materialize"),
-        "all_reduce": script("all_reduce.py", "--seconds=1"),
+        "all_reduce": script("network.all_reduce", "--seconds=1"),
         "mpich": peer("allreduce.py", "mpich-tcp", "--seconds=1"),
         "gloo": peer("allreduce.py", "gloo-stock", "--seconds=1", "--ranks", 16, 11),
-        "tasks": script("tasks.py"),
+        "tasks": script("scale.tasks"),
         "ray_tasks": peer("ray_core.py"),
-        "small_model": script("checkpoints.py", *gang),
+        "small_model": script("training.checkpoints", *gang),
         "large_model": script(
-            "checkpoints.py", *gang, "--model-mb=100", "--epochs=1", "--epoch-steps=70", "--often=2"
+            "training.checkpoints", *gang, "--model-mb=100", "--epochs=1", "--epoch-steps=70", "--often=2"
         ),
-        "second_job": script("second_job.py", f"--data={args.data}", f"--seed={seed}", "--epochs=1"),
+        "second_job": script("jobs.second_job", f"--data={args.data}", f"--seed={seed}", "--epochs=1"),
     }
 
 
