@@ -9,17 +9,14 @@ import contextlib
 import io
 import json
 import statistics
-import sys
 import tempfile
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-
 import psutil
-from harness import nightly_logs, print_figures
-from nightly import JOB, SIZES, Size
 
+from benchmarks.harness import ROOT, nightly_logs, print_figures
+from benchmarks.jobs.nightly import JOB, SIZES, Size
 from drumline.wire.handshake import UNENCRYPTED_PREFIX
 from tests.faults.hosts import Hosts
 
@@ -42,13 +39,14 @@ def measure(size: Size, data: Path, encrypts: bool) -> dict:
         contextlib.closing(Hosts(folder, nodes=size.nodes, slots=size.slots, memory=size.memory)) as cluster,
     ):
         cluster.env["DRUMLINE_TOKEN"] = UNENCRYPTED_PREFIX * (not encrypts) + cluster.env["DRUMLINE_TOKEN"]
+        cluster.env["PYTHONPATH"] = str(ROOT)  # Its programs start in another folder.
         node_mb = psutil.Process(cluster.up().pid("n0")).memory_info().rss / 1e6
         last_figures(cluster, JOB, str(warm_up), "--epochs=0")
         sent, started = sent_bytes(cluster), time.time()
         job = last_figures(cluster, JOB, str(logs), f"--workers={size.workers}", "--epochs=20")
         sent = sent_bytes(cluster) - sent
         options = "--running", f"--ranks={size.workers}", "--bytes=41996", "--seconds=0.5"
-        all_reduce = last_figures(cluster, JOB.with_name("all_reduce.py"), *options)
+        all_reduce = last_figures(cluster, ROOT / "benchmarks/network/all_reduce.py", *options)
     return {
         "encrypts": encrypts,
         "total_s": job["ended_at"] - started,
