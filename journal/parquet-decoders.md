@@ -28,13 +28,13 @@ and both routes turn the time 24:00:00 into null. The first is fixed. The second
 
 Polars marks a far time with the largest integer, so its result costs one `max` to check. Arrow gives no sign, so it
 decodes such a column in both units. For one large row group, that took 0.9 to 1.8 times 0.2.0's CPU time in five
-noisy series. The sample adds about 20 MiB to the program, and nothing to executors: with `schema=`, which skips it,
+noisy series. The sample adds about 20 MiB to the program, not to executors: with `schema=`, which skips it,
 the peak was 147 MiB against 166.
 
 ## What the checks cost
 
 Figures are from `benchmarks/parquet_reading.py`: CPU seconds, medians of three, and peak MiB, on a busy machine.
-The first version is commit `aa04ee5`. The last column is from a later series, in which 0.2.0's own peaks were 2 to 7 MiB
+The first version is commit `aa04ee5`. The last column is from a later series, in which 0.2.0's own peaks were about 6 MiB
 lower.
 
 | Input | 0.2.0 | First version | Now |

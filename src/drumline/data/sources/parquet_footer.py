@@ -64,10 +64,8 @@ class Footer:
             self.metadata = _parse(_replace_last(footer, _HINT, _HINT.lower()))
         keys = self.metadata.metadata or {}
         # Neighbours nearly always have the same columns, and to describe them costs more than a tiny file.
-        described = (
-            str(_stored_schema(self.metadata)).partition("\n")[2],
-            keys.get(_HINT) or keys.get(_HINT.lower()),
-        )
+        tree = str(_stored_schema(self.metadata)).partition("\n")[2]  # The first line has an address.
+        described = tree, keys.get(_HINT) or keys.get(_HINT.lower())
         if (hint := keys.get(_HINT)) and (better := importable_hint(hint)) != hint:
             footer = _replace_last(footer, hint, better)
             self.metadata = _parse(footer)
