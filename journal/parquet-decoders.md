@@ -33,7 +33,7 @@ the peak was 147 MiB against 166.
 
 ## What the checks cost
 
-Figures are from `benchmarks/parquet_reading.py`: CPU seconds, medians of three, and peak MiB, on a busy machine.
+Figures are from `benchmarks/preprocessing/parquet_reading.py`: CPU seconds, medians of three, and peak MiB, on a busy machine.
 The first version is commit `aa04ee5`. The last column is from a later series, in which 0.2.0's own peaks were about 6 MiB
 lower.
 
