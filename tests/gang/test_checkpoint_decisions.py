@@ -3,12 +3,12 @@
 import msgspec
 import pytest
 
+from drumline.core.node_health import NodeHealth
 from drumline.errors import GangFailedError, ResumeError
 from drumline.gang.checkpoints.collector import Collector, Snapshot
 from drumline.gang.checkpoints.format import Packed, Position, RankState, decode_manifest
 from drumline.gang.checkpoints.pace import CheckpointPace
 from drumline.gang.checkpoints.sharing import duties_of
-from drumline.gang.failures import GenerationLostError, Restarts
 from drumline.gang.messages import Sender, SnapshotTaken
 from drumline.wire.node_messages import Part
 
@@ -84,10 +84,10 @@ def test_the_pace_stretches_for_the_bytes_that_changed():
 
 
 def test_a_pair_that_could_not_talk_is_remembered_once():
-    restarts = Restarts(limit=5)
-    for pair in [("n0", "n1"), None, ("n0", "n1")]:
-        restarts.on_lost(GenerationLostError("lost", pair))
-    assert restarts.avoid_pairs == [("n0", "n1")]
+    health = NodeHealth()
+    for pair in [("n0", "n1"), ("n0", "n1")]:
+        health.note_broken_link(pair)
+    assert health.broken_links == [("n0", "n1")]
 
 
 def test_the_pace_counts_the_wait_that_every_rank_had():

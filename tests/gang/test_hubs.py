@@ -19,11 +19,14 @@ PROGRAM = """
     class FarMember(generation.Member):
         def run(self, launch):
             hubs.FEWEST_HOSTS, hubs.Hubs.pay_off = 2, lambda *_: True
-            super().run(launch)
+            return super().run(launch)
+
+        def introduce(self):
+            peer, pid = super().introduce()
+            return group.Peer(peer.address, peer.node, host=peer.node), pid
 
     if has_hubs:
-        generation.Member = FarMember
-        generation.Peer = lambda address, node, _: group.Peer(address, node, host=node)
+        generation._Member = dl.remote(FarMember).options(inline=True)
     service.Rules = functools.partial(service.Rules, hand_bytes=1500, runs_per_hand=4)  # Enough to pair.
 
     def rows(count):

@@ -6,6 +6,7 @@ import functools
 import inspect
 import itertools
 import os
+import pickle
 import signal
 import subprocess
 import sys
@@ -13,18 +14,20 @@ import sys
 import msgspec
 import psutil
 
-from drumline.core.messages import Construct, Environment, Invoke, Setup
-from drumline.core.serialization import dumps, loads
+from drumline.core.messages import Environment, Setup
+from drumline.core.serialization import dumps, unpack
+from drumline.core.tasks.messages import Call, Define, Definition, Reported, RunCalls
+from drumline.errors import TaskError
 from drumline.node.bundle_client import digest_of
 from drumline.node.config import NodeConfig
 from drumline.wire import control_messages as control
 from drumline.wire import node_messages as messages
 from drumline.wire.auth import Gate
 from drumline.wire.build import BUILD
-from drumline.wire.frames import FencedError
+from drumline.wire.frames import ConnectionLostError, FencedError
 from drumline.wire.nouns import Bundle, Caller, Lease
 from drumline.wire.pool import ConnectionPool
-from drumline.wire.rpc import Routes, connect, serve
+from drumline.wire.rpc import Routes, connect, may_go_unread, serve
 
 TOKEN = "5eed" * 8
 KEY = TOKEN.encode()
@@ -187,28 +190,48 @@ class Worker:
         routes.add(messages.WorkerEnded, lambda _, notice: self.ended.set_result(notice))
         self.listener = await connect(node.info.address, KEY, routes)
         info = await self.listener.call(messages.StartWorker(lease.caller, lease.id))
-        self.pid, self._link = info.pid, await connect(info.address, KEY)
+        self.pid, self._link = info.pid, await connect(info.address, KEY, routes)
+        self._results = []
+        routes.add(Reported, self._on_reported)
+        self._link.on_close(self._on_hang_up)
 
-        class Evaluator:
-            def run(self, source):
-                exec("import ctypes, os, subprocess, sys\n" + source, names := {})
-                return names.get("result")
+        def evaluate(source):
+            exec("import ctypes, os, subprocess, sys\n" + source, names := {})
+            return names.get("result")
 
         self._link.notify(Setup(Environment("127.0.0.1:1", None, [], [], None)))
-        await self._link.call(Construct(dumps((Evaluator, ()), "the evaluator")))
+        self._link.notify(Define(Definition(0, "evaluate", "evaluate", dumps(evaluate, "evaluate")), []))
+        await self.run("")
         return self
+
+    def _on_reported(self, _, reported):
+        [outcome] = reported.report.outcomes
+        [value], result = outcome.values, self._results.pop(0)
+        if result.cancelled():
+            return
+        if value.failure:
+            result.set_exception(TaskError(value.failure.message))
+        else:
+            result.set_result(unpack(value.data))
+
+    def _on_hang_up(self):
+        for result in self._results:
+            if not result.done():
+                result.set_exception(ConnectionLostError("the worker hung up"))
 
     def _on_output(self, _, notice):
         if not self.ended.done():
             self.lines[notice.stream] += notice.lines
 
     def begin(self, source):
-        call = self._link.call(Invoke("run", dumps((source,), "the source")))
-        call.add_done_callback(lambda _: call.cancelled() or call.exception())
-        return call
+        self._results.append(result := may_go_unread(asyncio.get_running_loop().create_future()))
+        self._link.notify(RunCalls([Call(0, "evaluate", pickle.dumps(((source,), {}), 5), 0, inline=True)]))
+        if self._link.closed:
+            self._on_hang_up()
+        return result
 
     async def run(self, source):
-        return loads(await self.begin(source))
+        return await self.begin(source)
 
 
 def with_rig(test):

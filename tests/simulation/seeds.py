@@ -1,12 +1,16 @@
 """Runs seeds."""
 
 from tests.simulation.cluster import Cluster
+from tests.simulation.engine import Engine
+from tests.simulation.generation import Generation
 from tests.simulation.store import Store
 
 
 def simulate(seed, trace=False):
     """Raises `Violation` if a promise is broken. The same seed always does the same."""
     Store(seed).run()
+    Generation(seed).run()
+    Engine(seed).run()
     Cluster(seed, trace).run()
 
 

@@ -4,15 +4,10 @@ import random
 
 from drumline.node.store.budget import Budget, Do, Extent
 from drumline.wire.store_messages import Keep
-from tests.simulation.world import Violation
+from tests.simulation.world import require
 
 CAPACITY = 64 * 1024
 ACTIONS = 80
-
-
-def require(condition, checker, detail):
-    if not condition:
-        raise Violation(f"{checker}: {detail}")
 
 
 class Store:

@@ -8,6 +8,10 @@ from drumline.control.jobs import Jobs
 from drumline.control.outbox import Outbox
 from drumline.control.pools import Pools
 from drumline.control.runs import Runs
+from drumline.data.engine import scheduler
+from drumline.data.engine.scheduler import Scheduler
+from drumline.gang import generation_state
+from drumline.gang.generation_state import GenerationState, Phase
 from drumline.node.store import budget
 from drumline.node.store.free_space import FreeSpace
 from tests.simulation.seeds import failure_of, simulate
@@ -84,7 +88,31 @@ def keep_one_member(end_generation, runs, gang):
     end_generation(runs, gang)
 
 
+def launch_without_one(on_started, generation, rank, peer):
+    generation._peers.setdefault(0, peer)
+    return on_started(generation, rank, peer)
+
+
+def lose_while_finishing(lose, generation, *cause):
+    generation.phase = Phase.RUNNING
+    return lose(generation, *cause)
+
+
+def keep_running(end, generation, outcome):
+    instructions = end(generation, outcome)
+    generation.phase = Phase.RUNNING
+    return instructions
+
+
 DEFECTS = {
+    "launches too early": ("exact members", wrapped(GenerationState, "_on_started", launch_without_one)),
+    "a saved end is lost": ("saved end", wrapped(GenerationState, "_lose", lose_while_finishing)),
+    "a generation ends twice": ("one end", wrapped(GenerationState, "_end", keep_running)),
+    "the first sign is blamed": ("first cause", (generation_state, "CAUSE_WAIT_S", 0)),
+    "a hang is never noticed": ("generation progress", (GenerationState, "_on_tick", lambda _: [])),
+    "lost outputs stay listed": ("inputs", (Scheduler, "outputs_lost", lambda *_: None)),
+    "demands are ignored": ("engine progress", (Scheduler, "executors_wanted", 0)),
+    "executors never leave": ("idle executors", (scheduler, "IDLE_S", 1000)),
     "one note is enough": ("two copies", (Copies, "_are_apart", lambda _, nodes: bool(nodes))),
     "runs are not written": ("durability", wrapped(Outbox, "store", without_record)),
     "aborted generations commit": ("fencing", wrapped(Runs, "commit", accept_any_generation)),

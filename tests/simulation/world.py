@@ -10,6 +10,11 @@ class Violation(AssertionError):
     """A checker has seen a promise broken. The message starts with the checker's name."""
 
 
+def require(condition, checker, detail):
+    if not condition:
+        raise Violation(f"{checker}: {detail}")
+
+
 class World:
     def __init__(self, seed, trace=False):
         self.random = random.Random(seed)

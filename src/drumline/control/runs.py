@@ -207,13 +207,13 @@ class Runs:
             self._close(gang, error.strip().rpartition("\n")[2])
 
     def finish_unchanged(self, gang: GangRun) -> None:
-        """End a run that resumed a finished one, whose checkpoint stays its result."""
+        """End a run that saved nothing: a plain group, or one whose resumed checkpoint stays its result."""
         record = gang.record
-        if not (record.saved and record.saved.final):
+        if record.saved and not record.saved.final:
             raise Error(f"run {record.id} did not resume a finished run")
         if record.state == "open":
             record.state = "finished"
-            self._close(gang, f"with nothing to add to {record.saved.owner}")
+            self._close(gang, f"with nothing to add to {record.saved.owner}" if record.saved else "released")
 
     def delete_checkpoint(self, run: str) -> None:
         gang = self.get(run)

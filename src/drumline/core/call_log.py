@@ -32,7 +32,7 @@ class CallLog:
             logged = session.run(session.leader.call(ListCalls(session.caller)))
         self._unclaimed = [call for call in logged if call.index < _FIRST_WORKER_INDEX]
         # A worker cannot count the job's calls, so it takes numbers that no other process has.
-        first = _FIRST_WORKER_INDEX + secrets.randbits(60) if in_worker() else 0
+        first = unlogged_index() if in_worker() else 0
         self._next_index = max((call.index + 1 for call in self._unclaimed), default=first)
 
     @property
@@ -58,6 +58,11 @@ class CallLog:
         """Returns once the note is durable."""
         if self.is_kept:
             self.session.run(self.session.leader.call(NoteCall(self.session.caller, index, encode())))
+
+
+def unlogged_index() -> int:
+    """A number that no other process of the job has, and that no later attempt looks for."""
+    return _FIRST_WORKER_INDEX + secrets.randbits(60)
 
 
 def call_log_of(session: Session) -> CallLog:

@@ -9,7 +9,8 @@ from functools import cache
 
 from drumline.core.context import current_worker, in_worker
 from drumline.core.failures import fatal_error, shorten_uncaught_errors
-from drumline.core.session import Session, current_session
+from drumline.core.session import Session, on_loop
+from drumline.core.tasks.client import Client, worker_client
 from drumline.daemons import allow_many_files
 from drumline.errors import Error
 from drumline.launch.discovery import find_cluster
@@ -56,6 +57,15 @@ def connect(
         sessions.append(session)
         session.at_close.callback(sessions.remove, session)
         return session
+
+
+def current_session() -> Session:
+    """Return the open session, connecting as `connect()` would if there is none."""
+    return getattr(on_loop, "session", None) or (sessions[-1] if sessions else connect())
+
+
+def current_client() -> Client:
+    return worker_client() if in_worker() else current_session().client
 
 
 def disconnect() -> None:

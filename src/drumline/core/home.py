@@ -4,52 +4,53 @@ import os
 import threading
 import time
 import zlib
-from typing import TYPE_CHECKING
 
+from drumline.core.cluster_link import ClusterLink
+from drumline.core.node_health import NodeHealth
+from drumline.core.node_links import NodeLinks
 from drumline.core.store import Store
 from drumline.errors import ClusterUnavailableError
 from drumline.wire.frames import ConnectionLostError
 from drumline.wire.nouns import NodeInfo
 from drumline.wire.sockets import LOOPBACK, split_address
 
-if TYPE_CHECKING:
-    from drumline.core.session import Session
-
 PATIENCE_S = 30.0
 RETRY_INTERVAL_S = 0.1
 
 
 class Home:
-    def __init__(self, session: "Session") -> None:
-        self._session = session
+    def __init__(self, cluster: ClusterLink, health: NodeHealth, links: NodeLinks) -> None:
+        self._cluster, self._health, self._links = cluster, health, links
+        self.host = LOOPBACK  # The driver's address, once it has one.
         self._open: tuple[NodeInfo, Store] | None = None
         self._opening = threading.Lock()
-        session.on_nodes(lambda joined, died: self.leave_if_lost())
+        cluster.on_nodes(lambda joined, died: self.leave_if_lost())
+        health.on_change.append(self.leave_if_lost)
 
     def node(self) -> NodeInfo | None:
         """The node in use, or the one that would be: the driver's own, or else one on its machine."""
         if opened := self._open:
             return opened[0]
-        nodes = [node for node in list(self._session.nodes.values()) if self._is_usable(node)]
-        here = (LOOPBACK, split_address(self._session.address)[0])
+        nodes = [node for node in list(self._cluster.nodes.values()) if self._is_usable(node)]
+        here = (LOOPBACK, self.host)
         own = [node for node in nodes if node.id == os.environ.get("DRUMLINE_NODE")]
         near = own or [node for node in nodes if split_address(node.address)[0] in here] or nodes
-        return near[zlib.crc32(self._session.caller.job.encode()) % len(near)] if near else None
+        return near[zlib.crc32(self._cluster.caller.job.encode()) % len(near)] if near else None
 
     def open(self) -> tuple[NodeInfo, Store]:
         """Blocks while no node's store can be opened."""
-        session, deadline = self._session, time.monotonic() + PATIENCE_S
+        cluster, deadline = self._cluster, time.monotonic() + PATIENCE_S
         problem = "the cluster has no live node"
         with self._opening:
             while (opened := self._open) is None:
-                if session.thread.failure:
-                    raise session.thread.fresh_failure()
+                if cluster.thread.failure:
+                    raise cluster.thread.fresh_failure()
                 if time.monotonic() > deadline:
                     raise ClusterUnavailableError(f"no node's store is in reach: {problem}")
                 try:
                     if node := self.node():
-                        session.thread.loop.call_soon_threadsafe(session.workers.watch, node.id)
-                        self._open = node, Store(node, session.key, session.caller)
+                        cluster.thread.loop.call_soon_threadsafe(self._links.watch, node.id)
+                        self._open = node, Store(node, cluster.key, cluster.caller)
                         self.leave_if_lost()
                         continue
                 except ConnectionLostError as error:
@@ -68,4 +69,4 @@ class Home:
             opened[1].close()
 
     def _is_usable(self, node: NodeInfo) -> bool:
-        return self._session.nodes.get(node.id) == node and node.id not in self._session.workers.unreachable
+        return self._cluster.nodes.get(node.id) == node and node.id not in self._health.unreachable

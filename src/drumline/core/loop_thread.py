@@ -28,7 +28,7 @@ class LoopThread:
 
     def run(self, work: Coroutine[Any, Any, T], despite_failure: bool = False) -> T:
         """Wait for a coroutine. Ctrl-C cancels it and waits for its cleanup; a second Ctrl-C does not."""
-        if threading.current_thread() is self._thread:
+        if self.is_current:
             work.close()
             raise RuntimeError("a blocking call was made on Drumline's own thread")
         if self.failure and not despite_failure:
@@ -58,6 +58,10 @@ class LoopThread:
         if self.failure and not despite_failure and (started[0].cancelled() or started[0].exception()):
             raise self.fresh_failure()
         return started[0].result()
+
+    @property
+    def is_current(self) -> bool:
+        return threading.current_thread() is self._thread
 
     def fresh_failure(self) -> Error:
         assert self.failure

@@ -22,19 +22,6 @@ class Setup(Request[None]):
     environment: Environment
 
 
-class Construct(Request[None]):
-    """Build the worker's actor from a pickled class and arguments."""
-
-    payload: bytes
-
-
-class Invoke(Request[bytes]):
-    """Call a method of the worker's actor. Arguments and result are pickled."""
-
-    method: str
-    arguments: bytes
-
-
 class Module(Struct, frozen=True):
     path: str | None  # None for a namespace package.
     source: bytes

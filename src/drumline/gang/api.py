@@ -6,12 +6,12 @@ from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any, Generic, Literal, TypeVar
 
+from drumline.core.arguments import seconds, whole_number
 from drumline.core.connecting import session_for_run
 from drumline.core.serialization import dumps
 from drumline.data.dataset import Dataset
 from drumline.data.plan import Plan
 from drumline.errors import ResumeError
-from drumline.gang.arguments import checkpoint_interval, seconds, whole_number
 from drumline.gang.calls import identify, runs_ahead
 from drumline.gang.checkpoints.packing import unpack
 from drumline.gang.checkpoints.reader import OpenCheckpoint, read_patiently
@@ -90,7 +90,7 @@ def train(
         raise TypeError(f"name must be a string that is not empty, not {name!r}")
     if resume and name is None:
         raise ResumeError("resume=True needs the name of the run to continue")
-    every_steps, every_s = checkpoint_interval(checkpoint_every)
+    every_steps, every_s = _checkpoint_interval(checkpoint_every)
     order = TrainOrder(
         function=dumps(fn, "the training function"),
         # Settled once, so that every generation's members begin alike.
@@ -158,3 +158,11 @@ def _plans(**datasets: Dataset | None) -> dict[str, Plan]:
                 "see dl.read_csv, dl.read_parquet and dl.from_polars"
             )
     return {what: dataset.plan for what, dataset in datasets.items() if dataset is not None}
+
+
+def _checkpoint_interval(every: int | timedelta | None) -> tuple[int | None, float | None]:
+    if every is None:
+        return None, None
+    if isinstance(every, timedelta):
+        return None, seconds(every, "checkpoint_every")
+    return whole_number(every, "checkpoint_every, unless it is a timedelta,", 1), None

@@ -1,6 +1,6 @@
 """How a generation ends badly, and whether the gang starts again. No I/O."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from drumline import errors
 from drumline.core.failures import public_class_name
@@ -38,7 +38,6 @@ class Restarts:
 
     limit: int
     in_a_row: int = 0
-    avoid_pairs: list[tuple[str, str]] = field(default_factory=list)
 
     def on_saved(self) -> None:
         self.in_a_row = 0
@@ -51,7 +50,5 @@ class Restarts:
                 f"checkpoint). The last time, {loss.reason}"
             ) from None
         self.in_a_row += 1
-        if loss.silent_pair and loss.silent_pair not in self.avoid_pairs:
-            self.avoid_pairs.append(loss.silent_pair)
         # A generation can fail in milliseconds, so without pauses one brief outage could use up the limit.
         return min(PAUSE_STEP_S * (self.in_a_row - 1), LONGEST_PAUSE_S)

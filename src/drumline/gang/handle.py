@@ -7,8 +7,8 @@ from typing import Any, Literal, SupportsFloat, TypeVar, cast
 
 import numpy as np
 
+from drumline.core.arguments import whole_number
 from drumline.errors import Error, ResumeError
-from drumline.gang.arguments import whole_number
 from drumline.gang.checkpoints.format import Position
 from drumline.gang.checkpoints.snapshots import Snapshots
 from drumline.gang.collectives.group import Group

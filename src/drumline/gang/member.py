@@ -1,5 +1,6 @@
 """The actor that runs the training function for one rank of one generation."""
 
+import os
 import sys
 
 from drumline.core.context import current_worker
@@ -7,14 +8,15 @@ from drumline.core.failures import task_error
 from drumline.core.serialization import loads
 from drumline.errors import DataLostError, Error
 from drumline.gang.checkpoints.snapshots import Snapshots
-from drumline.gang.collectives.group import Group, Listener
+from drumline.gang.collectives.group import Group, Listener, Peer
 from drumline.gang.driver_link import DriverLink
 from drumline.gang.generators import seed_generators
 from drumline.gang.handle import Gang
 from drumline.gang.heartbeats import send_heartbeats
-from drumline.gang.messages import CheckpointUnreadable, Launch
+from drumline.gang.messages import CheckpointUnreadable, Launch, MemberCutOff
 from drumline.gang.tracking import Tracker
 from drumline.node.bundle_client import read_part_blocking
+from drumline.wire.frames import ConnectionLostError
 
 
 class Member:
@@ -22,13 +24,17 @@ class Member:
         self._worker = current_worker()
         self._listener = Listener(generation_key, self._worker.host, self._worker.advertise, self._worker.key)
 
-    def address(self) -> str:
-        return self._listener.address
+    def introduce(self) -> tuple[Peer, int]:
+        """Where the other members reach this one, and its process id."""
+        return Peer(self._listener.address, self._worker.node.id, self._worker.node.host), os.getpid()
 
-    def run(self, launch: Launch) -> None:
-        """Never returns: the member tells the driver how it ended, and waits to be stopped."""
+    def run(self, launch: Launch) -> MemberCutOff:
+        """Tell the driver how the function ended, and wait to be stopped. Returns only if it cannot."""
         rank = launch.sender.rank
-        link = DriverLink(launch.driver, self._worker.key, launch.sender)
+        try:
+            link = DriverLink(launch.driver, self._worker.key, launch.sender)
+        except ConnectionLostError as error:
+            return MemberCutOff(launch.sender, str(error))
         try:
             group = Group(self._listener, rank, launch.peers, launch.sender.generation)
             tracker = self._load_state(launch, link)

@@ -6,8 +6,8 @@ from drumline.gang.checkpoints.format import Position, RankState
 from drumline.gang.collectives.group import Peer
 from drumline.gang.rows.messages import RowTicket
 from drumline.gang.stalls import Activity
-from drumline.wire.control_messages import Saved
-from drumline.wire.frames import Request
+from drumline.wire.control_messages import Saved, generation_topic
+from drumline.wire.frames import R, Request
 from drumline.wire.node_messages import Part
 
 
@@ -47,11 +47,17 @@ class Launch(Struct, frozen=True):
     resumption: Resumption | None
 
 
-# From members to the driver.
+class FromMember(Request[R]):
+    """From a member to the driver. Those of any but the current generation are refused at the entrance."""
 
-
-class MemberProgress(Request[None]):
     sender: Sender
+
+    @property
+    def topic(self) -> str:
+        return generation_topic(self.sender.run, self.sender.generation)
+
+
+class MemberProgress(FromMember[None]):
     epoch: int
     epochs: int
     step: int
@@ -62,20 +68,18 @@ class MemberProgress(Request[None]):
     metrics: dict[str, float]
 
 
-class MemberHeartbeat(Request[None]):
-    sender: Sender
+class MemberHeartbeat(FromMember[None]):
     activity: Activity
     line: str
     has_advanced: bool  # Since the last heartbeat.
 
 
-class SnapshotTaken(Request[float]):
+class SnapshotTaken(FromMember[float]):
     """Only rank 0 asks for the answer: the seconds to leave between this snapshot and the next.
 
     It comes once this one has been dealt with, so snapshots never pile up.
     """
 
-    sender: Sender
     serial: int
     position: Position
     state: RankState
@@ -84,37 +88,31 @@ class SnapshotTaken(Request[float]):
     waited_s: float  # For the other ranks and the network, apart from that cost.
 
 
-class StepSummary(Request[None]):
+class StepSummary(FromMember[None]):
     """Of one of the first steps after a checkpoint."""
 
-    sender: Sender
     step: int  # The steps finished.
     numbers: dict[str, tuple[float, float]]  # By what was summarised.
     unsaved: list[str]
 
 
-class MemberFailed(Request[None]):
+class MemberFailed(FromMember[None]):
     """Something that a restart would not cure."""
 
-    sender: Sender
     error: str  # From `describe_error`.
 
 
-class NoEpochsLeft(Request[None]):
+class NoEpochsLeft(FromMember[None]):
     """The run resumed a finished one, and the function asks for no more epochs than that had."""
 
-    sender: Sender
 
-
-class MemberCutOff(Request[None]):
+class MemberCutOff(FromMember[None]):
     """The member cannot go on, through no fault of the user's code."""
 
-    sender: Sender
     detail: str
     peer: int | None = None
     silent: bool = False
 
 
-class CheckpointUnreadable(Request[None]):
-    sender: Sender
+class CheckpointUnreadable(FromMember[None]):
     detail: str

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
+from drumline.core.groups import admit
 from drumline.core.session import Session
 from drumline.data.plan import Plan
 from drumline.errors import DataLostError, Error, GangFailedError, ResumeError
@@ -29,7 +30,6 @@ from drumline.gang.replays import Replays
 from drumline.gang.rows.plan import Rules
 from drumline.wire.control_messages import (
     AbortGeneration,
-    AdmitGang,
     FailRun,
     FinishUnchanged,
     GetRun,
@@ -175,6 +175,8 @@ class Coordinator:
                 return await self._unless_input_fails(self._run_generation(generation, start))
             except GenerationLostError as error:
                 loss = error
+            if loss.silent_pair:
+                self._session.health.note_broken_link(loss.silent_pair)
             if loss.checkpoint_unreadable:
                 await read_patiently(self._session, self._newest_saved, OpenCheckpoint.verify)
             await asyncio.sleep(self._restarts.on_lost(loss))
@@ -207,12 +209,9 @@ class Coordinator:
 
     async def _admit(self, after: int) -> tuple[int, Saved | None, Generation]:
         session, timeout_s = self._session, self._order.queue_timeout_s
-        avoided = self._restarts.avoid_pairs, sorted(session.workers.unreachable)
         lent = bool(self._order.plans)  # Its own rows are being made in those slots.
-        request = AdmitGang(session.caller, self._progress.run, after, timeout_s, *avoided, lent)
         slots = self._order.workers * self._order.slots_per_worker
-        with session.waiting_for(f"{slots} slots for the gang"):
-            placement = await session.leader.call(request)
+        placement = await admit(session, self._progress.run, after, slots, timeout_s, lent)
         generation = Generation(session, self, placement, self._progress, self._order.step_timeout_s)
         return placement.generation, placement.saved, generation
 

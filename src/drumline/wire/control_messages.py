@@ -268,6 +268,14 @@ class GenerationAborted(Request[None]):
     generation: int
     reason: str
 
+    @property
+    def topic(self) -> str:
+        return generation_topic(self.run, self.generation)
+
+
+def generation_topic(run: str, generation: int) -> str:
+    return f"generation {generation} of run {run}"
+
 
 class Commit(Request[None]):
     """Answers once the checkpoint is saved. Raises `FencedError` if its generation is over.
@@ -288,7 +296,7 @@ class FailRun(Request[None]):
 
 
 class FinishUnchanged(Request[None]):
-    """Finish a run that resumed a finished one, with that run's checkpoint as its own result."""
+    """Finish a run that has saved nothing. If it resumed a finished one, that checkpoint is its result."""
 
     caller: Caller
     run: str

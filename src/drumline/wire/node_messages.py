@@ -116,11 +116,6 @@ class WorkerEnded(Request[None]):
     cause: EndCause
     detail: str
 
-    @property
-    def is_crash(self) -> bool:
-        """Whether the work that it ran may be to blame, rather than its machine or lease."""
-        return self.cause in ("exited", "memory")
-
 
 class Part(Struct, frozen=True):
     """A part comes inline, or from an object in any of some stores, or is already held."""

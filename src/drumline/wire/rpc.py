@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 import socket
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from drumline.errors import Error
@@ -44,9 +44,27 @@ class Routes:
 
     def __init__(self) -> None:
         self.by_code: dict[int, tuple[type, Callable[[Connection, Any], Any]]] = {}
+        self._by_topic: dict[str, Callable[[Connection, Any], Any]] = {}
 
     def add(self, request_type: type[Q], handler: "Callable[[Connection, Q], Any]") -> None:
         self.by_code[frames.code_of(request_type)] = request_type, handler
+
+    def subscribe(
+        self, topic: str, request_types: Iterable[type], handler: "Callable[[Connection, Any], Any]"
+    ) -> Callable[[], object]:
+        """Serve the requests that have this `topic`, until the returned function is called.
+
+        A request about a topic that nobody serves gets `FencedError`.
+        """
+        for request_type in request_types:
+            self.add(request_type, self._to_subscriber)
+        self._by_topic[topic] = handler
+        return lambda: self._by_topic.pop(topic, None)
+
+    def _to_subscriber(self, connection: "Connection", request: Any) -> Any:
+        if (handler := self._by_topic.get(request.topic)) is None:
+            raise frames.FencedError(f"{request.topic} is over")
+        return handler(connection, request)
 
 
 class Connection(asyncio.Protocol):

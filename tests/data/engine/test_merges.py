@@ -79,9 +79,7 @@ def test_no_table_is_left_behind_by_a_query_that_ends_during_its_merge(monkeypat
         calls.append(arguments)
 
     async def publish():
-        return await tables.of_table(
-            stage, SimpleNamespace(node=SimpleNamespace(store_address="a"), call=call), 1
-        )
+        return await tables.of_table(stage, SimpleNamespace(store_table=SimpleNamespace(remote=call)), "a", 1)
 
     monkeypatch.setattr(places, "merge", end_query)
     monkeypatch.setattr(places.Places, "_encode", lambda *_: b"")

@@ -6,10 +6,10 @@ from collections import Counter
 
 import pytest
 
+from drumline.core.node_health import NodeHealth
 from drumline.data.engine import scheduler as s
 from drumline.data.engine.stage import Needs, Stage
 from drumline.data.engine.stragglers import OVERDUE_S
-from drumline.data.engine.suspicion import Suspicion
 from drumline.data.engine.work import Output, Part
 from drumline.errors import DataLostError, WorkerCrashedError
 
@@ -190,14 +190,14 @@ def test_any_faults_end_with_the_demand_met_and_no_slot_held(seed):
 
 
 def test_a_reader_that_is_cut_off_is_blamed_rather_than_all_its_sources():
-    suspicion = Suspicion()
+    suspicion = NodeHealth()
     assert suspicion.blame("reader", "a", set(), now=0) is None
     assert suspicion.blame("reader", "b", set(), now=0) is None
     assert suspicion.blame("reader", "a", set(), now=3) == "reader"
 
 
 def test_a_source_that_nobody_can_read_is_blamed():
-    suspicion = Suspicion()
+    suspicion = NodeHealth()
     assert [suspicion.blame(reader, "source", set(), now=0) for reader in "ab"] == [None, None]
     assert suspicion.blame("a", "source", set(), now=3) == "source"
 

@@ -1,5 +1,6 @@
 """A process's line to the keeper: orders leave in the order given, in batches, and answers come back."""
 
+import asyncio
 import contextlib
 import itertools
 import threading
@@ -8,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from drumline.core.context import WorkerContext
+from drumline.core.context import WorkerContext, current_worker
 from drumline.core.home import Home
 from drumline.core.loop_thread import NAP_S, LoopThread
 from drumline.core.tasks import messages as m
@@ -17,15 +18,11 @@ from drumline.errors import ClusterUnavailableError, Error
 from drumline.wire.rpc import Connection, Routes, connect
 
 clients_by_driver: "weakref.WeakValueDictionary[str, Client]" = weakref.WeakValueDictionary()
+_joining = threading.Lock()
+_worker_client: "Client | None" = None
 
-
-class _Pending:
-    __slots__ = ("answered", "values")
-
-    def __init__(self) -> None:
-        self.values: list[m.Value | None] | None = None
-        self.answered = threading.Lock()  # Wakes its waiter sooner than an event or a future would.
-        self.answered.acquire()
+Question = m.Wait | m.CreateActor | m.FindActor
+Values = list[m.Value | None]
 
 
 class Client:
@@ -48,7 +45,7 @@ class Client:
         self._flushing_soon = False
         self._next_id, self._id_lock = first_id, threading.Lock()
         self._tickets = itertools.count(1)
-        self._pending: dict[int, _Pending] = {}
+        self._pending: dict[int, Callable[[Values | None], None]] = {}  # None means that the job ended.
         thread.on_failure.append(self._wake_all)
         clients_by_driver[driver] = self
 
@@ -75,29 +72,61 @@ class Client:
                 self._flushing_soon = False
                 raise
 
-    def ask(self, question: m.Wait | m.CreateActor | m.FindActor) -> list[m.Value | None]:
-        question.ticket = ticket = next(self._tickets)
-        self._pending[ticket] = pending = _Pending()
+    def ask(self, question: Question) -> Values:
+        answers: list[Values | None] = []
+        answered = threading.Lock()  # Wakes its waiter sooner than an event or a future would.
+        answered.acquire()
+
+        def on_answer(values: Values | None) -> None:
+            answers.append(values)
+            answered.release()
+
         try:
-            if not self._thread.failure:
-                self.post(question)
-                while not pending.answered.acquire(True, NAP_S):
-                    pass
+            self._post_question(question, on_answer)
+            while not answered.acquire(True, NAP_S):
+                pass
         finally:
-            self._pending.pop(ticket, None)
-        if pending.values is None:
-            raise self._thread.fresh_failure()
-        return pending.values
+            self._pending.pop(question.ticket, None)
+        return self._unless_failed(answers[0])
+
+    async def ask_async(self, question: Question) -> Values:
+        loop = asyncio.get_running_loop()
+        answer: asyncio.Future[Values | None] = loop.create_future()
+
+        def settle(values: Values | None) -> None:
+            if not answer.done():
+                answer.set_result(values)
+
+        def on_answer(values: Values | None) -> None:
+            with contextlib.suppress(RuntimeError):  # The asker's loop has closed.
+                loop.call_soon_threadsafe(settle, values)
+
+        try:
+            self._post_question(question, settle if loop is self._thread.loop else on_answer)
+            return self._unless_failed(await answer)
+        finally:
+            self._pending.pop(question.ticket, None)
 
     def on_answer(self, answer: m.Answer) -> None:
-        if pending := self._pending.pop(answer.ticket, None):
-            pending.values = answer.values
-            pending.answered.release()
+        if on_answer := self._pending.pop(answer.ticket, None):
+            on_answer(answer.values)
+
+    def _post_question(self, question: Question, on_answer: Callable[[Values | None], None]) -> None:
+        question.ticket = next(self._tickets)
+        self._pending[question.ticket] = on_answer
+        if self._thread.failure:
+            raise self._thread.fresh_failure()
+        self.post(question)
+
+    def _unless_failed(self, values: Values | None) -> Values:
+        if values is None:
+            raise self._thread.fresh_failure()
+        return values
 
     def _wake_all(self) -> None:
         with contextlib.suppress(KeyError):
             while True:
-                self._pending.popitem()[1].answered.release()
+                self._pending.popitem()[1](None)
 
     def _flush(self) -> None:
         self._flushing_soon = False
@@ -105,8 +134,21 @@ class Client:
         self._deliver([take() for _ in range(len(self._orders))])
 
 
-def join_driver(worker: WorkerContext) -> Client:
-    """Make a worker's client, with the thread that it needs."""
+def worker_client() -> Client:
+    """This worker's client. The first call joins the driver, and starts the thread that this needs."""
+    global _worker_client
+    if _worker_client is None:
+        with _joining:
+            _worker_client = _worker_client or _join_driver(current_worker())
+    return _worker_client
+
+
+def joined_client() -> Client | None:
+    """This worker's client, if its code has needed one."""
+    return _worker_client
+
+
+def _join_driver(worker: WorkerContext) -> Client:
     thread, driver = LoopThread(), worker.environment.driver
 
     async def join() -> Client:

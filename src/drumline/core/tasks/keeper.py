@@ -5,20 +5,19 @@ With one keeper, a ref or an actor outlives the worker that made it, and countin
 
 import asyncio
 import itertools
-import weakref
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
+from drumline.core.collector import ObjectCollector
+from drumline.core.home import Home
+from drumline.core.leases import LeasePools
+from drumline.core.loans import Loans
 from drumline.core.tasks import messages as m
-from drumline.core.tasks.crews import ActorCrew, Crew, TaskCrew
-from drumline.core.tasks.janitor import Janitor
-from drumline.core.tasks.ledger import Ledger, Task, Waiter
+from drumline.core.tasks.crews import ActorCrew, Crew, JobState, TaskCrew
+from drumline.core.tasks.ledger import Task, Waiter
 from drumline.errors import ActorDiedError, Error, TaskCancelledError
 from drumline.wire.nouns import Lease, NodeInfo
 from drumline.wire.rpc import Connection
-
-if TYPE_CHECKING:
-    from drumline.core.session import Session
 
 IDS_FOR_EACH_PROCESS = 2**40
 _READY = m.Value()
@@ -42,14 +41,13 @@ class _Question(Waiter):
 
 
 class Keeper:
-    def __init__(self, session: "Session") -> None:
-        self.session = session
-        self.ledger, self.janitor = Ledger(), Janitor(session)
-        # Each lasts while a process may call it, or a task or an actor may run again.
-        self.definitions = weakref.WeakValueDictionary[str, m.Definition]()
-        self._callable: dict[int, m.Definition] = {}  # By the ref that such a process holds.
-        self.crews: dict[str, Crew] = {}  # By lease.
-        self.cluster_slots = self._largest_node = self.waiting_workers = 0
+    """Takes every order on the driver's loop. Each call gets a result or an error, exactly once."""
+
+    def __init__(self, pools: LeasePools, collector: ObjectCollector, loans: Loans, home: Home) -> None:
+        self._job, self._cluster = JobState(pools, self.act), pools.cluster
+        self._collector, self._loans, self._home, self.ledger = collector, loans, home, self._job.ledger
+        self._callable: dict[int, m.Definition] = {}  # By the ref that a process holds while it may call it.
+        self._largest_node = 0
         self._task_crews: dict[int, TaskCrew] = {}
         self._actors: dict[int, ActorCrew] = {}
         self._names: dict[str, ActorCrew] = {}
@@ -71,12 +69,12 @@ class Keeper:
             m.Waiting: self._on_waiting,
             m.ModulesReloaded: lambda *_: self._replace_pooled_workers(),
         }
-        session.routes.add(m.Join, self._join)
-        session.routes.add(
+        self._cluster.routes.add(m.Join, self._join)
+        self._cluster.routes.add(
             m.Orders, lambda link, batch: self.take_orders(self._requesters[link], batch.orders)
         )
-        session.routes.add(m.Reported, self._on_reported)
-        session.on_nodes(self._on_nodes)
+        self._cluster.routes.add(m.Reported, self._on_reported)
+        self._cluster.on_nodes(self._on_nodes)
 
     def take_orders(self, requester: Requester, orders: list[m.Order]) -> None:
         drops: list[int] = []  # Last, which only keeps values a little longer.
@@ -97,28 +95,25 @@ class Keeper:
         if crew:
             self._stirred[crew] = None
         ledger = self.ledger
-        while not self.session.closed and (ledger.ready or ledger.unheld or ledger.woken or self._stirred):
+        while not self._cluster.closed and (ledger.ready or ledger.unheld or ledger.woken or self._stirred):
             while ledger.ready:
                 self._route(ledger.ready.popleft())
             while ledger.unheld:
                 self._callable.pop(ref := ledger.unheld.pop(), None)
                 if actor := self._actors.pop(ref, None):
-                    actor.end(f"{actor.name} ended, because no handle to it was left", for_good=True)
+                    actor.kill(f"{actor.name} ended, because no handle to it was left")
             while self._stirred and not ledger.ready:
                 self._stirred.popitem()[0].act()
             while ledger.woken:
                 question = ledger.woken.pop()
                 assert isinstance(question, _Question)
                 self._answer(question)
-        if ledger.garbage:
-            self.janitor.delete(ledger.garbage)
-            ledger.garbage = []
+        while ledger.garbage:
+            stored = ledger.garbage.pop()
+            for node in self._job.readers.pop(stored.name, set()) | {stored.node}:
+                self._collector.delete(node, [stored.name])
 
-    def discard(self, report: m.Report) -> None:
-        for outcome in report.outcomes:
-            self.ledger.discard(outcome.values)
-
-    def free_name(self, actor: ActorCrew) -> None:
+    def _free_name(self, actor: ActorCrew) -> None:
         if actor.order.name is not None and self._names.get(actor.order.name) is actor:
             del self._names[actor.order.name]
             self.ledger.drop([actor.order.constructor.actor])
@@ -129,9 +124,9 @@ class Keeper:
         def leave() -> None:
             del self._requesters[connection]
             for wait, leases in requester.waits.items():
-                self.session.loans.mark(leases, (requester, wait), False)
-            if request.lease.id in self.crews:  # Its reports would go nowhere. Usually it is dead already.
-                self.session.workers.on_hang_up(request.lease)
+                self._loans.mark(leases, (requester, wait), False)
+            if request.lease.id in self._job.crews:  # Its reports would go nowhere, if it still lives.
+                self._job.workers.on_hang_up(request.lease)
             self.ledger.drop([ref for ref, count in requester.holds.items() for _ in range(count)])
             self.act()
 
@@ -139,7 +134,7 @@ class Keeper:
         return next(self._first_ids)
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
-        self.cluster_slots = sum(node.slots for node in self.session.nodes.values())
+        self._job.cluster_slots = sum(node.slots for node in self._cluster.nodes.values())
         self._largest_node = max([self._largest_node, *(node.slots for node in joined)])
         for node in died:
             self.ledger.node_died(node.id)
@@ -147,7 +142,7 @@ class Keeper:
         self.act()
 
     def _define(self, requester: Requester, order: m.Definition) -> None:
-        self._callable[order.id] = self.definitions.setdefault(order.key, order)
+        self._callable[order.id] = self._job.definitions.setdefault(order.key, order)
         self.ledger.put(order.id, None)
         self._count_holds(requester, [order.id])
 
@@ -168,7 +163,7 @@ class Keeper:
     def _submit(self, requester: Requester, call: m.Call) -> None:
         actor = self._actors.get(call.actor)
         if call.role == "task":
-            definition = self.definitions[call.function]
+            definition = self._job.definitions[call.function]
             task = Task(call, call.name or definition.name, definition)
         else:
             task = Task(call, call.function)
@@ -180,7 +175,7 @@ class Keeper:
                 parent.children.append(call.id)
         if actor:
             actor.add(requester, task)
-        elif call.role == "method":
+        elif call.role != "task":
             self.ledger.settle(task, [m.failed(ActorDiedError, "the actor has ended")])
         elif call.slots > self._largest_node > 0:
             self.ledger.settle(task, [m.failed(Error, self._never_fits(task.name, call.slots))])
@@ -200,7 +195,7 @@ class Keeper:
                 self._stirred[actor] = None
         elif task.pending:
             if (crew := self._task_crews.get(call.slots)) is None:
-                crew = self._task_crews[call.slots] = TaskCrew(self, call.slots)
+                crew = self._task_crews[call.slots] = TaskCrew(self._job, call.slots)
             crew.dispatcher.add(task)
             self._stirred[crew] = None
 
@@ -209,11 +204,11 @@ class Keeper:
         self.act()
 
     def _on_report(self, report: m.Report) -> None:
-        if crew := self.crews.get(report.lease):
+        if crew := self._job.crews.get(report.lease):
             crew.on_report(report)
             self._stirred[crew] = None
         else:
-            self.discard(report)
+            self._job.discard(report)
 
     def _cancel(self, order: m.Cancel) -> None:
         tasks = [self.ledger.producer(order.id)]
@@ -242,13 +237,13 @@ class Keeper:
             return requester.answer(m.Answer(order.ticket, [_READY]))
         self.ledger.put(call.actor, None)
         self._count_holds(requester, [call.actor])
-        self._actors[call.actor] = actor = ActorCrew(self, order, self.definitions[call.function])
+        self._actors[call.actor] = actor = ActorCrew(self._job, order, self._free_name)
         if order.name is not None:
             self._names[order.name] = actor
             self.ledger.hold([call.actor])
             requester.answer(m.Answer(order.ticket, []))
         if call.slots > self._largest_node > 0:
-            actor.end(self._never_fits(actor.name, call.slots), for_good=True)
+            actor.kill(self._never_fits(actor.name, call.slots))
 
     def _find_actor(self, requester: Requester, order: m.FindActor) -> None:
         if (actor := self._names.get(order.name)) is None:
@@ -258,7 +253,7 @@ class Keeper:
 
     def _kill(self, order: m.Kill) -> None:
         if actor := self._actors.get(order.actor):
-            actor.end(f"{actor.name} was killed", for_good=order.no_restart)
+            actor.kill(f"{actor.name} was killed", for_good=order.no_restart)
             self._stirred[actor] = None
 
     def _wait(self, requester: Requester, order: m.Wait) -> None:
@@ -284,9 +279,9 @@ class Keeper:
             values = [value and _READY for value in values]
         elif any(value and value.stored for value in values):
             if requester.lease:
-                self.janitor.note_reader(requester.lease.node, values)
-            elif home := self.session.home.node():
-                self.janitor.note_reader(home.id, values)
+                self._job.note_reader(requester.lease.node, values)
+            elif home := self._home.node():
+                self._job.note_reader(home.id, values)
         requester.answer(m.Answer(question.order.ticket, values))
 
     def _on_waiting(self, requester: Requester, order: m.Waiting) -> None:
@@ -294,11 +289,11 @@ class Keeper:
             requester.waits[order.wait] = order.leases
         else:
             requester.waits.pop(order.wait, None)
-        self.session.loans.mark(order.leases, (requester, order.wait), order.is_waiting)
+        self._loans.mark(order.leases, (requester, order.wait), order.is_waiting)
 
     def _replace_pooled_workers(self) -> None:
         """Each finishes what it is running. Actors keep their code, as objects do in one process."""
-        for pool in list(self.session.lease_pools.values()):
+        for pool in list(self._job.pools.open.values()):
             pool.revoke_all()
 
     def _lend(self, question: _Question, lent: bool) -> None:
@@ -306,6 +301,6 @@ class Keeper:
         if lease is None or (not lease.slots and lease.kind != "batch"):
             return
         question.lent = lent
-        self.waiting_workers += 1 if lent else -1
-        self.session.loans.mark([lease.id], question, lent)
+        self._job.waiting_workers += 1 if lent else -1
+        self._loans.mark([lease.id], question, lent)
         self._stirred |= dict.fromkeys(self._task_crews.values())

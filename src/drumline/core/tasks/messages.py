@@ -7,6 +7,9 @@ from msgspec import Struct
 from drumline.wire.frames import Request
 from drumline.wire.nouns import Lease
 
+# A call with the role "exit" runs nothing. Its result says how its actor ended.
+Role = Literal["task", "constructor", "method", "exit"]
+
 
 class _Compact(Struct, array_like=True, omit_defaults=True, gc=False):
     """Small on the wire, and never part of a cycle, so the collector need not visit it."""
@@ -44,7 +47,7 @@ class Call(_Compact, tag=1):
     function: str  # A definition's key, or for an actor that is already built a method's name.
     arguments: bytes | None  # None if they are large: they are then the last of `needs`.
     retries: int  # Negative for no limit.
-    role: Literal["task", "constructor", "method"] = "task"
+    role: Role = "task"
     actor: int = 0
     refs: tuple[int, ...] = ()  # Passed as refs, and kept until the call ends.
     needs: tuple[int, ...] = ()  # Passed as values.
@@ -55,6 +58,7 @@ class Call(_Compact, tag=1):
     parent: int = 0  # The call that made this one.
     depth: int = 0
     name: str = ""
+    inline: bool = False  # Its result travels in a message, however large it is.
 
 
 class Definition(_Compact, tag=2, gc=True, weakref=True):
@@ -120,6 +124,8 @@ class CreateActor(_Compact, tag=10):
     max_restarts: int
     name: str | None
     handle: bytes
+    lease: Lease | None = None  # Without one, the actor gets leases of its own.
+    preload: tuple[str, ...] = ()
 
 
 class FindActor(_Compact, tag=11):

@@ -1,37 +1,18 @@
-"""Refs, and the client of this process that counts them."""
+"""Refs, and how they are counted as they are pickled and dropped."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from typing import Any, Generic, TypeVar
 
-from drumline.core.context import current_worker, in_worker
+from drumline.core.context import in_worker
 from drumline.core.serialization import pack
-from drumline.core.session import current_session
-from drumline.core.tasks.client import Client, clients_by_driver, join_driver
+from drumline.core.tasks.client import Client, clients_by_driver, worker_client
 from drumline.core.tasks.messages import Hold
 from drumline.errors import Error
 
 T = TypeVar("T", covariant=True)
 
 _packing = threading.local()
-_joining = threading.Lock()
-_worker_client: Client | None = None
-
-
-def current_client() -> Client:
-    global _worker_client
-    if _worker_client:
-        return _worker_client
-    if not in_worker():
-        return current_session().client
-    with _joining:
-        _worker_client = _worker_client or join_driver(current_worker())
-    return _worker_client
-
-
-def joined_client() -> Client | None:
-    """This worker's client, if its code has needed one."""
-    return _worker_client
 
 
 class ObjectRef(Generic[T]):
@@ -45,6 +26,13 @@ class ObjectRef(Generic[T]):
 
     def __del__(self) -> None:
         self.client.post(self.id)
+
+    def __await__(self) -> Generator[Any, None, T]:
+        """`await ref` is `dl.get(ref)` for a coroutine. Cancelling the wait does not cancel the call."""
+        from drumline.core.tasks.values import fetch_async
+
+        value: T = yield from fetch_async(self.client, self.id).__await__()
+        return value
 
     def __repr__(self) -> str:
         return f"ObjectRef({self.id:x})"
@@ -70,7 +58,7 @@ class ObjectRef(Generic[T]):
 
 
 def _restore(driver: str, ref: int) -> ObjectRef[Any]:
-    client = current_client() if in_worker() else clients_by_driver.get(driver)
+    client = worker_client() if in_worker() else clients_by_driver.get(driver)
     if client is None or client.driver != driver:
         raise foreign_ref()
     client.post(Hold(ref))

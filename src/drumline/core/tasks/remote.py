@@ -10,12 +10,14 @@ from typing import Any, Literal, NoReturn, Self, overload
 
 import xxhash
 
+from drumline.core.connecting import current_client
 from drumline.core.serialization import dumps, is_plain
 from drumline.core.tasks import runner, values
 from drumline.core.tasks.client import Client
 from drumline.core.tasks.messages import Call, CreateActor, Definition, Put
-from drumline.core.tasks.refs import ObjectRef, current_client, foreign_ref
+from drumline.core.tasks.refs import ObjectRef, foreign_ref
 from drumline.errors import Error
+from drumline.wire.nouns import Lease
 
 MAX_CODE_BYTES = 100 * 2**20
 # A store dies with its node, so the driver keeps even large arguments itself, within these bounds.
@@ -32,6 +34,10 @@ class _Options:
     num_returns: int = 1
     retry_exceptions: bool = False
     name: str | None = None
+    label: str | None = None
+    lease: Lease | None = None
+    preload: tuple[str, ...] = ()
+    inline: bool = False
 
     def changed(self, allowed: tuple[str, ...], changes: dict[str, Any]) -> Self:
         least = {"slots": 0, "max_retries": -1, "max_restarts": -1, "num_returns": 1}
@@ -40,8 +46,15 @@ class _Options:
                 raise TypeError(f"{option!r} is not an option here; the options are {', '.join(allowed)}")
             if option in least and (type(value) is not int or value < least[option]):
                 raise ValueError(f"{option} must be a whole number from {least[option]} up, not {value!r}")
-        if not isinstance(changes.get("name"), str | None):
-            raise TypeError(f"name must be a string, not {changes['name']!r}")
+            if option in ("name", "label") and not isinstance(value, str | None):
+                raise TypeError(f"{option} must be a string, not {value!r}")
+        if not isinstance(changes.get("lease"), Lease | None):
+            raise TypeError(
+                f"lease must come from dl.reserve or dl.lease_pool, and {changes['lease']!r} does not"
+            )
+        modules = changes.get("preload", ())
+        if not isinstance(modules, tuple | list) or not all(isinstance(module, str) for module in modules):
+            raise TypeError(f"preload must be a list of module names, not {modules!r}")
         return replace(self, **changes)
 
 
@@ -79,7 +92,7 @@ def _new_call(
 ) -> tuple[Call, list[ObjectRef[Any]]]:
     """Also return refs that must outlive the posting of the call."""
     call = Call(client.new_ids(options.num_returns), function, _NO_ARGUMENTS, options.max_retries, role)
-    call.returns, call.slots = options.num_returns, options.slots
+    call.returns, call.slots, call.inline = options.num_returns, options.slots, bool(options.inline)
     if parent := runner.running:
         call.parent, call.depth = parent.id, parent.depth + 1
     if not args and not kwargs:
@@ -99,6 +112,8 @@ def _new_call(
     arguments = [marked(arg) for arg in args], {name: marked(arg) for name, arg in kwargs.items()}
     has_room = client.ledger is not None and client.ledger.argument_bytes < ALL_KEPT_ARGUMENT_BYTES
     inline_bytes = MAX_KEPT_ARGUMENT_BYTES if has_room else values.INLINE_BYTES
+    if options.inline:
+        inline_bytes = values.MAX_INLINE_BYTES
     value, inside = values.write(client, arguments, "an argument", inline_bytes)
     if value.stored:
         client.post(Put(ref := client.new_ids(1), value))
@@ -144,7 +159,7 @@ class RemoteFunction:
 
 
 class ActorClass:
-    OPTIONS = ("slots", "max_restarts", "max_retries", "name")
+    OPTIONS = ("slots", "max_restarts", "max_retries", "name", "label", "lease", "preload", "inline")
 
     def __init__(self, code: _Code, options: _Options) -> None:
         self._code, self._options = code, options
@@ -162,9 +177,14 @@ class ActorClass:
         client, code, options = current_client(), self._code, self._options
         code.define(client)
         call, _refs = _new_call(client, code.key, "constructor", options, args, kwargs)
-        call.actor = client.new_ids(1)
-        description = pickle.dumps((code.name, _methods(code.target), options.max_retries))
-        order = CreateActor(0, call, options.max_restarts, options.name, description)
+        if options.lease and options.max_restarts:
+            raise ValueError("an actor that is given a lease ends with it, so it cannot have max_restarts")
+        if options.lease and options.lease.caller.job != client.job:
+            raise Error("a lease can be used only in the job that holds it")
+        call.actor, call.name = client.new_ids(1), options.label or ""
+        description = pickle.dumps((code.name, _methods(code.target), options.max_retries, options.inline))
+        placement = options.lease, tuple(options.preload)
+        order = CreateActor(0, call, options.max_restarts, options.name, description, *placement)
         if options.name is None:
             client.post(order)
         elif client.ask(order):
@@ -181,10 +201,12 @@ class ActorHandle:
         self._actor_origin = xxhash.xxh3_128_digest(description + (arguments or b""))
 
     def __getattr__(self, name: str) -> "ActorMethod":
-        class_name, methods, max_retries = pickle.loads(self._actor_description)
+        class_name, methods, max_retries, inline = pickle.loads(self._actor_description)
         if name not in methods:
             raise AttributeError(f"the actor class {class_name} has no method {name!r}")
-        method = self.__dict__[name] = ActorMethod(self._actor_ref, name, _Options(1, max_retries))
+        method = self.__dict__[name] = ActorMethod(
+            self._actor_ref, name, _Options(1, max_retries, inline=inline)
+        )
         return method
 
     def __reduce__(self) -> tuple[type, tuple[ObjectRef[Any], bytes]]:

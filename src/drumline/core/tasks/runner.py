@@ -9,8 +9,9 @@ from typing import Any, NamedTuple
 
 from drumline.core.serialization import loads, unpack
 from drumline.core.tasks import values
+from drumline.core.tasks.client import joined_client, worker_client
 from drumline.core.tasks.messages import Call, Definition, Outcome, Report, Reported, Value
-from drumline.core.tasks.refs import ObjectRef, current_client, joined_client
+from drumline.core.tasks.refs import ObjectRef
 from drumline.wire.channel import Channel
 from drumline.wire.frames import ConnectionLostError
 
@@ -95,13 +96,14 @@ class Runner:
 
     def _outcome(self, call: Call, result: Any) -> tuple[Outcome, list[ObjectRef[Any]]]:
         rebuildable = call.role == "task" and call.retries != 0
+        inline_bytes = values.MAX_INLINE_BYTES if call.inline else values.INLINE_BYTES
         if call.returns == 1:
-            value, refs = values.write(None, result, "the result", rebuildable=rebuildable)
+            value, refs = values.write(None, result, "the result", inline_bytes, rebuildable)
             return Outcome(call.id, [value]), refs
         results = list(result)
         if len(results) != call.returns:
             raise ValueError(f"it returned {len(results)} values, but num_returns is {call.returns}")
-        inline_bytes = values.INLINE_BYTES // call.returns
+        inline_bytes //= call.returns
         written = [values.write(None, each, "a result", inline_bytes, rebuildable) for each in results]
         return Outcome(call.id, [value for value, _ in written]), [ref for _, refs in written for ref in refs]
 
@@ -151,7 +153,7 @@ def _arguments(call: Call) -> tuple[Any, Any]:
     if call.inputs:
         inputs = [values.read(None, ref, value) for ref, value in zip(call.needs, call.inputs, strict=True)]
     elif call.needs:
-        inputs = values.fetch(current_client(), list(call.needs))
+        inputs = values.fetch(worker_client(), list(call.needs))
     args, kwargs = inputs.pop() if call.arguments is None else unpack(call.arguments)
     if not inputs:
         return args, kwargs

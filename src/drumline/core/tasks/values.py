@@ -1,5 +1,6 @@
 """Between Python objects and values: small ones travel inside messages, large ones through the stores."""
 
+import asyncio
 import contextlib
 import pickle
 import secrets
@@ -15,17 +16,18 @@ from drumline.core.context import current_worker
 from drumline.core.failures import passed_through_user_code, public_class_name, task_error
 from drumline.core.serialization import dumps, loads, unpack
 from drumline.core.store import Store
-from drumline.core.tasks.client import Client
+from drumline.core.tasks.client import Client, worker_client
 from drumline.core.tasks.messages import Failure, Stored, Unreadable, Value, Wait
-from drumline.core.tasks.refs import ObjectRef, current_client, pack_with_refs
+from drumline.core.tasks.refs import ObjectRef, pack_with_refs
 from drumline.errors import DataLostError, Error, GetTimeoutError, TaskError
-from drumline.wire.frames import ConnectionLostError
+from drumline.wire.frames import MAX_BODY_BYTES, ConnectionLostError
 from drumline.wire.nouns import NodeInfo
 from drumline.wire.store_messages import Keep, UnreadableError
 
 T = TypeVar("T")
 
 INLINE_BYTES = 100_000
+MAX_INLINE_BYTES = MAX_BODY_BYTES - 8 * 2**20  # Other calls may share its frame.
 REFS_FOR_EACH_ANSWER = 2000  # With `INLINE_BYTES`, this keeps an answer within a frame.
 READS_BEFORE_LOST = 5  # A dead node refuses each at once, and a paused one is given seconds for each.
 STORE_PATIENCE_S = 30.0
@@ -77,6 +79,15 @@ def fetch(client: Client, ids: list[int], timeout_s: float | None = None) -> lis
     return [read(client, ref, values[ref], deadline) for ref in ids]
 
 
+async def fetch_async(client: Client, ref: int) -> Any:
+    """Like `fetch`, on any event loop."""
+    [value] = await client.ask_async(Wait(0, [ref], 1, None, True))
+    assert value
+    if value.failure:
+        raise error_of(value.failure)
+    return await asyncio.to_thread(read, client, ref, value) if value.stored else unpack(value.data)
+
+
 def _wait_for_values(client: Client, ids: list[int], deadline: float | None) -> dict[int, Value]:
     found: dict[int, Value] = {}
     missing = list(dict.fromkeys(ids))
@@ -106,7 +117,7 @@ def read(client: Client | None, ref: int, value: Value, deadline: float | None =
         else:
             return unpack(view)
         if stored.digest:
-            client = client or current_client()
+            client = client or worker_client()
             client.post(Unreadable(ref, stored))
             value = _wait_for_values(client, [ref], deadline)[ref]
         elif failed_reads >= READS_BEFORE_LOST:

@@ -3,10 +3,12 @@
 from collections.abc import Sequence
 from typing import Any, TypeVar, overload
 
+from drumline.core.connecting import current_client
 from drumline.core.tasks import values
 from drumline.core.tasks.client import Client
-from drumline.core.tasks.messages import Cancel, FindActor, Kill, Put, Wait
-from drumline.core.tasks.refs import ObjectRef, current_client, foreign_ref
+from drumline.core.tasks.exits import ActorExit
+from drumline.core.tasks.messages import Call, Cancel, FindActor, Kill, Put, Wait
+from drumline.core.tasks.refs import ObjectRef, foreign_ref
 from drumline.core.tasks.remote import ActorHandle
 
 T = TypeVar("T")
@@ -77,6 +79,18 @@ def kill(actor: ActorHandle, *, no_restart: bool = True) -> None:
     if not isinstance(actor, ActorHandle):
         raise TypeError(f"kill takes an actor handle, not {type(actor).__name__}")
     actor._actor_ref.client.post(Kill(actor._actor_ref.id, bool(no_restart)))
+
+
+def exit_of(actor: ActorHandle) -> ObjectRef[ActorExit]:
+    """Return a ref that becomes ready once the actor has ended for good, and its output has been printed.
+
+    It does not keep the actor alive.
+    """
+    if not isinstance(actor, ActorHandle):
+        raise TypeError(f"exit_of takes an actor handle, not {type(actor).__name__}")
+    client = actor._actor_ref.client
+    client.post(Call(ref := client.new_ids(1), "exit_of", b"", 0, "exit", actor._actor_ref.id))
+    return ObjectRef(client, ref)
 
 
 def get_actor(name: str) -> ActorHandle:

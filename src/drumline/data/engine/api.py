@@ -9,7 +9,8 @@ from typing import Any, TypeVar
 
 import polars as pl
 
-from drumline.core.session import Session, current_session
+from drumline.core.connecting import current_session
+from drumline.core.session import Session
 from drumline.data.engine import codec
 from drumline.data.engine.explain import explain
 from drumline.data.engine.flow import StoredBlocks, schema_of

@@ -44,11 +44,27 @@ class Executor:
         self._cache: dict[str, Any] = {}
         threading.Thread(target=_give_back_memory, args=[linux.anonymous_bytes()], daemon=True).start()
 
-    def store_table(self, name: str, table: bytes) -> None:
-        self._store.put(name, [table], Keep.VALUE)
+    def ready(self) -> None:
+        """Answers once the actor is built."""
 
-    def run(self, task: Task, program: bytes | None, forget: list[str]) -> Output:
-        """`program` comes with the first task of each stage, and `forget` names stages that are over."""
+    def store_table(self, name: str, table: bytes) -> Error | None:
+        try:
+            self._store.put(name, [table], Keep.VALUE)
+        except Error as error:
+            return error
+        return None
+
+    def run(self, task: Task, program: bytes | None, forget: list[str]) -> Output | Error:
+        """`program` comes with the first task of each stage, and `forget` names stages that are over.
+
+        Drumline's own errors are returned, so that they reach the program as they are.
+        """
+        try:
+            return self._run(task, program, forget)
+        except Error as error:
+            return error
+
+    def _run(self, task: Task, program: bytes | None, forget: list[str]) -> Output:
         for group in forget:
             self._programs.pop(group, None)
         if program is not None:

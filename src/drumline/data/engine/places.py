@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from drumline.core.leased_actor import LeasedActor
+from drumline.core.api import ActorHandle
 from drumline.data.engine.merges import merge
 from drumline.data.engine.stage import Stage
 from drumline.data.engine.stores import Stores
@@ -53,15 +53,17 @@ class Places:
                 nodes.insert(0, told[at])
         return Place(f"{side.group}/{key}", tuple(map(self._stores.address, nodes)))
 
-    def of_table(self, stage: Stage, reader: LeasedActor, readers: int) -> asyncio.Task[Place | None]:
+    def of_table(
+        self, stage: Stage, reader: ActorHandle, source: str, readers: int
+    ) -> asyncio.Task[Place | None]:
         """The first executor to need a version stores it on its own node. None means to ask again."""
         table = self._tables.get(stage)
         if table is None or table.version != stage.version or (table.place.done() and not _is_stored(table)):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
-            place = Place(name, (reader.node.store_address,))
+            place = Place(name, (source,))
             turn = self._merging.setdefault(stage, asyncio.Lock())
             storing = spawn(self._publish(stage, stage.version, turn, readers, reader, place))
-            table = self._tables[stage] = _Published(stage.version, reader.node.store_address, storing)
+            table = self._tables[stage] = _Published(stage.version, source, storing)
         return table.place
 
     def forget_source(self, source: str) -> None:
@@ -78,7 +80,7 @@ class Places:
         version: int,
         turn: asyncio.Lock,
         readers: int,
-        executor: LeasedActor,
+        executor: ActorHandle,
         place: Place,
     ) -> Place | None:
         async with turn:
@@ -87,7 +89,8 @@ class Places:
         if stage.version != version or stage not in self._merging:  # Closed, so nobody would delete it.
             return None
         try:
-            await executor.call("store_table", place.name, self._encode(stage))
+            if error := await executor.store_table.remote(place.name, self._encode(stage)):
+                raise error
         except (ActorDiedError, ConnectionLostError):
             return None
         return place

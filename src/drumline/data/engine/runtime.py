@@ -1,6 +1,7 @@
 """Carries out the scheduler's decisions with leases and actors. There is one for each session."""
 
 import asyncio
+import contextlib
 import itertools
 import time
 from collections.abc import Callable, Sequence
@@ -8,7 +9,7 @@ from dataclasses import dataclass, field
 from typing import Protocol, cast
 from weakref import WeakKeyDictionary
 
-from drumline.core.leased_actor import LeasedActor
+from drumline.core.api import ActorHandle, exit_of, lease_pool, remote
 from drumline.core.session import Session
 from drumline.core.shuffle_reads import BucketReader
 from drumline.data.engine import scheduler as decisions
@@ -18,17 +19,18 @@ from drumline.data.engine.places import Places
 from drumline.data.engine.stage import Stage
 from drumline.data.engine.stores import Stores, object_names
 from drumline.data.engine.work import MissingInputError, Output, Partition, Place, Task
-from drumline.errors import ActorDiedError, Error
+from drumline.errors import ActorDiedError, ClusterUnavailableError, Error
 from drumline.wire.frames import ConnectionLostError
 from drumline.wire.nouns import Lease, NodeInfo
 from drumline.wire.rpc import spawn
 from drumline.wire.status_messages import StageProgress
-from drumline.wire.store_messages import DeleteObjects
 
 TICK_S = 0.1
 RETRY_S = 0.05
 MAX_FAILED_STARTS = 8  # In a row, for each slot of the cluster.
 STAGES_SHOWN = 64
+
+_Executor = remote(Executor).options(label="executor", inline=True)
 
 
 class Owner(Protocol):
@@ -52,7 +54,9 @@ class Work:
 
 @dataclass
 class _Hired:
-    actor: LeasedActor
+    actor: ActorHandle
+    lease: Lease
+    node: NodeInfo
     programs: set[str] = field(default_factory=set)
 
 
@@ -78,10 +82,9 @@ class Runtime:
         self._stages: dict[str, Stage] = {}
         self.stores = Stores(session, self.scheduler, self._stages, self.wake)
         self._loop = asyncio.get_running_loop()
-        self._leases = session.lease_pool(self._on_grant, self._on_revoke)
+        self._leases = lease_pool(self._on_grant, self._on_revoke)
         self._hired: dict[str, _Hired] = {}
         self._starting: dict[str, Lease] = {}
-        self._parked: list[Lease] = []  # On shunned nodes. Given back, they would only be granted again.
         self._failed_starts = 0
         self._places = Places(self.stores, session.caller.attempt)
         self._woken = self._ticking = False
@@ -113,25 +116,21 @@ class Runtime:
 
     def _act(self) -> None:
         self._woken = False
-        self._unpark()
         effects = self.scheduler.decide(time.monotonic())
-        self._leases.want(self.scheduler.executors_wanted + len(self._parked))
-        discarded: dict[str, list[str]] = {}
+        self._leases.want(self.scheduler.executors_wanted)
         for effect in effects:
             match effect:
                 case decisions.Run(executor, stage, task):
                     self._run(executor, self._work[stage.group], task)
                 case decisions.Stop(executor):
-                    self._leases.release(self._hired.pop(executor).actor.lease)
+                    self._leases.release(self._hired.pop(executor).lease)
                 case decisions.Discard(node, stage, task, output):
-                    discarded.setdefault(node, []).extend(object_names(stage.group, task, output))
+                    self.session.collector.delete(node, object_names(stage.group, task, output))
                 case decisions.Changed(stage, tasks) if stage.group in self._work:
                     self._work[stage.group].progress.done = len(stage.needs) - stage.unknown
                     self._work[stage.group].on_change(stage, tasks)
                 case decisions.Failed(owner, error):
                     cast(Owner, owner).fail(error)
-        for node, names in discarded.items():
-            self.stores.delete(node, names)
         if self.scheduler.has_executors and not self._ticking:
             self._ticking = True
             self._loop.call_later(TICK_S, self._tick)
@@ -150,31 +149,20 @@ class Runtime:
         self.stores.on_nodes(joined, died)
 
     def _on_grant(self, lease: Lease) -> None:
-        if lease.node in self.stores.shunned:
-            self._parked.append(lease)
-            self.wake()
-        else:
-            self._starting[lease.id] = lease
-            spawn(self._hire(lease))
+        self._starting[lease.id] = lease
+        spawn(self._hire(lease))
 
     def _on_revoke(self, lease: Lease) -> None:
-        if lease in self._parked:
-            self._parked.remove(lease)
-            self._leases.release(lease)
         self._starting.pop(lease.id, None)
         self.scheduler.executor_revoked(lease.id)
         self.wake()
 
-    def _unpark(self) -> None:
-        for lease in list(self._parked):
-            if lease.node not in self.stores.shunned or not self.scheduler.executors_wanted:
-                self._parked.remove(lease)
-                self._leases.want(self.scheduler.executors_wanted + len(self._parked))
-                self._leases.release(lease)
-
     async def _hire(self, lease: Lease) -> None:
+        """Runs an executor on the lease, until it ends."""
+        started_on = await self.session.live_node(lease.node)
         try:
-            actor = await self.session.start_actor(lease, Executor, label="executor")
+            actor = _Executor.options(lease=lease).remote()
+            await actor.ready.remote()
         except Error as error:
             self._starting.pop(lease.id, None)
             self._failed_starts += lease.node in self.session.nodes
@@ -184,20 +172,16 @@ class Runtime:
             return self.wake()
         self._failed_starts = 0
         node = self.session.nodes.get(lease.node)
-        if self._starting.pop(lease.id, None) is None or node != actor.node or node.id in self.stores.shunned:
+        is_wanted = self._starting.pop(lease.id, None) is not None
+        if not (is_wanted and node and node == started_on) or not self.stores.is_in_use(node.id):
             return self._leases.release(lease)
-        self._hired[lease.id] = _Hired(actor)
+        self._hired[lease.id] = _Hired(actor, lease, node)
         self.scheduler.executor_started(lease.id, lease.node, time.monotonic())
-        actor.ended.add_done_callback(lambda _: self._on_ended(actor))
         self.wake()
-
-    def _on_ended(self, actor: LeasedActor) -> None:
-        if actor.ended.cancelled():
-            return
-        ended = actor.ended.result()
-        crash = ended.detail or ended.cause if ended.is_crash else None
-        self.scheduler.executor_gone(actor.lease.id, crash)
-        self.wake()
+        with contextlib.suppress(ClusterUnavailableError):  # The job has ended.
+            end = await exit_of(actor)
+            self.scheduler.executor_gone(lease.id, end.detail or end.cause if end.is_crash else None)
+            self.wake()
 
     # Tasks.
 
@@ -209,12 +193,14 @@ class Runtime:
             for source, task in needs.tasks
         }
         places = {
-            side.group: self._places.of_broadcast(side, hired.actor.node.id)
+            side.group: self._places.of_broadcast(side, hired.node.id)
             for side in needs.whole
             if side.is_broadcast
         }
         tables = {
-            side.group: self._places.of_table(side, hired.actor, len(work.stage.needs))
+            side.group: self._places.of_table(
+                side, hired.actor, hired.node.store_address, len(work.stage.needs)
+            )
             for side in needs.whole
             if not side.is_broadcast
         }
@@ -230,7 +216,7 @@ class Runtime:
         task: Task,
         tables: dict[str, asyncio.Task[Place | None]],
     ) -> None:
-        node = hired.actor.node.id
+        node = hired.node.id
         try:
             for group, table in tables.items():
                 if (place := await asyncio.shield(table)) is None:
@@ -238,7 +224,9 @@ class Runtime:
                 task.places[group] = place
             forget = [group for group in hired.programs if group not in self._work]
             program = None if task.group in hired.programs else work.program
-            output = await hired.actor.call("run", task, program, forget)
+            output = await hired.actor.run.remote(task, program, forget)
+            if isinstance(output, Error):
+                raise output
             hired.programs.difference_update(forget)
             hired.programs.add(task.group)
         except ActorDiedError:
@@ -270,4 +258,5 @@ class Runtime:
             progress.redone_input_bytes += work.input_bytes[task]
 
     def _delete_groups(self, nodes: set[str], stages: Sequence[Stage]) -> None:
-        self.stores.tell(nodes, DeleteObjects(self.session.caller, groups=[stage.group for stage in stages]))
+        for node in nodes:
+            self.session.collector.delete(node, [], [stage.group for stage in stages])

@@ -12,13 +12,12 @@ import msgspec
 from drumline.core.session import Session
 from drumline.data.engine.scheduler import Scheduler
 from drumline.data.engine.stage import Stage
-from drumline.data.engine.suspicion import Suspicion
 from drumline.data.engine.work import Output, Receipt
 from drumline.errors import Error
 from drumline.wire.frames import ConnectionLostError, R, Request
 from drumline.wire.nouns import NodeInfo
 from drumline.wire.rpc import spawn
-from drumline.wire.store_messages import SILENT_SOURCE_S, DeleteObjects, ListObjects, ObjectInfo
+from drumline.wire.store_messages import SILENT_SOURCE_S, ListObjects, ObjectInfo
 
 GROUP_PREFIX = "data-"
 SHUN_S = 30.0
@@ -31,9 +30,8 @@ class Stores:
     def __init__(
         self, session: Session, scheduler: Scheduler, stages: Mapping[str, Stage], changed: Callable[[], None]
     ) -> None:
-        self.shunned: set[str] = set()  # Alive, but treated as lost for now.
         self._session, self._scheduler, self._stages, self._changed = session, scheduler, stages, changed
-        self._suspicion = Suspicion()
+        self._health = session.health
         self._addresses = {node.id: node.store_address for node in session.nodes.values()}
         self._audits: dict[str, asyncio.Task[bool | None]] = {}
         self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
@@ -45,7 +43,7 @@ class Stores:
         return self._session.nodes[node].store_capacity
 
     def is_in_use(self, node: str) -> bool:
-        return node in self._session.nodes and node not in self.shunned
+        return node in self._session.nodes and node not in self._health.shunned
 
     async def ask(self, node: str, request: Request[R]) -> R:
         """Raises `ConnectionLostError` if the node is gone or silent."""
@@ -67,12 +65,8 @@ class Stores:
         for node in nodes:
             spawn(send(node))
 
-    def delete(self, node: str, names: list[str]) -> None:
-        self.tell([node], DeleteObjects(self._session.caller, names))
-
     def on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         for node in died:
-            self.shunned.discard(node.id)
             self._scheduler.node_lost(node.id)
         self._addresses |= {node.id: node.store_address for node in joined}
         if self._stages:
@@ -94,7 +88,9 @@ class Stores:
         is_whole = await asyncio.shield(self._audits[node])
         if is_whole is None:
             self._shun(node, RETRY_S)
-        elif is_whole and (culprit := self._suspicion.blame(reader, node, self.shunned, time.monotonic())):
+        elif is_whole and (
+            culprit := self._health.blame(reader, node, self._health.shunned, time.monotonic())
+        ):
             self._shun(culprit, SHUN_S)
         else:
             await asyncio.sleep(AUDIT_GAP_S if is_whole else 0)
@@ -122,9 +118,9 @@ class Stores:
         return not lost and not lost_copies
 
     def _shun(self, node: str, duration_s: float) -> None:
-        others = self._session.nodes.keys() - self.shunned - {node}
+        others = self._session.nodes.keys() - self._health.shunned - {node}
         if self.is_in_use(node) and others:
-            self.shunned.add(node)
+            self._health.set_shunned(node, True)
             self._scheduler.node_lost(node)
             self._changed()
             spawn(self._readmit(self._session.nodes[node], duration_s))
@@ -136,7 +132,7 @@ class Stores:
                 return
             with contextlib.suppress(Error):
                 listed = await self.ask(node.id, ListObjects(self._prefix))
-                self.shunned.discard(node.id)
+                self._health.set_shunned(node.id, False)
                 return self._offer(node.id, listed)
 
     async def _adopt_from(self, node: str, prefix: str) -> None:

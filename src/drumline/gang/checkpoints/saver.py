@@ -1,9 +1,7 @@
 """The driver's side: having two nodes hold each snapshot, and the controller commit it."""
 
 import asyncio
-import contextlib
 import time
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Protocol
 
@@ -18,14 +16,11 @@ from drumline.node.bundle_client import store_bundle
 from drumline.wire.control_messages import Commit
 from drumline.wire.frames import FencedError
 from drumline.wire.node_messages import Part
-from drumline.wire.nouns import Bundle, NodeInfo
-from drumline.wire.rpc import spawn
-from drumline.wire.store_messages import DeleteObjects
+from drumline.wire.nouns import Bundle
 
 COMMIT_STALL_S = 1.0
 FINAL_PATIENCE_S = 120.0
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.25, 30.0
-DELETE_TIMEOUT_S = 5.0
 
 
 class SavingRun(Protocol):
@@ -42,7 +37,7 @@ class SavingRun(Protocol):
 class Saver:
     """Saves one generation's snapshots, one at a time. A newer snapshot replaces one that is waiting."""
 
-    def __init__(self, session: Session, owner: SavingRun, member_nodes: list[NodeInfo], group: str) -> None:
+    def __init__(self, session: Session, owner: SavingRun, member_nodes: list[str], group: str) -> None:
         self.has_final = False
         self._session, self._owner, self._member_nodes, self._group = session, owner, member_nodes, group
         self._collector = Collector(len(member_nodes))
@@ -83,7 +78,7 @@ class Saver:
     def close(self) -> None:
         self._answer()
         for node in set(self._member_nodes):
-            spawn(self._ask_to_delete(node, DeleteObjects(self._session.caller, groups=[self._group])))
+            self._session.collector.delete(node, [], [self._group])
 
     async def _try_to_save(self, snapshot: Snapshot) -> None:
         """Training goes on past a checkpoint that cannot be saved. The last saved one stays."""
@@ -151,13 +146,6 @@ class Saver:
             )
 
     def _delete(self, snapshot: Snapshot) -> None:
-        names: dict[NodeInfo, set[str]] = defaultdict(set)
         for node, rank in zip(self._member_nodes, snapshot.ranks, strict=True):
-            names[node].update(name for part in rank.parts for _, name in part.objects)
-        for node in filter(names.get, names):
-            spawn(self._ask_to_delete(node, DeleteObjects(self._session.caller, list(names[node]))))
-
-    async def _ask_to_delete(self, node: NodeInfo, request: DeleteObjects) -> None:
-        # What a silent node keeps goes with the job.
-        with contextlib.suppress(Error, TimeoutError):
-            await asyncio.wait_for(self._session.pool.call(node.address, request), DELETE_TIMEOUT_S)
+            if names := [name for part in rank.parts for _, name in part.objects]:
+                self._session.collector.delete(node, names)

@@ -10,7 +10,7 @@ from drumline.wire.store_messages import Range
 
 class RowTicket(Struct, frozen=True):
     address: str
-    service: str
+    topic: str
     rules: Rules
 
 
@@ -40,7 +40,7 @@ class Share(Struct):
 class AskForRows(Request[Share]):
     """Answered, from the hand that holds this row of the rank's stream, once those rows are made."""
 
-    service: str
+    topic: str
     rank: int
     epoch: int
     row: int
@@ -49,7 +49,7 @@ class AskForRows(Request[Share]):
 class RowsReached(Request[None]):
     """The rank has copied, or skipped, all of its stream before this row."""
 
-    service: str
+    topic: str
     rank: int
     epoch: int
     row: int
@@ -59,10 +59,10 @@ class RowsReached(Request[None]):
 class RowsAwaited(Request[None]):
     """The rank has nothing left to train on until its last question is answered."""
 
-    service: str
+    topic: str
     rank: int
 
 
 class RowsUnreadable(Request[None]):
-    service: str
+    topic: str
     source: str

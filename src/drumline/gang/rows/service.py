@@ -4,7 +4,6 @@ import asyncio
 import secrets
 from collections.abc import Callable
 from typing import Any, NamedTuple
-from weakref import WeakValueDictionary
 
 from drumline.core.session import Session
 from drumline.data.engine.feed import Block, Feed, open_feed
@@ -24,8 +23,6 @@ BUDGET_SHARE = 1 / 2
 NODE_SHARE = 2 / 3  # Of one store. The free slots may all be on a few nodes.
 
 _ENDED = "the training call has ended"
-
-_services: "WeakValueDictionary[str, RowService]" = WeakValueDictionary()
 
 
 class _Question(NamedTuple):
@@ -58,7 +55,7 @@ class RowService:
         self._feed = feed
         self._rules = rules
         self._loop = asyncio.get_running_loop()
-        self.ticket = RowTicket(session.address, secrets.token_hex(8), self._rules)
+        self.ticket = RowTicket(session.address, f"the training call {secrets.token_hex(8)}", self._rules)
         self.failed: asyncio.Future[BaseException] = self._loop.create_future()
         self.on_starved: Callable[[bool], None] = lambda starved: None
 
@@ -77,9 +74,8 @@ class RowService:
 
         feed.failed.add_done_callback(lambda done: None if done.cancelled() else self._fail(done.result()))
         self._subscriptions = [self._feed.on_change(self._on_change), session.on_nodes(self._on_nodes)]
-        _services[self.ticket.service] = self
-        for request_type in (AskForRows, RowsAwaited, RowsReached, RowsUnreadable):
-            session.routes.add(request_type, _dispatch)
+        requests = AskForRows, RowsAwaited, RowsReached, RowsUnreadable
+        self._subscriptions.append(session.routes.subscribe(self.ticket.topic, requests, self.handle))
 
     @property
     def fingerprint(self) -> str:
@@ -101,7 +97,6 @@ class RowService:
         await ready
 
     async def close(self) -> None:
-        _services.pop(self.ticket.service, None)
         for unsubscribe in self._subscriptions:
             unsubscribe()
         if self._starting is not None:
@@ -230,10 +225,3 @@ class RowService:
             if not answer.done():
                 answer.set_exception(error)
         self._asked.clear()
-
-
-def _dispatch(connection: Connection, request: Any) -> asyncio.Future[Share] | None:
-    """A session has one handler for each type of request, and may have several services."""
-    if (service := _services.get(request.service)) is None:
-        raise Error(_ENDED)
-    return service.handle(connection, request)

@@ -111,7 +111,7 @@ class Stream:
         self._channel = channel = Channel.open(ticket.address, self._recipient.key)
         self._to_ask, self._asked = (self.epoch, self.row), None
         if self._unreadable is not None:
-            channel.notify(RowsUnreadable(ticket.service, self._unreadable))
+            channel.notify(RowsUnreadable(ticket.topic, self._unreadable))
             self._unreadable = None
         self._report(channel, self.epoch, self.row)
         return channel
@@ -121,7 +121,7 @@ class Stream:
             if not self._coming:
                 self._read_ahead(channel)
             if not self._coming:
-                channel.notify(RowsAwaited(self._recipient.ticket.service, self._recipient.rank))
+                channel.notify(RowsAwaited(self._recipient.ticket.topic, self._recipient.rank))
                 _wait_for_any(channel)
             elif isinstance(first := self._coming[0], EpochEnd):
                 if self._reads_next(self.epoch):
@@ -174,7 +174,7 @@ class Stream:
             self._receive(channel, self._asked)
         if self._asked is None and self._to_ask is not None and len(self._coming) <= HANDS_KNOWN_AHEAD:
             ticket = self._recipient.ticket
-            self._asked = channel.begin(AskForRows(ticket.service, self._recipient.rank, *self._to_ask))
+            self._asked = channel.begin(AskForRows(ticket.topic, self._recipient.rank, *self._to_ask))
         store, reads = self._recipient.store, [read for read in self._coming if isinstance(read, Read)]
         sizes = accumulate(read.hand.size for read in reads[:MOST_GATHERS])
         fitting = reads[: max(1, bisect_right(list(sizes), self.ahead_bytes))]
@@ -203,7 +203,7 @@ class Stream:
 
     def _report(self, channel: Channel, epoch: int, row: int) -> None:
         channel.notify(
-            RowsReached(self._recipient.ticket.service, self._recipient.rank, epoch, row, self.epochs)
+            RowsReached(self._recipient.ticket.topic, self._recipient.rank, epoch, row, self.epochs)
         )
 
 

@@ -1,4 +1,4 @@
-"""Checks of the numbers and durations that users pass to `train` and to a `Gang`."""
+"""Checks of the numbers and durations that users pass."""
 
 import operator
 from datetime import timedelta
@@ -10,14 +10,6 @@ def whole_number(value: int, what: str, least: int) -> int:
     if value < least:
         raise ValueError(f"{what} must be at least {least}, not {value}")
     return operator.index(value)
-
-
-def checkpoint_interval(every: int | timedelta | None) -> tuple[int | None, float | None]:
-    if every is None:
-        return None, None
-    if isinstance(every, timedelta):
-        return None, seconds(every, "checkpoint_every")
-    return whole_number(every, "checkpoint_every, unless it is a timedelta,", 1), None
 
 
 def seconds(duration: float | timedelta, what: str) -> float:

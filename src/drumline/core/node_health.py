@@ -1,0 +1,56 @@
+"""A program's one record of trouble with nodes that the controller counts as alive. No I/O."""
+
+from collections.abc import Callable, Collection
+
+# A read may fail once: a pause just short of being declared dead looks the same as a broken link.
+SAME_FAILURE_S = 1.0
+MEMORY_S = 120.0
+
+
+class NodeHealth:
+    """Lease pools and gangs are placed away from `avoided` nodes, and gangs away from `broken_links`."""
+
+    def __init__(self) -> None:
+        self.unreachable: set[str] = set()  # From this program.
+        self.shunned: set[str] = set()  # Their objects cannot be read, so they are treated as lost for now.
+        self.broken_links: list[tuple[str, str]] = []  # Pairs whose workers could not talk.
+        self.on_change: list[Callable[[], None]] = []  # Of the avoided nodes.
+        self._read_failed_at: dict[tuple[str | None, str], float] = {}
+
+    @property
+    def avoided(self) -> set[str]:
+        return self.unreachable | self.shunned
+
+    def set_reachable(self, node: str, is_reachable: bool) -> None:
+        self._set(self.unreachable, node, not is_reachable)
+
+    def set_shunned(self, node: str, is_shunned: bool) -> None:
+        self._set(self.shunned, node, is_shunned)
+
+    def note_broken_link(self, pair: tuple[str, str]) -> None:
+        if pair not in self.broken_links:
+            self.broken_links.append(pair)
+
+    def note_death(self, node: str) -> None:
+        """A node that returns starts with a clean record."""
+        self.set_reachable(node, True)
+        self.set_shunned(node, False)
+
+    def blame(self, reader: str | None, source: str, shunned: Collection[str], now: float) -> str | None:
+        """Note a failed read, and return the node to do without, if any. A reader of None is no executor."""
+        failed_at = {pair: at for pair, at in self._read_failed_at.items() if now - at < MEMORY_S}
+        self._read_failed_at = failed_at
+        if now - failed_at.setdefault((reader, source), now) < SAME_FAILURE_S:
+            return None
+        if reader is not None and (source in shunned or self._failures(reader) > self._failures(source)):
+            return reader
+        return source
+
+    def _failures(self, node: str) -> int:
+        return sum(node in pair for pair in self._read_failed_at)
+
+    def _set(self, nodes: set[str], node: str, is_in: bool) -> None:
+        if is_in != (node in nodes):
+            nodes ^= {node}
+            for callback in self.on_change:
+                callback()
