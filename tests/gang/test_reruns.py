@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 PRELUDE = """
 import datetime as dt, json, os, pathlib, shutil, signal, sys, threading, time
 import numpy as np, polars as pl
@@ -140,3 +142,37 @@ lose_machine()
 answer(start, result)
 """
     assert answer_of(cluster, program) == [45, 45 * 45]
+
+
+def test_a_model_that_starts_at_random_in_the_program_goes_on(cluster):
+    pytest.importorskip("torch")
+    program = """
+import torch
+model, plain = torch.nn.Linear(2, 2), summing()
+summing = lambda: lambda gang: (gang.track(model=model), plain(gang))[1]
+answer(*train_and_lose_machine(dl.range(100)))
+"""
+    assert answer_of(cluster, program) == [4, sum(range(100))]
+
+
+def test_trials_that_differ_only_in_a_reference_are_not_mixed_up(cluster):
+    program = """
+def trial(factor):
+    held = dl.put(factor)
+    return dl.train(lambda gang: dl.get(held), workers=1).values[0]
+
+results = [trial(factor) for factor in ([2, 1] if again else [1, 2])]
+lose_machine()
+answer(*results)
+"""
+    assert answer_of(cluster, program) == [2, 1]
+
+
+def test_the_output_of_a_model_that_had_to_be_trained_anew_is_written_anew(cluster):
+    program = """
+_, model = dl.train(summing(2 if again else 1), dl.range(10), workers=1).values[0]
+dl.range(1).select(c("id") + model).write_parquet(top / "scores")
+lose_machine()
+answer(model, dl.read_parquet(top / "scores").collect().item())
+"""
+    assert answer_of(cluster, program) == [90, 90]

@@ -1,8 +1,12 @@
 """What loading and resuming make of a run that finished, raised, or came from an earlier release."""
 
+import datetime as dt
 import os
 
 import numpy as np
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import drumline as dl
@@ -80,3 +84,15 @@ def test_an_old_run_whose_file_now_reads_otherwise_is_refused(old_run, now_reads
     os.utime(old_run, ns=(before.st_atime_ns, before.st_mtime_ns))
     with pytest.raises(dl.ResumeError, match="that release misread the files"):
         resume(old_run)
+
+
+def test_the_refusal_names_a_parquet_file_that_was_misread(tmp_path, monkeypatch):
+    path, times = tmp_path / "far.parquet", [dt.datetime(9999, 12, 31)] * 200
+    as_spark_does = {"use_deprecated_int96_timestamps": True, "store_schema": False}
+    pq.write_table(pa.table({"id": range(200), "until": times}), path, **as_spark_does)
+    as_misread = dl.read_parquet(path, schema_overrides={"id": pl.Int32}).select("id")
+    with monkeypatch.context() as patch:
+        patch.setattr(Inputs, "terms", lambda inputs: old_terms(inputs.training_plan))
+        train_until_it_raises(as_misread, "far")
+    with pytest.raises(dl.ResumeError, match=r"far\.parquet: times outside .* 'until'"):
+        dl.train(order_sensitive(1), dl.read_parquet(path).select("id"), workers=1, name="far", resume=True)

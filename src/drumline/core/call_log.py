@@ -27,6 +27,7 @@ class CallLog:
     def __init__(self, session: Session) -> None:
         self.session = session
         self.is_kept = not in_worker() and os.environ.get("DRUMLINE_JOB") == session.caller.job
+        self.has_trained_anew = False  # If so, it may hold another model than its predecessors did.
         logged: list[LoggedCall] = []
         if self.is_kept and session.caller.attempt:
             logged = session.run(session.leader.call(ListCalls(session.caller)))

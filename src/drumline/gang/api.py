@@ -16,6 +16,7 @@ from drumline.gang.calls import identify, runs_ahead
 from drumline.gang.checkpoints.packing import unpack
 from drumline.gang.checkpoints.reader import OpenCheckpoint, read_patiently
 from drumline.gang.handle import Epoch, Gang
+from drumline.gang.old_runs import naming_misread_file
 from drumline.gang.run import Coordinator, Ending, TrainCall, TrainOrder
 from drumline.wire.control_messages import FindCheckpoint, GetRun, Run, Saved, has_raised
 
@@ -111,7 +112,8 @@ def train(
     )
 
     async def coordinate(call: TrainCall, order: TrainOrder) -> Ending:
-        return await Coordinator(session, call, order).run()
+        async with naming_misread_file(order.plans.get("data")):
+            return await Coordinator(session, call, order).run()
 
     with session_for_run(name, is_new=not resume) as session:
         ending = session.run(coordinate(*identify(session, fn, order)))

@@ -11,6 +11,7 @@ from drumline.core.call_log import CallLog, call_log_of
 from drumline.core.session import Session
 from drumline.data.engine import replay
 from drumline.data.engine.clock_readings import ClockDigester, Interval, Reading, follows_clock
+from drumline.data.engine.digests import Digester
 from drumline.gang.run import TrainCall, TrainOrder
 from drumline.wire.call_messages import LoggedCall
 
@@ -18,9 +19,9 @@ from drumline.wire.call_messages import LoggedCall
 class TrainNote(Struct, frozen=True, tag="train 1"):
     """Stored by the controller while the job runs."""
 
-    digest: str  # Of all that decides the call's result, apart from its `readings`.
+    digest: str  # Of all that decides the call's result, apart from the next two.
     readings: list[Reading]
-    has_references: bool
+    unstable: str
     interval: Interval
     on_main_thread: bool
     kept: replay.Kept
@@ -39,6 +40,7 @@ def identify(session: Session, fn: Callable[..., object], order: TrainOrder) -> 
                 f"drumline: run {order.name} does not go on from before the program was restarted, because "
                 "its data, its options, or a value that its function uses is not the same",
             )
+        log.has_trained_anew = True
         log.note(index := log.new_index(), lambda: msgspec.msgpack.encode(note))
         return TrainCall(index), order
     call, earlier = found
@@ -62,11 +64,10 @@ def _describe(fn: Callable[..., object], order: TrainOrder) -> TrainNote:
     plans = {name: replay.request_form(plan) for name, plan in order.plans.items()}
     digester = ClockDigester()
     digest = digester.digest([fn, plans, order.workers, str(order.seed), order.shuffle])
+    unstable = Digester().digest(digester.unstable)
     on_main_thread = threading.current_thread() is threading.main_thread()
     kept = replay.keep(order.plans.values())
-    return TrainNote(
-        digest, digester.readings, digester.has_references, Interval.until_now(), on_main_thread, kept
-    )
+    return TrainNote(digest, digester.readings, unstable, Interval.until_now(), on_main_thread, kept)
 
 
 def _candidates(
@@ -75,12 +76,12 @@ def _candidates(
     """The earlier calls that this one may be, surest first."""
     named = [call for call in log.unclaimed if call.run and call.name == order.name]
     noted = [(call, msgspec.msgpack.decode(call.note, type=TrainNote)) for call in named if call.note]
-    # What a reference holds is not compared, so only their order tells such calls apart.
-    alike = [
-        (call, old)
-        for call, old in noted
-        if old.digest == note.digest and (_are_in_order(old, note) or not note.has_references)
-    ]
+    similar = [(call, old) for call, old in noted if old.digest == note.digest]
+    alike = [(call, old) for call, old in similar if old.unstable == note.unstable]
+    if len(similar) == 1:  # Otherwise the unstable values may be all that tells a sweep's trials apart.
+        call, old = similar[0]
+        if _are_in_order(old, note) and (call.name or call.state == "open"):
+            alike = similar
     yield from ((call, old) for call, old in alike if old.readings == note.readings)
     for call, old in alike:
         may_be_rounded = call.state == "open" and _are_in_order(old, note)

@@ -3,6 +3,8 @@
 import datetime as dt
 import os
 import re
+import secrets
+import sys
 import time
 from pathlib import Path
 from typing import Any
@@ -42,17 +44,24 @@ class Interval(Struct, frozen=True, array_like=True):
 
 
 class ClockDigester(Digester):
-    """Leaves times out of the digest, and lists them in `readings`."""
+    """Leaves times out of the digest, and lists them in `readings`.
+
+    It also leaves out what is often new in each attempt of one call, and lists that in `unstable`:
+    references, whose values are not fetched, and trainable parameters, which may start at random.
+    """
 
     def __init__(self) -> None:
         super().__init__()
         self.readings: list[Reading] = []
-        self.has_references = False  # Their ids differ in every attempt, so they are left out too.
+        self.unstable: list[str] = []
 
     def form(self, value: Any) -> str:
         if isinstance(value, ObjectRef):
-            self.has_references = True
+            self.unstable.append(secrets.token_hex(8))
             return "reference"
+        if (torch := sys.modules.get("torch")) and type(value) is torch.nn.Parameter and value.requires_grad:
+            self.unstable.append(Digester().digest(value))
+            return f"parameter {tuple(value.shape)} {value.dtype}"
         if len(self.readings) >= MAX_READINGS:
             return super().form(value)
         if type(value) is str:

@@ -72,7 +72,7 @@ def keep(plans: Iterable[Plan]) -> Kept:
     for position, node in enumerate(nodes):
         if not isinstance(node, Materialized | Scan):
             (digester := ClockDigester()).digest(settings := settings_of(node))
-            is_timed = digester.readings and not digester.has_references
+            is_timed = digester.readings and not digester.unstable
             if is_timed and fits(len(pickled := dumps(settings, node.operator))):
                 kept.settings[position] = pickled
     for position, node in enumerate(nodes):

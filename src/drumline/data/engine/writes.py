@@ -6,7 +6,7 @@ A call is known by its folder, its place in the program, and how many such calls
 import contextlib
 import hmac
 import traceback
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from functools import partial
 from typing import Any
 
@@ -17,10 +17,12 @@ from msgspec.structs import replace
 from drumline.core.call_log import CallLog, call_log_of
 from drumline.core.session import Session
 from drumline.data.engine import pinning, publish
+from drumline.data.engine.clock_readings import ClockDigester
 from drumline.data.engine.code_forms import is_library
+from drumline.data.engine.digests import Digester
 from drumline.data.engine.pinning import Pinned
 from drumline.data.engine.query import Query
-from drumline.data.engine.replay import nodes_of
+from drumline.data.engine.replay import nodes_of, request_form
 from drumline.data.plan import Plan
 from drumline.errors import ResumeError
 from drumline.wire.call_messages import LoggedCall
@@ -31,36 +33,44 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
 
     folder: str
     stack: list[tuple[str, int]]  # The user's modules and lines that led to the call.
+    digest: str  # Of the plan, apart from any times in it.
     finished: bool = False
 
 
 def write_once(session: Session, plan: Plan, name: str, overwrite: bool, options: Mapping[str, Any]) -> None:
     log, folder = call_log_of(session), publish.Folder(name, options)
-    note = WriteNote(folder.url, _user_stack())
+    note = WriteNote(folder.url, _user_stack(), _digest(plan) if log.is_kept else "")
+    in_place = pinning.reads(nodes_of([plan]), folder.url)
     found = log.claim((call, old) for call, old in _writes(log, folder) if old.stack == note.stack)
-    index = found[0].index if found else log.new_index()
+    index, earlier = (found[0].index, found[1]) if found else (log.new_index(), None)
     tag = _tag(session, index)
+    if earlier is None:
+        log.note(index, lambda: msgspec.msgpack.encode(note))
+    elif log.has_trained_anew and earlier.digest != note.digest and not in_place:
+        earlier = None  # Its rows came from a model that this attempt does not have.
+
+    def is_written() -> bool:
+        return earlier is not None and folder.holds_finished(tag)
 
     def write(overwrite: bool) -> None:
         pinned = pinning.pin(plan)
-        # A paused predecessor may have finished meanwhile, and these pins would be of its output.
-        if not (found and folder.holds_finished(tag)):
+        if not is_written():  # A paused predecessor may have finished, and these pins be of its output.
             session.run(_write(session, pinned, folder, tag, overwrite))
 
-    if not found:
-        log.note(index, lambda: msgspec.msgpack.encode(note))
-    elif found[1].finished and folder.holds_any(_tag(session, c.index) for c, _ in _writes(log, folder)):
+    later = [_tag(session, call.index) for call, _ in _writes(log, folder)]
+    if earlier and earlier.finished and folder.holds_any(later):
         # A later call has replaced these rows, so they are made again only if the program reads them.
-        in_place = pinning.reads(nodes_of([plan]), folder.url)
-        redo: Callable[[], None] = partial(_refuse, name) if in_place else partial(write, True)
-        pinning.owed_writes[folder.url] = redo
+        pinning.owed_writes[folder.url] = partial(_refuse, name) if in_place else partial(write, True)
         return
-    if not (found and folder.holds_finished(tag)):
-        if not pinning.reads(nodes_of([plan]), folder.url):
-            pinning.owed_writes.pop(folder.url, None)
+    if not is_written():
         write(overwrite)
     pinning.owed_writes.pop(folder.url, None)
     log.note(index, lambda: msgspec.msgpack.encode(replace(note, finished=True)))
+
+
+def _digest(plan: Plan) -> str:
+    digester = ClockDigester()
+    return Digester().digest([digester.digest(request_form(plan)), digester.unstable])
 
 
 async def _write(session: Session, pinned: Pinned, folder: publish.Folder, tag: str, overwrite: bool) -> None:

@@ -116,6 +116,10 @@ class FileSource:
         return self._format
 
     @property
+    def storage(self) -> Storage:
+        return self._storage
+
+    @property
     def partition_schema(self) -> Mapping[str, Any]:
         """The columns that come from the folders' names."""
         return self._hive
