@@ -1,0 +1,72 @@
+# Recognising the calls of a program that starts again
+
+## The problem
+
+A submitted program's successor matched `train` calls by their order, and simply ran everything else again. Three small
+programs showed what that costs. A sweep in four threads got other trials' results, with no error. A finished
+`write_parquet` ran twice, which doubled an in-place transform, or replaced the files that the checkpoint had pinned. A
+filter on `now()` changed the data's fingerprint, and the job ended.
+
+The two possible mistakes are not equal. Taking a call for another gives a wrong result. Failing to recognise a call
+costs time. Every doubtful case below was settled for the second.
+
+## Training calls
+
+| Option | Verdict |
+|---|---|
+| Order | Wrong for threads, for sets, and for a random search |
+| Order within each thread, or the call's line | A pool gives trials to other threads, and all trials share one line |
+| Require a unique `name` | Breaks existing programs, and `f"trial-{i}"` with a random rate is still wrong |
+| A digest of `fn`, its values and its data | Never wrong, but the "last 30 days" program starts from step 0 |
+| Replay the clock in the successor | Needs a patched `datetime`, and breaks the program's own timeouts |
+| **That digest, with times set apart and compared with the clock** | Chosen |
+
+Only the first and the last were built. A time counts as a reading of the clock if it has moved by about as much as the
+clock did between the attempts. That is strong evidence for a time in microseconds. It is weak for a date: after
+midnight, a backtest's next day looks like today's reading of its last one. So rounded times match only an unfinished
+run, from the main thread.
+
+Recognising the call is not enough, since the run needs its first rows. The note keeps the pickled settings of the plan's
+nodes that hold a time, and the successor puts them back. The controller then compares the fingerprint as for any resume,
+so a replay that fails is refused. Storing the whole plan was rejected, because it can hold a large frame and S3 keys.
+
+**Two mistakes in the first version,** both found by reading it. A model built at random at the top of the program made
+every attempt's call look new, so such a program lost a checkpoint that it used to keep. And calls that differed only in
+an `ObjectRef` were matched by order, which is the original defect again. Both kinds of value are now left out of the
+digest, and may differ only when there is exactly one candidate. Plain arrays are not treated so: an untracked random
+projection would be combined with weights that were trained on another.
+
+## Writes
+
+A write cannot be known by its plan, because an in-place transform changes its own input's schema. It is known by its
+folder and call stack. A note that it finished is not enough either, in both directions. The program may die between the
+last rename and the note, and it may begin by deleting its output folder. So the folder decides: the files' names carry
+a tag of the call, and a marker file is there until all are in place.
+
+Skipping has a cost that repeating did not. A loop that reuses one scratch folder would read the last round's rows in
+its first round. Writing such a round again at once would destroy the files of the run that is to be resumed. So it is
+written again only if a query reads the folder, which a finished `train` call does not.
+
+**What is left.** A write is made again after a new run only if its own plan differs. One that merely copies such a
+write's folder is not.
+
+## The fingerprint
+
+Version 1 hashed a pickle with bytecode in it. It changed with Python's version, missed edits to an imported class or a
+default argument, and hung on the repr of Drumline's dataclasses. Version 2 hashes syntax trees and an explicit form for
+each kind of value. Source text would have counted comments as edits. A function's source is used only if compiling it
+gives the code that is running, since the file may have been edited after the import. The 26 plans of the golden test
+have the same fingerprints on Python 3.11 and 3.15.
+
+## Runs on files that were misread
+
+| Option | Verdict |
+|---|---|
+| Keep the old readers for old runs | Goes on training on wrong rows, and keeps their code for ever |
+| List the known misreadings, and look for each | Needs a whole scan for a row of bare separators, and refuses runs that never used the column |
+| Rely on the digest check of blocks that are made again | A run in its only epoch never reads its consumed blocks again |
+| **Make every saved block once more, before the first step** | Chosen. It costs up to one pass, once |
+
+Runs were stopped at step 13 by the real 0.1.0 and 0.2.0, on five files each. Clean CSV, NDJSON and Parquet resumed from
+step 12 with the result of a straight run on the old release. Ids with leading zeros were refused by their type, and
+empty spreadsheet rows by their count: 300 rows instead of 302.
