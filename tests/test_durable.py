@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from drumline.control.records import ControllerPeer, open_records
-from drumline.data.engine.publish import _Folder
+from drumline.data.engine.publish import Folder, _Attempt
 from drumline.launch import ports
 from drumline.launch.folder import ClusterFolder
 
@@ -59,7 +59,7 @@ def test_an_etcd_members_folder(tmp_path, lasts):
 
 
 def test_written_parquet_files(tmp_path, lasts):
-    folder = _Folder(str(tmp_path / "a/b"), "tag", 0, False, {})
+    folder = _Attempt(Folder(str(tmp_path / "a/b"), {}), "tag", 0, False)
     folder.begin([])
     folder.publish(folder.finish_staging([], {"x": int}), [])
     (part,) = tmp_path.glob("a/b/*.parquet")

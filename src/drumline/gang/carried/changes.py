@@ -33,6 +33,7 @@ from drumline.gang.carried.baseline import (
 )
 from drumline.gang.carried.frames import WRAPPERS
 from drumline.gang.carried.kinds import PLAIN, contents, kind_of, put_back
+from drumline.pickled import StoredUnpickler
 
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
 VARIABLE = "variable"
@@ -193,7 +194,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             self.obstacle = f"{self._name} holds a {type(obj).__name__}, whose progress cannot be saved"
 
 
-class ChangeReader(pickle.Unpickler):
+class ChangeReader(StoredUnpickler):
     """Serves one restore."""
 
     def __init__(
