@@ -12,9 +12,9 @@ import drumline as dl
 REPOSITORY = str(Path(__file__).parents[2])  # For programs that import this module.
 
 
-def crash_once_saved(gang, name, step):
-    """In the first generation, end the last rank's process as soon as `step` is the saved one."""
-    if gang.generation == 0 and gang.step == step and gang.rank == gang.size - 1:
+def crash_once_saved(gang, name, step, at=None):
+    """In the first generation, end the last rank's process in step `at` or `step`, once `step` is saved."""
+    if gang.generation == 0 and gang.step == (at or step) and gang.rank == gang.size - 1:
         while True:
             with contextlib.suppress(dl.ResumeError):
                 if dl.load_checkpoint(name).step == step:

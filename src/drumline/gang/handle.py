@@ -210,6 +210,8 @@ class Gang:
         group.batch = self._next_batch = self._next_batch or 0
         for batch, rows in self._read("data", epoch.index, reporter.epochs, size, group.batch):
             calls = group.calls
+            if self.step < self._summariser.until:
+                self._summariser.before_step()
             self.batch_rows = rows
             self._tracker.gradient_weights.add_batch(rows)
             yield batch

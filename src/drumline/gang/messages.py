@@ -88,11 +88,16 @@ class SnapshotTaken(FromMember[float]):
     waited_s: float  # For the other ranks and the network, apart from that cost.
 
 
+class Sample(Struct, frozen=True):
+    values: list[float]
+    margin: float  # The sum of differences that rounding could explain.
+
+
 class StepSummary(FromMember[None]):
     """Of one of the first steps after a checkpoint."""
 
     step: int  # The steps finished.
-    numbers: dict[str, tuple[float, float]]  # By what was summarised.
+    samples: dict[str, Sample]  # By what was sampled.
     unsaved: list[str]
 
 

@@ -4,34 +4,40 @@ They catch state that no checkpoint can see, such as a library's globals.
 """
 
 import math
-from collections.abc import Sequence
+import sys
 from typing import Any
 
 import numpy as np
 
 from drumline.gang.driver_link import DriverLink
-from drumline.gang.messages import StepSummary
+from drumline.gang.messages import Sample, StepSummary
 from drumline.gang.tracking import Tracker
 
 SUMMARISED_STEPS = 3
 SAMPLES = 64
-TOLERANCE = 1e-4  # Of a sample's size. Another processor may round float32 sums differently.
+# Another processor may round differently: in the last bits of a value, and more in a step's long sums.
+LAST_BITS = 4
+SHARE_OF_CHANGE = 0.01
 
 
-def summarise(array: Any) -> tuple[float, float]:
-    """The size and a weighted sum of an even sample, so the cost does not grow with the array."""
+def sample_of(array: Any, before: Sample | None = None) -> Sample:
+    """Evenly spaced elements, so that the cost does not grow with the array."""
     stride = max(math.prod(array.shape) // SAMPLES, 1) | 1
     if isinstance(array, np.ndarray):
-        sample = array.flat[::stride].astype(np.float64)
+        values = array.flat[::stride].astype(np.float64)
+        epsilon = float(np.finfo(array.dtype).eps) if array.dtype.kind == "f" else 0
     else:
-        sample = array.detach().reshape(-1)[::stride].cpu().double().numpy()
-    with np.errstate(all="ignore"):
-        return float(np.abs(sample).sum()), float(sample @ np.cos(np.arange(len(sample))))
+        values = array.detach().reshape(-1)[::stride].cpu().double().numpy()
+        epsilon = sys.modules["torch"].finfo(array.dtype).eps if array.is_floating_point() else 0
+    values = np.nan_to_num(values, nan=1e99, posinf=2e99, neginf=-2e99)
+    change = values - before.values if before and len(before.values) == len(values) else values
+    margin = LAST_BITS * epsilon * np.abs(values).sum() + SHARE_OF_CHANGE * np.abs(change).sum()
+    return Sample(values.tolist(), float(margin) if epsilon else 0)
 
 
-def differ(one: Sequence[float], other: Sequence[float]) -> bool:
-    margin = TOLERANCE * max(one[0], other[0])
-    return any(abs(a - b) > margin or math.isnan(a) != math.isnan(b) for a, b in zip(one, other, strict=True))
+def differ(one: Sample, other: Sample) -> bool:
+    distance = sum(abs(a - b) for a, b in zip(one.values, other.values, strict=False))
+    return len(one.values) != len(other.values) or distance > max(one.margin, other.margin)
 
 
 class Summariser:
@@ -40,22 +46,32 @@ class Summariser:
     def __init__(self, link: DriverLink, tracker: Tracker, is_wanted: bool) -> None:
         self.until = 0
         self._link, self._tracker, self._is_wanted = link, tracker, is_wanted
-        self._largest: tuple[int, tuple[float, float]] | None = None
+        self._largest: tuple[int, Sample] | None = None
+        self._before: dict[str, Sample] | None = None  # As of the checkpoint.
 
     def begin_at(self, step: int) -> None:
         self.until = step + SUMMARISED_STEPS if self._is_wanted else 0
+        self._before = None
+
+    def before_step(self) -> None:
+        if self._before is None:
+            self._before = self._sample({})
 
     def on_reduced(self, result: np.ndarray) -> None:
         """Stands for the model if no array is tracked. A step's largest all-reduce is its gradient."""
         if result.size > (self._largest[0] if self._largest else 0):
-            self._largest = result.size, summarise(result)
+            self._largest = result.size, sample_of(result)
 
     def on_step(self, step: int) -> None:
-        numbers = {name: summarise(array) for name, array in self._tracker.watched_arrays().items()}
-        if self._largest and not numbers:
-            numbers[f"an all_reduce of {self._largest[0]} numbers"] = self._largest[1]
+        samples = self._sample(self._before or {})
+        if self._largest and not samples:
+            samples[f"an all_reduce of {self._largest[0]} numbers"] = self._largest[1]
         self._largest = None
-        self._link.notify(StepSummary(self._link.sender, step, numbers, self._tracker.unsaved))
+        self._link.notify(StepSummary(self._link.sender, step, samples, self._tracker.unsaved))
+
+    def _sample(self, before: dict[str, Sample]) -> dict[str, Sample]:
+        watched = self._tracker.watched_arrays()
+        return {name: sample_of(array, before.get(name)) for name, array in watched.items()}
 
 
 class Replays:
@@ -71,8 +87,8 @@ class Replays:
         """Keep the summary, and say so if an earlier generation got other numbers in this step."""
         rank = summary.sender.rank
         earlier = self.summaries.setdefault((summary.step, rank), summary)
-        for name, numbers in summary.numbers.items():
-            if name in earlier.numbers and differ(earlier.numbers[name], numbers):
+        for name, sample in summary.samples.items():
+            if name in earlier.samples and differ(earlier.samples[name], sample):
                 suspects = f"{', '.join(earlier.unsaved)}, which could not be saved; " * bool(earlier.unsaved)
                 return (
                     f"step {summary.step - 1} ran again after a restart, and {name} came out differently on "

@@ -18,6 +18,7 @@ from drumline.gang.checkpoints.packing import pack
 
 # Arrays are copied so that single elements can be told apart. Past these sizes there is only a digest.
 COPIED_ARRAY_BYTES, COPIED_BYTES = 8 * 2**20, 64 * 2**20
+MOST_ENTRIES = 20_000  # A larger container, such as a vocabulary, is compared by its pickle.
 MISSING: Any = type("Missing", (), {"__repr__": lambda _: "<a value that could not be saved>"})()
 
 
@@ -50,6 +51,8 @@ class Baseline:
             path, obj = queue.popleft()
             if id(obj) in self.nodes or (kind := kind_of(obj)) == "value":
                 continue
+            if isinstance(obj, dict | list | set | tuple) and len(obj) > MOST_ENTRIES:
+                kind = "whole"
             node = self.nodes[id(obj)] = Node(obj, kind, path, contents(obj, kind))
             if not PLAIN.issuperset(map(type, node.held.values())):
                 node.edges = {

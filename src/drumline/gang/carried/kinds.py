@@ -108,7 +108,7 @@ def contents(obj: Any, kind: Kind) -> dict[Any, Any]:
     """A shallow copy of what the object holds, by key, index or attribute."""
     if kind == "mapping":
         return dict(obj.items())
-    if kind == "sequence" or isinstance(obj, tuple | frozenset):
+    if kind == "sequence" or (kind == "link" and isinstance(obj, tuple | frozenset)):
         return dict(enumerate(obj))
     if kind == "link":
         names = ("__self__", "__func__", "func", "args", "keywords", "fget")
