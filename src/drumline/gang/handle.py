@@ -220,9 +220,9 @@ class Gang:
             if group.calls == calls:
                 self._together(group.mark, "step")
             self.step += 1
-            if self.step <= self._summariser.until:
-                self._summariser.on_step(self.step)
             group.batch = self._next_batch = group.batch + 1
+            if self.step <= self._summariser.until:
+                self._summariser.on_step(self._position())
             reporter.rows += rows
             if monotonic() >= reporter.send_at:
                 reporter.send(self.step)

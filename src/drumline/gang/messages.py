@@ -96,7 +96,7 @@ class Sample(Struct, frozen=True):
 class StepSummary(FromMember[None]):
     """Of one of the first steps after a checkpoint."""
 
-    step: int  # The steps finished.
+    position: Position  # After the step.
     samples: dict[str, Sample]  # By what was sampled.
     unsaved: list[str]
 

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from drumline.gang.checkpoints.format import Position
 from drumline.gang.driver_link import DriverLink
 from drumline.gang.messages import Sample, StepSummary
 from drumline.gang.tracking import Tracker
@@ -62,12 +63,12 @@ class Summariser:
         if result.size > (self._largest[0] if self._largest else 0):
             self._largest = result.size, sample_of(result)
 
-    def on_step(self, step: int) -> None:
+    def on_step(self, position: Position) -> None:
         samples = self._sample(self._before or {})
         if self._largest and not samples:
             samples[f"an all_reduce of {self._largest[0]} numbers"] = self._largest[1]
         self._largest = None
-        self._link.notify(StepSummary(self._link.sender, step, samples, self._tracker.unsaved))
+        self._link.notify(StepSummary(self._link.sender, position, samples, self._tracker.unsaved))
 
     def _sample(self, before: dict[str, Sample]) -> dict[str, Sample]:
         watched = self._tracker.watched_arrays()
@@ -78,20 +79,20 @@ class Replays:
     """The driver's record of a run's summaries, back to its newest saved checkpoint."""
 
     def __init__(self) -> None:
-        self.summaries: dict[tuple[int, int], StepSummary] = {}  # By step and rank.
+        self.summaries: dict[tuple[Position, int], StepSummary] = {}  # By position and rank.
 
     def forget_up_to(self, step: float) -> None:
-        self.summaries = {key: summary for key, summary in self.summaries.items() if key[0] > step}
+        self.summaries = {key: summary for key, summary in self.summaries.items() if key[0].step > step}
 
     def difference(self, summary: StepSummary) -> str | None:
         """Keep the summary, and say so if an earlier generation got other numbers in this step."""
-        rank = summary.sender.rank
-        earlier = self.summaries.setdefault((summary.step, rank), summary)
+        rank, step = summary.sender.rank, summary.position.step - 1
+        earlier = self.summaries.setdefault((summary.position, rank), summary)
         for name, sample in summary.samples.items():
             if name in earlier.samples and differ(earlier.samples[name], sample):
                 suspects = f"{', '.join(earlier.unsaved)}, which could not be saved; " * bool(earlier.unsaved)
                 return (
-                    f"step {summary.step - 1} ran again after a restart, and {name} came out differently on "
+                    f"step {step} ran again after a restart, and {name} came out differently on "
                     f"rank {rank}. The checkpoint is kept. Likely causes: {suspects}state in a library, a "
                     "file or a thread; set-up code that gives other values each time; or use of the clock. "
                     "Track that state through state_dict and load_state_dict, or pass deterministic=False "
