@@ -26,25 +26,25 @@ def fit(tracker, steps):
     return weights.tolist(), total.tolist(), meter.best.tolist(), meter.best is meter.window[0]
 
 
-def stand_in_for_epochs(tracker, count, after_step):
+def stand_in_for_epochs(tracker, count, snapshots):
     tracker.enter("epochs", restore=True)
     for step in range(count):
         yield step
-        after_step()
+        snapshots.append(tracker.capture(in_epoch=False))
 
 
-def run(tracker, count, after_step=lambda: None):
+def run(tracker, count, snapshots):
     # Frames are told from the function's by their module, so this iterator takes the gang's.
     steps = FunctionType(stand_in_for_epochs.__code__, vars(sys.modules[Tracker.__module__]))
     tracker.call_from(sys._getframe())
-    return fit(tracker, steps(tracker, count, after_step))
+    return fit(tracker, steps(tracker, count, snapshots))
 
 
 def test_three_stored_steps_and_two_more_are_five():
     state, pieces = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
-    assert run(Tracker(state, pieces), 2) == run(Tracker(), 5)
+    assert run(Tracker(state, pieces), 2, []) == run(Tracker(), 5, [])
 
 
 if __name__ == "__main__":
-    tracker = Tracker()
-    run(tracker, 3, lambda: FIXTURE.write_bytes(msgspec.msgpack.encode(tracker.capture(in_epoch=False))))
+    run(Tracker(), 3, snapshots := [])
+    FIXTURE.write_bytes(msgspec.msgpack.encode(snapshots[-1]))
