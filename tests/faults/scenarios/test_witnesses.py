@@ -84,6 +84,8 @@ def test_holders_that_return_after_their_runs_id_was_used_again_keep_their_copie
     """No node that is up was there at the commit, so nothing can tell the controller until they return."""
     forget_a_run(hosts, witnesses=[])
     start(hosts, "c0", *EARLY)
+    assert "confirm-records" in hosts.run(TRAIN, 20, check=False).stderr
+    hosts.cli("confirm-records")  # The operator's mistake, which must not cost the holders their copies.
     for _ in range(3):  # Until the old records have overtaken the lost ones in every count.
         hosts.run(TRAIN, 20)
     hosts.restart(*LATE)
