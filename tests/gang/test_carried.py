@@ -2,7 +2,10 @@
 
 import itertools
 import os
+import sys
+import sysconfig
 import threading
+import types
 
 import numpy as np
 import pytest
@@ -12,6 +15,19 @@ from drumline.gang.carried.bytecode import site_at
 from drumline.gang.carried.frames import calls_below
 from drumline.gang.replays import differ, sample_of
 from tests.gang.programs import crash_once_saved
+
+TRAINER = """
+class Trainer:
+    def __init__(self, gang):
+        self.gang, self.steps = gang, 0
+
+    def fit(self, at_step):
+        for epoch in self.gang.epochs(1):
+            for _ in epoch.batches(5):
+                at_step()
+                self.steps += 1
+        return self.steps
+"""
 
 
 def train(fit, name, **options):
@@ -160,3 +176,25 @@ def test_a_gradient_through_an_earlier_steps_graph_is_refused(connected):
 
     with pytest.raises(dl.TaskError, match="autograd graph cannot be saved"):
         train(fit, "graph")
+
+
+def test_a_batch_that_was_left_is_not_in_the_next_summary(connected):
+    def fit(gang):
+        total = 0
+        for epoch in gang.epochs(4):
+            for batch in itertools.islice(epoch.batches(5), 3):
+                crash_once_saved(gang, "left", 4, at=5)
+                total += gang.all_reduce(np.array([batch["id"].sum()]))[0]
+        return total
+
+    assert train(fit, "left", checkpoint_every=1).generations == 2
+
+
+def test_a_trainer_from_an_installed_package_is_looked_into(connected):
+    def fit(gang):
+        module = sys.modules["installed"] = types.ModuleType("installed")
+        module.__file__ = f"{sysconfig.get_path('purelib')}/installed.py"
+        exec(TRAINER, vars(module))
+        return module.Trainer(gang).fit(lambda: crash_once_saved(gang, "installed", 4))
+
+    assert train(fit, "installed").values[0] == 10

@@ -55,6 +55,7 @@ class Summariser:
         self._before = None
 
     def before_step(self) -> None:
+        self._largest = None  # A batch that was left by `break` may have set it.
         if self._before is None:
             self._before = self._sample({})
 
@@ -67,7 +68,6 @@ class Summariser:
         samples = self._sample(self._before or {})
         if self._largest and not samples:
             samples[f"an all_reduce of {self._largest[0]} numbers"] = self._largest[1]
-        self._largest = None
         self._link.notify(StepSummary(self._link.sender, position, samples, self._tracker.unsaved))
 
     def _sample(self, before: dict[str, Sample]) -> dict[str, Sample]:

@@ -3,6 +3,7 @@
 import weakref
 from collections.abc import Callable, Hashable, Mapping
 from dataclasses import dataclass, field
+from inspect import CO_GENERATOR
 from itertools import islice
 from types import FrameType, GeneratorType
 from typing import Any
@@ -15,7 +16,7 @@ from drumline.gang.carried.arrays import Path
 from drumline.gang.carried.baseline import Baseline, Node
 from drumline.gang.carried.changes import ChangeReader, ChangeWriter
 from drumline.gang.carried.frames import Call
-from drumline.gang.carried.kinds import PLAIN, Globals, contents, is_users, put_back
+from drumline.gang.carried.kinds import PLAIN, Globals, contents, count_as_users, is_users, put_back
 from drumline.gang.checkpoints.format import Carried, CarriedValue
 from drumline.gang.checkpoints.packing import pack, unpack
 
@@ -84,6 +85,9 @@ class Carrier:
         self._saved_labels = saved_labels
         self._epoch_calls = calls = frames.calls_below(self.top)
         self._epochs = _Loop(_weakly(source), calls)
+        functions = [call.frame for call in calls or () if not call.frame.f_code.co_flags & CO_GENERATOR]
+        if functions:
+            count_as_users(functions[-1].f_globals.get("__name__", "__main__"))
         roots = self._variables(calls or [])
         for label, frame in self._frames(calls or []).items():
             if is_users(frame.f_globals.get("__name__")):

@@ -41,6 +41,7 @@ _VALUES = (
 _LINKS = (tuple, frozenset, types.MethodType, types.BuiltinMethodType, functools.partial)
 _DESCRIPTORS = (staticmethod, classmethod, property)
 _LIBRARY_FOLDERS = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
+_users_packages: set[str] = set()
 
 
 @dataclass(frozen=True, eq=False)
@@ -95,10 +96,18 @@ def _has_plain_memory(array: Any) -> bool:
     return not (torch.nn.parameter.is_lazy(array) or array.is_meta or array.is_nested)
 
 
+def count_as_users(module: str) -> None:
+    """The package that runs the training loop is part of the program, even if it is installed."""
+    if not is_users(module):
+        _users_packages.add(module.partition(".")[0])
+        is_users.cache_clear()
+        _kind_of_instances.cache_clear()
+
+
 @functools.cache
 def is_users(module: str | None) -> bool:
     """Say whether a module is part of the program, rather than of Python or of an installed library."""
-    if module == "__main__" or module not in sys.modules:
+    if module == "__main__" or module not in sys.modules or module.partition(".")[0] in _users_packages:
         return True
     path = getattr(sys.modules[module], "__file__", None)
     return bool(path) and not str(path).startswith(_LIBRARY_FOLDERS) and module.split(".")[0] != "drumline"
