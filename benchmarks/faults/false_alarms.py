@@ -27,9 +27,9 @@ def crowd_cores(cluster: Hosts, args: argparse.Namespace) -> None:
 
 def lose_packets(cluster: Hosts, args: argparse.Namespace) -> None:
     rule = f"type filter hook input priority 0; numgen random mod 100 < {args.loss_percent} drop;"
-    cluster._nft("c0", f"table ip loss {{\nchain input {{ {rule} }}\n}}")
+    cluster.namespace("c0").nft(f"table ip loss {{\nchain input {{ {rule} }}\n}}")
     time.sleep(args.seconds)
-    cluster._nft("c0", "delete table ip loss")
+    cluster.namespace("c0").nft("delete table ip loss")
 
 
 def stall_nodes(cluster: Hosts, args: argparse.Namespace) -> None:

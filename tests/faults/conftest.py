@@ -5,8 +5,9 @@ from pathlib import Path
 import pytest
 
 import drumline
-from tests.faults.hosts import Hosts, namespaces_work
+from tests.faults.hosts import Hosts
 from tests.faults.trial import SMALL, generate_logs, prepare
+from tests.support.network import namespaces_work
 
 
 @pytest.fixture(scope="session")

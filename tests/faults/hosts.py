@@ -2,7 +2,6 @@
 
 import secrets
 import shutil
-import subprocess
 
 from tests.support.cluster import Cluster
 from tests.support.network import Network
@@ -11,17 +10,6 @@ from tests.support.waiting import wait_for
 
 PORT = 7450
 CLIENT = "client"  # Where commands and programs run.
-FILTER = """table ip cuts {
-    set senders { type ipv4_addr; }
-    chain input { type filter hook input priority 0; ip saddr @senders drop; }
-}"""
-
-
-def namespaces_work():
-    """Whether this user may make network namespaces, and filter packets in them."""
-    tools = all(map(shutil.which, ("ip", "nft", "unshare")))
-    probe = ["unshare", "--net", "nft", "-f", "-"]
-    return tools and not subprocess.run(probe, input=FILTER, text=True, capture_output=True).returncode
 
 
 class Hosts(Cluster):
@@ -36,7 +24,6 @@ class Hosts(Cluster):
         self._controllers = ",".join(f"{address}:{PORT}" for address in self._network.addresses[:controllers])
         self.env = clean_environment(DRUMLINE_ADDRESS=self._controllers, DRUMLINE_TOKEN=secrets.token_hex(32))
         self._lives = {id: [] for id in self.machines}
-        self._filtered = set()
 
     def up(self):
         self.restart(*self.machines)
@@ -66,14 +53,13 @@ class Hosts(Cluster):
 
     def cut(self, sender, receiver):
         """Packets vanish in this direction, with no error on either side."""
-        if receiver not in self._filtered:
-            self._filtered.add(receiver)
-            self._nft(receiver, FILTER)
-        self._nft(receiver, f"add element ip cuts senders {{ {self._ip(sender)} }}")
+        self.namespace(receiver).drop("input", [self._ip(sender)])
 
     def mend(self, sender, receiver):
-        element = f"element ip cuts senders {{ {self._ip(sender)} }}"
-        self._nft(receiver, f"add {element}\ndelete {element}")  # It may have been mended already.
+        self.namespace(receiver).allow("input", [self._ip(sender)])
+
+    def namespace(self, id):
+        return self._network.hosts[self._index[id]]
 
     def cut_off(self, id):
         self._network.cut_off(self._index[id])
@@ -105,10 +91,9 @@ class Hosts(Cluster):
         return self._network.addresses[self._index[id]]
 
     def _on(self, id):
-        return self._network.on(self._index[id])
-
-    def _nft(self, id, rules):
-        subprocess.run([*self._on(id), "nft", "-f", "-"], input=rules, text=True, check=True)
+        return self.namespace(id).prefix
 
     def _launch(self, command, env):
-        return super()._launch(command if command[0] == "ip" else [*self._on(CLIENT), *command], env)
+        client = self._on(CLIENT)
+        is_placed = command[0] == client[0]
+        return super()._launch(command if is_placed else [*client, *command], env)

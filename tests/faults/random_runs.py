@@ -24,12 +24,13 @@ from pathlib import Path
 
 import msgspec
 
-from tests.faults.hosts import Hosts, namespaces_work
+from tests.faults.hosts import Hosts
 from tests.faults.injector import Injector
 from tests.faults.record import Began, Called, Injected, Sampled, Stepped, Trained
 from tests.faults.schedule import draw
 from tests.faults.trial import SMALL, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
+from tests.support.network import namespaces_work
 
 TOO_LATE = "after train returned"
 NOTABLE_STALL_S = 15  # No failure, since the host may be busy, but the story is kept.

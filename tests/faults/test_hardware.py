@@ -6,10 +6,11 @@ import time
 
 import pytest
 
-from tests.faults.hosts import Hosts, namespaces_work
+from tests.faults.hosts import Hosts
 from tests.faults.record import Began, Shown, Stepped
 from tests.faults.trial import SMALL, Trial
 from tests.support.disks import Disks
+from tests.support.network import namespaces_work
 
 SAVE_EVERY = 300
 

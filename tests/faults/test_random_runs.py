@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.faults.hosts import namespaces_work
 from tests.faults.random_runs import run_seed
 from tests.faults.schedule import draw
+from tests.support.network import namespaces_work
 
 
 # A power loss and a killed program; cut links under load; three controllers and lost disks under load.

@@ -15,74 +15,44 @@ import subprocess
 import time
 from pathlib import Path
 
-import psutil
-
 from tests.independent.program import note
 from tests.independent.workload import DRUMLINE, PATIENCE
+from tests.support.network import Network, address_of
 
 UNSHARE = ["unshare", "--user", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-CONTROLLERS = ",".join(f"10.9.0.{n + 1}:7450" for n in range(3))
-
-
-def shell(script):
-    subprocess.run(["sh", "-ec", script], check=True)
+CONTROLLERS = ",".join(f"{address_of(n)}:7450" for n in range(3))
+CLIENT = 5  # The host after the machines, where programs and commands run.
 
 
 class Machine:
-    def __init__(self, index, folder):
-        self.name, self.address = f"m{index}", f"10.9.0.{index + 1}"
+    def __init__(self, index, folder, namespace):
+        self.name, self.address = f"m{index}", address_of(index)
         self.disk, self.backup = folder / self.name, folder / f"{self.name}.old"
         self.roles = {"node": ["--id", self.name, "--slots", "2", "--memory", "32MB"]}
         if index < 3:
             self.roles["controller"] = ["--address", f"{self.address}:7450", "--peers", CONTROLLERS]
         self.daemons = {}
-        self.holder = subprocess.Popen(
-            ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE
-        )
-        self.holder.stdout.readline()
-        self.enter = f"nsenter --target {self.holder.pid} --net"
-        shell(f"""
-            ip link add name {self.name} type veth peer name eth0 netns {self.holder.pid}
-            ip link set dev {self.name} master switch up
-            {self.enter} ip address add {self.address}/24 dev eth0
-            {self.enter} ip link set dev eth0 up
-            {self.enter} ip link set dev lo up""")
+        self.namespace = namespace
 
     def start(self):
         for role, options in self.roles.items():
             if role not in self.daemons or self.daemons[role].poll() is not None:
                 with open(f"{self.disk}.{role}.log", "a") as log:
-                    words = [*self.enter.split(), *DRUMLINE, role, "--dir", self.disk, *options]
+                    words = [*self.namespace.prefix, *DRUMLINE, role, "--dir", self.disk, *options]
                     self.daemons[role] = subprocess.Popen(
                         words, stdout=log, stderr=log, start_new_session=True
                     )
 
-    def processes(self):
-        network = os.readlink(f"/proc/{self.holder.pid}/ns/net")
-        for pid in psutil.pids():
-            with contextlib.suppress(OSError):
-                if pid != self.holder.pid and os.readlink(f"/proc/{pid}/ns/net") == network:
-                    yield pid
-
     def signal(self, number):
-        for pid in [*self.processes(), *self.processes()]:
+        for pid in [*self.namespace.processes(), *self.namespace.processes()]:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
 
     def kill(self):
-        while any(self.processes()):
+        while any(self.namespace.processes()):
             self.signal(signal.SIGKILL)
         for daemon in self.daemons.values():
             daemon.wait()
-
-    def drop(self, hook, others):
-        field = {"input": "saddr", "output": "daddr"}[hook]
-        addresses = ",".join(others)
-        chain = f"chain {hook} {{ type filter hook {hook} priority 0; ip {field} {{ {addresses} }} drop; }}"
-        shell(f"echo 'table ip cut {{ {chain}; }}' | {self.enter} nft -f -")
-
-    def heal(self):
-        shell(f"{self.enter} nft flush ruleset")
 
     def back_up(self):
         self.signal(signal.SIGSTOP)
@@ -115,13 +85,12 @@ class Machine:
 class Rig:
     def __init__(self, folder, workload, seed):
         os.environ.update(DRUMLINE_ADDRESS=CONTROLLERS, DRUMLINE_TOKEN=secrets.token_hex(32))
-        shell("""
-            ip link set dev lo up
-            ip link add name switch type bridge
-            ip address add 10.9.0.100/24 dev switch
-            ip link set dev switch up""")
+        self.network = Network(CLIENT + 1)
+        self.network.hosts[CLIENT].enter()
         self.record, self.sample, self.random = workload.record, workload.sample, random.Random(seed)
-        self.machines = {f"m{index}": Machine(index, Path(folder)) for index in range(5)}
+        self.machines = {
+            f"m{index}": Machine(index, Path(folder), self.network.hosts[index]) for index in range(CLIENT)
+        }
         self.recover()
 
     def recover(self):
@@ -212,10 +181,10 @@ class Rig:
 
     def cut(self, machine, others=None, hooks=("input", "output")):
         for hook in hooks:
-            machine.drop(hook, others or ["10.9.0.100", *self.neighbours(machine)])
+            machine.namespace.drop(hook, others or [address_of(CLIENT), *self.neighbours(machine)])
         self.linger()
         self.linger()
-        machine.heal()
+        machine.namespace.nft("flush ruleset")
 
     def neighbours(self, machine):
         return [other.address for other in self.machines.values() if other is not machine]
@@ -233,13 +202,13 @@ class Rig:
     def crash(self, machine):
         """Kill one process, whichever it is."""
         with contextlib.suppress(ProcessLookupError):
-            os.kill(self.random.choice([*machine.processes()]), signal.SIGKILL)
+            os.kill(self.random.choice([*machine.namespace.processes()]), signal.SIGKILL)
         self.linger()
 
     def freeze(self, machine):
         """Stop one process, whichever it is."""
         with contextlib.suppress(ProcessLookupError):
-            os.kill(self.random.choice([*machine.processes()]), signal.SIGSTOP)
+            os.kill(self.random.choice([*machine.namespace.processes()]), signal.SIGSTOP)
         self.linger()
         machine.signal(signal.SIGCONT)
 

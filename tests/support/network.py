@@ -1,59 +1,122 @@
-"""Hosts in network namespaces, joined by a switch in one more. The machine's own network is untouched."""
+"""Hosts in network namespaces, joined by a switch in one more. The machine's own network is untouched.
+
+The fault suite, the independent check and the benchmarks all make and break their networks here.
+"""
 
 import contextlib
 import ctypes
-import secrets
+import os
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest import SkipTest
 
-import pytest
+import psutil
 
 CLONE_NEWNET = 0x40000000
+NEEDS = "needs iproute2, util-linux and the right to make network namespaces"
+PEER_FIELDS = {"input": "saddr", "output": "daddr"}  # By nftables hook.
+_libc = ctypes.CDLL(None)  # `os.unshare` and `os.setns` need Python 3.12.
+
+
+def namespaces_work():
+    """Whether this user may make network namespaces, and filter packets in them."""
+    tools = all(map(shutil.which, ("ip", "nft", "nsenter", "unshare")))
+    probe = ["unshare", "--net", "nft", "-f", "-"]
+    return (
+        tools and not subprocess.run(probe, input=_filter("input"), text=True, capture_output=True).returncode
+    )
+
+
+class Namespace:
+    """A network namespace that an idle process holds open.
+
+    It has no name in /run, so it needs only a user namespace's rights, and a killed test leaves none behind.
+    """
+
+    def __init__(self):
+        if not all(map(shutil.which, ("ip", "nsenter", "unshare"))):
+            raise SkipTest(NEEDS)
+        hold = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
+        self._holder = subprocess.Popen(hold, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        if not self._holder.stdout.readline():
+            self.close()
+            raise SkipTest(NEEDS)
+        self.pid = self._holder.pid
+        self.prefix = ["nsenter", f"--target={self.pid}", "--net"]
+
+    def ip(self, *commands):
+        self._feed(["ip", "-batch", "-"], "\n".join(commands) + "\n")
+
+    def nft(self, rules):
+        self._feed(["nft", "-f", "-"], rules)
+
+    def drop(self, hook, addresses):
+        """Drop the packets from those addresses ("input") or to them ("output")."""
+        self.nft(_filter(hook) + f"add {_elements(hook, addresses)}")
+
+    def allow(self, hook, addresses):
+        """Undo `drop`, if it is still in force."""
+        elements = _elements(hook, addresses)
+        self.nft(f"add {elements}\ndelete {elements}")
+
+    def processes(self):
+        """The ids of those that were started in it."""
+        own = os.readlink(_net(self.pid))
+        for pid in psutil.pids():
+            with contextlib.suppress(OSError):
+                if pid != self.pid and os.readlink(_net(pid)) == own:
+                    yield pid
+
+    def enter(self):
+        """Move this thread in for good, with the threads and processes that it starts from now on."""
+        with open(_net(self.pid)) as namespace:
+            _enter(namespace)
+
+    def close(self):
+        self._holder.kill()
+        self._holder.communicate()
+
+    def _feed(self, command, text):
+        subprocess.run([*self.prefix, *command], input=text, text=True, check=True)
 
 
 class Network:
+    """`hosts[i]` is the `Namespace` that has `addresses[i]`."""
+
     def __init__(self, hosts):
-        self.addresses = [f"192.0.2.{host + 1}" for host in range(hosts)]  # Reserved for documentation.
-        self._prefix = f"drumline-{secrets.token_hex(4)}"
-        self._switch = f"{self._prefix}-switch"
-        if not shutil.which("ip") or subprocess.run(["ip", "netns", "add", self._switch]).returncode:
-            pytest.skip("needs iproute2, and the right to make network namespaces")
-        self._made, self._slow_switch = [self._switch], None
+        self.addresses = list(map(address_of, range(hosts)))
+        self.hosts, self._switch, self._slow_switch = [], Namespace(), None
         try:
-            _ip(f"-n {self._switch} link add name br0 up type bridge")
+            self._switch.ip("link add name br0 up type bridge")
             for host, address in enumerate(self.addresses):
-                _ip(f"netns add {(name := f'{self._prefix}-{host}')}")
-                self._made.append(name)
-                _ip(f"-n {self._switch} link add port{host} type veth peer name eth0 netns {name}")
-                _ip(f"-n {name} address add {address}/24 dev eth0")
-                _ip(f"-n {name} link set eth0 up")
-                _ip(f"-n {name} link set lo up")
-                _ip(f"-n {self._switch} link set port{host} up")
-                self.heal(host)
+                self.hosts.append(namespace := Namespace())
+                self._switch.ip(
+                    f"link add port{host} type veth peer name eth0 netns {namespace.pid}",
+                    f"link set port{host} master br0 up",
+                )
+                namespace.ip(f"address add {address}/24 dev eth0", "link set eth0 up", "link set lo up")
         except BaseException:
             self.close()
             raise
 
     def on(self, host):
         """The words to put before a command."""
-        return ["ip", "netns", "exec", f"{self._prefix}-{host}"]
+        return self.hosts[host].prefix
 
     def cut_off(self, host):
         """Its packets vanish, with no error on either side."""
-        _ip(f"-n {self._switch} link set port{host} nomaster")
+        self._switch.ip(f"link set port{host} nomaster")
 
     def heal(self, host):
-        _ip(f"-n {self._switch} link set port{host} master br0")
+        self._switch.ip(f"link set port{host} master br0")
 
     def delay(self, seconds):
         """From now on every packet takes this much longer, and no host can be cut off."""
         ports = [f"port{host}" for host in range(len(self.addresses))]
         command = [sys.executable, "-P", Path(__file__).with_name("slow_switch.py"), str(seconds), *ports]
-        self._slow_switch = subprocess.Popen(
-            ["ip", "netns", "exec", self._switch, *command], stdout=subprocess.PIPE
-        )
+        self._slow_switch = subprocess.Popen([*self._switch.prefix, *command], stdout=subprocess.PIPE)
         assert self._slow_switch.stdout.readline()
         for host in range(len(self.addresses)):
             self.cut_off(host)
@@ -63,7 +126,7 @@ class Network:
         """Save to that file all that passes between the hosts meanwhile."""
         command = [sys.executable, "-P", Path(__file__).with_name("capture.py"), path]
         with subprocess.Popen(
-            ["ip", "netns", "exec", self._switch, *command], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            [*self._switch.prefix, *command], stdin=subprocess.PIPE, stdout=subprocess.PIPE
         ) as tap:
             assert tap.stdout.readline()
             yield
@@ -73,23 +136,45 @@ class Network:
         if self._slow_switch:
             self._slow_switch.kill()
             self._slow_switch.communicate()
-        for name in self._made:
-            _ip(f"netns delete {name}")
+        for namespace in self._switch, *self.hosts:
+            namespace.close()
+
+
+def address_of(host):
+    return f"192.0.2.{host + 1}"  # Reserved for documentation.
 
 
 @contextlib.contextmanager
 def only_loopback():
     """Leaves this thread, and the threads and processes that it starts, no network but their own loopback."""
-    libc = ctypes.CDLL(None)  # `os.unshare` needs Python 3.12.
     with open("/proc/thread-self/ns/net") as outside:
-        if not shutil.which("ip") or libc.unshare(CLONE_NEWNET):
-            pytest.skip("needs iproute2, and the right to make network namespaces")
+        if not shutil.which("ip") or _libc.unshare(CLONE_NEWNET):
+            raise SkipTest(NEEDS)
         try:
-            _ip("link set lo up")
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
             yield
         finally:
-            assert libc.setns(outside.fileno(), CLONE_NEWNET) == 0
+            _enter(outside)
 
 
-def _ip(words):
-    subprocess.run(["ip", *words.split()], check=True)
+def _net(pid):
+    return f"/proc/{pid}/ns/net"
+
+
+def _enter(namespace):
+    assert _libc.setns(namespace.fileno(), CLONE_NEWNET) == 0
+
+
+def _filter(hook):
+    """Rules that drop a set of peers at that hook. Loading them again keeps the set as it is."""
+    return f"""
+        add table ip cuts
+        add set ip cuts {hook}_peers {{ type ipv4_addr; }}
+        add chain ip cuts {hook} {{ type filter hook {hook} priority 0; }}
+        flush chain ip cuts {hook}
+        add rule ip cuts {hook} ip {PEER_FIELDS[hook]} @{hook}_peers drop
+    """
+
+
+def _elements(hook, addresses):
+    return f"element ip cuts {hook}_peers {{ {','.join(addresses)} }}"

@@ -7,7 +7,8 @@ import re
 import pytest
 
 from drumline.wire.handshake import UNENCRYPTED_PREFIX
-from tests.faults.hosts import Hosts, namespaces_work
+from tests.faults.hosts import Hosts
+from tests.support.network import namespaces_work
 from tests.support.waiting import wait_for
 
 pytestmark = pytest.mark.skipif(not namespaces_work(), reason="needs the right to make network namespaces")
