@@ -7,8 +7,18 @@ import pytest
 
 from tests.support import fake_s3, network
 from tests.support.cluster import Cluster
+from tests.support.quick import QuickRun
 
 SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
+
+
+def pytest_addoption(parser):
+    parser.addoption("--quick", action="store_true", help="skip every test that starts a process")
+
+
+def pytest_configure(config):
+    if config.getoption("quick"):
+        config.pluginmanager.register(QuickRun())
 
 
 @pytest.fixture(scope="session", autouse=True)
