@@ -13,9 +13,13 @@ class Duty(NamedTuple):
     digest: str
     ranks: int  # How many have this piece.
 
-    def travels_inline(self, size: int) -> bool:
-        """Ranks pool their allowances, so the driver gets no more than if each sent a small piece."""
-        return size <= MAX_INLINE_BYTES * min(self.ranks, MOST_SHARES_INLINE)
+    def travels_inline(self, size: int, gang_size: int) -> bool:
+        """The driver gets no more than if each rank of a gang of 16 or more sent a small piece.
+
+        Ranks pool their allowances, and a smaller gang divides those of 16 ranks.
+        """
+        shares = self.ranks * max(MOST_SHARES_INLINE // gang_size, 1)
+        return size <= MAX_INLINE_BYTES * min(shares, MOST_SHARES_INLINE)
 
 
 def duties_of(rank: int, digests_by_rank: Sequence[Sequence[str]]) -> list[Duty]:

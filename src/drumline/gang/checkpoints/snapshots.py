@@ -100,7 +100,7 @@ class Snapshots:
         return None if None in offers else small + duties_of(self._group.rank, offers)
 
     def _place(self, duty: Duty, piece: memoryview) -> Part:
-        if duty.travels_inline(len(piece)):
+        if duty.travels_inline(len(piece), self._group.size):
             return Part(duty.digest, len(piece), inline=bytes(piece))
         name = f"{self._store_group}/{self._serial}-{duty.digest}"
         self._store.put(name, [piece], Keep.VALUE)
