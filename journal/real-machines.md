@@ -32,7 +32,7 @@ plain sockets. 42 KB, 32 ranks on 16 machines, mean ms:
 The guess was that all-to-all would win, with the fewest rounds and an even load. It lost. It sends the most
 packets, each passes through a tunnel process, and the slowest of hundreds of messages sets the time.
 
-So small vectors now go to hubs (`gang/collectives/hubs.py`). In the product, 64 ranks on 28 machines, ms:
+So small vectors now go to hubs (`training/collectives/hubs.py`). In the product, 64 ranks on 28 machines, ms:
 
 | | 42 KB, blocking | Polling for 2 ms | Polling throughout | 4 bytes, polling for 2 ms |
 |---|---|---|---|---|

@@ -20,7 +20,7 @@ stage's 257 tasks. Each was on a node of its own, so it imported Polars cold, to
 | An executor for each task | 32.8 s | 41 GB |
 | At most 32 | 9.5 s | 9 GB |
 
-Nodes now report their host's cores, and `data/engine/capacity.py` counts no more than two executors for each. At 1,000
+Nodes now report their host's cores, and `data/scheduler/capacity.py` counts no more than two executors for each. At 1,000
 nodes the first step went from 31 to 18 s, and the memory from 56 to 32 GB. The bits did not change, since blocks do not depend
 on the cluster. Not built:
 

@@ -10,7 +10,7 @@ No other was built.
 
 A thread in each member looks at the training thread's stack every 2 s, so a step pays nothing. It tells the driver
 whether the member is in a collective, waits for Drumline, or runs the user's code, and whether it has made a collective
-call or taken rows since. `gang/stalls.py` decides from these messages, without I/O.
+call or taken rows since. `training/driver/stalls.py` decides from these messages, without I/O.
 
 | Choice | Reason |
 |---|---|
@@ -26,7 +26,7 @@ call or taken rows since. `gang/stalls.py` decides from these messages, without 
 
 In one run of four ranks with steps of 50 ms, rank 2 slept at step 20. The program named it, its node and its line after
 45 s, and `drumline status` showed the same. That is the longest delay: the hang came a second into the run, before the
-driver had a usual step. `tests/gang/test_stalls.py` restarts a hung gang with `step_timeout=8` and checks its sum.
+driver had a usual step. `tests/training/test_stalls.py` restarts a hung gang with `step_timeout=8` and checks its sum.
 
 A rank that waits in `dl.get` for a task that hangs counts as waiting for Drumline, so it is never reported.
 
@@ -34,7 +34,7 @@ A rank that waits in `dl.get` for a task that hangs counts as waiting for Drumli
 
 **Loans.** A waiting member lends its slot to batch work. The gang's rows and a member's `dl.get` each kept their own
 record of that loan, so one took back what the other still needed, and a gang that filled the cluster deadlocked.
-`core/loans.py` is now the only record. It holds the set of waits of each lease, and a lease is lent while it has any.
+`runtime/loans.py` is now the only record. It holds the set of waits of each lease, and a lease is lent while it has any.
 
 **Reloaded modules.** The driver read each source once, so `importlib.reload` never reached workers. An import hook now
 sees the reload, and if the source differs, pooled workers are replaced once they are idle. Actors keep their code, as

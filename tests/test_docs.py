@@ -17,7 +17,7 @@ from typer.main import get_command
 import drumline as dl
 from drumline.cli import app
 from drumline.dashboard import metrics
-from drumline.wire.status_messages import Status
+from drumline.protocol.status_messages import Status
 from tests.support.processes import Program
 
 ROOT = Path(__file__).parents[1]

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from drumline.control.records import ControllerPeer, open_records
-from drumline.data.engine.publish import Folder, _Attempt
+from drumline.data.publish import Folder, _Attempt
 from drumline.launch import ports
 from drumline.launch.folder import ClusterFolder
 

@@ -17,7 +17,7 @@ import psutil
 
 from benchmarks.harness import ROOT, nightly_logs, print_figures
 from benchmarks.jobs.nightly import JOB, SIZES, Size
-from drumline.wire.handshake import UNENCRYPTED_PREFIX
+from drumline.rpc.handshake import UNENCRYPTED_PREFIX
 from tests.faults.hosts import Hosts
 
 

@@ -17,7 +17,7 @@ from collections import Counter
 
 from benchmarks.harness import PROGRAMS, local_cluster, print_figures
 from drumline.cli.common import connected
-from drumline.wire.status_messages import GetStatus, Status
+from drumline.protocol.status_messages import GetStatus, Status
 
 PROGRAM = PROGRAMS / "mixed_jobs.py"
 NODES, SLOTS = 8, 4

@@ -15,8 +15,8 @@ import psutil
 
 import drumline as dl
 from benchmarks.harness import local_cluster, print_figures, status
-from drumline.wire.channel import Channel
-from drumline.wire.store_messages import Keep, ListObjects, MergeBuckets, SumBuckets
+from drumline.protocol.store_messages import Keep, ListObjects, MergeBuckets, SumBuckets
+from drumline.rpc.channel import Channel
 
 BUCKETS, PIECE_BYTES, READS = 8192, 2000, 100
 

@@ -41,7 +41,7 @@ def spent(process: psutil.Process) -> np.ndarray:
 
 
 def run_job(args: argparse.Namespace, share: float) -> None:
-    from drumline.data.engine import planner, sizes
+    from drumline.data.planner import planner, sizes
 
     if args.tasks:  # Tiny rows share about 1,000 tasks in each stage, which hides how tasks scale.
         sizes.TINY_TASKS, planner.MAX_KEYED_TASKS = (int(count * share) for count in args.tasks)

@@ -27,11 +27,11 @@ import psutil
 
 import drumline as dl
 from benchmarks.harness import local_cluster, status
-from drumline.data.engine import feed
-from drumline.gang.rows import service
-from drumline.gang.rows.blocks import encode, read_note
-from drumline.gang.rows.plan import MB, Deal, EpochPlan, Rules
-from drumline.gang.rows.shares import Dealer
+from drumline.data import block_stream as feed
+from drumline.training.loader import service
+from drumline.training.loader.blocks import encode, read_note
+from drumline.training.loader.plan import MB, Deal, EpochPlan, Rules
+from drumline.training.loader.shares import Dealer
 
 # The plan is told that the rows take 1 GB, in partitions of 4 MB. The model sees 16 features of each.
 ROWS, PARTITIONS, FEATURES = 2**20, 256, 16

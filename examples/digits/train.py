@@ -1,7 +1,7 @@
 """Recognise handwritten digits with a softmax classifier in NumPy. Needs scikit-learn, for the data.
 
 The data is the test part of "Optical Recognition of Handwritten Digits" by E. Alpaydin and C. Kaynak,
-from the UCI Machine Learning Repository, as scikit-learn bundles it: 1,797 images of 8 by 8 pixels.
+from the UCI Machine Learning Repository, as scikit-learn artifacts it: 1,797 images of 8 by 8 pixels.
 """
 
 import numpy as np

@@ -3,19 +3,20 @@
 import gc
 import sys
 from importlib import import_module
+from importlib.util import find_spec
 from types import ModuleType
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from drumline.core.api import *  # noqa: F403
     from drumline.data.api import *  # noqa: F403
     from drumline.errors import *  # noqa: F403
-    from drumline.gang.api import *  # noqa: F403
+    from drumline.runtime.api import *  # noqa: F403
+    from drumline.training.api import *  # noqa: F403
 
 __version__ = "0.2.0"
 
 # Lowest layer first, so that a name loads only the layers that it needs.
-_PUBLIC_MODULES = ("errors", "core.api", "data.api", "gang.api")
+_PUBLIC_MODULES = ("errors", "runtime.api", "data.api", "training.api")
 
 
 def _load(path: str) -> ModuleType:
@@ -41,9 +42,9 @@ if not TYPE_CHECKING:
     def __getattr__(name: str) -> Any:
         if name == "__all__":
             return _public_names()
-        if name == "torch":
-            return import_module("drumline.torch")
         if not name.startswith("_"):
+            if name.isidentifier() and find_spec(f"drumline.{name}"):
+                return import_module(f"drumline.{name}")
             for path in _PUBLIC_MODULES:
                 module = _load(path)
                 if name in module.__all__:

@@ -7,9 +7,9 @@ from weakref import WeakSet
 import numpy as np
 import torch
 
-from drumline.gang.checkpoints.packing import pack
-from drumline.gang.handle import Gang
-from drumline.gang.torch_seeds import end_set_up
+from drumline.training.checkpoints.packing import pack
+from drumline.training.member.handle import Gang
+from drumline.training.member.torch_seeds import end_set_up
 
 __all__ = ["average_gradients"]
 

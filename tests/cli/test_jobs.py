@@ -123,17 +123,17 @@ def test_a_program_past_the_limit_is_refused(tmp_path):
 
 
 def test_a_program_is_stored_again_if_a_holder_dies_before_the_controller_hears(cluster, monkeypatch, capfd):
-    store_bundle, killed = jobs.store_bundle, []
+    store_artifact, killed = jobs.store_artifact, []
 
     async def store_and_lose_a_holder(*arguments):
-        holders = await store_bundle(*arguments)
+        holders = await store_artifact(*arguments)
         if not killed:
             killed.append(holders[0])
             cluster.kill(holders[0])
             cluster.wait_for_node(holders[0], "dead")
         return holders
 
-    monkeypatch.setattr(jobs, "store_bundle", store_and_lose_a_holder)
+    monkeypatch.setattr(jobs, "store_artifact", store_and_lose_a_holder)
     with pytest.raises(typer.Exit) as ending:
         jobs.submit(cluster.write("print('it ran')"), dir=cluster.dir)
     assert ending.value.exit_code == 0

@@ -19,10 +19,10 @@ from drumline.control.effects import (
     Write,
     Written,
 )
-from drumline.wire import control_messages as messages
-from drumline.wire.node_messages import Assign, PruneBundles
-from drumline.wire.nouns import Bundle, NodeInfo
-from drumline.wire.status_messages import GetStatus
+from drumline.protocol import control_messages as messages
+from drumline.protocol.node_messages import Assign, PruneArtifacts
+from drumline.protocol.status_messages import GetStatus
+from drumline.protocol.types import Artifact, NodeInfo
 
 
 class FakeNode:
@@ -85,11 +85,11 @@ class Program:
         return self.send(messages.AdmitGang(self.caller, run.id, after, timeout_s, list(avoid), lent=lent))
 
     def commit(self, run, step, generation=0, final=False, holders=None):
-        bundle = Bundle(run.id, generation, step, final, "root")
+        artifact = Artifact(run.id, generation, step, final, "root")
         holders = holders or [id for id, node in self.bench.nodes.items() if node.peer][:2]
         for id in holders:
-            self.bench.nodes[id].copies[bundle] = None
-        return self.send(messages.Commit(self.caller, bundle, holders))
+            self.bench.nodes[id].copies[artifact] = None
+        return self.send(messages.Commit(self.caller, artifact, holders))
 
 
 class Bench:
@@ -193,15 +193,17 @@ class Bench:
                 self._perform(Notify(peer, order))
                 return [] if self._by_peer[peer].is_silent else [Answered(peer, order, True)]
             case Order(peer, order):
-                self._by_peer[peer].copies[order.bundle] = order.revision
+                self._by_peer[peer].copies[order.artifact] = order.revision
                 return [Answered(peer, order, True)]
             case Notify(peer, Assign() as order):
                 self._by_peer[peer].leases, self._by_peer[peer].drivers = order.leases, order.drivers
-            case Notify(peer, PruneBundles(_, owner, keep, ended)):
+            case Notify(peer, PruneArtifacts(_, owner, keep, ended)):
                 copies = self._by_peer[peer].copies
-                for bundle in [bundle for bundle in copies if bundle.owner == owner and bundle != keep]:
-                    if ended or not keep or bundle.order < keep.order:
-                        del copies[bundle]
+                for artifact in [
+                    artifact for artifact in copies if artifact.owner == owner and artifact != keep
+                ]:
+                    if ended or not keep or artifact.order < keep.order:
+                        del copies[artifact]
             case Notify(peer, messages.LeasesChanged() as notice):
                 self.pools[peer, notice.pool] = notice
             case Notify(peer, notice):

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from drumline.errors import Error, GangRefusedError
-from drumline.wire.control_messages import Lend, RemoveNode
+from drumline.protocol.control_messages import Lend, RemoveNode
 from tests.control.harness import Bench
 
 

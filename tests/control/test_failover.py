@@ -6,10 +6,10 @@ import pytest
 from drumline.control.effects import Ticked
 from drumline.control.records import RecordsError
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.wire import control_messages as messages
-from drumline.wire.control_messages import NotLeaderError
-from drumline.wire.frames import FencedError
-from drumline.wire.nouns import Bundle, Caller, Program
+from drumline.protocol import control_messages as messages
+from drumline.protocol.control_messages import NotLeaderError
+from drumline.protocol.types import Artifact, Caller, Program
+from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
 
 
@@ -24,10 +24,10 @@ def train(bench, workers=4):
 
 
 def submit(bench):
-    bundle = Bundle("key", 0, 0, True, "zip")
+    artifact = Artifact("key", 0, 0, True, "zip")
     for id in "n0", "n1":
-        bench.nodes[id].copies[bundle] = None
-    job = bench.send(messages.Submit(Program(bundle, "job.py", [], "/"), ["n0", "n1"])).result()
+        bench.nodes[id].copies[artifact] = None
+    job = bench.send(messages.Submit(Program(artifact, "job.py", [], "/"), ["n0", "n1"])).result()
     bench.wait(0.2)
     return job
 
@@ -124,7 +124,7 @@ def test_a_program_that_went_meanwhile_frees_its_slots_and_its_name():
     successor = bench.program()
     resuming = successor.send(messages.OpenRun(successor.caller, 0, "nightly", 4, 1, {}, True))
     bench.wait(10.3)
-    assert resuming.result().saved.bundle.step == 3
+    assert resuming.result().saved.artifact.step == 3
     assert not any(node.leases for node in bench.nodes.values())
 
 
@@ -157,7 +157,7 @@ def test_a_lone_controller_waits_for_all_nodes_but_one_even_across_restarts():
     assert not asking.done
     assert "n0, n1" in bench.status().jobs[0].waiting_for
     bench.send(messages.RemoveNode("n0")).result()
-    assert asking.result().bundle.step == 1
+    assert asking.result().artifact.step == 1
 
 
 def test_after_a_lost_quorum_the_leader_waits_for_nodes_that_its_records_call_dead():
@@ -171,7 +171,7 @@ def test_after_a_lost_quorum_the_leader_waits_for_nodes_that_its_records_call_de
     bench.wait(5)
     assert not asking.done
     bench.send(messages.RemoveNode("n0")).result()
-    assert asking.result().bundle.step == 1
+    assert asking.result().artifact.step == 1
 
 
 def test_a_node_of_another_cluster_does_not_stop_one_that_is_in_use():

@@ -7,9 +7,9 @@ import pytest
 from drumline.control.history import POINTS_KEPT, MetricHistory
 from drumline.control.jobs import ENDED_JOBS_KEPT
 from drumline.errors import ClusterUnavailableError, Error, GangRefusedError, ResumeError
-from drumline.wire import control_messages as messages
-from drumline.wire.frames import FencedError
-from drumline.wire.status_messages import GetEvents, GetStatus
+from drumline.protocol import control_messages as messages
+from drumline.protocol.status_messages import GetEvents, GetStatus
+from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
 
 
@@ -21,7 +21,7 @@ def start(bench, name="nightly", workers=2, **options):
 
 
 def steps_on_disk(bench):
-    return sorted(bundle.step for node in bench.nodes.values() if node.peer for bundle in node.copies)
+    return sorted(artifact.step for node in bench.nodes.values() if node.peer for artifact in node.copies)
 
 
 def test_nothing_is_acknowledged_or_noted_before_the_write():
@@ -71,7 +71,7 @@ def test_a_zombies_commit_is_refused():
     bench = Bench()
     program, run = start(bench)
     program.commit(run, 5).result()
-    assert program.admit(run, after=0).result().saved.bundle.step == 5
+    assert program.admit(run, after=0).result().saved.artifact.step == 5
     with pytest.raises(FencedError, match="generation 0"):
         program.commit(run, 9).result()
     with pytest.raises(Error, match="step 5 is saved"):
@@ -97,7 +97,7 @@ def test_the_survivor_of_two_nodes_does_not_pass_one_copy_off_as_saved():
     with pytest.raises(GangRefusedError, match="a checkpoint needs two machines"):
         waiting.result()
     saved = bench.send(messages.FindCheckpoint("nightly")).result()
-    assert (saved.bundle.step, saved.bundle in bench.nodes["n0"].copies) == (1, True)
+    assert (saved.artifact.step, saved.artifact in bench.nodes["n0"].copies) == (1, True)
 
 
 def test_resuming():
@@ -112,7 +112,7 @@ def test_resuming():
     with pytest.raises(ResumeError, match="seed was 0 and is now 1"):
         start(bench, resume=True, terms={"seed": "1"})
     _, resumed = start(bench, resume=True, terms={"seed": "0"})
-    assert resumed.saved.bundle.step == 7
+    assert resumed.saved.artifact.step == 7
     with pytest.raises(Error, match="still going"):
         bench.send(messages.DeleteCheckpoint(run.id)).result()
 
@@ -155,7 +155,7 @@ def test_records_stay_bounded_and_a_last_checkpoint_stays_until_deleted():
     bench.kill("n0")
     bench.restart_controller(reporting=["n1", "n2", "n3"])
     assert "checkpoint saved" in {event.kind for event in bench.send(GetEvents()).result()}
-    assert bench.send(messages.FindCheckpoint("nightly")).result().bundle.step == 7
+    assert bench.send(messages.FindCheckpoint("nightly")).result().artifact.step == 7
     bench.send(messages.DeleteCheckpoint(run.id)).result()
     bench.register("n0")
     assert bench.send(messages.FindCheckpoint("nightly")).result() is None

@@ -15,7 +15,7 @@ from datetime import date, datetime
 import polars as pl
 
 import drumline as dl
-from drumline.data.engine.optimizer import with_fixed_choices
+from drumline.data.logical.optimizer import with_fixed_choices
 
 WORDS = ["pear", "fig", "apple", "kiwi", "lime", "date", "plum", "yam"]
 NAMESPACES = ("arr", "bin", "cat", "dt", "list", "str", "struct")

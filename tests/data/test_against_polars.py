@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from drumline.data.engine import sizes
+from drumline.data.planner import sizes
 from tests.data.generated import generate
 
 
@@ -40,7 +40,7 @@ def test_row_order_is_the_same_in_other_processes_on_another_cluster(shared_clus
         import sys
         sys.path.insert(0, {str(Path(__file__).parent)!r})
         import drumline as dl
-        from drumline.data.engine import sizes
+        from drumline.data.planner import sizes
         from generated import generate
 
         sizes.MIB, sizes.BLOCK_BYTES, sizes.BROADCAST_BYTES, sizes.PIECE_BYTES = 200, 600, 0, 1

@@ -12,8 +12,8 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.sources import parquet
-from drumline.data.sources.source import Tally
+from drumline.data.io import parquet
+from drumline.data.io.source import Tally
 from tests.data.reading import read, write
 
 FORMATS = ["csv", "ndjson", "parquet"]

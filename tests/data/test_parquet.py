@@ -11,9 +11,9 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.sources import parquet, parquet_arrow, ranges
-from drumline.data.sources.parquet_misread import misreading
-from drumline.data.sources.s3 import S3Storage
+from drumline.data.io import parquet, parquet_arrow, ranges
+from drumline.data.io.parquet_misread import misreading
+from drumline.data.io.s3 import S3Storage
 from tests.data.parquet_files import write_random
 from tests.data.reading import read, write
 

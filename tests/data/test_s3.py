@@ -19,9 +19,9 @@ from botocore.session import Session
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.sources.source import Tally
+from drumline.data.io.source import Tally
 from drumline.launch.ports import choose_addresses
-from drumline.wire.sockets import split_address
+from drumline.rpc.sockets import split_address
 from tests.data import paused_writer
 from tests.data.reading import read
 from tests.support.waiting import wait_for

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 import drumline as dl
-from drumline.data.sources import s3_client
-from drumline.data.sources.source import Tally
+from drumline.data.io import s3_client
+from drumline.data.io.source import Tally
 from tests.data.reading import read
 
 pytestmark = pytest.mark.usefixtures("only_loopback")

@@ -20,13 +20,13 @@ def test_1_an_all_reduce_that_counts_a_member_twice(planted, short_job):
 def test_1_a_late_commit_from_an_aborted_generation(planted, short_job):
     line = "        timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)\n"
     late = (
-        "        if (bundle.generation, bundle.step) == (0, 200):\n"
-        "            self._owner.late = bundle, self._holders\n"
-        "            return bundle\n"
-        "        if bundle.step == 200:\n"
-        "            bundle, self._holders = self._owner.late\n"
+        "        if (artifact.generation, artifact.step) == (0, 200):\n"
+        "            self._owner.late = artifact, self._holders\n"
+        "            return artifact\n"
+        "        if artifact.step == 200:\n"
+        "            artifact, self._holders = self._owner.late\n"
     )
-    unfenced = "control/runs.py", "if not gang.is_live(bundle.generation):", "if False:"
+    unfenced = "control/runs.py", "if not gang.is_live(artifact.generation):", "if False:"
 
     def until_loaded(trial):
         seen(trial, Loaded, lambda loaded: loaded.state and loaded.state.step == 200)

@@ -14,7 +14,7 @@ import msgspec
 
 from drumline.control.records import ControllerPeer
 from drumline.control.records.etcd.client import EtcdClient
-from drumline.wire.certificates import write_credentials
+from drumline.rpc.certificates import write_credentials
 from tests.support.cluster import Cluster
 
 HERE = Path(__file__).parent

@@ -63,7 +63,7 @@ def readers(folder):
 
 
 def operators():
-    from drumline.data.engine.lowered import Materialized  # After `dl` has loaded, which 0.2.0 needs.
+    from drumline.data.logical.lowered import Materialized  # After `dl` has loaded, which 0.2.0 needs.
 
     rows, other = dl.from_polars(ROWS), dl.range(10, blocks=2)
     return {
@@ -112,7 +112,7 @@ def datasets(folder):
 
 
 if __name__ == "__main__":
-    from drumline.data.engine.fingerprint import fingerprint
+    from drumline.data.logical.fingerprint import fingerprint
 
     with tempfile.TemporaryDirectory() as root:
         found = {name: fingerprint(rows.plan, ()) for name, rows in datasets(Path(root)).items()}

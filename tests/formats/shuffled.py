@@ -10,8 +10,8 @@ import polars as pl
 import xxhash
 
 import drumline as dl
-from drumline.data.engine import record
-from drumline.data.engine.feed import open_feed
+from drumline.data.block_stream import open_feed
+from drumline.data.planner import record
 
 c = pl.col
 

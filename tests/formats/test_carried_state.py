@@ -8,8 +8,8 @@ from types import FunctionType, SimpleNamespace
 import msgspec
 import numpy as np
 
-from drumline.gang.checkpoints.format import RankState
-from drumline.gang.tracking import Tracker
+from drumline.training.checkpoints.format import RankState
+from drumline.training.member.tracking import Tracker
 
 FIXTURE = Path(__file__).with_name("rank-state-2.bin")
 

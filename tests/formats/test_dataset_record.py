@@ -15,10 +15,10 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.engine import query, record
-from drumline.data.engine.api import rematerialized
-from drumline.data.engine.feed import open_feed
-from tests.gang.programs import order_sensitive
+from drumline.data.actions import rematerialized
+from drumline.data.block_stream import open_feed
+from drumline.data.planner import query, record
+from tests.training.programs import order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col

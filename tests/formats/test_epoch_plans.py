@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from drumline.gang.rows import service
-from drumline.gang.rows.plan import VERSION, Rules
-from drumline.gang.rows.versions import read_header
+from drumline.training.loader import service
+from drumline.training.loader.plan import VERSION, Rules
+from drumline.training.loader.versions import read_header
 from tests.formats.batches import observe
 
 

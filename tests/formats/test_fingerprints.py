@@ -3,8 +3,8 @@
 import json
 from pathlib import Path
 
-from drumline.data.engine.fingerprint import VERSION, fingerprint
-from drumline.data.engine.old_fingerprint import old_fingerprint
+from drumline.data.logical.fingerprint import VERSION, fingerprint
+from drumline.data.old_fingerprint import old_fingerprint
 from tests.formats.plans import datasets, with_code
 
 HERE = Path(__file__).parent

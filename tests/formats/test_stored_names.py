@@ -6,8 +6,8 @@ import pytest
 
 import drumline as dl
 from drumline import pickled
-from drumline.gang.checkpoints.packing import pack, unpack
-from drumline.node.folder import CHECKPOINT_FOLDER
+from drumline.storage.artifact_files import CHECKPOINT_FOLDER
+from drumline.training.checkpoints.packing import pack, unpack
 
 
 def test_checkpoints_lie_in_the_folder_that_earlier_releases_used():

@@ -126,8 +126,8 @@ def saved_on_two_machines(record):
         for run, saved in entry["saved"].items():
             holders = [
                 machine
-                for machine, bundles in entry["disks"].items()
-                if any(names.get(owner) == run and step >= saved for owner, step in bundles)
+                for machine, artifacts in entry["disks"].items()
+                if any(names.get(owner) == run and step >= saved for owner, step in artifacts)
             ]
             if len(holders) < 2:
                 yield f"{run} was saved at step {saved}, but only {holders} had it when all were killed"

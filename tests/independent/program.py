@@ -18,7 +18,7 @@ import numpy as np
 import polars as pl
 
 import drumline as dl
-from drumline.data.engine.places import Places
+from drumline.data.scheduler.locations import Places
 
 ROWS, KEYS, EPOCHS, BATCH, WORKERS = 1999, 37, 3, 8, 6
 WIDE = 100_003  # Long vectors may take another algorithm than short ones.

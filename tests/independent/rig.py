@@ -72,7 +72,7 @@ class Machine:
             if how == "old":
                 shutil.copytree(self.backup, self.disk)
 
-    def bundles(self):
+    def artifacts(self):
         """The run and step of each whole checkpoint on this disk, read as docs/formats-node.md says."""
         for path in self.disk.glob("node/vault/*.bundle"):
             content = path.read_bytes()
@@ -161,7 +161,7 @@ class Rig:
                 step(each)
         gangs = [gang for gang in self.status["gangs"] if gang["saved_step"]]
         saved = {gang["name"]: gang["saved_step"] for gang in sorted(gangs, key=lambda g: g["saved_step"])}
-        disks = {name: list(each.bundles()) for name, each in self.machines.items()}
+        disks = {name: list(each.artifacts()) for name, each in self.machines.items()}
         note(self.record, "disks", saved=saved, disks=disks)
         machine.spoil(disk)
 

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from drumline.launch.processes import Daemon, occupied_groups
-from drumline.wire.sockets import split_address
+from drumline.rpc.sockets import split_address
 from tests.support.processes import is_running
 from tests.support.waiting import wait_for
 

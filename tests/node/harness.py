@@ -14,20 +14,20 @@ import sys
 import msgspec
 import psutil
 
-from drumline.core.messages import Environment, Setup
-from drumline.core.serialization import dumps, unpack
-from drumline.core.tasks.messages import Call, Define, Definition, Reported, RunCalls
 from drumline.errors import TaskError
-from drumline.node.bundle_client import digest_of
 from drumline.node.config import NodeConfig
-from drumline.wire import control_messages as control
-from drumline.wire import node_messages as messages
-from drumline.wire.auth import Gate
-from drumline.wire.build import BUILD
-from drumline.wire.frames import ConnectionLostError, FencedError
-from drumline.wire.nouns import Bundle, Caller, Lease
-from drumline.wire.pool import ConnectionPool
-from drumline.wire.rpc import Routes, connect, may_go_unread, serve
+from drumline.protocol import control_messages as control
+from drumline.protocol import node_messages as messages
+from drumline.protocol.build import BUILD
+from drumline.protocol.types import Artifact, Caller, Lease
+from drumline.rpc.auth import Gate
+from drumline.rpc.connection import Routes, connect, may_go_unread, serve
+from drumline.rpc.frames import ConnectionLostError, FencedError
+from drumline.rpc.pool import ConnectionPool
+from drumline.runtime.messages import Environment, Setup
+from drumline.runtime.serialization import dumps, unpack
+from drumline.runtime.tasks.messages import Call, Define, Definition, Reported, RunCalls
+from drumline.storage.artifact_client import digest_of
 
 TOKEN = "5eed" * 8
 KEY = TOKEN.encode()
@@ -48,10 +48,10 @@ def is_gone(pid):
         return True
 
 
-def bundle_of(*contents, owner="r1", generation=0, step=1):
-    """A bundle whose root is the first of `contents`, and its parts."""
+def artifact_of(*contents, owner="r1", generation=0, step=1):
+    """An artifact whose root is the first of `contents`, and its parts."""
     parts = [messages.Part(digest_of(content), len(content), content) for content in contents]
-    return Bundle(owner, generation, step, False, parts[0].digest), parts
+    return Artifact(owner, generation, step, False, parts[0].digest), parts
 
 
 class Rig:
@@ -130,7 +130,7 @@ class Node:
         """Returns the copies that the new process offers, with their revisions."""
         self.kill()
         await self.start()
-        return {copy.bundle: copy.revision for copy in self.registrations[-1].copies}
+        return {copy.artifact: copy.revision for copy in self.registrations[-1].copies}
 
     def signal_all(self, number):
         os.killpg(self.process.pid, number)

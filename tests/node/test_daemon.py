@@ -4,11 +4,11 @@ import sys
 import psutil
 import pytest
 
-from drumline.wire.control_messages import Heartbeat
-from drumline.wire.frames import ConnectionLostError, FencedError, RemoteError
-from drumline.wire.node_messages import Assign, HoldBundle, PruneBundles, StartWorker
-from drumline.wire.nouns import Caller
-from tests.node.harness import CALLER, bundle_of, until, with_rig
+from drumline.protocol.control_messages import Heartbeat
+from drumline.protocol.node_messages import Assign, HoldArtifact, PruneArtifacts, StartWorker
+from drumline.protocol.types import Caller
+from drumline.rpc.frames import ConnectionLostError, FencedError, RemoteError
+from tests.node.harness import CALLER, artifact_of, until, with_rig
 
 
 def test_a_node_loads_no_heavy_library():
@@ -39,13 +39,13 @@ async def test_workers_carry_on_under_a_new_leader(rig):
 async def test_a_node_declared_dead_ends_its_workers_and_keeps_its_copies(rig):
     node = await rig.start()
     worker = await node.new_worker()
-    bundle, parts = bundle_of(b"root")
-    await node.call(HoldBundle(CALLER, bundle, parts))
+    artifact, parts = artifact_of(b"root")
+    await node.call(HoldArtifact(CALLER, artifact, parts))
     node.declared_dead = True
     assert (await worker.ended).cause == "lease ended"
     registration = await rig.change_leader(node, 1)
     assert (registration.node.incarnation, registration.leases) == (2, [])
-    assert [copy.bundle for copy in registration.copies] == [bundle]
+    assert [copy.artifact for copy in registration.copies] == [artifact]
 
 
 @with_rig
@@ -68,12 +68,12 @@ async def test_old_terms_late_versions_and_programs_give_no_orders(rig):
 async def test_a_controller_with_an_empty_or_old_disk_is_told_and_not_obeyed(rig, cluster, term, complaint):
     rig.term = 5
     node = await rig.start()
-    bundle, parts = bundle_of(b"root")
-    await node.call(HoldBundle(None, bundle, parts))
+    artifact, parts = artifact_of(b"root")
+    await node.call(HoldArtifact(None, artifact, parts))
     orders, register = [], node.register
 
     def register_and_prune(link, request):
-        orders.append(link.call(PruneBundles(rig.term, bundle.owner, None)))
+        orders.append(link.call(PruneArtifacts(rig.term, artifact.owner, None)))
         return register(link, request)
 
     rig.cluster, rig.term, node.register = cluster, term, register_and_prune
@@ -84,7 +84,7 @@ async def test_a_controller_with_an_empty_or_old_disk_is_told_and_not_obeyed(rig
     await until(lambda: complaint in node.log.read_text())
     rig.cluster, rig.term, node.register = "cluster-a", 6, register
     await until(lambda: node.registrations[-1].highest_term == 6)
-    assert [copy.bundle for copy in node.registrations[-1].copies] == [bundle]
+    assert [copy.artifact for copy in node.registrations[-1].copies] == [artifact]
 
 
 @with_rig
@@ -97,10 +97,10 @@ async def test_superseded_attempts_and_ended_jobs_are_fenced_and_scratch_goes_wi
     with pytest.raises(FencedError, match="superseded"):
         await node.call(StartWorker(CALLER, "l2"))
     with pytest.raises(FencedError, match="superseded"):
-        await node.call(HoldBundle(CALLER, *bundle_of(b"root")))
+        await node.call(HoldArtifact(CALLER, *artifact_of(b"root")))
     await node.assign(attempts={})
     with pytest.raises(FencedError, match="ended"):
-        await node.call(HoldBundle(Caller(CALLER.job, 2), *bundle_of(b"root")))
+        await node.call(HoldArtifact(Caller(CALLER.job, 2), *artifact_of(b"root")))
     await until(lambda: not scratch.exists())
 
 

@@ -7,10 +7,10 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from drumline.wire.control_messages import DriverEnded
-from drumline.wire.node_messages import DriverOrder, HoldBundle, ReadLog
-from drumline.wire.nouns import Caller, Program
-from tests.node.harness import CALLER, bundle_of, is_gone, until, with_rig
+from drumline.protocol.control_messages import DriverEnded
+from drumline.protocol.node_messages import DriverOrder, HoldArtifact, ReadLog
+from drumline.protocol.types import Caller, Program
+from tests.node.harness import CALLER, artifact_of, is_gone, until, with_rig
 
 WAITING = "import subprocess; subprocess.run(['sleep', '600'])"
 
@@ -19,9 +19,11 @@ async def order_for(node, source, *arguments):
     with zipfile.ZipFile(archive := io.BytesIO(), "w") as files:
         files.writestr("main.py", source)
         files.writestr("helper.py", "WORD = 'hello'")
-    bundle, parts = bundle_of(archive.getvalue(), owner="program")
-    await node.call(HoldBundle(None, bundle, parts))
-    return DriverOrder(CALLER, Program(bundle, "main.py", list(arguments), str(node.rig.folder)), [node.info])
+    artifact, parts = artifact_of(archive.getvalue(), owner="program")
+    await node.call(HoldArtifact(None, artifact, parts))
+    return DriverOrder(
+        CALLER, Program(artifact, "main.py", list(arguments), str(node.rig.folder)), [node.info]
+    )
 
 
 async def driver_and_child(node):

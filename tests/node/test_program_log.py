@@ -3,7 +3,7 @@ import os
 import pytest
 
 from drumline.node import program_log
-from drumline.wire.node_messages import LogChunk
+from drumline.protocol.node_messages import LogChunk
 
 
 @pytest.fixture(autouse=True)

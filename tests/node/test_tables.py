@@ -2,8 +2,8 @@ import pytest
 
 from drumline.node.attempts import UNANNOUNCED_JOB_S, Attempts
 from drumline.node.leases import UNUSED_LEASE_S, LeaseTable
-from drumline.wire.frames import FencedError
-from drumline.wire.nouns import Caller, Lease
+from drumline.protocol.types import Caller, Lease
+from drumline.rpc.frames import FencedError
 
 A, B = (Lease(id, Caller("j1", 0), "pool", "n0", 1, "gang") for id in "ab")
 

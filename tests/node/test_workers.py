@@ -5,10 +5,10 @@ import signal
 import psutil
 import pytest
 
-from drumline.wire.control_messages import LeaseEnded
-from drumline.wire.frames import FencedError
-from drumline.wire.node_messages import SignalWorker, StartWorker, StopWorker
-from drumline.wire.nouns import Caller
+from drumline.protocol.control_messages import LeaseEnded
+from drumline.protocol.node_messages import SignalWorker, StartWorker, StopWorker
+from drumline.protocol.types import Caller
+from drumline.rpc.frames import FencedError
 from tests.node.harness import CALLER, is_gone, until, with_rig
 
 START_CHILD = "result = subprocess.Popen(['sleep', '600'], start_new_session={}).pid"

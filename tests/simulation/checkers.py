@@ -4,8 +4,8 @@ from collections import Counter, defaultdict
 
 from drumline.control import schema
 from drumline.control.effects import Notify, Order, Reply
-from drumline.wire import control_messages as messages
-from drumline.wire.node_messages import Assign
+from drumline.protocol import control_messages as messages
+from drumline.protocol.node_messages import Assign
 from tests.simulation.world import Violation
 
 PARTIAL_HOLD_S = 10.0
@@ -15,7 +15,7 @@ class Checkers:
     def __init__(self, cluster):
         self.cluster = cluster
         self.disturbed = set()  # Nodes that a fault has touched.
-        self.acknowledged = {}  # Each run's newest bundle.
+        self.acknowledged = {}  # Each run's newest artifact.
         # After a disk is put back, what no node remembers may be done again. Checkpoints must still hold.
         self.is_rolled_back = False
         self._requests = {}
@@ -64,12 +64,14 @@ class Checkers:
             (node,) = schema.load({key: value}, schema.NodeRecord)
             self.require(node.state == "alive" or node.id in self.disturbed, "false death", node.id)
 
-    def on_noted(self, node, bundle):
-        self._noted[bundle].add(node.id)
+    def on_noted(self, node, artifact):
+        self._noted[artifact].add(node.id)
 
-    def on_pruned(self, bundle):
-        if self.acknowledged.get(bundle.owner) == bundle:
-            self.require(self._is_on_two(bundle, or_same=False), "pruning", f"{bundle} is the newest saved")
+    def on_pruned(self, artifact):
+        if self.acknowledged.get(artifact.owner) == artifact:
+            self.require(
+                self._is_on_two(artifact, or_same=False), "pruning", f"{artifact} is the newest saved"
+            )
 
     def on_driver_started(self, caller):
         self.require(caller not in self._drivers, "one driver", f"{caller} was started twice")
@@ -94,21 +96,21 @@ class Checkers:
         for key, since in self._partial_since.items():
             self.require(now - since <= PARTIAL_HOLD_S, "partial hold", f"{key} since {since:.1f}")
 
-    def _is_on_two(self, bundle, or_same):
+    def _is_on_two(self, artifact, or_same):
         return any(
-            other.owner == bundle.owner
-            and (other.order > bundle.order or (or_same and other == bundle))
+            other.owner == artifact.owner
+            and (other.order > artifact.order or (or_same and other == artifact))
             and len(nodes) >= min(2, len(self.cluster.nodes))
             for other, nodes in self._noted.items()
         )
 
     def _on_reply(self, request, acknowledged_before, value):
         match request:
-            case messages.Commit(_, bundle):
-                self.require(self._is_on_two(bundle, or_same=True), "two copies", bundle)
-                self.require(bundle in self._recorded, "durability", f"{bundle} is not in the records")
-                newest = self.acknowledged.setdefault(bundle.owner, bundle)
-                self.acknowledged[bundle.owner] = max(newest, bundle, key=lambda bundle: bundle.order)
+            case messages.Commit(_, artifact):
+                self.require(self._is_on_two(artifact, or_same=True), "two copies", artifact)
+                self.require(artifact in self._recorded, "durability", f"{artifact} is not in the records")
+                newest = self.acknowledged.setdefault(artifact.owner, artifact)
+                self.acknowledged[artifact.owner] = max(newest, artifact, key=lambda artifact: artifact.order)
             case messages.AbortGeneration(_, run, generation):
                 self._over[run] = max(self._over[run], generation)
             case messages.AdmitGang(_, run):
@@ -125,7 +127,9 @@ class Checkers:
 
     def _check_resume(self, newest, saved):
         if newest:
-            self.require(saved and saved.bundle.step >= newest.step, "resume", f"{saved} is behind {newest}")
+            self.require(
+                saved and saved.artifact.step >= newest.step, "resume", f"{saved} is behind {newest}"
+            )
 
     def _on_assign(self, node, leases):
         self.on_lent(lease.id for lease in leases if lease.pool in self._lent_from_start)

@@ -1,8 +1,8 @@
 """One seed: a small cluster and its jobs, a spell of faults, and then calm in which all must finish."""
 
 from drumline.control import schema
-from drumline.wire.control_messages import CancelJob, FindCheckpoint
-from drumline.wire.nouns import NodeInfo
+from drumline.protocol.control_messages import CancelJob, FindCheckpoint
+from drumline.protocol.types import NodeInfo
 from tests.simulation.checkers import Checkers
 from tests.simulation.leaders import Disk, Leader
 from tests.simulation.nodes import Node, NodeDisk
@@ -85,10 +85,12 @@ class Cluster:
                 return f"{node.info.id} is down or still runs something"
             if leftovers := [b for b in node.disk.copies if b.owner.startswith("r") and b not in saved]:
                 return f"{node.info.id} still has {leftovers}"
-        for bundle in saved:
-            copies = sum(bundle in node.disk.copies for node in self.nodes.values())
-            if copies < min(3, len(self.nodes)) and (copies or bundle in self.checkers.acknowledged.values()):
-                return f"{bundle} has {copies} copies"
+        for artifact in saved:
+            copies = sum(artifact in node.disk.copies for node in self.nodes.values())
+            if copies < min(3, len(self.nodes)) and (
+                copies or artifact in self.checkers.acknowledged.values()
+            ):
+                return f"{artifact} has {copies} copies"
         return None
 
     def _elect(self):

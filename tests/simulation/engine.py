@@ -2,9 +2,9 @@
 
 import itertools
 
-from drumline.data.engine import scheduler as decisions
-from drumline.data.engine.stage import Needs, Stage
-from drumline.data.engine.work import Output, Part
+from drumline.data.operators.work import Output, Part
+from drumline.data.scheduler import scheduler as decisions
+from drumline.data.scheduler.stage import Needs, Stage
 from tests.simulation.world import World, require
 
 NODES, SLOTS, WIDTH = 3, 2, 6

@@ -1,17 +1,17 @@
 """Drives a generation's state machine with members that start, fail and report in any order."""
 
-from drumline.core.api import ActorExit
-from drumline.gang import generation_state as state
-from drumline.gang.collectives.group import Peer
-from drumline.gang.failures import GenerationLostError
-from drumline.gang.messages import MemberCutOff, MemberFailed, MemberHeartbeat, Sender
-from drumline.gang.stalls import HEARTBEAT_S, TICK_S
-from drumline.wire.control_messages import GenerationAborted
-from drumline.wire.nouns import Bundle
+from drumline.protocol.control_messages import GenerationAborted
+from drumline.protocol.types import Artifact
+from drumline.runtime.api import ActorExit
+from drumline.training.collectives.group import Peer
+from drumline.training.driver import generation_state as state
+from drumline.training.driver.stalls import HEARTBEAT_S, TICK_S
+from drumline.training.failures import GenerationLostError
+from drumline.training.messages import MemberCutOff, MemberFailed, MemberHeartbeat, Sender
 from tests.simulation.world import World, require
 
 TRAINING_S, STEP_TIMEOUT_S, LONG_ENOUGH_S = 3.0, 8.0, 30.0
-FINAL = Bundle("r1", 0, 9, True, "root")
+FINAL = Artifact("r1", 0, 9, True, "root")
 
 
 class Generation:

@@ -15,8 +15,8 @@ from drumline.control.effects import (
     Write,
     Written,
 )
-from drumline.wire.control_messages import FindLeader, NotLeaderError, Submit
-from drumline.wire.node_messages import Assign
+from drumline.protocol.control_messages import FindLeader, NotLeaderError, Submit
+from drumline.protocol.node_messages import Assign
 from tests.simulation.world import Link, Process
 
 SUCCESSOR_SEARCH_S = 0.8

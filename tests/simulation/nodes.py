@@ -5,7 +5,7 @@ import contextlib
 from msgspec.structs import replace
 
 from drumline.node.leases import LeaseTable
-from drumline.wire.control_messages import (
+from drumline.protocol.control_messages import (
     Copy,
     CopyLost,
     DriverEnded,
@@ -14,8 +14,8 @@ from drumline.wire.control_messages import (
     Register,
     Witness,
 )
-from drumline.wire.frames import FencedError
-from drumline.wire.node_messages import Assign, CopyBundle, NoteCommit, PruneBundles, UnnotedCopies
+from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit, PruneArtifacts, UnnotedCopies
+from drumline.rpc.frames import FencedError
 from tests.simulation.leaders import Client
 from tests.simulation.programs import Driver
 
@@ -26,7 +26,7 @@ UNNOTED_REPORT_S = 2.0
 class NodeDisk:
     def __init__(self):
         self.cluster, self.term, self.witness = None, 0, None
-        self.copies = {}  # Each bundle's revision, or None until its commit is noted.
+        self.copies = {}  # Each artifact's revision, or None until its commit is noted.
 
 
 class Node(Client):
@@ -52,7 +52,7 @@ class Node(Client):
         follows = disk.cluster in (None, leader.cluster) and leader.term >= disk.term
         if follows:
             disk.cluster, disk.term = leader.cluster, leader.term
-        copies = [Copy(bundle, revision) for bundle, revision in disk.copies.items()]
+        copies = [Copy(artifact, revision) for artifact, revision in disk.copies.items()]
         leases = list(self.leases.held.values())
         incarnation = yield Register(
             self.info, 0, "", {}, disk.cluster, disk.term, leases, list(self.drivers), copies, disk.witness
@@ -75,9 +75,9 @@ class Node(Client):
 
         self.start(report())
 
-    def lose_copy(self, bundle):
-        del self.disk.copies[bundle]
-        self.notify(CopyLost(bundle))
+    def lose_copy(self, artifact):
+        del self.disk.copies[artifact]
+        self.notify(CopyLost(artifact))
 
     def obey(self, order):
         if order.term < self.disk.term:
@@ -86,19 +86,23 @@ class Node(Client):
         match order:
             case Assign():
                 self._assign(order.leases, order.drivers)
-            case PruneBundles(_, owner, keep, ended):
-                for bundle in [bundle for bundle in copies if bundle.owner == owner and bundle != keep]:
-                    if ended or not keep or bundle.order < keep.order:
-                        self.cluster.checkers.on_pruned(bundle)
-                        del copies[bundle]
-            case NoteCommit(_, bundle, revision) | CopyBundle(_, bundle, revision):
+            case PruneArtifacts(_, owner, keep, ended):
+                for artifact in [
+                    artifact for artifact in copies if artifact.owner == owner and artifact != keep
+                ]:
+                    if ended or not keep or artifact.order < keep.order:
+                        self.cluster.checkers.on_pruned(artifact)
+                        del copies[artifact]
+            case NoteCommit(_, artifact, revision) | CopyArtifact(_, artifact, revision):
                 sources = (
-                    [self.cluster.nodes[h.id] for h in order.holders] if type(order) is CopyBundle else [self]
+                    [self.cluster.nodes[h.id] for h in order.holders]
+                    if type(order) is CopyArtifact
+                    else [self]
                 )
-                if not any(source.running and bundle in source.disk.copies for source in sources):
+                if not any(source.running and artifact in source.disk.copies for source in sources):
                     return False
-                copies[bundle] = revision
-                self.cluster.checkers.on_noted(self.info, bundle)
+                copies[artifact] = revision
+                self.cluster.checkers.on_noted(self.info, artifact)
         return True
 
     def _assign(self, leases, orders):
@@ -131,6 +135,8 @@ class Node(Client):
             self.link.cut()
 
     def _report_unnoted(self):
-        if self.greeted and (bundles := [b for b, revision in self.disk.copies.items() if revision is None]):
-            self.notify(UnnotedCopies(bundles))
+        if self.greeted and (
+            artifacts := [b for b, revision in self.disk.copies.items() if revision is None]
+        ):
+            self.notify(UnnotedCopies(artifacts))
         self.after(UNNOTED_REPORT_S, self._report_unnoted)

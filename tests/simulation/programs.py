@@ -3,9 +3,9 @@
 from dataclasses import dataclass
 
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.wire import control_messages as messages
-from drumline.wire.frames import FencedError
-from drumline.wire.nouns import Bundle, Program
+from drumline.protocol import control_messages as messages
+from drumline.protocol.types import Artifact, Program
+from drumline.rpc.frames import FencedError
 from tests.simulation.leaders import Client
 
 POLL_S = 0.25
@@ -27,13 +27,13 @@ class Workload:
     excused: bool = False  # A fault or an operator has ended it, as the design allows.
 
 
-def store_on_two(cluster, bundle):
-    """As `store_bundle`: on one node only if no second one can be reached."""
+def store_on_two(cluster, artifact):
+    """As `store_artifact`: on one node only if no second one can be reached."""
     nodes = [node for node in cluster.nodes.values() if node.running]
     cluster.world.random.shuffle(nodes)
     nodes[1:] = sorted(nodes[1:], key=lambda node: node.info.host == nodes[0].info.host)
     for node in nodes[:2]:
-        node.disk.copies.setdefault(bundle, None)
+        node.disk.copies.setdefault(artifact, None)
     return [node.info.id for node in nodes[:2]]
 
 
@@ -47,10 +47,10 @@ class Operator(Client):
 
     def submit(self, workload):
         while not workload.job:
-            bundle = Bundle(f"key{next(self.world.numbers)}", 0, 0, True, "zip")
+            artifact = Artifact(f"key{next(self.world.numbers)}", 0, 0, True, "zip")
             try:
-                program = Program(bundle, workload.name, [], "")
-                workload.job = yield messages.Submit(program, store_on_two(self.cluster, bundle))
+                program = Program(artifact, workload.name, [], "")
+                workload.job = yield messages.Submit(program, store_on_two(self.cluster, artifact))
             except Error:
                 yield 1.0
 
@@ -179,22 +179,24 @@ class Driver(Client):
             self._set_lent(messages.Lend(self.caller, ids, True))
             yield from self._run_tasks(2, 1, "batch", is_whole)
             self._set_lent(messages.Lend(self.caller, ids, False))
-        step = placement.saved.bundle.step if placement.saved else 0
+        step = placement.saved.artifact.step if placement.saved else 0
         while is_whole():
             step += 1
-            bundle = Bundle(run, placement.generation, step, step >= self.workload.steps, f"{self.world.now}")
+            artifact = Artifact(
+                run, placement.generation, step, step >= self.workload.steps, f"{self.world.now}"
+            )
             # As in `Saver`: the next checkpoint takes a refused one's place, but the last is tried again.
-            while not (yield from self._save(bundle)) and bundle.final:
+            while not (yield from self._save(artifact)) and artifact.final:
                 pass
-            if bundle.final:
+            if artifact.final:
                 return True
         return False
 
-    def _save(self, bundle):
-        holders = store_on_two(self.cluster, bundle)
+    def _save(self, artifact):
+        holders = store_on_two(self.cluster, artifact)
         yield self.world.random.choice((0.01, 0.2, 0.6))  # Long enough to become a zombie.
         try:
-            yield messages.Commit(self.caller, bundle, holders)
+            yield messages.Commit(self.caller, artifact, holders)
         except ClusterUnavailableError:  # A holder has gone.
             return False
         return True

@@ -3,7 +3,7 @@
 import random
 
 from drumline.node.store.budget import Budget, Do, Extent
-from drumline.wire.store_messages import Keep
+from drumline.protocol.store_messages import Keep
 from tests.simulation.world import require
 
 CAPACITY = 64 * 1024

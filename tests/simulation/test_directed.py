@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from drumline.control import schema
-from drumline.wire.control_messages import FindCheckpoint
+from drumline.protocol.control_messages import FindCheckpoint
 from tests.simulation.cluster import Cluster
 from tests.simulation.programs import Workload
 

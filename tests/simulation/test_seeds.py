@@ -8,12 +8,12 @@ from drumline.control.jobs import Jobs
 from drumline.control.outbox import Outbox
 from drumline.control.pools import Pools
 from drumline.control.runs import Runs
-from drumline.data.engine import scheduler
-from drumline.data.engine.scheduler import Scheduler
-from drumline.gang import generation_state
-from drumline.gang.generation_state import GenerationState, Phase
+from drumline.data.scheduler import scheduler
+from drumline.data.scheduler.scheduler import Scheduler
 from drumline.node.store import budget
 from drumline.node.store.free_space import FreeSpace
+from drumline.training.driver import generation_state
+from drumline.training.driver.generation_state import GenerationState, Phase
 from tests.simulation.seeds import failure_of, simulate
 
 SHARES, SEEDS_PER_SHARE = 4, 250
@@ -56,16 +56,16 @@ def forget_generations(start, runs, ticket, machines):
 
 
 def accept_any_generation(commit, runs, call, request):
-    gang = runs.get(request.bundle.owner)
-    if gang.record.state == "open" and gang.record.saved != request.bundle:
+    gang = runs.get(request.artifact.owner)
+    if gang.record.state == "open" and gang.record.saved != request.artifact:
         runs._record_commit(gang, request)
     commit(runs, call, request)
 
 
-def prune_before_acknowledging(keep, copies, bundle, *holders):
-    keep(copies, bundle, *holders)
-    for member in copies._membership.live.values() if bundle.step > 1 else ():
-        copies.drop_on(member, bundle.owner)
+def prune_before_acknowledging(keep, copies, artifact, *holders):
+    keep(copies, artifact, *holders)
+    for member in copies._membership.live.values() if artifact.step > 1 else ():
+        copies.drop_on(member, artifact.owner)
 
 
 def without_restarts(begin, *arguments):

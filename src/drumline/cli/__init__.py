@@ -8,7 +8,7 @@ from drumline.cli import checkpoints, cluster, dashboard, demo, hosts, jobs, sta
 from drumline.cli.common import Dir
 from drumline.cli.output import printable
 from drumline.errors import Error
-from drumline.wire.build import BUILD
+from drumline.protocol.build import BUILD
 
 app = typer.Typer(
     help="Preprocess huge data and train on it with a lockstep gang, on one cluster runtime.",

@@ -13,8 +13,8 @@ from drumline.cli.exports import WRITERS, State
 from drumline.cli.output import print_json, print_table, printable
 from drumline.durable import sync
 from drumline.errors import Error
-from drumline.wire.control_messages import DeleteCheckpoint
-from drumline.wire.status_messages import GangStatus, GetStatus
+from drumline.protocol.control_messages import DeleteCheckpoint
+from drumline.protocol.status_messages import GangStatus, GetStatus
 
 Name = Annotated[str, Argument(metavar="NAME", help="A run's name, or its id.")]
 File = Annotated[Path, Argument(metavar="FILE", help="Ends in .npz, .pt or .pkl, which picks the format.")]
@@ -73,7 +73,7 @@ def export(
         endpoint = endpoint_of(dir)
         os.environ.pop("DRUMLINE_JOB", None)  # Or, run by a submitted program, this would pass for it.
         os.environ.update(DRUMLINE_ADDRESS=",".join(endpoint.addresses), DRUMLINE_TOKEN=endpoint.token)
-        from drumline.gang.api import load_checkpoint  # Loads NumPy and Polars, which others do without.
+        from drumline.training.api import load_checkpoint  # Loads NumPy and Polars, which others do without.
 
         checkpoint = load_checkpoint(name)
         return checkpoint.step, checkpoint.state
@@ -88,17 +88,17 @@ def salvage(
     overwrite: Overwrite = False,
 ) -> None:
     """List the saved checkpoints in nodes' folders, or export one, with no controller."""
-    from drumline.gang.checkpoints.salvage import saved_in, state_of
+    from drumline.training.checkpoints.salvage import saved_in, state_of
 
     if (run is None) != (to is None):
         raise Error("--run and --to go together")
     found = saved_in(folders)
     if run is None or to is None:
-        rows = [(c.bundle.owner, c.bundle.step, c.bundle.final, str(c.path.parents[1])) for c in found]
+        rows = [(c.artifact.owner, c.artifact.step, c.artifact.final, str(c.path.parents[1])) for c in found]
         return print_table(["run", "step", "final", "folder"], rows)
-    if not (newest := next((copy for copy in found if copy.bundle.owner == run), None)):
+    if not (newest := next((copy for copy in found if copy.artifact.owner == run), None)):
         raise Error(f"these folders hold no saved checkpoint of the run {run!r}")
-    _write_state(run, lambda: (newest.bundle.step, state_of(newest)), to, overwrite)
+    _write_state(run, lambda: (newest.artifact.step, state_of(newest)), to, overwrite)
 
 
 def _write_state(name: str, load: Callable[[], tuple[int, State]], file: Path, overwrite: bool) -> None:

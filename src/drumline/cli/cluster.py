@@ -9,8 +9,8 @@ from drumline.cli.output import counted, size
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import LocalCluster, Wishes
-from drumline.wire.control_messages import ConfirmRecords, RemoveNode
-from drumline.wire.status_messages import GetStatus
+from drumline.protocol.control_messages import ConfirmRecords, RemoveNode
+from drumline.protocol.status_messages import GetStatus
 
 Memory = Annotated[str | None, Option(metavar="SIZE", help="Each node's store, such as 256MB or 2GB.")]
 Slots = Annotated[int | None, Option(help="How many tasks or gang members each node runs at once.")]

@@ -11,9 +11,9 @@ import typer
 
 from drumline.errors import ClusterUnavailableError
 from drumline.launch.discovery import Endpoint, find_cluster
-from drumline.wire.frames import R, Request
-from drumline.wire.leader import LeaderLink
-from drumline.wire.pool import ConnectionPool
+from drumline.protocol.leader_link import LeaderLink
+from drumline.rpc.frames import R, Request
+from drumline.rpc.pool import ConnectionPool
 
 PATIENCE_S = 15.0  # Outlasts a change of leader.
 

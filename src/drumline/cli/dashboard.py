@@ -13,8 +13,8 @@ from typer import Option
 from drumline.cli.common import Dir, connected, endpoint_of
 from drumline.launch.discovery import Endpoint
 from drumline.launch.folder import ClusterFolder
-from drumline.wire.handshake import encrypts
-from drumline.wire.sockets import LOOPBACK, own_host_towards
+from drumline.rpc.handshake import encrypts
+from drumline.rpc.sockets import LOOPBACK, own_host_towards
 
 
 def dashboard(
@@ -52,7 +52,7 @@ async def _serve(dir: Path | None, host: str, port: int) -> None:
 
 
 def _tls_for(host: str, endpoint: Endpoint, dir: Path | None) -> ssl.SSLContext:
-    from drumline.wire.certificates import write_credentials
+    from drumline.rpc.certificates import write_credentials
 
     names = [host, socket.gethostname(), LOOPBACK]
     with contextlib.suppress(OSError):

@@ -6,10 +6,10 @@ from collections.abc import Callable
 from drumline.cli.common import ClusterLink
 from drumline.cli.output import note
 from drumline.errors import Error
-from drumline.wire.leader import PATIENCE_S
-from drumline.wire.node_messages import LogChunk, ReadLog
-from drumline.wire.nouns import Caller
-from drumline.wire.status_messages import GetStatus, JobStatus, Status
+from drumline.protocol.leader_link import PATIENCE_S
+from drumline.protocol.node_messages import LogChunk, ReadLog
+from drumline.protocol.status_messages import GetStatus, JobStatus, Status
+from drumline.protocol.types import Caller
 
 POLL_INTERVAL_S = 0.1
 NODE_SILENCE_S = 3.0

@@ -10,7 +10,7 @@ from drumline.launch import hosts
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Wishes
-from drumline.wire.handshake import UNENCRYPTED_PREFIX, opts_out
+from drumline.rpc.handshake import UNENCRYPTED_PREFIX, opts_out
 
 Listen = Annotated[str | None, Option(metavar="IP", help="Listen here, if not where others reach this host.")]
 

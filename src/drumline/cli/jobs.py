@@ -18,12 +18,12 @@ from drumline.cli.follow import find_job, relay_output
 from drumline.cli.output import note, print_json, print_table
 from drumline.cli.status import show_jobs
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.node.bundle_client import digest_of, store_bundle
-from drumline.wire.control_messages import CancelJob, ListNodes, Submit
-from drumline.wire.leader import PATIENCE_S
-from drumline.wire.node_messages import Part
-from drumline.wire.nouns import Bundle, NodeInfo, Program
-from drumline.wire.status_messages import GetEvents, GetStatus, JobStatus
+from drumline.protocol.control_messages import CancelJob, ListNodes, Submit
+from drumline.protocol.leader_link import PATIENCE_S
+from drumline.protocol.node_messages import Part
+from drumline.protocol.status_messages import GetEvents, GetStatus, JobStatus
+from drumline.protocol.types import Artifact, NodeInfo, Program
+from drumline.storage.artifact_client import digest_of, store_artifact
 
 Job = Annotated[str, Argument(metavar="JOB", help="A job's id, such as j1.")]
 
@@ -44,8 +44,8 @@ def submit(
     script = program.resolve()
     packed = archive.pack(script, include or [])
     # The owner is random because the job has no id yet. It also makes a repeated request harmless.
-    bundle = Bundle(secrets.token_hex(16), 0, 0, True, digest_of(packed))
-    order = Program(bundle, script.name, arguments or [], os.getcwd())
+    artifact = Artifact(secrets.token_hex(16), 0, 0, True, digest_of(packed))
+    order = Program(artifact, script.name, arguments or [], os.getcwd())
     raise typer.Exit(asyncio.run(_submit(dir, order, packed, detach)))
 
 
@@ -69,9 +69,9 @@ async def _submit(dir: Path | None, program: Program, packed: bytes, detach: boo
 
 async def _hand_in(client: ClusterLink, nodes: list[NodeInfo], program: Program, packed: bytes) -> str:
     """Store the program on two nodes and name them to the controller. If one dies between, try others."""
-    parts = [Part(program.bundle.root, len(packed), packed)]
+    parts = [Part(program.artifact.root, len(packed), packed)]
     while nodes:
-        holders = await store_bundle(client.nodes, nodes, None, program.bundle, parts)
+        holders = await store_artifact(client.nodes, nodes, None, program.artifact, parts)
         try:
             return await client.ask(Submit(program, holders), PATIENCE_S)
         except ClusterUnavailableError:

@@ -11,7 +11,7 @@ from drumline.cli.output import counted, print_json, print_table, size
 from drumline.errors import ClusterUnavailableError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.processes import Daemon
-from drumline.wire.status_messages import (
+from drumline.protocol.status_messages import (
     ControllerStatus,
     GangStatus,
     GetStatus,

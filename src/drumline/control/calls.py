@@ -5,7 +5,7 @@ from drumline.control.jobs import Jobs
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
 from drumline.control.schema import CallRecord
-from drumline.wire.call_messages import ListCalls, LoggedCall, NoteCall
+from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall
 
 
 class CallNotes:

@@ -35,12 +35,12 @@ from drumline.control.slots import Held, Machine
 from drumline.control.staleness import newer_knowledge
 from drumline.control.status import StatusBoard
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.wire import control_messages as messages
-from drumline.wire.build import BUILD
-from drumline.wire.control_messages import Copy, Leader, NodesChanged, NotLeaderError, Register
-from drumline.wire.frames import FencedError
-from drumline.wire.node_messages import Assign, CopyBundle, NoteCommit, UnnotedCopies
-from drumline.wire.status_messages import GetStatus
+from drumline.protocol import control_messages as messages
+from drumline.protocol.build import BUILD
+from drumline.protocol.control_messages import Copy, Leader, NodesChanged, NotLeaderError, Register
+from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit, UnnotedCopies
+from drumline.protocol.status_messages import GetStatus
+from drumline.rpc.frames import FencedError
 
 TICK_S = 0.1
 MAX_TICK_S = 0.2  # A longer gap means that this process was paused or overloaded, and does not count.
@@ -99,7 +99,7 @@ class Controller:
             UnnotedCopies: self._unnoted_copies,
             messages.LeaseEnded: self._lease_ended,
             messages.DriverEnded: lambda _, request: jobs.driver_ended(request),
-            messages.CopyLost: lambda member, request: copies.copy_lost(member.info.id, request.bundle),
+            messages.CopyLost: lambda member, request: copies.copy_lost(member.info.id, request.artifact),
         }
         self._is_announced = False
         self._rebuilt_at: float | None = None
@@ -134,7 +134,7 @@ class Controller:
                 self._outbox.written(revision)
             case _ if self.stale:
                 pass
-            case Answered(peer, NoteCommit() | CopyBundle() as order, succeeded):
+            case Answered(peer, NoteCommit() | CopyArtifact() as order, succeeded):
                 if member := self._membership.by_peer.get(peer):
                     self._copies.answered(member, order, succeeded)
             case Answered(peer, Assign()):
@@ -281,7 +281,7 @@ class Controller:
         self._retry_waiting()
 
     def _unnoted_copies(self, member: MemberNode, request: UnnotedCopies) -> None:
-        copies = [Copy(bundle, None) for bundle in request.bundles]
+        copies = [Copy(artifact, None) for artifact in request.artifacts]
         self._unowned += [(member, copy) for copy in self._copies.found(member, copies)]
 
     def _lease_ended(self, member: MemberNode, request: messages.LeaseEnded) -> None:
@@ -374,7 +374,7 @@ class Controller:
         """Have nodes delete what ended or was deleted while they were away."""
         unowned, self._unowned = self._unowned, []
         for member, copy in unowned:
-            owner = copy.bundle.owner
+            owner = copy.artifact.owner
             if gang := self._runs.all.get(owner):
                 is_over = gang.record.state != "open" and not gang.owns_checkpoint
             else:

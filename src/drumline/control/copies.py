@@ -1,4 +1,4 @@
-"""Keeps each saved bundle on three machines, and has older ones pruned once it is acknowledged."""
+"""Keeps each saved artifact on three machines, and has older ones pruned once it is acknowledged."""
 
 import itertools
 from collections.abc import Collection
@@ -8,9 +8,9 @@ from drumline.control.effects import Call, Notify, Order, Refuse, Reply
 from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
 from drumline.errors import DataLostError
-from drumline.wire.control_messages import Copy
-from drumline.wire.node_messages import CopyBundle, NoteCommit, PruneBundles
-from drumline.wire.nouns import Bundle, NodeInfo
+from drumline.protocol.control_messages import Copy
+from drumline.protocol.node_messages import CopyArtifact, NoteCommit, PruneArtifacts
+from drumline.protocol.types import Artifact, NodeInfo
 
 COPIES_WANTED = 3
 MAX_REPAIRS_AT_ONCE = 32
@@ -21,18 +21,18 @@ ACKNOWLEDGE_PATIENCE_S = 120.0
 
 @dataclass(eq=False, slots=True)
 class Kept:
-    """The newest durably recorded bundle of one owner."""
+    """The newest durably recorded artifact of one owner."""
 
-    bundle: Bundle
+    artifact: Artifact
     revision: int
     holders: dict[str, MemberNode] = field(default_factory=dict)  # Live ones.
     noted: dict[str, str] = field(default_factory=dict)  # The host of each node that has noted the commit.
     acknowledged: bool = False
     waiters: list[tuple[Reply, float]] = field(default_factory=list)  # Each with the time to give up.
-    unpruned: dict[str, None] = field(default_factory=dict)  # Nodes that may have older bundles.
-    # The last third holder is not pruned until it has the new bundle, which may share parts with the old.
+    unpruned: dict[str, None] = field(default_factory=dict)  # Nodes that may have older artifacts.
+    # The last third holder is not pruned until it has the new artifact, which may share parts with the old.
     heir: str | None = None
-    ended: bool = False  # No newer bundle will come.
+    ended: bool = False  # No newer artifact will come.
     retry_at: float = 0
 
 
@@ -46,26 +46,26 @@ class Copies:
         self._copying: dict[str, tuple[MemberNode, float]] = {}  # By owner, with the time to try elsewhere.
         self._may_prune = False
 
-    def recorded(self, owner: str) -> Bundle | None:
-        return self._kept[owner].bundle if owner in self._kept else None
+    def recorded(self, owner: str) -> Artifact | None:
+        return self._kept[owner].artifact if owner in self._kept else None
 
-    def holders(self, bundle: Bundle) -> list[NodeInfo]:
-        kept = self._kept.get(bundle.owner)
-        return [member.info for member in kept.holders.values()] if kept and kept.bundle == bundle else []
+    def holders(self, artifact: Artifact) -> list[NodeInfo]:
+        kept = self._kept.get(artifact.owner)
+        return [member.info for member in kept.holders.values()] if kept and kept.artifact == artifact else []
 
     def are_enough(self, nodes: Collection[str]) -> bool:
         live = self._membership.live
         return self._are_apart({node: live[node].info.host for node in nodes if node in live})
 
-    def keep(self, bundle: Bundle, holders: Collection[str] = ()) -> None:
-        """The bundle's record is durable. It replaces the owner's last, whose waiters now wait for it."""
-        kept = Kept(bundle, self._outbox.revision)
-        if old := self._kept.get(bundle.owner):
+    def keep(self, artifact: Artifact, holders: Collection[str] = ()) -> None:
+        """The artifact's record is durable. It replaces the owner's last, whose waiters now wait for it."""
+        kept = Kept(artifact, self._outbox.revision)
+        if old := self._kept.get(artifact.owner):
             kept.waiters, kept.unpruned = old.waiters, old.unpruned | dict.fromkeys(old.holders)
             kept.heir = next((node for node in [*old.holders, old.heir] if node not in holders), None)
             self._forget(old)
-        self._kept[bundle.owner] = kept
-        self._unfinished[bundle.owner] = None
+        self._kept[artifact.owner] = kept
+        self._unfinished[artifact.owner] = None
         for node in holders:
             # One that has just returned must learn no revision yet (see `_target`). Its report has its copy.
             if (member := self._membership.live.get(node)) and member.is_ready:
@@ -97,7 +97,7 @@ class Copies:
             self.drop_on(member, owner)
 
     def drop_on(self, member: MemberNode, owner: str) -> None:
-        self._outbox.at_once(Notify(member.peer, PruneBundles(self._term, owner, None)))
+        self._outbox.at_once(Notify(member.peer, PruneArtifacts(self._term, owner, None)))
 
     def start_pruning(self) -> None:
         """The records are known to be current."""
@@ -115,14 +115,14 @@ class Copies:
     def found(self, member: MemberNode, copies: list[Copy]) -> list[Copy]:
         """Count or prune copies on a node. Returns those whose owners have nothing saved."""
         for copy in copies:
-            if not (kept := self._kept.get(copy.bundle.owner)):
+            if not (kept := self._kept.get(copy.artifact.owner)):
                 continue
-            if copy.bundle == kept.bundle:
+            if copy.artifact == kept.artifact:
                 self._add_holder(kept, member, noted=copy.revision is not None)
             else:
                 kept.unpruned[member.info.id] = None
                 self._prune(kept)
-        return [copy for copy in copies if copy.bundle.owner not in self._kept]
+        return [copy for copy in copies if copy.artifact.owner not in self._kept]
 
     def node_died(self, node: str) -> None:
         for owner in self._owners_on.pop(node, ()):
@@ -132,27 +132,31 @@ class Copies:
             owner: copying for owner, copying in self._copying.items() if copying[0].info.id != node
         }
 
-    def copy_lost(self, node: str, bundle: Bundle) -> None:
-        if (kept := self._kept.get(bundle.owner)) and kept.bundle == bundle and kept.holders.pop(node, None):
-            del self._owners_on[node][bundle.owner]
+    def copy_lost(self, node: str, artifact: Artifact) -> None:
+        if (
+            (kept := self._kept.get(artifact.owner))
+            and kept.artifact == artifact
+            and kept.holders.pop(node, None)
+        ):
+            del self._owners_on[node][artifact.owner]
             kept.noted.pop(node, None)
-            self._unfinished[bundle.owner] = None
+            self._unfinished[artifact.owner] = None
 
-    def answered(self, member: MemberNode, order: NoteCommit | CopyBundle, succeeded: bool) -> None:
-        owner = order.bundle.owner
-        if isinstance(order, CopyBundle) and owner in self._copying and self._copying[owner][0] is member:
+    def answered(self, member: MemberNode, order: NoteCommit | CopyArtifact, succeeded: bool) -> None:
+        owner = order.artifact.owner
+        if isinstance(order, CopyArtifact) and owner in self._copying and self._copying[owner][0] is member:
             del self._copying[owner]
         if not (kept := self._kept.get(owner)):
             self.drop_on(member, owner)
-        elif kept.bundle != order.bundle:
+        elif kept.artifact != order.artifact:
             kept.unpruned[member.info.id] = None
             self._prune(kept)
         elif succeeded:
             self._add_holder(kept, member, noted=True)
         else:
             kept.heir = None
-            self.copy_lost(member.info.id, order.bundle)
-            kept.retry_at = self._outbox.now + (RETRY_S if isinstance(order, CopyBundle) else 0)
+            self.copy_lost(member.info.id, order.artifact)
+            kept.retry_at = self._outbox.now + (RETRY_S if isinstance(order, CopyArtifact) else 0)
 
     def repair(self) -> None:
         """Call it as time passes."""
@@ -168,7 +172,7 @@ class Copies:
                 continue
             if target := self._target(kept):
                 self._copying[owner] = target, now + COPY_PATIENCE_S
-                order = CopyBundle(self._term, kept.bundle, kept.revision, self.holders(kept.bundle))
+                order = CopyArtifact(self._term, kept.artifact, kept.revision, self.holders(kept.artifact))
                 self._outbox.at_once(Order(target.peer, order))
             elif not kept.waiters:
                 kept.heir = None
@@ -203,12 +207,12 @@ class Copies:
     def _add_holder(self, kept: Kept, member: MemberNode, noted: bool) -> None:
         node = member.info.id
         kept.holders[node] = member
-        self._owners_on.setdefault(node, {})[kept.bundle.owner] = None
+        self._owners_on.setdefault(node, {})[kept.artifact.owner] = None
         if noted:
             kept.noted[node] = member.info.host
             self._acknowledge(kept)
         else:
-            self._outbox.at_once(Order(member.peer, NoteCommit(self._term, kept.bundle, kept.revision)))
+            self._outbox.at_once(Order(member.peer, NoteCommit(self._term, kept.artifact, kept.revision)))
 
     def _acknowledge(self, kept: Kept) -> None:
         if not kept.acknowledged and self._are_apart(kept.noted):
@@ -221,14 +225,14 @@ class Copies:
 
     def _prune(self, kept: Kept) -> None:
         if kept.acknowledged and self._may_prune:
-            order = PruneBundles(self._term, kept.bundle.owner, kept.bundle, kept.ended)
+            order = PruneArtifacts(self._term, kept.artifact.owner, kept.artifact, kept.ended)
             for node in kept.unpruned:
                 if node != kept.heir and (member := self._membership.live.get(node)):
                     self._outbox.at_once(Notify(member.peer, order))
             kept.unpruned = {node: None for node in kept.unpruned if node == kept.heir}
 
     def _forget(self, kept: Kept) -> None:
-        owner = kept.bundle.owner
+        owner = kept.artifact.owner
         for node in kept.holders:
             del self._owners_on[node][owner]
         self._unfinished.pop(owner, None)

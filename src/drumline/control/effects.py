@@ -5,7 +5,7 @@ from typing import Any
 from msgspec import Struct
 
 from drumline.errors import Error
-from drumline.wire.frames import Request
+from drumline.rpc.frames import Request
 
 
 class Call(Struct, frozen=True):

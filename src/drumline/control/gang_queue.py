@@ -10,8 +10,8 @@ from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.pools import TURN_S, Pools
 from drumline.control.slots import Machine, SlotTable
-from drumline.wire.control_messages import AdmitGang
-from drumline.wire.nouns import NodeInfo
+from drumline.protocol.control_messages import AdmitGang
+from drumline.protocol.types import NodeInfo
 
 GANG_GRACE_S = 1.0  # For batch work in a gang's way.
 ANSWER_WAIT_S = 5.0  # For a chosen node's sign of life. These two bound how long a reservation lasts.

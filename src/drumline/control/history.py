@@ -7,7 +7,7 @@ from collections.abc import Callable
 from drumline.control import schema
 from drumline.control.outbox import Outbox
 from drumline.control.schema import EventRecord, number_of
-from drumline.wire.status_messages import Event
+from drumline.protocol.status_messages import Event
 
 CHECKPOINT_SAVED = "checkpoint saved"
 EVENTS_KEPT = 1500

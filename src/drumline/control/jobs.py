@@ -13,11 +13,11 @@ from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.schema import ClusterRecord, JobRecord, NodeRecord
 from drumline.errors import ClusterUnavailableError
-from drumline.wire.control_messages import Attach, DriverEnded, JobEnded, OpenJob, Submit
-from drumline.wire.frames import FencedError, Request
-from drumline.wire.node_messages import DriverOrder
-from drumline.wire.nouns import Caller, Program
-from drumline.wire.status_messages import Progress
+from drumline.protocol.control_messages import Attach, DriverEnded, JobEnded, OpenJob, Submit
+from drumline.protocol.node_messages import DriverOrder
+from drumline.protocol.status_messages import Progress
+from drumline.protocol.types import Caller, Program
+from drumline.rpc.frames import FencedError, Request
 
 ENDED_JOBS_KEPT = 200
 MAX_FRUITLESS_ATTEMPTS = 10
@@ -65,7 +65,7 @@ class Jobs:
         self.outdated: dict[str, None] = {}
         for id, job in self.running.items():
             if program := job.record.program:
-                copies.keep(program.bundle)
+                copies.keep(program.artifact)
                 if job.record.node:
                     self._drivers[id] = job.record.node, job.record.caller, program
 
@@ -103,14 +103,14 @@ class Jobs:
         self._outbox.reply(call, self._by_key[request.key].record.caller)
 
     def submit(self, call: Call, request: Submit) -> None:
-        bundle = request.program.bundle
-        if bundle.owner not in self._by_key:
+        artifact = request.program.artifact
+        if artifact.owner not in self._by_key:
             if not self._copies.are_enough(request.holders):
                 raise ClusterUnavailableError("the program could not be stored on two live machines")
-            self._create(bundle.owner, request.program.script, request.program, {})
-            self._outbox.when_durable(lambda: self._copies.keep(bundle, request.holders))
-        id = self._by_key[bundle.owner].record.id
-        self._outbox.when_durable(lambda: self._copies.reply_when_saved(bundle.owner, call, id))
+            self._create(artifact.owner, request.program.script, request.program, {})
+            self._outbox.when_durable(lambda: self._copies.keep(artifact, request.holders))
+        id = self._by_key[artifact.owner].record.id
+        self._outbox.when_durable(lambda: self._copies.reply_when_saved(artifact.owner, call, id))
         self._outbox.when_durable(self.place_drivers)
 
     def attach(self, call: Call, request: Attach) -> None:
@@ -184,7 +184,7 @@ class Jobs:
 
     def orders_for(self, node: str) -> list[DriverOrder]:
         return [
-            DriverOrder(caller, program, self._copies.holders(program.bundle))
+            DriverOrder(caller, program, self._copies.holders(program.artifact))
             for where, caller, program in self._drivers.values()
             if where == node
         ]
@@ -194,7 +194,7 @@ class Jobs:
             record = job.record
             if not record.program or record.node:
                 continue
-            if self._copies.holders(record.program.bundle):
+            if self._copies.holders(record.program.artifact):
                 self._place(record)
             elif self._outbox.now - job.waiting_since > NODE_RETURN_S:
                 self.end(job, "failed", "no machine that holds its program has returned")

@@ -10,13 +10,13 @@ import uvloop
 
 from drumline.control.config import ControllerConfig
 from drumline.control.records import open_records
-from drumline.control.shell import Shell
+from drumline.control.server import Shell
 from drumline.daemons import allow_many_files, keep_log_short, start_logging
 from drumline.errors import Error
-from drumline.wire.auth import Gate, WrongKeyError
-from drumline.wire.leader import LeaderLink
-from drumline.wire.rpc import Server
-from drumline.wire.sockets import split_address
+from drumline.protocol.leader_link import LeaderLink
+from drumline.rpc.auth import Gate, WrongKeyError
+from drumline.rpc.connection import Server
+from drumline.rpc.sockets import split_address
 
 log = logging.getLogger(__name__)
 

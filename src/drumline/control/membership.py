@@ -10,8 +10,8 @@ from drumline.control import schema
 from drumline.control.history import EventLog
 from drumline.control.outbox import Outbox
 from drumline.control.schema import NodeRecord
-from drumline.wire.control_messages import Heard, Heartbeat, Register, Shortage
-from drumline.wire.nouns import NodeInfo
+from drumline.protocol.control_messages import Heard, Heartbeat, Register, Shortage
+from drumline.protocol.types import NodeInfo
 
 SILENCE_S = 2.0
 # Logical nodes compete for their host's cores, so that a crowded one is slow to be heard.

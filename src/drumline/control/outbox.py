@@ -7,7 +7,7 @@ from typing import Any
 from drumline.control.effects import Call, Effect, Notify, Refuse, Reply, Write
 from drumline.control.records import MAX_BYTES_PER_WRITE, MAX_KEYS_PER_WRITE
 from drumline.errors import Error
-from drumline.wire.frames import Request
+from drumline.rpc.frames import Request
 
 
 class _Batch:

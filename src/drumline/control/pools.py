@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from drumline.control.effects import Notify
 from drumline.control.outbox import Outbox
 from drumline.control.slots import Held, Machine, SlotTable
-from drumline.wire.control_messages import LeasesChanged, WantLeases
-from drumline.wire.nouns import Lease
+from drumline.protocol.control_messages import LeasesChanged, WantLeases
+from drumline.protocol.types import Lease
 
 SHARING_GRACE_S = 10.0
 MAX_GRACE_DOUBLINGS = 10

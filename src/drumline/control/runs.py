@@ -17,7 +17,7 @@ from drumline.control.outbox import Outbox
 from drumline.control.schema import ClusterRecord, JobRecord, RunRecord, number_of
 from drumline.control.slots import Held, Machine
 from drumline.errors import ClusterUnavailableError, Error, GangRefusedError, ResumeError
-from drumline.wire.control_messages import (
+from drumline.protocol.control_messages import (
     DATA_TERM,
     DATASET_VERSION_VARIABLE,
     FILES_TERM,
@@ -35,9 +35,9 @@ from drumline.wire.control_messages import (
     Saved,
     has_raised,
 )
-from drumline.wire.frames import FencedError
-from drumline.wire.nouns import Caller, Lease
-from drumline.wire.status_messages import GangProgress
+from drumline.protocol.status_messages import GangProgress
+from drumline.protocol.types import Caller, Lease
+from drumline.rpc.frames import FencedError
 
 MAX_ERROR_LENGTH, ERROR_START_LENGTH = 8000, 200
 
@@ -191,13 +191,13 @@ class Runs:
         self._tell_aborted(gang)
 
     def commit(self, call: Call, request: Commit) -> None:
-        bundle = request.bundle
-        gang = self.checked(request.caller, bundle.owner)
+        artifact = request.artifact
+        gang = self.checked(request.caller, artifact.owner)
         record, last = gang.record, gang.record.saved
-        if bundle != last:
-            if not gang.is_live(bundle.generation):
-                raise FencedError(f"generation {bundle.generation} of run {record.id} is over")
-            if not (last and gang.owns_checkpoint and bundle.order <= last.order):  # Else it came late.
+        if artifact != last:
+            if not gang.is_live(artifact.generation):
+                raise FencedError(f"generation {artifact.generation} of run {record.id} is over")
+            if not (last and gang.owns_checkpoint and artifact.order <= last.order):  # Else it came late.
                 self._record_commit(gang, request)
         self._outbox.when_durable(lambda: self._copies.reply_when_saved(record.id, call))
 
@@ -326,35 +326,41 @@ class Runs:
     def _reply_with_saved(
         self, call: Call, gang: GangRun | None, build: Callable[[Saved | None], object]
     ) -> None:
-        bundle = gang.record.saved if gang else None
+        artifact = gang.record.saved if gang else None
 
-        def reply() -> None:  # A bundle's holders are known only once its commit is durable.
-            saved = Saved(bundle, self._copies.holders(bundle)) if bundle else None
+        def reply() -> None:  # An artifact's holders are known only once its commit is durable.
+            saved = Saved(artifact, self._copies.holders(artifact)) if artifact else None
             self._outbox.at_once(Reply(call, build(saved)))
 
         self._outbox.when_durable(reply)
 
     def _record_commit(self, gang: GangRun, request: Commit) -> None:
-        record, bundle = gang.record, request.bundle
-        if record.saved and bundle.step < record.saved.step:
-            raise Error(f"run {record.id} cannot save step {bundle.step}: step {record.saved.step} is saved")
+        record, artifact = gang.record, request.artifact
+        if record.saved and artifact.step < record.saved.step:
+            raise Error(
+                f"run {record.id} cannot save step {artifact.step}: step {record.saved.step} is saved"
+            )
         if not self._copies.are_enough(request.holders):
             # Recording it would give up a checkpoint that has two copies for one that has not.
-            raise ClusterUnavailableError(f"the checkpoint of step {bundle.step} is on too few live machines")
-        record.saved = bundle
-        if bundle.final:  # One write both saves the result and ends the run.
+            raise ClusterUnavailableError(
+                f"the checkpoint of step {artifact.step} is on too few live machines"
+            )
+        record.saved = artifact
+        if artifact.final:  # One write both saves the result and ends the run.
             record.state, record.live = "finished", False
         schema.save(self._outbox, record)
 
         def announce() -> None:
             self._membership.saved_revision = self._outbox.revision
-            self._copies.keep(bundle, request.holders)
+            self._copies.keep(artifact, request.holders)
 
         self._outbox.when_durable(announce)
-        self._events.add(CHECKPOINT_SAVED, record.id, f"step {bundle.step}, on {', '.join(request.holders)}")
+        self._events.add(
+            CHECKPOINT_SAVED, record.id, f"step {artifact.step}, on {', '.join(request.holders)}"
+        )
         self._jobs.note_checkpoint(self._jobs.running[record.job])
-        if bundle.final:
-            self._close(gang, f"at step {bundle.step}")
+        if artifact.final:
+            self._close(gang, f"at step {artifact.step}")
 
     def _close(self, gang: GangRun, summary: str) -> None:
         record = gang.record

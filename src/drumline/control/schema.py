@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from drumline.control.outbox import Outbox
 from drumline.control.records import RecordsError
-from drumline.wire.nouns import Bundle, Caller, NodeInfo, Program
+from drumline.protocol.types import Artifact, Caller, NodeInfo, Program
 
 FORMAT_VERSION = 1
 
@@ -68,7 +68,7 @@ class RunRecord(Record):
     workers: int
     slots_per_worker: int
     terms: dict[str, str]
-    saved: Bundle | None  # Another run's, from a resume until the first commit.
+    saved: Artifact | None  # Another run's, from a resume until the first commit.
     state: Literal["open", "finished", "failed"] = "open"
     generations: int = 0
     deleted: bool = False  # Its checkpoint.

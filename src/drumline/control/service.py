@@ -15,9 +15,9 @@ from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
 from drumline.control.status import StatusBoard
 from drumline.errors import Error
-from drumline.wire import control_messages as messages
-from drumline.wire.call_messages import ListCalls, NoteCall
-from drumline.wire.status_messages import GetEvents, GetMetrics, ReportProgress
+from drumline.protocol import control_messages as messages
+from drumline.protocol.call_messages import ListCalls, NoteCall
+from drumline.protocol.status_messages import GetEvents, GetMetrics, ReportProgress
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already.
 NEEDS_CURRENT_RECORDS = (

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Literal
 
-from drumline.wire.nouns import Caller, Lease, NodeInfo
+from drumline.protocol.types import Caller, Lease, NodeInfo
 
 
 @dataclass(eq=False, slots=True)

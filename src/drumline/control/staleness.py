@@ -4,7 +4,7 @@ from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
 from drumline.control.runs import Runs
 from drumline.control.schema import ClusterRecord, number_of
-from drumline.wire.control_messages import Register
+from drumline.protocol.control_messages import Register
 
 
 def newer_knowledge(
@@ -30,16 +30,16 @@ def newer_knowledge(
         ):
             return f"it runs generation {lease.generation} of run {lease.pool}"
     for copy in report.copies:
-        bundle, gang = copy.bundle, runs.all.get(copy.bundle.owner)
+        artifact, gang = copy.artifact, runs.all.get(copy.artifact.owner)
         if copy.revision is None:
             continue
         if gang and gang.record.saved and gang.owns_checkpoint:
             # A run that went on from these records has a later generation, but steps never go back.
-            is_newer = bundle.order > gang.record.saved.order or bundle.step > gang.record.saved.step
+            is_newer = artifact.order > gang.record.saved.order or artifact.step > gang.record.saved.step
         else:  # Even for a run that has ended: this leader may have ended it, on old records.
-            is_newer = not gang.record.deleted if gang else runs.is_unissued(bundle.owner)
+            is_newer = not gang.record.deleted if gang else runs.is_unissued(artifact.owner)
         if is_newer or copy.revision > revision:
-            return f"it holds the saved step {bundle.step} of {bundle.owner}"
+            return f"it holds the saved step {artifact.step} of {artifact.owner}"
     if _heard_of_unrecorded_commit(report, membership):
         return "it has heard of a saved checkpoint that the records lack"
     return None

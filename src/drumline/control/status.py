@@ -8,7 +8,7 @@ from drumline.control.jobs import Job, Jobs
 from drumline.control.membership import Membership
 from drumline.control.runs import GangRun, Runs
 from drumline.control.schema import NodeRecord
-from drumline.wire.status_messages import (
+from drumline.protocol.status_messages import (
     ControllerStatus,
     GangProgress,
     GangStatus,
@@ -111,7 +111,7 @@ class StatusBoard:
             state, members = record.state, list(reported.values())
         else:
             state = "running" if record.live else "reserving" if ticket and ticket.machines else "queued"
-        bundle = record.saved and (self._copies.recorded(record.id) or self._copies.recorded(gang.resumed))
+        artifact = record.saved and (self._copies.recorded(record.id) or self._copies.recorded(gang.resumed))
         return GangStatus(
             run=record.id,
             job=record.job,
@@ -119,9 +119,9 @@ class StatusBoard:
             state=state,
             generation=generation,
             epoch=progress.epoch,
-            step=max(progress.step if is_fresh else 0, bundle.step if bundle else 0),
-            saved_step=bundle.step if bundle else None,
-            saved_on=[node.id for node in self._copies.holders(bundle)] if bundle else [],
+            step=max(progress.step if is_fresh else 0, artifact.step if artifact else 0),
+            saved_step=artifact.step if artifact else None,
+            saved_on=[node.id for node in self._copies.holders(artifact)] if artifact else [],
             slots_needed=record.workers * record.slots_per_worker,
             slots_held=queue.reserved_slots(ticket)
             if ticket

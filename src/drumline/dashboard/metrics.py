@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from prometheus_client import generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
-from drumline.wire.status_messages import Status
+from drumline.protocol.status_messages import Status
 
 NODE_FIELDS = {
     "slots": "Slots of the node.",

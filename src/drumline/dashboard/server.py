@@ -12,8 +12,8 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 from drumline.dashboard import metrics
 from drumline.errors import Error
-from drumline.wire.frames import Request
-from drumline.wire.status_messages import GetEvents, GetMetrics, GetStatus
+from drumline.protocol.status_messages import GetEvents, GetMetrics, GetStatus
+from drumline.rpc.frames import Request
 
 STATIC = Path(__file__).with_name("static")
 SAFETY_HEADERS = {

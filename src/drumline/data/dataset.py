@@ -9,11 +9,17 @@ from typing import Any, Concatenate, Literal, ParamSpec, TypeVar, get_args
 import polars as pl
 from polars._typing import ColumnNameOrSelector, IntoExpr, PolarsDataType, SchemaDict
 
-from drumline.data import plan as nodes
-from drumline.data.engine import api as engine
-from drumline.data.expressions import parse_expressions, plan_errors
-from drumline.data.keys import Keys, resolve_keys, with_keys_together, without_computed, without_shadowed
-from drumline.data.plan import JoinKind, Keep, Plan
+from drumline.data import actions as engine
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.expressions import parse_expressions, plan_errors
+from drumline.data.logical.keys import (
+    Keys,
+    resolve_keys,
+    with_keys_together,
+    without_computed,
+    without_shadowed,
+)
+from drumline.data.logical.plan import JoinKind, Keep, Plan
 from drumline.errors import PlanError
 
 Expressions = IntoExpr | Iterable[IntoExpr]

@@ -8,18 +8,18 @@ import polars as pl
 from polars._typing import PolarsDataType, SchemaDict
 
 from drumline.data.dataset import Dataset, check_count
-from drumline.data.plan import Scan
-from drumline.data.sources.csv import CsvFormat
-from drumline.data.sources.csv_header import HeaderOptions
-from drumline.data.sources.csv_syntax import CsvSyntax
-from drumline.data.sources.csv_values import CsvColumnRules
-from drumline.data.sources.drift import ColumnRules, ExtraColumns, MissingColumns, folded, spelled_as
-from drumline.data.sources.files import FileSource, SchemaOptions
-from drumline.data.sources.listing import Listing, Paths
-from drumline.data.sources.memory import FrameSource, RangeSource
-from drumline.data.sources.ndjson import NdjsonFormat
-from drumline.data.sources.parquet import ParquetFormat
-from drumline.data.sources.text import Decoder, SampledRows
+from drumline.data.io.csv import CsvFormat
+from drumline.data.io.csv_header import HeaderOptions
+from drumline.data.io.csv_syntax import CsvSyntax
+from drumline.data.io.csv_values import CsvColumnRules
+from drumline.data.io.drift import ColumnRules, ExtraColumns, MissingColumns, folded, spelled_as
+from drumline.data.io.files import FileSource, SchemaOptions
+from drumline.data.io.listing import Listing, Paths
+from drumline.data.io.memory import FrameSource, RangeSource
+from drumline.data.io.ndjson import NdjsonFormat
+from drumline.data.io.parquet import ParquetFormat
+from drumline.data.io.text import Decoder, SampledRows
+from drumline.data.logical.plan import Scan
 from drumline.errors import PlanError
 
 _INSTEAD = {

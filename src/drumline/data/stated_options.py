@@ -5,8 +5,8 @@ from collections.abc import Callable
 from typing import ParamSpec
 
 from drumline.data.dataset import Dataset
-from drumline.data.plan import Scan, walk
-from drumline.data.sources.files import FileSource
+from drumline.data.io.files import FileSource
+from drumline.data.logical.plan import Scan, walk
 
 P = ParamSpec("P")
 

@@ -17,7 +17,7 @@ from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Wishes, daemon_command, daemon_environment
 from drumline.node.config import NodeConfig
-from drumline.wire.sockets import own_host_towards, split_address
+from drumline.rpc.sockets import own_host_towards, split_address
 
 EVERY_INTERFACE = "0.0.0.0"
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from drumline.control.records.interface import PORTS_PER_CONTROLLER
 from drumline.launch.failures import LaunchError
-from drumline.wire.sockets import LOOPBACK, split_address
+from drumline.rpc.sockets import LOOPBACK, split_address
 
 LOWEST_PORT = 10_000
 CLAIM = "drumline-ports"

@@ -11,9 +11,9 @@ from drumline.launch.discovery import Endpoint
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.processes import Daemon
-from drumline.wire.control_messages import RemoveNode
-from drumline.wire.leader import LeaderLink
-from drumline.wire.status_messages import GetStatus, Status
+from drumline.protocol.control_messages import RemoveNode
+from drumline.protocol.leader_link import LeaderLink
+from drumline.protocol.status_messages import GetStatus, Status
 
 PATIENCE_S = 60.0  # Since the last process became ready, so that it suits any number of them.
 POLL_INTERVAL_S = 0.02

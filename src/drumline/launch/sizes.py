@@ -2,8 +2,8 @@
 
 import re
 
+from drumline.cgroups import usable_cores, usable_memory_bytes
 from drumline.launch.failures import LaunchError
-from drumline.node.cgroups import usable_cores, usable_memory_bytes
 
 UNITS = {"": 1, "k": 2**10, "m": 2**20, "g": 2**30, "t": 2**40}
 MIN_STORE_BYTES = 16 * 2**20

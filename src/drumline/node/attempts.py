@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping
 
-from drumline.wire.frames import FencedError
-from drumline.wire.nouns import Caller
+from drumline.protocol.types import Caller
+from drumline.rpc.frames import FencedError
 
 UNANNOUNCED_JOB_S = 10.0
 ENDED_JOBS_REMEMBERED = 1024

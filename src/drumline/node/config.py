@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from drumline.wire.sockets import LOOPBACK
+from drumline.rpc.sockets import LOOPBACK
 
 
 class NodeConfig(Struct, frozen=True):

@@ -6,9 +6,10 @@ import time
 
 import msgspec
 
-from drumline.node import linux
+from drumline import linux
+from drumline.cgroups import usable_cores
 from drumline.node.attempts import Attempts
-from drumline.node.cgroups import usable_cores
+from drumline.node.checkpoint_store import CheckpointStore
 from drumline.node.config import NodeConfig
 from drumline.node.drivers import Drivers
 from drumline.node.folder import NodeFolder
@@ -16,25 +17,24 @@ from drumline.node.forker import Forkers
 from drumline.node.membership import Membership
 from drumline.node.processes import Processes
 from drumline.node.store.service import StoreService
-from drumline.node.vault import Vault
 from drumline.node.warm_parent import Fork
 from drumline.node.workers import Workers
-from drumline.wire.auth import Gate
-from drumline.wire.control_messages import CopyLost, DriverEnded, Heard, Heartbeat, LeaseEnded, Register
-from drumline.wire.node_messages import (
+from drumline.protocol.control_messages import CopyLost, DriverEnded, Heard, Heartbeat, LeaseEnded, Register
+from drumline.protocol.node_messages import (
     Assign,
-    CopyBundle,
-    HoldBundle,
+    CopyArtifact,
+    HoldArtifact,
     ListParts,
     NoteCommit,
-    PruneBundles,
+    PruneArtifacts,
     ReadPart,
     UnnotedCopies,
 )
-from drumline.wire.nouns import Bundle, Caller, Lease, NodeInfo
-from drumline.wire.pool import ConnectionPool
-from drumline.wire.rpc import Connection, Routes, serve, spawn
-from drumline.wire.sockets import own_host_towards
+from drumline.protocol.types import Artifact, Caller, Lease, NodeInfo
+from drumline.rpc.auth import Gate
+from drumline.rpc.connection import Connection, Routes, serve, spawn
+from drumline.rpc.pool import ConnectionPool
+from drumline.rpc.sockets import own_host_towards
 
 # Beside a store this large, a warm parent's memory is of no account.
 STAY_WARM_STORE_BYTES = 128 * 10**6
@@ -75,21 +75,21 @@ class Node:
             lambda lease: membership.notify(LeaseEnded(lease)),
         )
         pool = ConnectionPool(key)
-        self._vault = Vault(
-            folder.vault, self._store.read_into, pool, lambda bundle: membership.notify(CopyLost(bundle))
+        self._vault = CheckpointStore(
+            folder.vault, self._store.read_into, pool, lambda artifact: membership.notify(CopyLost(artifact))
         )
         self._drivers = Drivers(config, folder, self._processes, pool, self._report_driver_end)
 
         membership.obey(Assign, self._assign)
-        membership.obey(NoteCommit, lambda order: self._vault.note_commit(order.bundle, order.revision))
+        membership.obey(NoteCommit, lambda order: self._vault.note_commit(order.artifact, order.revision))
         membership.obey(
-            CopyBundle, lambda order: self._vault.copy(order.bundle, order.revision, order.holders)
+            CopyArtifact, lambda order: self._vault.copy(order.artifact, order.revision, order.holders)
         )
-        membership.obey(PruneBundles, lambda order: self._vault.prune(order.owner, order.keep, order.ended))
+        membership.obey(PruneArtifacts, lambda order: self._vault.prune(order.owner, order.keep, order.ended))
         self._routes = Routes()
-        self._routes.add(HoldBundle, self._hold_bundle)
+        self._routes.add(HoldArtifact, self._hold_artifact)
         self._routes.add(ReadPart, self._read_part)
-        self._routes.add(ListParts, lambda _, request: self._vault.list_parts(request.bundle))
+        self._routes.add(ListParts, lambda _, request: self._vault.list_parts(request.artifact))
         self._store.add_routes(self._routes)
         self._workers.add_routes(self._routes)
         self._drivers.add_routes(self._routes)
@@ -158,10 +158,10 @@ class Node:
 
     async def _report_unnoted_copies(self) -> None:
         """A writer that died, or a holder that lost a race, leaves a copy unknown to the controller."""
-        unnoted: set[Bundle] = set()
+        unnoted: set[Artifact] = set()
         while True:
             await asyncio.sleep(UNNOTED_COPY_S)
-            before, unnoted = unnoted, {copy.bundle for copy in self._vault.copies if copy.revision is None}
+            before, unnoted = unnoted, {copy.artifact for copy in self._vault.copies if copy.revision is None}
             if lingering := before & unnoted:
                 self._membership.notify(UnnotedCopies(list(lingering)))
 
@@ -186,10 +186,10 @@ class Node:
         scratch = str(self._folder.scratch_of(lease.caller.job))
         return Fork(self._info, lease, self._config.controllers, self._config.host, self._advertise, scratch)
 
-    async def _hold_bundle(self, _: Connection, request: HoldBundle) -> None:
+    async def _hold_artifact(self, _: Connection, request: HoldArtifact) -> None:
         if request.caller:
             self._check_caller(request.caller)
-        await self._vault.hold(request.bundle, request.parts)
+        await self._vault.hold(request.artifact, request.parts)
 
     async def _read_part(self, _: Connection, request: ReadPart) -> bytes:
-        return await self._vault.read(request.bundle, request.digest, request.offset, request.length)
+        return await self._vault.read(request.artifact, request.digest, request.offset, request.length)

@@ -11,18 +11,19 @@ from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from drumline import linux
 from drumline.errors import Error
-from drumline.node import disk, linux, program_log
-from drumline.node.bundle_client import read_part
+from drumline.node import disk, program_log
 from drumline.node.config import NodeConfig
 from drumline.node.environment import driver_environment
 from drumline.node.folder import NodeFolder
 from drumline.node.processes import Exit, Process, Processes
-from drumline.wire.control_messages import DriverEnded
-from drumline.wire.node_messages import DriverOrder, LogChunk, ReadLog
-from drumline.wire.nouns import Caller
-from drumline.wire.pool import ConnectionPool
-from drumline.wire.rpc import Connection, Routes, spawn
+from drumline.protocol.control_messages import DriverEnded
+from drumline.protocol.node_messages import DriverOrder, LogChunk, ReadLog
+from drumline.protocol.types import Caller
+from drumline.rpc.connection import Connection, Routes, spawn
+from drumline.rpc.pool import ConnectionPool
+from drumline.storage.artifact_client import read_part
 
 log = logging.getLogger(__name__)
 
@@ -112,7 +113,7 @@ class Drivers:
         caller, program, log_path = order.caller, order.program, self._log_of(order.caller)
         home = self._folder.scratch_of(caller.job) / f"program.{caller.attempt}"
         await disk.off_loop(program_log.begin, log_path, set(map(self._log_of, self._assigned)))
-        archive = await read_part(self._pool, order.holders, program.bundle, program.bundle.root)
+        archive = await read_part(self._pool, order.holders, program.artifact, program.artifact.root)
         await disk.off_loop(_unpack, archive, home)
         if self._assigned.get(caller) is not driver:
             await disk.off_loop(shutil.rmtree, home, True)

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Sequence
 
-from drumline.wire.nouns import Caller
+from drumline.protocol.types import Caller
 
 # A recomputed block, or a successor's plan, must not depend on the order of a set of strings.
 _REPEATABLE = {"PYTHONHASHSEED": "0"}

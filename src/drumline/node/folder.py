@@ -16,15 +16,15 @@ from msgspec.structs import replace
 from drumline.durable import make_folder, replace_file
 from drumline.errors import Error
 from drumline.node import disk
-from drumline.wire.control_messages import Heard, Witness
-from drumline.wire.rpc import spawn
+from drumline.protocol.control_messages import Heard, Witness
+from drumline.rpc.connection import spawn
+from drumline.storage.artifact_files import CHECKPOINT_FOLDER
 
 log = logging.getLogger(__name__)
 
 FORMAT = 1
 WITNESS_WRITE_GAP_S = 2.0
 WITNESS_WRITE_GAP_RESTS = 20  # Longer on a crowded host, since all of its nodes hear of every commit.
-CHECKPOINT_FOLDER = "vault"  # Stored: the folders of every release have this name.
 
 
 class _Versioned(Struct):

@@ -11,7 +11,7 @@ import msgspec
 from drumline.node.environment import worker_environment
 from drumline.node.processes import Process, Processes
 from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork, Reap
-from drumline.wire.node_messages import WorkerInfo
+from drumline.protocol.node_messages import WorkerInfo
 
 IDLE_PARENT_S = 10.0
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from drumline.wire.nouns import Lease
+from drumline.protocol.types import Lease
 
 UNUSED_LEASE_S = 10.0
 

@@ -10,9 +10,9 @@ from typing import NoReturn
 import msgspec
 import uvloop
 
+from drumline import linux
 from drumline.daemons import allow_many_files, keep_log_short, start_logging
 from drumline.errors import Error
-from drumline.node import linux
 from drumline.node.config import NodeConfig
 from drumline.node.daemon import Node
 from drumline.node.folder import NodeFolder
@@ -27,7 +27,7 @@ def _read_versions() -> dict[str, str]:
     ours, theirs = os.pipe()
     if (pid := os.fork()) == 0:
         try:
-            from drumline.wire.versions import installed_versions
+            from drumline.protocol.versions import installed_versions
 
             os.write(theirs, msgspec.json.encode(installed_versions()))
         except Exception:

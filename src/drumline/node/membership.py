@@ -7,10 +7,10 @@ from typing import Any, Protocol
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.node.folder import NodeFolder
-from drumline.wire.control_messages import Heard, Heartbeat, Leader, NotLeaderError, Register
-from drumline.wire.frames import ConnectionLostError, FencedError, R, Request
-from drumline.wire.leader import LeaderLink
-from drumline.wire.rpc import Connection, Routes
+from drumline.protocol.control_messages import Heard, Heartbeat, Leader, NotLeaderError, Register
+from drumline.protocol.leader_link import LeaderLink
+from drumline.rpc.connection import Connection, Routes
+from drumline.rpc.frames import ConnectionLostError, FencedError, R, Request
 
 log = logging.getLogger(__name__)
 

@@ -7,8 +7,8 @@ import signal
 import subprocess
 from typing import Any, NamedTuple
 
-from drumline.node import linux
-from drumline.wire.node_messages import EndCause
+from drumline import linux
+from drumline.protocol.node_messages import EndCause
 
 STOP_CHECK_INTERVAL_S = 0.25
 STOP_CHECKS_BEFORE_KILL = 3

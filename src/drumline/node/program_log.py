@@ -8,7 +8,7 @@ import logging
 import os
 from pathlib import Path
 
-from drumline.wire.node_messages import LogChunk
+from drumline.protocol.node_messages import LogChunk
 
 log = logging.getLogger(__name__)
 

@@ -14,16 +14,16 @@ from typing import NoReturn
 import msgspec
 from msgspec import Struct
 
-from drumline.node import linux
-from drumline.node.worker_start import WorkerStart
-from drumline.wire.auth import Gate
-from drumline.wire.node_messages import WorkerInfo
-from drumline.wire.nouns import Lease, NodeInfo
+from drumline import linux
+from drumline.protocol.node_messages import WorkerInfo
+from drumline.protocol.types import Lease, NodeInfo
+from drumline.protocol.worker_start import WorkerStart
+from drumline.rpc.auth import Gate
 
 # By name, because these lie above the node: only this process may load them. None may run a Polars query on
 # import, since a fork after the first query hangs.
-WORKER_MODULE = "drumline.core.worker"
-ACTOR_MODULES = ("drumline.data.engine.executor", "drumline.gang.member")
+WORKER_MODULE = "drumline.runtime.worker"
+ACTOR_MODULES = ("drumline.data.operators.executor", "drumline.training.member.actor")
 MAX_MESSAGE_BYTES = 2**16
 
 

@@ -14,8 +14,7 @@ from drumline.node.leases import LeaseTable
 from drumline.node.output import OutputPipe
 from drumline.node.processes import Exit, Process
 from drumline.node.warm_parent import Fork
-from drumline.wire.frames import FencedError
-from drumline.wire.node_messages import (
+from drumline.protocol.node_messages import (
     SignalWorker,
     StartWorker,
     StopWorker,
@@ -24,8 +23,9 @@ from drumline.wire.node_messages import (
     WorkerInfo,
     WorkerOutput,
 )
-from drumline.wire.nouns import Caller, Lease
-from drumline.wire.rpc import Connection, Routes, spawn
+from drumline.protocol.types import Caller, Lease
+from drumline.rpc.connection import Connection, Routes, spawn
+from drumline.rpc.frames import FencedError
 
 LEASE_ARRIVAL_S = 3.0
 MAX_UNSENT_OUTPUT_BYTES = 2**20

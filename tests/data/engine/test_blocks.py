@@ -7,11 +7,11 @@ from types import SimpleNamespace
 import polars as pl
 import pytest
 
-from drumline.data.engine.flow import StoredBlocks
-from drumline.data.engine.operators.blocks import WriteBlocks
-from drumline.data.engine.stage import Needs, Stage
-from drumline.data.engine.work import Output
-from drumline.wire.store_messages import Keep
+from drumline.data.operators.blocks import WriteBlocks
+from drumline.data.operators.work import Output
+from drumline.data.planner.flow import StoredBlocks
+from drumline.data.scheduler.stage import Needs, Stage
+from drumline.protocol.store_messages import Keep
 
 
 def stored(heights):

@@ -1,5 +1,5 @@
-from drumline.data.engine.capacity import useful_slots
-from drumline.wire.nouns import NodeInfo
+from drumline.data.scheduler.capacity import useful_slots
+from drumline.protocol.types import NodeInfo
 
 
 def nodes(count, slots, cores, host=None):

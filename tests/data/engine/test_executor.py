@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import drumline as dl
-from drumline.node.linux import anonymous_bytes
+from drumline.linux import anonymous_bytes
 
 pytestmark = pytest.mark.usefixtures("connected")
 

@@ -4,7 +4,8 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.engine import api, sizes
+from drumline.data import actions as api
+from drumline.data.planner import sizes
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col

@@ -7,7 +7,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.engine.fingerprint import fingerprint
+from drumline.data.logical.fingerprint import fingerprint
 
 
 @pytest.mark.parametrize("number", [float, np.float32, np.float64])

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from drumline.data.engine.operators.lookup import KeyIndex
+from drumline.data.operators.lookup import KeyIndex
 
 
 @pytest.mark.parametrize("count", [1, 2, 255, 256, 50_000])

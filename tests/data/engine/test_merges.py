@@ -7,13 +7,14 @@ from types import SimpleNamespace
 import pytest
 
 import drumline as dl
-from drumline.core.shuffle_reads import Found
-from drumline.data.engine import merges, places
-from drumline.data.engine.merges import Member, min_spilled, plan_merges
-from drumline.data.engine.operators.pieces import Locations
-from drumline.data.engine.stage import Stage
-from drumline.data.engine.work import Part, Table
-from drumline.wire.buckets import ENTRY
+from drumline.data.operators.pieces import Locations
+from drumline.data.operators.work import Part, Table
+from drumline.data.scheduler import locations as places
+from drumline.data.scheduler import merges
+from drumline.data.scheduler.merges import Member, min_spilled, plan_merges
+from drumline.data.scheduler.stage import Stage
+from drumline.storage.bucket_reader import Found
+from drumline.storage.buckets import ENTRY
 from tests.data.engine.test_recovery import PRELUDE, go, scans
 from tests.support.waiting import wait_for
 
@@ -89,7 +90,7 @@ def test_no_table_is_left_behind_by_a_query_that_ends_during_its_merge(monkeypat
 MAPS = 96
 SPARSE, LARGE = 100, 5000  # Rows in each map: few for the reducers, or many for the stores.
 SHUFFLE = f"""
-from drumline.data.engine.stores import Stores
+from drumline.data.scheduler.stores import Stores
 
 def noted(frame):
     with open(HERE / "scans", "a") as log:

@@ -6,7 +6,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.engine import aggregates, sizes
+from drumline.data.planner import aggregates, sizes
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col

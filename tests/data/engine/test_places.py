@@ -3,9 +3,9 @@
 from collections import Counter
 from types import SimpleNamespace
 
-from drumline.data.engine.places import FAN_OUT, Places
-from drumline.data.engine.stage import Needs, Stage
-from drumline.data.engine.work import Output, Part
+from drumline.data.operators.work import Output, Part
+from drumline.data.scheduler.locations import FAN_OUT, Places
+from drumline.data.scheduler.stage import Needs, Stage
 
 NODES = [f"n{i:02}" for i in range(32)]
 

@@ -12,7 +12,7 @@ PRELUDE = """
 import asyncio, os, pathlib, random, signal, sys, time
 import polars as pl
 import drumline as dl
-from drumline.data.engine.feed import open_feed
+from drumline.data.block_stream import open_feed
 
 session, c = dl.connect(), pl.col
 HERE = pathlib.Path(sys.argv[1])

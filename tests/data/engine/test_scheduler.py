@@ -6,12 +6,12 @@ from collections import Counter
 
 import pytest
 
-from drumline.core.node_health import NodeHealth
-from drumline.data.engine import scheduler as s
-from drumline.data.engine.stage import Needs, Stage
-from drumline.data.engine.stragglers import OVERDUE_S
-from drumline.data.engine.work import Output, Part
+from drumline.data.operators.work import Output, Part
+from drumline.data.scheduler import scheduler as s
+from drumline.data.scheduler.stage import Needs, Stage
+from drumline.data.scheduler.stragglers import OVERDUE_S
 from drumline.errors import DataLostError, WorkerCrashedError
+from drumline.runtime.node_health import NodeHealth
 
 
 def output(digest="same"):

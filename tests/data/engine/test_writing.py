@@ -27,7 +27,7 @@ dl.range(6000, 9).repartition(24, by="id").map_batches(held_back).write_parquet(
 KILLED_WHILE_PUBLISHING = """
 import os, pathlib, signal, sys
 import drumline as dl
-from drumline.data.engine.operators.destination import Destination
+from drumline.data.operators.destination import Destination
 
 HERE = pathlib.Path(sys.argv[1])
 sync = Destination.sync

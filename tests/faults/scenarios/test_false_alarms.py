@@ -12,9 +12,9 @@ import numpy as np
 import psutil
 import pytest
 
-from drumline.wire import frames
-from drumline.wire.auth import WrongKeyError, dial
-from drumline.wire.control_messages import FindLeader
+from drumline.protocol.control_messages import FindLeader
+from drumline.rpc import frames
+from drumline.rpc.auth import WrongKeyError, dial
 from tests.faults import outside
 from tests.faults.scenarios import moves
 from tests.faults.scenarios.gates import Gates

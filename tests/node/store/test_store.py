@@ -16,19 +16,26 @@ import pytest
 import uvloop
 
 import drumline as dl
-from drumline.core import store as client_module
-from drumline.core.store import Store
 from drumline.node.store import merger, sender
 from drumline.node.store import service as service_module
 from drumline.node.store.service import StoreService
 from drumline.node.store.space import Space
-from drumline.wire.auth import Gate
-from drumline.wire.buckets import ENTRY
-from drumline.wire.channel import Channel
-from drumline.wire.frames import ConnectionLostError
-from drumline.wire.nouns import Caller, NodeInfo
-from drumline.wire.rpc import Routes, serve
-from drumline.wire.store_messages import Keep, ListObjects, MergeBuckets, Range, SumBuckets, UnreadableError
+from drumline.protocol.store_messages import (
+    Keep,
+    ListObjects,
+    MergeBuckets,
+    Range,
+    SumBuckets,
+    UnreadableError,
+)
+from drumline.protocol.types import Caller, NodeInfo
+from drumline.rpc.auth import Gate
+from drumline.rpc.channel import Channel
+from drumline.rpc.connection import Routes, serve
+from drumline.rpc.frames import ConnectionLostError
+from drumline.storage import object_client as client_module
+from drumline.storage.buckets import ENTRY
+from drumline.storage.object_client import Store
 
 KEY, CALLER, MB = b"key", Caller("j1", 0), 2**20
 

@@ -8,7 +8,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from drumline.errors import Error
-from drumline.wire.sockets import split_address
+from drumline.rpc.sockets import split_address
 
 PORTS_PER_CONTROLLER = 4
 MAX_KEYS_PER_WRITE = 100

@@ -11,7 +11,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from drumline.node.store.free_space import FreeSpace, rounded
-from drumline.wire.store_messages import Keep
+from drumline.protocol.store_messages import Keep
 
 READ_SHARE = 0.25
 MAX_READ_RESERVE_BYTES = 512 * 2**20

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.space import Space
-from drumline.wire.store_messages import ObjectInfo, UnreadableError
+from drumline.protocol.store_messages import ObjectInfo, UnreadableError
 
 log = logging.getLogger(__name__)
 

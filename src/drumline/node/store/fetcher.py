@@ -11,11 +11,11 @@ from functools import partial
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.pacing import Spread
 from drumline.node.store.sender import copy_pieces, pieces_of
-from drumline.wire import frames
-from drumline.wire.auth import dial_async
-from drumline.wire.idle import IdleSockets
-from drumline.wire.sockets import receive_frame_async, scatter_async, send_async
-from drumline.wire.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError
+from drumline.protocol.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError
+from drumline.rpc import frames
+from drumline.rpc.auth import dial_async
+from drumline.rpc.idle import IdleSockets
+from drumline.rpc.sockets import receive_frame_async, scatter_async, send_async
 
 SOURCES_AT_ONCE = 16
 

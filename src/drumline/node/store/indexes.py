@@ -6,8 +6,8 @@ from functools import partial
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.space import Space
-from drumline.wire import buckets
-from drumline.wire.store_messages import UnreadableError
+from drumline.protocol.store_messages import UnreadableError
+from drumline.storage import buckets
 
 
 def _find(space: Space, extent: Extent, start: int, stop: int) -> bytes:

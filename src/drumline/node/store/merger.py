@@ -18,9 +18,9 @@ from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.indexes import whole_indexes
 from drumline.node.store.space import Space
-from drumline.wire import buckets
-from drumline.wire import store_messages as m
-from drumline.wire.rpc import spawn
+from drumline.protocol import store_messages as m
+from drumline.rpc.connection import spawn
+from drumline.storage import buckets
 
 STEP_BYTES = 256 * 2**10  # Between turns of the loop. Whole chunks of a spill file.
 ANSWER_S = m.SILENT_SOURCE_S / 3

@@ -8,9 +8,10 @@ from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.indexes import entries_in
 from drumline.node.store.space import STAGING_BYTES
-from drumline.wire import buckets, frames
-from drumline.wire.sockets import receive_frame_async, send_async
-from drumline.wire.store_messages import Range, ReadBuckets, ReadRanges, UnreadableError
+from drumline.protocol.store_messages import Range, ReadBuckets, ReadRanges, UnreadableError
+from drumline.rpc import frames
+from drumline.rpc.sockets import receive_frame_async, send_async
+from drumline.storage import buckets
 
 # A paused reader must not keep its pins for ever.
 STALLED_READER_S = 60.0

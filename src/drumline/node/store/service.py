@@ -17,12 +17,12 @@ from drumline.node.store.merger import Merger
 from drumline.node.store.pacing import Pace
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
-from drumline.wire import store_messages as m
-from drumline.wire.auth import Gate
-from drumline.wire.frames import FencedError
-from drumline.wire.nouns import Caller
-from drumline.wire.rpc import Connection, Routes, Server
-from drumline.wire.sockets import receive_into_async
+from drumline.protocol import store_messages as m
+from drumline.protocol.types import Caller
+from drumline.rpc.auth import Gate
+from drumline.rpc.connection import Connection, Routes, Server
+from drumline.rpc.frames import FencedError
+from drumline.rpc.sockets import receive_into_async
 
 # A reader must hear a refusal well before it would take this store for silent.
 ARRIVAL_S = m.SILENT_SOURCE_S / 3

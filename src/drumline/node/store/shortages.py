@@ -4,7 +4,7 @@ import contextlib
 import time
 from collections.abc import Iterator
 
-from drumline.wire.control_messages import Shortage
+from drumline.protocol.control_messages import Shortage
 
 LONG_WAIT_S = 1.0
 REFUSAL_LASTS_S = 2.0  # A producer that still waits has asked again by then.

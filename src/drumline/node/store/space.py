@@ -12,12 +12,12 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from drumline import linux
 from drumline.errors import OutOfSpaceError
-from drumline.node import linux
-from drumline.node.store import spill_files
 from drumline.node.store.budget import Budget, Do, Effect, Extent
-from drumline.wire.rpc import spawn
-from drumline.wire.store_messages import Keep, UnreadableError
+from drumline.protocol.store_messages import Keep, UnreadableError
+from drumline.rpc.connection import spawn
+from drumline.storage import spill_files
 
 T = TypeVar("T")
 DISK_THREADS = 4

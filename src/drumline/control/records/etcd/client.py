@@ -11,8 +11,8 @@ from etcd3gw.exceptions import Etcd3Exception
 from msgspec import Struct
 
 from drumline.control.records.interface import ControllerPeer
-from drumline.wire.certificates import Credentials
-from drumline.wire.sockets import split_address
+from drumline.rpc.certificates import Credentials
+from drumline.rpc.sockets import split_address
 
 CALL_TIMEOUT_S = 1.5
 # For calls that carry records. etcd itself gives up after 7 s, but their transfer comes on top of that.
@@ -62,7 +62,7 @@ class EtcdClient:
     def __init__(self, peer: ControllerPeer, credentials: Credentials) -> None:
         self._peer = peer
         self._session = requests.Session()
-        self._session.trust_env = False  # A proxy or CA bundle meant for the web must not apply.
+        self._session.trust_env = False  # A proxy or CA artifact meant for the web must not apply.
         self._session.verify = credentials.authority
         self._session.cert = credentials.certificate, credentials.key
 

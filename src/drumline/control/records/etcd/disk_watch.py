@@ -5,8 +5,8 @@ import contextlib
 import os
 from pathlib import Path
 
-from drumline.control.records.etcd.survey import INTERVAL_S
-from drumline.wire.rpc import spawn
+from drumline.control.records.etcd.peer_status import INTERVAL_S
+from drumline.rpc.connection import spawn
 
 REST_S = 0.5  # Between probes.
 HUNG_S = 3.0

@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from drumline.control.records.etcd.client import Entry, EtcdClient, EtcdError, Seat, peer_url
+from drumline.control.records.etcd.peer_status import ANSWER_TIMEOUT_S, INTERVAL_S, Contact
 from drumline.control.records.etcd.process import EtcdProcess
 from drumline.control.records.etcd.rejoin import (
     Found,
@@ -19,11 +20,10 @@ from drumline.control.records.etcd.rejoin import (
     Wait,
     choose_move,
 )
-from drumline.control.records.etcd.survey import ANSWER_TIMEOUT_S, INTERVAL_S, Contact
 from drumline.control.records.etcd.term import HEAD_KEY
 from drumline.control.records.etcd.wal import read_log_end
 from drumline.control.records.interface import ControllerPeer
-from drumline.wire.certificates import Credentials
+from drumline.rpc.certificates import Credentials
 
 log = logging.getLogger(__name__)
 

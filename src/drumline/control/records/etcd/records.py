@@ -7,12 +7,12 @@ from pathlib import Path
 
 from drumline.control.records.etcd.disk_watch import DiskWatch
 from drumline.control.records.etcd.member import EtcdMember, current_standings
-from drumline.control.records.etcd.survey import INTERVAL_S, Report, Survey
+from drumline.control.records.etcd.peer_status import INTERVAL_S, Report, Survey
 from drumline.control.records.etcd.term import PATIENCE_S, EtcdTerm, Head, begin_term
 from drumline.control.records.interface import ControllerPeer
-from drumline.wire.certificates import write_credentials
-from drumline.wire.rpc import spawn
-from drumline.wire.sockets import LOOPBACK, split_address
+from drumline.rpc.certificates import write_credentials
+from drumline.rpc.connection import spawn
+from drumline.rpc.sockets import LOOPBACK, split_address
 
 log = logging.getLogger(__name__)
 

@@ -8,14 +8,9 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from drumline.control.records.etcd.client import (
-    CALL_TIMEOUT_S,
-    Entry,
-    EtcdClient,
-    EtcdError,
-)
+from drumline.control.records.etcd.client import CALL_TIMEOUT_S, Entry, EtcdClient, EtcdError
 from drumline.control.records.interface import RecordsError, TermLostError, check_size
-from drumline.wire.rpc import may_go_unread, spawn
+from drumline.rpc.connection import may_go_unread, spawn
 
 T = TypeVar("T")
 

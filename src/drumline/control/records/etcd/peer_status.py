@@ -1,0 +1,105 @@
+"""What the controllers tell each other directly, since it matters most when etcd has no quorum."""
+
+import asyncio
+import socket
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from drumline.control.records.etcd.rejoin import Standing
+from drumline.control.records.interface import ControllerPeer, RecordsError
+from drumline.rpc.auth import Gate
+from drumline.rpc.connection import Connection, Routes, Server, adopt, connect, spawn
+from drumline.rpc.frames import ConnectionLostError, Request
+from drumline.rpc.sockets import split_address
+
+INTERVAL_S = 0.1
+ANSWER_TIMEOUT_S = 0.5
+PATIENCE_S = 2.5
+
+
+class Report(Struct, frozen=True):
+    standing: Standing | None  # None until its disk has been read.
+    term: int | None  # The one that it leads.
+    leads_raft: bool
+    announcements: dict[str, bytes]
+    restarts: frozenset[str]
+    is_sound: bool  # Its member votes, and its disk answers promptly.
+
+
+class GetReport(Request[Report]):
+    pass
+
+
+@dataclass
+class Contact:
+    report: Report | None = None  # The last one, until its sender is gone.
+    silent_s: float = (
+        0  # Counted in this process's own rounds, so that its own pause is not held against others.
+    )
+    problem: str = ""
+
+
+class Survey:
+    """Answers the others, and keeps their latest answers in `contacts`."""
+
+    def __init__(
+        self,
+        me: ControllerPeer,
+        peers: Sequence[ControllerPeer],
+        host: str,
+        key: bytes,
+        report: Callable[[], Report],
+    ) -> None:
+        self._key = key
+        self._routes = Routes()
+        self._routes.add(GetReport, lambda _connection, _request: report())
+        self._callers: set[Connection] = set()
+        port = split_address(me.survey_address)[1]
+        try:
+            self._server = Server(Gate(key, host, port), self._serve)
+        except OSError as error:
+            raise RecordsError(f"cannot listen on {host}:{port}: {error}") from None
+        others = [peer for peer in peers if peer != me]
+        self.contacts = {peer.id: Contact() for peer in others}
+        self._askers = [spawn(self._keep_asking(peer)) for peer in others]
+
+    def close(self) -> None:
+        self._server.close()
+        for asker in self._askers:
+            asker.cancel()
+        for connection in self._callers:
+            connection.abort()
+
+    async def _serve(self, sock: socket.socket) -> None:
+        self._callers.add(connection := await adopt(sock, self._routes))
+        connection.on_close(lambda: self._callers.discard(connection))
+
+    async def _keep_asking(self, peer: ControllerPeer) -> None:
+        contact = self.contacts[peer.id]
+        while True:
+            asking = spawn(self._ask_until_failure(peer, contact))
+            try:
+                silence_at_start = contact.silent_s
+                while not asking.done() and contact.silent_s < silence_at_start + PATIENCE_S:
+                    await asyncio.sleep(INTERVAL_S)
+                    silence_at_start = min(silence_at_start, contact.silent_s)
+                    contact.silent_s += INTERVAL_S
+            finally:
+                asking.cancel()
+            contact.report = None
+
+    async def _ask_until_failure(self, peer: ControllerPeer, contact: Contact) -> None:
+        connection = None
+        try:
+            connection = await connect(peer.survey_address, self._key, timeout_s=None)
+            while True:
+                contact.report = await connection.call(GetReport())
+                contact.silent_s, contact.problem = 0, ""
+                await asyncio.sleep(INTERVAL_S)
+        except ConnectionLostError as error:
+            contact.problem = str(error)
+        finally:
+            if connection:
+                connection.abort()

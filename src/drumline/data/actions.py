@@ -1,0 +1,170 @@
+"""What `Dataset` calls for its results. Each blocks, and leaves nothing behind in the cluster."""
+
+import contextlib
+import weakref
+from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import cache
+from typing import Any, TypeVar
+
+import polars as pl
+
+from drumline.data.logical.explain import explain
+from drumline.data.logical.lowered import Materialized
+from drumline.data.logical.optimizer import rebuild
+from drumline.data.logical.pinning import Pinned, pin
+from drumline.data.logical.plan import Plan
+from drumline.data.operators import codec
+from drumline.data.operators.blocks import WriteBlocks, count_rows
+from drumline.data.planner.flow import StoredBlocks, schema_of
+from drumline.data.planner.planner import plan_last_stage
+from drumline.data.planner.query import Query, version_of
+from drumline.data.planner.record import QueryRecord
+from drumline.data.planner.whole_keys import WholeKeys, whole_keys
+from drumline.data.results import Results
+from drumline.protocol.store_messages import Keep
+from drumline.runtime.connecting import current_session
+from drumline.runtime.session import Session
+
+__all__ = ["collect", "count", "explain", "head", "iter_batches", "materialize", "schema", "write_parquet"]
+
+T = TypeVar("T")
+
+
+def collect(plan: Plan) -> pl.DataFrame:
+    async def work(query: Query) -> tuple[list[pl.DataFrame], pl.Schema]:
+        results = await Results.open(query)
+        return await results.all(), results.schema
+
+    return _concat(*_run(plan, work))
+
+
+def count(plan: Plan) -> int:
+    async def work(query: Query) -> int:
+        stage = await query.add_stage("last", await plan_last_stage(query, frozenset()), count_rows, "count")
+        await query.measure(stage)
+        return sum(output.rows for output in stage.outputs if output)
+
+    return _run(plan, work)
+
+
+def head(plan: Plan, n: int) -> pl.DataFrame:
+    if n == 0 and plan.schema is not None:
+        return pl.DataFrame(schema=plan.schema)
+
+    async def work(query: Query) -> tuple[list[pl.DataFrame], pl.Schema]:
+        results, frames, rows = await Results.open(query, limit=max(n, 1)), [], 0
+        async for frame in results.stream():
+            frames.append(frame)
+            if (rows := rows + frame.height) >= n:
+                break
+        return frames, results.schema
+
+    return _concat(*_run(plan, work)).head(n)
+
+
+def schema(plan: Plan) -> pl.Schema:
+    return head(plan, 0).schema
+
+
+def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
+    session = current_session()
+    query = _open(session, pin(plan))
+    try:
+        frames = session.run(Results.open(query)).stream()
+
+        async def take() -> pl.DataFrame | None:
+            return await anext(frames, None)
+
+        while (frame := session.run(take())) is not None:
+            yield frame
+        query.warn_of_bad_records()
+    finally:
+        _close(session, query)
+
+
+@dataclass(eq=False)
+class _Keeper:
+    query: Query
+    stored: StoredBlocks
+    whole_keys: WholeKeys
+
+
+def materialize(plan: Plan, pins: Sequence[bytes] | None = None) -> Plan:
+    return _materialize(current_session(), pin(plan, pins))
+
+
+def rematerialized(plan: Plan) -> Plan:
+    """The plan, with any materialized inputs made again in the blocks that the record's first version cut."""
+
+    @cache  # Results that build on each other have many paths back to the first.
+    def again(node: Materialized) -> Plan:
+        query: Query = node.keeper.query
+        pinned = replace(query.pinned, plan=rebuild(query.pinned.plan, change))
+        return _materialize(query.runtime.session, pinned, QueryRecord(version=1))
+
+    def change(old: Plan, node: Plan) -> Plan:
+        return again(node) if isinstance(node, Materialized) else node
+
+    try:
+        return rebuild(plan, change)
+    finally:
+        again.cache_clear()  # Or the rows would stay until the next garbage collection.
+
+
+def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = None) -> Plan:
+    query = _open(session, pinned, saved)
+
+    async def work() -> StoredBlocks:
+        flow = await plan_last_stage(query, is_kept=True)
+        stage = await query.add_stage("last", flow, WriteBlocks(Keep.VALUE, flow.keep_frames), "materialize")
+        await query.measure(stage)
+        query.warn_of_bad_records()
+        return StoredBlocks(stage, schema_of(stage) or pinned.plan.schema, flow.keep_frames)
+
+    try:
+        keeper = _Keeper(query, session.run(work()), whole_keys(pinned.plan, is_kept=True)[pinned.plan])
+    except BaseException:
+        _close(session, query)
+        raise
+    weakref.finalize(keeper, _close, session, query).atexit = False
+    return Materialized((), keeper.stored.schema or pl.Schema(), version_of(keeper.stored.stage), keeper)
+
+
+def write_parquet(plan: Plan, folder: str, overwrite: bool, storage_options: Mapping[str, Any]) -> None:
+    from drumline.data import writes  # It loads cloud clients, which would delay every start.
+
+    writes.write_once(current_session(), plan, folder, overwrite, storage_options)
+
+
+def _concat(frames: list[pl.DataFrame], schema: pl.Schema) -> pl.DataFrame:
+    return (
+        pl.concat([codec.conform(frame, schema) for frame in frames])
+        if frames
+        else pl.DataFrame(schema=schema)
+    )
+
+
+def _open(session: Session, pinned: Pinned, saved: QueryRecord | None = None) -> Query:
+    async def make() -> Query:
+        return Query(session, pinned, saved=saved)
+
+    return session.run(make())
+
+
+def _close(session: Session, query: Query) -> None:
+    """Safe on any thread, and in a finalizer."""
+    with contextlib.suppress(RuntimeError):  # The session's loop has ended, and the job's objects with it.
+        session.thread.loop.call_soon_threadsafe(query.close)
+
+
+def _run(plan: Plan, work: Callable[[Query], Awaitable[T]]) -> T:
+    session, pinned = current_session(), pin(plan)
+
+    async def run() -> T:
+        with contextlib.closing(Query(session, pinned)) as query:
+            result = await work(query)
+            query.warn_of_bad_records()
+            return result
+
+    return session.run(run())

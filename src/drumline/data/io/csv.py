@@ -1,0 +1,372 @@
+"""Reads CSV: finds each file's header, checks the records' structure, and has Polars parse the values."""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+import polars as pl
+import polars.selectors as cs
+
+from drumline.data.io import csv_advice as advice
+from drumline.data.io import csv_values as values
+from drumline.data.io.csv_header import HeaderOptions
+from drumline.data.io.csv_layout import Layout, Names, cells, is_unnamed
+from drumline.data.io.csv_values import CsvColumnRules, Example, Kind
+from drumline.data.io.drift import folded
+from drumline.data.io.files import ReadRequest
+from drumline.data.io.listing import Listing, Piece
+from drumline.data.io.numbers import may_be_rounded
+from drumline.data.io.source import Tally
+from drumline.data.io.storage import File, Storage
+from drumline.data.io.text import (
+    SMALL_FILE_BYTES,
+    TRUSTED_ROWS,
+    Chunk,
+    Decoder,
+    RecordError,
+    SampledRows,
+    Text,
+    check_utf8,
+    errors_from,
+    first_failure,
+    may_contain,
+    sample,
+)
+
+# Polars takes bytes that begin like this for a compressed file, or drops them as a byte-order mark.
+_MAGIC = (b"x^", b"x\x01", b"x\x9c", b"x\xda", b"\x1f\x8b", b"\x28\xb5", b"\xef\xbb\xbf")
+
+
+class _Rows(NamedTuple):
+    """The records of a chunk that are rows."""
+
+    data: bytes
+    starts: Any  # Their offsets in the chunk.
+    ends: Any
+
+
+@dataclass(frozen=True)
+class CsvFormat:
+    """Reads each file by its own layout. A record gives the same row wherever the file is cut into chunks.
+
+    Polars parses a chunk straight into the columns' types. Only if that fails, or might change a value
+    silently, is the chunk read as texts, which are then converted.
+    """
+
+    header: HeaderOptions
+    decoder: Decoder
+    rules: CsvColumnRules
+    renames: tuple[tuple[str, str], ...]
+    null_values: Names | Mapping[str, str]
+    empty_string_is_null: bool
+    try_parse_dates: bool
+    ragged: bool
+    ignore_errors: bool
+    sampled_rows: SampledRows
+    stated: Names  # The options that the user set, and that are therefore not questioned.
+    dated: Names  # The columns that the user made dates, which does not say whether the day comes first.
+
+    operator = "read_csv"
+    is_columnar = False
+    unknown_type = pl.String()
+
+    def _layout(self, text: Text, expected: Collection[str]) -> tuple[int, Layout]:
+        return self.header.read(text, expected, dict(self.renames))
+
+    # In the driver
+
+    def first_header(self, listing: Listing) -> Names:
+        for file in listing.files()[0]:
+            with self.decoder.open(listing.storage, file) as text:
+                if names := self._layout(text, ())[1].names:
+                    return names
+        return ()
+
+    def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
+        """For each column the kinds of its texts, from which the rules choose a type."""
+        with self.decoder.open(storage, file) as text:
+            offset, layout = self._layout(text, declared or ())
+            if dated := [name for name in layout.names if folded(name) in self.dated]:
+                self._check_chosen_dates(text, layout, dated)
+            if declared or not layout.names:
+                return dict.fromkeys(layout.names, pl.Null())
+            found: dict[str, dict[Any, Example]] = {name: {} for name in layout.names}
+            rows = TRUSTED_ROWS if self.sampled_rows == 0 else self.sampled_rows
+            if doubt := advice.on_header(_named(layout.names) or layout.names, layout.syntax, self.stated):
+                raise RecordError(offset, doubt)
+            for index, (start, data) in enumerate(sample(text, layout.syntax, file, rows)):
+                with errors_from(start):
+                    for name, kinds in self._survey(data, layout, start, is_first=not index).items():
+                        found[name] = kinds | found[name]
+            for name in layout.names[len(_named(layout.names)) :][::-1]:
+                if found[name].keys() - {Kind.MISSING} or f"type of {folded(name)}" in self.stated:
+                    break
+                del found[name]  # It is only a separator at the end of each line.
+            if self.sampled_rows == 0:
+                return dict.fromkeys(found, frozenset())
+            types = {name: values.type_of(name, kinds) for name, kinds in found.items()}
+            if doubt := advice.on_typed_header(types, self.stated):
+                raise RecordError(offset, doubt)
+            for name, kinds in found.items():
+                if odd := advice.on_kinds(name, kinds, layout, self.stated):
+                    raise RecordError(*odd)
+            return {name: frozenset(kinds) for name, kinds in found.items()}
+
+    def _check_chosen_dates(self, text: Text, layout: Layout, names: Sequence[str]) -> None:
+        if not (data := text.ahead(layout.syntax, SMALL_FILE_BYTES)):
+            return
+        with errors_from(text.offset):
+            rows = self._rows(layout.syntax.tidy(data), layout, Tally(), drops_header=True)
+            for texts in self._texts(rows, layout, names) if rows.data else ():
+                _check_dates(texts, rows)
+
+    def _survey(
+        self, data: bytes, layout: Layout, start: int, is_first: bool
+    ) -> dict[str, dict[Any, Example]]:
+        """The kinds of texts in a chunk, each with an example and its offset in the file."""
+        rows = self._rows(layout.syntax.tidy(data), layout, Tally(), drops_header=True)
+        if not rows.data:
+            return {}
+        texts = self._texts(rows, layout, layout.names)
+        found = values.survey(texts, layout.notation)
+        if self.sampled_rows != 0 and is_first and texts.height > 2:
+            self._check_first_row(texts, found, layout, int(rows.starts[0]))
+        worded = [name for name, kinds in found.items() if Kind.WORD in kinds] if self.try_parse_dates else []
+        for name, dtype in values.time_types(texts[worded]).items() if worded else ():
+            if f"type of {folded(name)}" not in self.stated:
+                _check_dates(texts[name], rows)
+            found[name] = {dtype: found[name][Kind.WORD]}
+        if self.ignore_errors and self.sampled_rows == "auto":
+            for name, kinds in found.items():
+                late = {kind for kind in values.NO_NUMBERS & kinds.keys() if kinds[kind].row >= TRUSTED_ROWS}
+                if values.type_of(name, kinds.keys() - late) not in (pl.Null, pl.String):
+                    found[name] = {kind: kinds[kind] for kind in kinds.keys() - late}
+        return {
+            name: {kind: Example(start + int(rows.starts[row]), text) for kind, (row, text) in kinds.items()}
+            for name, kinds in found.items()
+        }
+
+    def _check_first_row(
+        self, texts: pl.DataFrame, found: Mapping[str, Mapping[Any, Example]], layout: Layout, offset: int
+    ) -> None:
+        first = {name: [kind for kind in kinds if kinds[kind].row == 0] for name, kinds in found.items()}
+        if not any(values.type_of(name, kinds).is_numeric() for name, kinds in first.items()):
+            others = values.survey(texts.slice(1, TRUSTED_ROWS), layout.notation)
+            if doubt := advice.on_first_row(first, others, self.stated):
+                raise RecordError(offset, doubt)
+
+    # In executors
+
+    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
+        def parse(data: bytes, layout: Layout) -> pl.DataFrame:
+            rows = self._parse(layout.syntax.tidy(data), layout, request).lazy()
+            if absent := [name for name in request.needed if name not in layout.names]:
+                rows = rows.with_columns(pl.lit(None, request.schema[name]).alias(name) for name in absent)
+            return request.finish(rows).collect(engine="in-memory")
+
+        chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
+        return self.decoder.parse(request.storage, chunks, parse)
+
+    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Layout]]:
+        with self.decoder.open(request.storage, piece.file) as text:
+            offset, layout = self._layout(text, request.schema)
+            syntax, width = layout.syntax, len(layout.names)
+            if not width:
+                return
+            padding = _padding(layout, request.schema)
+            names = [name for name in layout.names if name not in padding]
+            if complaint := self.rules.complaint(names, request.schema):
+                raise RecordError(offset, advice.on_other_columns(names, request.schema, syntax) or complaint)
+            stop = None
+            if text.is_plain and syntax.comment is None:
+                body, stop = text.offset, piece.stop
+                if stop < piece.file.size:
+                    stop = syntax.boundary(text, body, stop, width)
+                text.seek(syntax.boundary(text, body, piece.start, width))
+            elif piece.start:
+                return  # Such a file is read whole, with its first piece.
+            for start, data in text.chunks(syntax, stop):
+                if (end := syntax.last_end(data)) < len(data):
+                    raise RecordError(start + end, syntax.unending())
+                yield Chunk(piece.file, start, data, layout)
+
+    def _parse(self, data: bytes, layout: Layout, request: ReadRequest) -> pl.DataFrame:
+        names, syntax = layout.names, layout.syntax
+        padding = _padding(layout, request.schema) if self.rules.extra == "raise" else []
+        needed = [name for name in names if name in request.needed or name in padding] or names[:1]
+        types = {name: request.schema[name] if name in request.needed else pl.String() for name in names}
+        guessed = [name for name in needed if types[name].is_numeric() and name in request.guessed]
+        is_plain = layout.notation.suits_polars(data) and not (syntax.is_spaced or padding)
+        if is_plain and guessed:
+            is_plain = syntax.zero_padded_fields(data).isdisjoint(map(names.index, guessed))
+
+        def quickly(rows: bytes, columns: Sequence[str]) -> pl.DataFrame | None:
+            with suppress(pl.exceptions.PolarsError):
+                frame = self._polars(rows, layout, types, columns)
+                if not any(may_be_rounded(frame[name]) for name in guessed):
+                    return frame
+            return None
+
+        frame = None
+        # Polars refuses long rows if it parses every column, and a short or empty row has a null in the last.
+        # That proves the structure sound for less than a pass over the bytes would cost.
+        is_simple = (
+            is_plain and self.empty_string_is_null and not syntax.comment and not syntax.has_quotes(data)
+        )
+        if is_tried := is_simple and 3 * len(needed) > 2 * len(names):
+            frame = quickly(data, names)
+            if frame is not None and _is_whole(frame, data, layout):
+                return frame
+        # A single column of texts may hold its own name.
+        drops_header = len(names) > 1 or not values.is_text(request.schema.get(names[0], pl.String()))
+        rows = self._rows(data, layout, request.tally, drops_header)
+        if not rows.data:
+            return pl.DataFrame(schema=types)
+        if is_plain and not (is_tried and rows.data is data):
+            frame = quickly(rows.data, needed)
+        if frame is None:
+            frame = self._converted(rows, layout, {name: types[name] for name in needed}, guessed, request)
+        return frame
+
+    def _converted(
+        self, rows: _Rows, layout: Layout, types: Mapping[str, Any], guessed: list[str], request: ReadRequest
+    ) -> pl.DataFrame:
+        padding = _padding(layout, request.schema) if self.rules.extra == "raise" else []
+        columns, is_bad, problems = [], [], []
+        for texts in self._texts(rows, layout, list(types)):
+            name, dtype = texts.name, types[texts.name]
+            column, is_lost = values.parse(texts, dtype, layout.notation)
+            if name in padding:
+                is_lost = (texts.str.strip_chars() != "").fill_null(False)
+            if name in guessed and (changed := values.changed_by_guess(texts, dtype)).any():
+                row = changed.arg_true()[0]
+                problems.append((row, advice.on_changed_value(texts[row], name, dtype)))
+            if is_lost.any() and not self.ignore_errors:
+                text = texts[row := is_lost.arg_true()[0]]
+                cause = advice.on_value(text, name, dtype, name in request.guessed)
+                problems.append((row, advice.on_unnamed_value(text) if name in padding else cause))
+            columns.append(column)
+            is_bad.append(is_lost)
+        for row, cause in sorted(problems)[:1]:
+            raise RecordError(int(rows.starts[row]), cause)
+        request.tally.bad_records += pl.select(pl.any_horizontal(is_bad).sum()).item()
+        return pl.DataFrame({column.name: column for column in columns})
+
+    def _rows(self, data: bytes, layout: Layout, tally: Tally, drops_header: bool) -> _Rows:
+        """Leaves out comments, empty rows and the header where it comes again. Refuses unsound records."""
+        syntax, names = layout.syntax, layout.names
+        records = syntax.records(data)
+        if not len(records.ends):
+            raise RecordError(0, syntax.unending())
+        is_row = (records.fields != 0) & ~syntax.empty_rows(data, records)
+        if drops_header:
+            is_row[syntax.find(data, records, layout.header_lines)] = False
+        kept = is_row & (records.fields > 0 if self.ragged else records.fields == len(names))
+        bad = np.flatnonzero(is_row & ~kept)
+        # Past a stray quote there is no telling where records end, so that one cannot be skipped.
+        for index in bad[records.fields[bad] < 0][:1] if self.ignore_errors else bad[:1]:
+            record = data[records.starts[index] : records.ends[index]]
+            cause = advice.on_record(record, records.fields[index], names, syntax)
+            raise RecordError(int(records.starts[index]), cause)
+        if records.ends[-1] < len(data):
+            raise RecordError(int(records.ends[-1]), syntax.unending())
+        tally.bad_records += len(bad)
+        if len(names) == 1:  # There, an empty line is how a null is written.
+            for index in np.flatnonzero(records.fields == 0):
+                kept[index] = not data.startswith(syntax.comment or (), records.starts[index])
+        if kept.all():
+            return _Rows(data, records.starts, records.ends)
+        return _Rows(records.keep(data, kept), records.starts[kept], records.ends[kept])
+
+    def _texts(self, rows: _Rows, layout: Layout, columns: Sequence[str]) -> pl.DataFrame:
+        parse = partial(
+            self._polars, layout=layout, types=dict.fromkeys(layout.names, pl.String), columns=columns
+        )
+        try:
+            texts = parse(rows.data)
+        except pl.exceptions.PolarsError:
+            ends = np.cumsum(rows.ends - rows.starts).tolist()
+            index, complaint = first_failure(rows.data, ends, parse)
+            try:
+                check_utf8(rows.data, ends[index - 1] if index else 0, ends[index])
+            except RecordError as error:
+                complaint = error.cause
+            raise RecordError(int(rows.starts[index]), complaint) from None
+        if not layout.syntax.is_spaced:
+            return texts
+        nulls = [""] if self.empty_string_is_null else []
+        stated = self.null_values
+        return pl.DataFrame(
+            {
+                column.name: column.str.strip_chars_start(" ").replace(
+                    nulls + ([stated.get(column.name)] if isinstance(stated, Mapping) else [*stated]), None
+                )
+                for column in texts
+            }
+        )
+
+    def _polars(
+        self, data: bytes, layout: Layout, types: Mapping[str, Any], columns: Sequence[str]
+    ) -> pl.DataFrame:
+        syntax, nulls = layout.syntax, self.null_values
+        has_guard = self.ragged or data.startswith(_MAGIC) or len(types) == 1
+        if has_guard:  # A header of our own, which also tells Polars the width.
+            data = syntax.separator.join(b"c%d" % index for index in range(len(types))) + syntax.eol + data
+        rows = pl.scan_csv(
+            data,
+            has_header=has_guard,
+            new_columns=list(types) if has_guard else None,
+            schema=types,
+            separator=syntax.separator.decode(),
+            quote_char=syntax.quote.decode() if syntax.quote and syntax.quote in data else None,
+            eol_char=syntax.eol.decode(),
+            null_values={n: nulls[n] for n in nulls if n in types}
+            if isinstance(nulls, Mapping)
+            else nulls or None,
+            empty_string_is_null=self.empty_string_is_null,
+            decimal_comma=layout.notation.decimal_comma,
+            encoding="utf8-lossy" if self.decoder.is_lossy else "utf8",
+            truncate_ragged_lines=self.ragged,
+        )
+        if len(columns) < len(types):
+            rows = rows.select(cs.by_name(columns))
+        if layout.quotes_nulls and self.empty_string_is_null:
+            rows = rows.with_columns(cs.string().replace("", None))
+        return rows.collect(engine="in-memory")
+
+
+def _check_dates(texts: pl.Series, rows: _Rows) -> None:
+    if doubt := advice.on_dates(texts):
+        raise RecordError(int(rows.starts[doubt[0]]), doubt[1])
+
+
+def _is_whole(frame: pl.DataFrame, data: bytes, layout: Layout) -> bool:
+    """Whether each record of a chunk that Polars parsed in full is sure to be a row."""
+    last = frame.to_series(-1)
+    if last.has_nulls():
+        return False
+    # The searches below cost 6% of a scan, and a column of numbers nearly always makes them needless.
+    numbers = [at for at, column in enumerate(frame) if column.dtype.is_numeric() and not column.has_nulls()]
+    if not numbers and last.dtype == pl.String and last.is_in([" ", "  "]).any():
+        return False
+    for line in layout.header_lines:
+        words = {at for at, cell in enumerate(cells(line, layout.syntax)) if values.is_word(cell)}
+        pattern = "(?i)" + pl.escape_regex(line.decode(errors="replace"))
+        if words.isdisjoint(numbers) and may_contain(data, pattern):
+            return False
+    return True
+
+
+def _named(names: Names) -> Names:
+    """Without the unnamed ones at the end."""
+    while names and is_unnamed(names[-1]):
+        names = names[:-1]
+    return names
+
+
+def _padding(layout: Layout, schema: Collection[str]) -> list[str]:
+    """The columns that are only separators at the end of each line."""
+    return [name for name in layout.names[len(_named(layout.names)) :] if name not in schema]

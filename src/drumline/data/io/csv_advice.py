@@ -1,0 +1,175 @@
+"""What a CSV file that can be read in two ways, or in none, most likely is, and which option would read it.
+
+Nothing here changes how a file is read. A doubt is raised only about an option that the user left alone.
+"""
+
+import re
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any
+
+import polars as pl
+
+from drumline.data.io.csv_layout import Layout, is_number, is_sparse
+from drumline.data.io.csv_syntax import SEPARATORS, CsvSyntax
+from drumline.data.io.csv_values import Example, Kind, type_of
+from drumline.data.io.drift import folded
+from drumline.data.io.numbers import DAY_OR_MONTH
+from drumline.data.io.text import another_type
+
+_TITLE = "If there is a title above the header, pass skip_rows= with the number of lines to skip."
+_AS_TEXT = "To keep the column as text, say so in schema_overrides=."
+
+
+def on_header_bytes(header: bytes, syntax: CsvSyntax) -> str | None:
+    if b"\0" in header:
+        return "it holds NUL bytes. If it is UTF-16 text, pass encoding='utf-16'."
+    if syntax.eol == b"\n" and b"\r" in syntax.without_quoted(header).rstrip(b"\r\n"):
+        return "some of its lines end with a carriage return alone, and others do not. Save it again."
+    if syntax.last_end(header) < len(header):
+        return syntax.unending()
+    return None
+
+
+def on_header(names: Sequence[str], syntax: CsvSyntax, stated: Collection[str]) -> str | None:
+    if "separator" not in stated and (advice := _other_separator(names, syntax)):
+        return advice
+    if "has_header" not in stated and is_sparse(names):
+        return f"many columns have no name. {_TITLE} If this is the header, pass has_header=True."
+    return None
+
+
+def on_typed_header(types: Mapping[str, Any], stated: Collection[str]) -> str | None:
+    numeric = [re.sub(r"_duplicated_\d+$", "", name) for name, dtype in types.items() if dtype.is_numeric()]
+    if "has_header" in stated or not numeric or not all(map(is_number, numeric)):
+        return None
+    first = int(numeric[0]) if numeric[0].isdigit() else 0
+    if len(numeric) > 2 and numeric == [str(first + at) for at in range(len(numeric))]:
+        return None  # Years, or the positions that pandas writes.
+    return (
+        f"the header looks like a row: {list(types)[:6]}. Pass has_header=False if it is one, or "
+        "has_header=True if these are the names."
+    )
+
+
+def on_other_columns(names: Sequence[str], expected: Collection[str], syntax: CsvSyntax) -> str | None:
+    if any(name in expected for name in names):
+        return None
+    return _other_separator(names, syntax) or (
+        f"the header has {list(names)[:6]} where {list(expected)[:6]} were expected. {_TITLE} "
+        "If there is no header, pass has_header=False. To rename columns, pass new_columns=."
+    )
+
+
+def on_record(record: bytes, fields: int, names: Sequence[str], syntax: CsvSyntax) -> str:
+    shown = record[:120].decode(errors="replace").rstrip()
+    if fields < 0:
+        return (
+            f"a quote stands in the middle of a field: {shown!r}. If quotes are plain text, "
+            "pass quote_char=None."
+        )
+    remedy = _other_separator(names, syntax) or (
+        f"{_TITLE if fields > len(names) else 'The file may be truncated.'} To skip such records, pass "
+        "ignore_errors=True; to pad or cut them, truncate_ragged_lines=True."
+    )
+    if record.startswith(b"#"):
+        remedy = "If it is a comment, pass comment_prefix='#'."
+    if record.startswith(b"```"):
+        remedy = "It is the fence of a block of code. Delete it, or pass comment_prefix='```'."
+    return f"the record has {fields} fields, and the header {len(names)}: {shown!r}. {remedy}"
+
+
+def on_value(text: str, name: str, dtype: Any, is_guessed: bool) -> str:
+    remedy = (
+        "If it has a decimal comma, pass decimal_comma=True. " if re.fullmatch(r"-?\d+,\d+", text) else ""
+    )
+    return (
+        f"`{text[:80]}` in the column {name!r} is no {dtype}. {remedy}{another_type(is_guessed)}, "
+        "add the value to null_values=, or pass ignore_errors=True to read it as null."
+    )
+
+
+def on_changed_value(text: str, name: str, dtype: Any) -> str:
+    harm = "lose its leading zeros" if text.strip().startswith("0") else "be rounded"
+    return (
+        f"`{text[:80]}` in the column {name!r} would {harm} as {dtype}, the type that was guessed. "
+        "Choose the column's type with schema_overrides=, where pl.String keeps every digit."
+    )
+
+
+def on_unnamed_value(text: str) -> str:
+    return (
+        f"{text[:80]!r} stands in a column that has no name, and was empty where the columns were guessed. "
+        "Pass extra_columns='ignore' to leave it out."
+    )
+
+
+def on_first_row(
+    first: Mapping[str, Collection[Any]], others: Mapping[str, Collection[Any]], stated: Collection[str]
+) -> str | None:
+    numeric = [name for name in others if f"type of {folded(name)}" not in stated]
+    numeric = [name for name in numeric if type_of(name, others[name]).is_numeric()]
+    worded = [name for name in numeric if {Kind.WORD, Kind.ODD} & {*first[name]}]
+    if len(worded) < 2 or any(type_of(name, first[name]).is_numeric() for name in first):
+        return None
+    return (
+        f"this row has words in the columns {worded[:6]}, above numbers. If it holds units or more of the "
+        f"header, pass skip_rows_after_header=1. {_AS_TEXT}"
+    )
+
+
+def on_kinds(
+    name: str, kinds: Mapping[Any, Example], layout: Layout, stated: Collection[str]
+) -> tuple[int, str] | None:
+    """A sampled row that keeps its column from being numbers, though it may be one or mark a missing one."""
+    others = type_of(name, kinds.keys() - {Kind.SEPARATED, Kind.ODD})
+    if f"type of {folded(name)}" in stated or not (others.is_numeric() or others == pl.Null):
+        return None
+    if Kind.ODD in kinds and others.is_numeric():
+        row, text = kinds[Kind.ODD]
+        doubt = f"is no number, though the other values are. {_odd_remedy(text, name == layout.names[0])}"
+    elif Kind.SEPARATED in kinds and (layout.notation.decimal_comma or "decimal_comma" not in stated):
+        row, text = kinds[Kind.SEPARATED]
+        if re.fullmatch(r"-?\d+,\d+", text.strip()):
+            doubt = (
+                "may have a decimal comma or a thousands separator. For the first, pass decimal_comma=True."
+            )
+        elif text.count(".") > 1 and not layout.notation.decimal_comma:
+            return None  # An address or a version.
+        else:
+            doubt = "may have a thousands separator, which str.replace_all can take out of a text."
+    else:
+        return None
+    return row, f"{text!r} in the column {name!r} {doubt} {_AS_TEXT}"
+
+
+def on_dates(texts: pl.Series) -> tuple[int, str] | None:
+    is_doubtful = texts.str.strip_chars().str.contains(DAY_OR_MONTH)
+    is_date = texts.str.contains("[0-9]")
+    if not is_doubtful.any() or not is_doubtful.filter(is_date).all():
+        return None
+    row = is_doubtful.arg_true()[0]
+    return row, (
+        f"{texts[row]!r} in the column {texts.name!r} may have the day or the month first. Give it the type "
+        "pl.String, in schema_overrides= or schema=, and parse it with str.to_date(format)."
+    )
+
+
+def _odd_remedy(text: str, begins_line: bool) -> str:
+    if begins_line and text.lower().endswith("total"):
+        return f"If it begins a row of totals, leave that out with comment_prefix={text!r}."
+    if re.match(r"[(0-9.,]", text):
+        return "If it is a negative amount, read it as text, and move the sign with str.replace."
+    return "If it marks a missing one, add it to null_values=."
+
+
+def _other_separator(names: Sequence[str], syntax: CsvSyntax) -> str | None:
+    counts = {
+        other: "".join(names).count(other) for other in SEPARATORS if other.encode() != syntax.separator
+    }
+    other = max(counts, key=counts.__getitem__)
+    if counts[other] < len(names):
+        return None
+    return (
+        f"the header seems to be separated by {other!r}. Pass separator={other!r}, or "
+        f"separator={syntax.separator.decode()!r} if it is not. {_TITLE}"
+    )

@@ -1,0 +1,255 @@
+"""The source that reads files. What is particular to CSV, NDJSON or Parquet is in a `Format`."""
+
+import copy
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import groupby
+from typing import Any, Protocol, Self
+
+import polars as pl
+import polars.selectors as cs
+
+from drumline.data.io.drift import ColumnRules, spelled_as
+from drumline.data.io.hive import check_dates, partition_schema, partition_values
+from drumline.data.io.listing import Listing, Piece, cut
+from drumline.data.io.source import FRAME_BYTES, Split, Tally
+from drumline.data.io.storage import File, Storage
+from drumline.data.logical.expressions import conjuncts
+from drumline.errors import InputError, PlanError
+
+
+@dataclass(frozen=True)
+class ReadRequest:
+    """What a format is to make of some pieces."""
+
+    storage: Storage
+    schema: Mapping[str, Any]  # Of all columns that are in the files.
+    needed: Sequence[str]  # At least one of those.
+    constants: Sequence[pl.Expr]  # The columns that come from the path.
+    predicate: pl.Expr | None
+    columns: Sequence[str]
+    tally: Tally
+    guessed: Collection[str] = ()  # The columns whose types the user did not choose.
+
+    def finish(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        """From the needed columns to the result."""
+        rows = rows.with_columns(self.constants) if self.constants else rows
+        rows = rows if self.predicate is None else rows.filter(self.predicate)
+        return rows.select(cs.by_name(self.columns))
+
+
+class Format(Protocol):
+    """A frozen dataclass of a reader's options."""
+
+    @property
+    def operator(self) -> str: ...
+
+    @property
+    def is_columnar(self) -> bool: ...
+
+    @property
+    def rules(self) -> ColumnRules: ...
+
+    @property
+    def unknown_type(self) -> Any:
+        """For a column of which the samples show only nulls."""
+
+    def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
+        """The file's columns, with Null where their type does not show. An empty file has none."""
+
+    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]: ...
+
+
+@dataclass(frozen=True)
+class SchemaOptions:
+    schema: Mapping[str, Any] | None
+    overrides: Mapping[str, Any] | Sequence[Any] | None
+    sampled_files: int
+    hive_partitioning: bool | None
+    hive_schema: Mapping[str, Any] | None
+    path_column: str | None
+
+
+class FileSource:
+    fixed_blocks = False
+
+    def __init__(self, listing: Listing, format: Format, options: SchemaOptions) -> None:
+        self._listing, self._storage, self._format = listing, listing.storage, format
+        self._path_column, self.is_columnar = options.path_column, format.is_columnar
+        files, roots = listing.files()
+        hive: dict[str, Any] = {}
+        folders = []
+        if options.hive_partitioning is not False:
+            folders = sorted({_folder(file) for file in files})
+            hive = partition_schema(folders, None if options.hive_partitioning else roots)
+        if options.schema is not None and options.overrides is not None:
+            raise PlanError(f"{format.operator}: pass schema= or schema_overrides=, not both.")
+        if options.sampled_files < 1:
+            raise PlanError(f"{format.operator}: infer_schema_files must be at least 1.")
+        declared = None if options.schema is None else dict(pl.Schema(options.schema))
+        found = self._find_columns(files, declared, hive, options)
+        self._stored = {name: dtype for name, dtype in found.items() if dtype is not None}
+        chosen = {**(options.overrides if isinstance(options.overrides, Mapping) else {}), **(declared or {})}
+        chosen |= options.hive_schema or {}
+        check_dates(
+            folders, {key: hive[key] for key in hive if key not in chosen and key not in self._stored}
+        )
+        self._hive = {name: chosen.get(name, hive[name]) for name in hive if name not in self._stored}
+        by_place = 0 if isinstance(options.overrides, Mapping) else len(options.overrides or ())
+        self._guessed = [name for name in list(self._stored)[by_place:] if name not in chosen]
+        columns = found | self._hive
+        if unknown := [name for name in chosen if name not in columns]:
+            raise PlanError(f"{format.operator}: there is no column {unknown[0]!r} among {list(columns)}.")
+        if self._path_column in columns:
+            raise PlanError(f"{format.operator}: there is already a column {self._path_column!r}.")
+        self.schema = pl.Schema(columns | ({self._path_column: pl.String} if self._path_column else {}))
+        more = f" and {len(listing.named) - 1} more" if len(listing.named) > 1 else ""
+        self.label = f"{format.operator}({_tail(listing.named[0])}{more})"
+        self.stated_options: Mapping[str, Any] = {}  # The reader's keyword arguments, as they were passed.
+
+    @property
+    def operator(self) -> str:
+        return self._format.operator
+
+    @property
+    def format(self) -> Format:
+        return self._format
+
+    @property
+    def storage(self) -> Storage:
+        return self._storage
+
+    @property
+    def partition_schema(self) -> Mapping[str, Any]:
+        """The columns that come from the folders' names."""
+        return self._hive
+
+    @property
+    def named_paths(self) -> Sequence[str]:
+        """The paths, folders and globs that the reader was given. Executors lack them."""
+        return self._listing.named
+
+    @property
+    def identity(self) -> str:
+        return self.operator
+
+    def _find_columns(
+        self,
+        files: list[File],
+        declared: dict[str, Any] | None,
+        hive: Mapping[str, Any],
+        options: SchemaOptions,
+    ) -> dict[str, Any]:
+        """The files' columns. A declared one that comes from the folder names has None for a type."""
+        in_files = declared and {name: dtype for name, dtype in declared.items() if name not in hive}
+        samples = {}
+        for file in _spread(files, options.sampled_files):
+            if sample := self._format.sample(self._storage, file, in_files):
+                samples[file.path] = sample
+                if declared or len(samples) == options.sampled_files:
+                    break
+        first = next(iter(samples.values()), {})
+        if declared:
+            return {name: None if name in hive and name not in first else declared[name] for name in declared}
+        if not samples:
+            raise InputError(
+                f"{files[0].path}: the input is empty, so its columns are unknown. Pass schema=."
+            )
+        overrides = options.overrides or {}
+        if not isinstance(overrides, Mapping):
+            overrides = dict(zip(first, overrides, strict=False))
+        chosen = pl.Schema(overrides)
+        samples = {
+            path: dict(zip(spelled_as(own, chosen), own.values(), strict=True))
+            for path, own in samples.items()
+        }
+        merged = self._format.rules.merge(
+            {path: {name: chosen.get(name, own[name]) for name in own} for path, own in samples.items()}
+        )
+        merged = {
+            name: self._format.unknown_type if dtype == pl.Null else dtype for name, dtype in merged.items()
+        }
+        if self._format.rules.missing == "insert":
+            merged |= {name: dtype for name, dtype in chosen.items() if name not in hive}
+        return merged
+
+    def for_executors(self) -> Self:
+        reader = copy.copy(self)
+        del reader._listing  # It may name 100,000 paths.
+        return reader
+
+    def pin(self) -> bytes:
+        return self._listing.pin()
+
+    def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
+        return cut(self._listing.pinned_files(pinned), target_bytes)
+
+    def read(
+        self, splits: Sequence[Split], columns: Sequence[str] | None, predicate: pl.Expr | None, tally: Tally
+    ) -> Iterator[pl.DataFrame]:
+        names = list(self.schema if columns is None else columns)
+        pieces = [piece for split in splits for piece in split.place]
+        is_empty = True
+        for frame in _coalesce(self._read(pieces, names, predicate, tally)):
+            is_empty = False
+            yield frame
+        if is_empty:
+            yield pl.DataFrame(schema={name: self.schema[name] for name in names})
+
+    def _read(
+        self, pieces: list[Piece], columns: list[str], predicate: pl.Expr | None, tally: Tally
+    ) -> Iterator[pl.DataFrame]:
+        used = {*columns, *(() if predicate is None else predicate.meta.root_names())}
+        needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
+        tests = [] if predicate is None or not self._hive else conjuncts(predicate)
+        tests = [test for test in tests if set(test.meta.root_names()) <= self._hive.keys()]
+
+        def origin(piece: Piece) -> tuple[str, str]:
+            return _folder(
+                piece.file
+            ) if self._hive else "", piece.file.path if self._path_column in used else ""
+
+        for (folder, path), run in groupby(pieces, origin):
+            partition = partition_values(folder, self._hive)
+            if tests and pl.DataFrame(partition).filter(tests).is_empty():
+                continue
+            constants = [pl.lit(value).first() for value in partition if value.name in used]
+            if path and self._path_column:
+                constants.append(pl.lit(path).alias(self._path_column))
+            request = ReadRequest(
+                self._storage, self._stored, needed, constants, predicate, columns, tally, self._guessed
+            )
+            yield from self._format.read(list(run), request)
+
+
+def _folder(file: File) -> str:
+    return file.path.rpartition("/")[0]
+
+
+def _spread(files: list[File], count: int) -> Iterator[File]:
+    """Files from first to last, since columns drift over time; then the rest, in case some are empty."""
+    files = [file for file in files if file.size]
+    picks = {(len(files) - 1) * step // max(count - 1, 1) for step in range(count)} if files else set()
+    yield from (files[index] for index in sorted(picks))
+    yield from (file for index, file in enumerate(files) if index not in picks)
+
+
+def _coalesce(frames: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
+    """Joins the small frames that tiny files give."""
+    held: list[pl.DataFrame] = []
+    size = 0.0
+    for frame in frames:
+        if frame.height:
+            held.append(frame)
+            size += frame.estimated_size() + (4 << 10)
+        if size >= FRAME_BYTES // 8:
+            yield pl.concat(held, rechunk=len(held) > 1)
+            held, size = [], 0
+    if held:
+        yield pl.concat(held, rechunk=len(held) > 1)
+
+
+def _tail(path: str) -> str:
+    """Enough of a path to tell a program's inputs apart, in a narrow column."""
+    parts = path.rstrip("/").split("/")
+    return path if len(parts) <= 4 else "/".join(["...", *parts[-2:]])

@@ -1,0 +1,113 @@
+"""Which files a folder or a glob stands for: not writers' leftovers, and not the files of a table format."""
+
+import contextlib
+import re
+from collections.abc import Iterable
+from fnmatch import translate
+
+from drumline.data.io.storage import DeniedError, File, Folder, Storage
+from drumline.errors import InputError
+
+WILDCARD = re.compile(r"[*?\[]")
+_LEFTOVER = re.compile(
+    r"""
+      ^\. | ^_[^=]*$                                   # As Spark, which keeps partitions such as `_id=3`.
+    | (\._COPYING_ | \.tmp | \.inprogress)$            # Hadoop, Flume and HBase, still writing.
+    | (\.\w+\.part | \.partial | \.filepart | \.crdownload)$  # Downloads and rclone, still writing.
+    | _\$folder\$$                                     # EMR's marker of a folder.
+    | ^~\$ | ~$ | ^(Thumbs\.db | desktop\.ini)$        # Office's locks, editors' backups, and Windows.
+    """,
+    re.VERBOSE | re.IGNORECASE,
+)
+# By the folder that holds a table's log: what it is, and how to get at its rows.
+_TABLES = {
+    "_delta_log": ("a Delta Lake table", "pl.scan_delta(path).sink_parquet(...)"),
+    ".hoodie": ("a Hudi table", "Spark or the hudi package"),
+    "_spark_metadata": ("the output of a Spark stream", "Spark"),
+    "metadata": ("an Iceberg table", "pl.scan_iceberg(table).sink_parquet(...)"),
+}
+
+
+def is_leftover(name: str) -> bool:
+    """What writers keep beside their data, such as `_SUCCESS`, and what they have not finished."""
+    return _LEFTOVER.search(name) is not None
+
+
+class FolderSearch:
+    """One look at a storage, in which no folder is listed twice."""
+
+    def __init__(self, storage: Storage) -> None:
+        self._storage = storage
+        self._listed: dict[str, Folder] = {}
+
+    def below(self, folder: str) -> list[File]:
+        files, pending = [], [folder]
+        while pending:
+            found = self._list(pending.pop(), is_tree_wanted=True)
+            files += [file for file in found.files if not is_leftover(_name(file.path))]
+            pending += [path for path in found.folders if not is_leftover(_name(path))]
+        return files
+
+    def matching(self, folder: str, pattern: list[str]) -> list[File]:
+        """A folder that matches the whole pattern is read whole. As in a shell, `_*` asks for leftovers."""
+        if not pattern or pattern == ["**"]:
+            return self.below(folder)
+        part, rest = pattern[0], pattern[1:]
+        if rest and not WILDCARD.search(part):
+            return self.matching(f"{folder}/{part}", rest)
+        fits, wants_leftovers = re.compile(translate(part)).match, is_leftover(part)
+
+        def matches(path: str) -> bool:
+            return fits(name := _name(path)) is not None and (wants_leftovers or not is_leftover(name))
+
+        files, folders = self._list(folder, is_tree_wanted=part == "**")
+        if part == "**":
+            found, rest = self.matching(folder, rest), pattern
+        else:
+            found = [] if rest else [file for file in files if matches(file.path)]
+        return found + [file for below in filter(matches, folders) for file in self.matching(below, rest)]
+
+    def refuse_tables(self, files: Iterable[File], root: str) -> None:
+        """A table's folder keeps replaced and uncommitted files, which only its log tells from live ones."""
+        checked: set[str] = set()
+        for folder in sorted({_parent(file.path) for file in files}):
+            while folder not in checked and not is_leftover(name := _name(folder)):
+                checked.add(folder)
+                self._refuse_table(folder)
+                # The search may have begun inside the table: in a partition, or in Iceberg's `data`.
+                if len(folder) <= len(root) and "=" not in name and name != "data":
+                    break
+                if (folder := _parent(folder)).endswith(":/"):  # It was a bucket.
+                    break
+
+    def _refuse_table(self, folder: str) -> None:
+        for log in self._list_if_allowed(folder).folders:
+            if (name := _name(log)) not in _TABLES:
+                continue
+            if name != "metadata" or any(
+                ".metadata.json" in f.path for f in self._list_if_allowed(log).files
+            ):
+                kind, tool = _TABLES[name]
+                raise InputError(
+                    f"{folder} is {kind}, as its folder {name} shows. Not all of its files hold live rows. "
+                    f"Export the table with {tool}, or pass a list of the files to read."
+                )
+
+    def _list_if_allowed(self, folder: str) -> Folder:
+        """A user may have no rights to the folders above the input."""
+        with contextlib.suppress(DeniedError):
+            return self._list(folder, is_tree_wanted=False)
+        return Folder([], [])
+
+    def _list(self, folder: str, is_tree_wanted: bool) -> Folder:
+        if folder not in self._listed:
+            self._listed |= self._storage.list(folder, is_tree_wanted)
+        return self._listed[folder]
+
+
+def _name(path: str) -> str:
+    return path.rpartition("/")[2]
+
+
+def _parent(path: str) -> str:
+    return path.rpartition("/")[0]

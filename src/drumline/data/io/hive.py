@@ -1,0 +1,82 @@
+"""Columns that are kept in folder names, as in `logs/day=2027-01-05/part-0.csv`."""
+
+import re
+from collections.abc import Collection, Mapping
+from typing import Any
+from urllib.parse import unquote
+
+import polars as pl
+
+from drumline.data.io.numbers import DAY_OR_MONTH, may_be_rounded, zero_padded
+from drumline.errors import InputError
+
+_NULLS = ("", "__HIVE_DEFAULT_PARTITION__")
+
+
+def partition_of(folder: str) -> dict[str, str | None]:
+    pairs = (part.split("=", 1) for part in folder.split("/") if "=" in part[1:])
+    return {unquote(key): None if value in _NULLS else unquote(value) for key, value in pairs}
+
+
+def partition_schema(folders: Collection[str], roots: Collection[str] | None) -> dict[str, Any]:
+    """The keys found below `roots`, or with None anywhere, and the types that all their values have."""
+    keys: dict[str, None] = {}
+    for folder in folders:
+        below = folder
+        if roots is not None:
+            root = folder
+            while root and root not in roots:
+                root = root.rpartition("/")[0]
+            below = folder[len(root) :] if root in roots else ""
+        keys |= dict.fromkeys(partition_of(below))
+    partitions = [partition_of(folder) for folder in folders] if keys else []
+    return {key: _type_of(key, {partition.get(key) for partition in partitions}) for key in keys}
+
+
+def check_dates(folders: Collection[str], guessed: Mapping[str, Any]) -> None:
+    """Refuses dates that could all be read with the day or with the month first."""
+    for key in (key for key, dtype in guessed.items() if dtype.is_temporal()):
+        dates = {folder: value for folder in folders if (value := partition_of(folder).get(key))}
+        if all(re.match(DAY_OR_MONTH, date) for date in dates.values()):
+            folder, date = next(iter(dates.items()))
+            raise InputError(
+                f"{folder}: {date!r} may have the day or the month first. Pass "
+                f"hive_schema={{{key!r}: pl.String}}, and parse it with str.to_date(format)."
+            )
+
+
+def partition_values(folder: str, schema: Mapping[str, Any]) -> list[pl.Series]:
+    """One value for each key."""
+    partition = partition_of(folder)
+    values = []
+    for key, dtype in schema.items():
+        if key not in partition:
+            raise InputError(
+                f"{folder}: its files are in no {key}=... folder, as the others are. "
+                "Move them, or pass hive_partitioning=False."
+            )
+        try:
+            values.append(_parse({partition[key]}, schema={"value": dtype}).alias(key))
+        except pl.exceptions.PolarsError:
+            raise InputError(
+                f"{folder}: {partition[key]!r} is no {dtype}. Choose the type of {key!r} with hive_schema=."
+            ) from None
+    return values
+
+
+def _type_of(key: str, values: set[str | None]) -> Any:
+    """Text for ids with leading zeros, and for names that would become one float, as 1.1 and 1.10 would."""
+    names = values - {None}
+    if any(re.match(zero_padded(key), name or "") for name in names):
+        return pl.String()
+    try:
+        parsed = _parse(names or values, infer_schema_length=None, try_parse_dates=True)
+    except pl.exceptions.PolarsError:
+        return pl.String()
+    is_lossy = parsed.dtype.is_float() and (parsed.n_unique() < len(names) or may_be_rounded(parsed))
+    return pl.String() if is_lossy else parsed.dtype
+
+
+def _parse(values: set[str | None], **options: Any) -> pl.Series:
+    text = pl.DataFrame({"value": list(values)}, schema={"value": pl.String}).write_csv()
+    return pl.read_csv(text.encode(), **options).to_series()

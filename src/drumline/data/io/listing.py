@@ -1,0 +1,136 @@
+"""From the paths that a user names to a pinned list of files, and from that to splits."""
+
+import os
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+import msgspec
+
+from drumline.data.io.folders import WILDCARD, FolderSearch
+from drumline.data.io.local import LocalStorage
+from drumline.data.io.s3 import S3Storage
+from drumline.data.io.s3_client import SCHEME
+from drumline.data.io.source import Split
+from drumline.data.io.storage import File, Inode, Storage
+from drumline.errors import InputError, PlanError, ResumeError
+
+Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
+
+_PIN_FORMAT = 1
+_COMPRESSED = (".gz", ".gzip", ".zst", ".zstd", ".bz2", ".xz", ".zip")
+_EXPANSION = 5  # A guess, which only sizes tasks.
+_OPENING_BYTES = 16 << 10  # Opening a file takes about as long as parsing this much.
+
+
+class Piece(NamedTuple):
+    """The records or row groups of a file that begin in this range of bytes."""
+
+    file: File
+    start: int
+    stop: int
+
+
+class Listing:
+    def __init__(self, paths: Paths, glob: bool, storage_options: Mapping[str, Any] | None) -> None:
+        listed = [paths] if isinstance(paths, str | os.PathLike) else paths
+        if not isinstance(listed, list | tuple) or not all(isinstance(p, str | os.PathLike) for p in listed):
+            raise PlanError(
+                "The source must be a path, a folder, a glob or a list of those, "
+                f"not {type(paths).__name__}. "
+                "For data in memory, use dl.from_polars."
+            )
+        self.named = [_absolute(os.fspath(path)) for path in listed]
+        if not self.named:
+            raise InputError("The list of input files is empty.")
+        if len({path.startswith(SCHEME) for path in self.named}) > 1:
+            raise PlanError("Read local and s3:// paths apart, and combine them with dl.concat.")
+        is_remote = self.named[0].startswith(SCHEME)
+        self.storage: Storage = S3Storage(storage_options or {}) if is_remote else LocalStorage()
+        self._glob = glob
+        self._latest: tuple[bytes, bytes] | None = None  # The last pin, and its files' versions.
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**self.__dict__, "_latest": None}
+
+    def files(self) -> tuple[list[File], set[str]]:
+        """The files in reading order, and the folders in which they were searched for."""
+        files, roots, search = [], set(), FolderSearch(self.storage)
+        for path in self.named:
+            is_pattern = self._glob and WILDCARD.search(path) is not None
+            if (self.storage.is_local or not is_pattern) and (file := self.storage.find(path)):
+                files.append(file)
+                continue
+            root, found = path, []
+            if self.storage.is_local or not is_pattern:
+                found = search.below(path)
+            if not found and is_pattern:
+                root = WILDCARD.split(path)[0].rpartition("/")[0]
+                found = list(set(search.matching(root, path[len(root) + 1 :].split("/"))))
+            if not found:
+                raise InputError(f"{path}: no file matches." if is_pattern else f"{path}: no such file.")
+            search.refuse_tables(found, root)
+            files += sorted(found, key=lambda file: file.path)
+            roots.add(root)
+        return files, roots
+
+    def pin(self) -> bytes:
+        """Versions are left out: a run must resume from another host's copy, or from a restored one."""
+        files = self.files()[0]
+        pinned = encode_pins(files)
+        self._latest = pinned, msgspec.msgpack.encode([file.version for file in files])
+        return pinned
+
+    def pinned_files(self, pinned: bytes) -> list[File]:
+        """With the versions that this process last listed, also for pins that an earlier one saved."""
+        files = decode_pins(pinned)
+        if self._latest is None:
+            return files
+        latest, encoded = self._latest
+        versions = msgspec.msgpack.decode(encoded, type=list[Inode | str | None])
+        known = dict(zip(files if latest == pinned else decode_pins(latest), versions, strict=True))
+        return [File(file.path, file.size, file.modified_ns, known.get(file)) for file in files]
+
+
+def encode_pins(files: list[File]) -> bytes:
+    stored = [(file.path, file.size, file.modified_ns) for file in files]
+    return bytes([_PIN_FORMAT]) + msgspec.msgpack.encode(stored)
+
+
+def decode_pins(pinned: bytes) -> list[File]:
+    if pinned[0] != _PIN_FORMAT:
+        raise ResumeError(
+            f"The saved list of input files has format {pinned[0]}, which this version cannot read."
+        )
+    return msgspec.msgpack.decode(memoryview(pinned)[1:], type=list[File])
+
+
+def cut(files: list[File], target_bytes: int) -> list[Split]:
+    """Large files in even parts, and runs of small ones together."""
+    splits: list[Split] = []
+    run: list[Piece] = []
+    run_bytes = 0
+    for file in files:
+        is_compressed = file.path.lower().endswith(_COMPRESSED)
+        weight = max(file.size * _EXPANSION if is_compressed else file.size, _OPENING_BYTES)
+        if run and run_bytes + weight > target_bytes:
+            splits.append(Split(run_bytes, run))
+            run, run_bytes = [], 0
+        if is_compressed or file.size <= target_bytes:
+            run.append(Piece(file, 0, file.size))
+            run_bytes += weight
+            continue
+        parts = -(-file.size // target_bytes)
+        for part in range(parts):
+            start, stop = file.size * part // parts, file.size * (part + 1) // parts
+            splits.append(Split(stop - start, [Piece(file, start, stop)]))
+    return [*splits, Split(run_bytes, run)] if run else splits
+
+
+def _absolute(path: str) -> str:
+    """Executors have working folders of their own."""
+    scheme, is_url, rest = path.partition("://")
+    if is_url and scheme in ("s3", "s3a"):
+        return SCHEME + rest.rstrip("/")
+    if is_url and scheme.isalnum() and scheme != "file":
+        raise PlanError(f"{path}: only local paths and s3:// URLs can be read.")
+    return os.path.abspath(os.path.expanduser(path.removeprefix("file://")))

@@ -1,0 +1,198 @@
+"""Files on a disk, and the check that a worker reads the listed file or a faithful copy on its own host.
+
+Sizes and times cannot tell: a lookup table in which one digit was corrected has its old size, and `cp -p`,
+`rsync -a` and `tar` set the time. So a worker that finds another inode than the listed one asks the process
+that listed it whether that one is unchanged. If the worker's copy has another time, or has changed since the
+listing, the bytes that it reads are compared too.
+"""
+
+import contextlib
+import functools
+import io
+import logging
+import os
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import xxhash
+
+from drumline.data.io.storage import BUFFER_BYTES, DeniedError, File, Folder, Inode, changed
+from drumline.errors import DataLostError, InputError
+from drumline.runtime.connecting import sessions
+from drumline.runtime.context import current_worker, in_worker
+from drumline.runtime.session_calls import call_in_session
+
+log = logging.getLogger(__name__)
+_CHUNK_BYTES = 1 << 20
+_SECOND_NS = 10**9
+
+
+class LocalStorage:
+    is_local = True
+
+    def __init__(self, lister: str | None = None) -> None:
+        self._lister = lister  # The session that lists the files, unless that is the driver's.
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A task that runs a query lists its own host's files, and then sends this to the executors."""
+        return LocalStorage, (sessions[-1].address if in_worker() and sessions else None,)
+
+    def find(self, path: str) -> File | None:
+        return _look_up(path) if os.path.isfile(path) else None
+
+    def list(self, folder: str, is_tree_wanted: bool) -> dict[str, Folder]:
+        found = Folder([], [])
+        try:
+            with (
+                contextlib.suppress(FileNotFoundError, NotADirectoryError),
+                os.scandir(folder or "/") as entries,
+            ):
+                for entry in entries:
+                    if entry.is_dir():
+                        found.folders.append(entry.path)
+                    elif entry.is_file():
+                        with contextlib.suppress(FileNotFoundError):  # A writer has just renamed it.
+                            found.files.append(_file(entry.path, entry.stat()))
+                    elif entry.is_symlink():
+                        found.files.append(File(entry.path, 1, 0))  # Broken: an error only if it is read.
+        except OSError as error:
+            kind = DeniedError if isinstance(error, PermissionError) else InputError
+            raise kind(f"{error.filename}: cannot be listed: {error.strerror}.") from None
+        return {folder: found}
+
+    @contextlib.contextmanager
+    def open(self, file: File) -> Iterator[io.BufferedReader]:
+        try:
+            raw = io.FileIO(file.path)
+        except OSError as error:
+            if isinstance(error, FileNotFoundError) and not os.path.islink(file.path):
+                raise changed(file, None) from None
+            raise InputError(f"{file.path}: cannot be opened: {error.strerror}.") from None
+        with raw:
+            here = _file(file.path, os.fstat(raw.fileno()))
+            must_compare = not _is_same(file, here) and self._must_compare(file, here)
+            # Its own descriptor is not closed with it, since decompressors close what they read.
+            stream = io.FileIO(raw.fileno(), closefd=False)
+            watched = _WatchedReads(stream) if must_compare else None
+            try:
+                yield io.BufferedReader(watched or stream, BUFFER_BYTES)
+            finally:
+                _check(here, _look_up(file.path))  # By its path, which a reader may have opened again.
+                if watched:
+                    self._compare(file, here, watched)
+
+    def _must_compare(self, listed: File, here: File) -> bool:
+        """For what may be this host's own copy. Hosts' clocks differ, so ages are compared, not times."""
+        if here.size != listed.size or not in_worker():
+            raise changed(listed, here)
+        if not _same_time(here.modified_ns, listed.modified_ns):
+            return True
+        if not isinstance(listed.version, Inode) or not isinstance(here.version, Inode):
+            return False
+        unchanged_for_ns = here.version.seen_ns - here.version.changed_ns
+        # Some file systems round the ctime down to a second.
+        return unchanged_for_ns < call_in_session(self._lister, _age_of_listing_ns, listed) + _SECOND_NS
+
+    def _compare(self, listed: File, here: File, read: "_WatchedReads") -> None:
+        is_time_kept = _same_time(here.modified_ns, listed.modified_ns)
+        if call_in_session(self._lister, _digest, listed, read.ranges, is_time_kept) != read.digest.digest():
+            raise DataLostError(
+                f"The copy of {listed.path} on node {current_worker().node.id} differs from the program's. "
+                "Every host must have the same input: copy it again, with `rsync -a --checksum`."
+            )
+
+
+class _WatchedReads(io.RawIOBase):
+    """Remembers which bytes of a file were read, and their digest."""
+
+    def __init__(self, file: io.FileIO) -> None:
+        self._file = file
+        self.ranges: list[tuple[int, int]] = []
+        self.digest = xxhash.xxh3_128()
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        return self._file.seek(offset, whence)
+
+    def readinto(self, buffer: Any) -> int:
+        start, count = self._file.tell(), self._file.readinto(buffer)
+        self.digest.update(memoryview(buffer)[:count])
+        first = self.ranges.pop()[0] if self.ranges and self.ranges[-1][1] == start else start
+        self.ranges.append((first, start + count))
+        return count
+
+
+# In the process that listed the file.
+
+
+def _age_of_listing_ns(listed: File) -> int:
+    assert isinstance(listed.version, Inode)
+    _check(listed, _look_up(listed.path))
+    return time.time_ns() - listed.version.seen_ns
+
+
+def _digest(listed: File, ranges: list[tuple[int, int]], is_time_kept: bool) -> bytes:
+    digest = xxhash.xxh3_128()
+    try:
+        with io.FileIO(listed.path) as file:
+            for start, stop in ranges:
+                for at in range(start, stop, _CHUNK_BYTES):
+                    digest.update(os.pread(file.fileno(), min(_CHUNK_BYTES, stop - at), at))
+            _check(listed, _file(listed.path, os.fstat(file.fileno())))
+    except FileNotFoundError:
+        raise changed(listed, None) from None
+    if not is_time_kept:
+        _advise_once()
+    return digest.digest()
+
+
+@functools.cache
+def _advise_once() -> None:
+    log.warning(
+        "The hosts' copies of the input have different times, so this host reads its own to compare them. "
+        "Copies that keep their times, as with `rsync -a`, are read faster."
+    )
+
+
+# In any process.
+
+
+def _check(listed: File, now: File | None) -> None:
+    if now is None or not _is_same(listed, now):
+        raise changed(listed, now)
+
+
+def _is_same(listed: File, now: File) -> bool:
+    if now.size != listed.size or not _same_time(now.modified_ns, listed.modified_ns):
+        return False
+    old, new = listed.version, now.version
+    if not isinstance(old, Inode) or not isinstance(new, Inode):
+        return True
+    if new.changed_ns == old.changed_ns:
+        # Mounted object stores give the mtime as the ctime, and may number their inodes anew at any time.
+        return new.number == old.number or new.changed_ns == now.modified_ns
+    return new.number == old.number and new.links != old.links  # A hard link moves the ctime too.
+
+
+def _same_time(one_ns: int, other_ns: int) -> bool:
+    """`tar` and `scp -p` keep only whole seconds."""
+    early, late = sorted((one_ns, other_ns))
+    return early in (late, late - late % _SECOND_NS)
+
+
+def _look_up(path: str) -> File | None:
+    try:
+        return _file(path, os.stat(path))
+    except FileNotFoundError:
+        return None
+
+
+def _file(path: str, status: os.stat_result) -> File:
+    inode = Inode(status.st_ino, status.st_ctime_ns, status.st_nlink, time.time_ns())
+    return File(path, status.st_size, status.st_mtime_ns, inode)

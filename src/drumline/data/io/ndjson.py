@@ -1,0 +1,304 @@
+"""Reads files with one JSON object on each line."""
+
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from itertools import accumulate
+from typing import Any
+
+import msgspec
+import polars as pl
+
+from drumline.data.io.drift import ColumnRules, spelled_as
+from drumline.data.io.files import ReadRequest
+from drumline.data.io.json_values import Guess, mended, rounded
+from drumline.data.io.listing import Piece
+from drumline.data.io.numbers import may_be_rounded
+from drumline.data.io.source import FRAME_BYTES, Tally
+from drumline.data.io.storage import File, Storage
+from drumline.data.io.text import (
+    TRUSTED_ROWS,
+    Chunk,
+    Decoder,
+    Lines,
+    RecordError,
+    SampledRows,
+    another_type,
+    check_utf8,
+    errors_from,
+    first_failure,
+    sample,
+)
+
+Spellings = tuple[tuple[str, str], ...]  # Keys, each with the column that it names in another letter case.
+_OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
+_TEXT_OR_NAN = re.compile(rb'("(?:[^"\\\n]++|\\.)*+")|NaN')
+
+
+@dataclass(frozen=True)
+class NdjsonFormat:
+    decoder: Decoder
+    ignore_errors: bool
+    sampled_rows: SampledRows
+    is_guessed: bool  # Then a key that the sample lacked is an error, and is not left out silently.
+
+    operator = "read_ndjson"
+    is_columnar = False
+    rules = ColumnRules(missing="insert", extra="raise")
+    unknown_type = pl.Null()
+
+    def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
+        rows = TRUSTED_ROWS if declared else self.sampled_rows
+        types = self._guess(storage, file, rows)
+        if self.ignore_errors and rows == "auto":
+            early = self._guess(storage, file, TRUSTED_ROWS).items()
+            types |= {
+                name: dtype for name, dtype in early if types.get(name) == pl.String and dtype != pl.Null
+            }
+        return types
+
+    def _guess(self, storage: Storage, file: File, rows: SampledRows) -> dict[str, Any]:
+        guess = Guess()
+        with self.decoder.open(storage, file) as text:
+            for start, data in sample(text, Lines(text.eol), file, rows):
+                with errors_from(start), _without_nan(data.replace(text.eol, b"\n")) as lines:
+                    self._add(guess, lines)
+        if not guess and isinstance(rows, int):  # Those lines were all blank or bad.
+            return self._guess(storage, file, "auto")
+        return guess.types()
+
+    def _add(self, guess: Guess, data: bytes) -> None:
+        try:
+            is_sound = len(_OBJECT.decode_lines(data.decode())) == data.count(b"\n")
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            is_sound = False
+        if not (rows := data if is_sound else self._objects(_lines(data), Tally())).isspace():
+            try:
+                guess.add(rows)
+            except pl.exceptions.PolarsError as error:
+                raise RecordError(
+                    0, f"the values from here on have no common type ({error}). Pass schema=."
+                ) from None
+
+    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
+        def parse(data: bytes, spellings: Spellings) -> pl.DataFrame:
+            rows = self._parse(data, request, dict(spellings))
+            return request.finish(rows.lazy()).collect(engine="in-memory")
+
+        chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
+        return self.decoder.parse(request.storage, chunks, parse)
+
+    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Spellings]]:
+        with self.decoder.open(request.storage, piece.file) as text:
+            lines, stop = Lines(text.eol), None
+            first = text.record(lines)
+            text.unread(first)
+            spellings = tuple(_spellings([first], request.schema).items())
+            if text.is_plain:
+                body, stop = text.offset, piece.stop
+                if stop < piece.file.size:
+                    stop = text.next_line(stop - 1, lines.eol)
+                text.seek(text.next_line(piece.start - 1, lines.eol) if piece.start else body)
+            elif piece.start:
+                return  # Such a file is read whole, with its first piece.
+            # Parsing JSON takes several times its size in memory.
+            for start, data in text.chunks(lines, stop, FRAME_BYTES // 2):
+                data = data if lines.eol == b"\n" else data.replace(lines.eol, b"\n")
+                yield Chunk(piece.file, start, data, spellings)
+
+    def _parse(self, data: bytes, request: ReadRequest, spellings: dict[str, str]) -> pl.DataFrame:
+        schema = {
+            name: request.schema[name] for name in (request.schema if self.is_guessed else request.needed)
+        }
+        spellings = {key: name for key, name in spellings.items() if name in schema}
+        schema |= {key: schema[name] for key, name in spellings.items()}
+        tally, original = Tally(), data
+        try:
+            frame = _polars(data, schema)
+        except pl.exceptions.PolarsError:
+            with _without_nan(data) as lines:
+                if lines != data:
+                    return self._parse(lines, request, spellings)
+            data, frame = self._parse_mended(data, schema, tally)
+        if self.is_guessed and not _holds_every_value(frame, data):
+            if others := _spellings(_lines(data), request.schema).items() - spellings.items():
+                return self._parse(original, request, spellings | dict(sorted(others)))
+            _refuse_new_keys(data, pl.Struct(schema))
+        request.tally.bad_records += tally.bad_records
+        for key in schema:
+            name = spellings.get(key, key)
+            if name in request.guessed and name in request.needed and may_be_rounded(frame[key]):
+                _refuse_rounding(data, key, schema[key])
+        for key, name in spellings.items():
+            frame = frame.with_columns(frame[name].zip_with(frame[name].is_not_null(), frame[key]))
+        return frame
+
+    def _parse_mended(
+        self, data: bytes, schema: Mapping[str, Any], tally: Tally
+    ) -> tuple[bytes, pl.DataFrame]:
+        """The frame, and the text with what it leaves out blanked."""
+        data = self._objects(_lines(data), tally)
+        originals, row_type = _lines(data), pl.Struct(schema)
+        lines = [mended(line, row_type) for line in originals]
+        rows = b"".join(lines)
+        with suppress(pl.exceptions.PolarsError):
+            return data, _polars(rows, schema)
+        if not self.ignore_errors:
+            ends = list(accumulate(map(len, lines)))
+            index, complaint = first_failure(rows, ends, lambda part: _polars(part, schema))
+            raise RecordError(
+                sum(map(len, originals[:index])),
+                f"{_culprit(lines[index], schema)}{complaint}. {another_type(self.is_guessed)}, "
+                "or pass ignore_errors=True to read it as null.",
+            )
+        frame = _polars(rows, schema, lenient=True)
+        texts = _polars(rows, dict.fromkeys(schema, pl.String))
+        lost = [column.is_null() & texts[column.name].is_not_null() for column in frame]
+        tally.bad_records += pl.select(pl.any_horizontal(lost).sum()).item()
+        return data, frame
+
+    def _objects(self, lines: list[bytes], tally: Tally) -> bytes:
+        """The lines, with those that are no JSON objects blanked out, if that was asked for."""
+        kept, offset = [], 0
+        for line in lines:
+            try:
+                if line.strip():
+                    _OBJECT.decode(line.decode())
+                kept.append(line)
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                if not self.ignore_errors:
+                    check_utf8(b"".join(kept) + line, offset, offset + len(line))
+                    raise RecordError(
+                        offset,
+                        f"this is not one whole JSON object ({error}): "
+                        f"{line[:80].decode(errors='replace').strip()!r}. "
+                        f"{_likely_cause(line)} To skip such lines, pass ignore_errors=True.",
+                    ) from None
+                tally.bad_records += 1
+                kept.append(b"\n".rjust(len(line)))
+            offset += len(line)
+        return b"".join(kept)
+
+
+@contextmanager
+def _without_nan(data: bytes) -> Iterator[bytes]:
+    """Python writes a missing value as NaN where other writers put null. Errors keep their lines."""
+    has_nan = b"NaN" in data and re.search(rb"NaN\s*[,}\]]", data)
+    strict = _TEXT_OR_NAN.sub(lambda match: match[1] or b"null", data) if has_nan else data
+    try:
+        yield strict
+    except RecordError as error:
+        before = _lines(data)[: strict.count(b"\n", 0, error.offset)]
+        raise RecordError(sum(map(len, before)), error.cause) from None
+
+
+def _likely_cause(line: bytes) -> str:
+    if re.search(rb"[:,\[]\s*-?Infinity\s*[,}\]]", line):
+        return "JSON has no Infinity, so write null or a large number for it."
+    if line.lstrip().startswith(b"["):
+        return "If the file is one JSON array, write its items one to a line, as `jq -c '.[]'` does."
+    if line.lstrip().startswith((b"//", b"#", b"```")):
+        return "JSON has no comments, and no fences around code."
+    if re.search(rb"(},|,\s*})\s*$", line):
+        return "No comma may follow an object or its last value."
+    return "Each object must be on a line of its own."
+
+
+def _lines(data: bytes) -> list[bytes]:
+    return [line + b"\n" for line in data.split(b"\n")[:-1]]
+
+
+def _polars(data: bytes, schema: Mapping[str, Any], lenient: bool = False) -> pl.DataFrame:
+    if data.isspace():
+        return pl.DataFrame(schema=schema)
+    # A leading blank keeps Polars from taking a bad line for the start of a compressed file.
+    data = data if data.startswith(b"{") else b" " + data
+    frame = pl.scan_ndjson(data, schema=schema, ignore_errors=lenient).collect(engine="in-memory")
+    # Polars reads the items of a List(Null), which is the guess for empty lists, as nulls whatever they are.
+    as_text = {name: text for name, dtype in schema.items() if (text := _items_as_text(dtype)) != dtype}
+    if as_text and not lenient:
+        for column in _polars(data, as_text):
+            if _count_values(column, with_items=True) != _count_values(frame[column.name], with_items=True):
+                raise pl.exceptions.ComputeError("a list has items, and the sampled lists had none")
+    return frame
+
+
+def _items_as_text(dtype: Any) -> Any:
+    if isinstance(dtype, pl.Struct):
+        return pl.Struct({field.name: _items_as_text(field.dtype) for field in dtype.fields})
+    if isinstance(dtype, pl.List):
+        return pl.List(pl.String if dtype.inner == pl.Null else _items_as_text(dtype.inner))
+    return dtype
+
+
+def _spellings(lines: list[bytes], schema: Mapping[str, Any]) -> dict[str, str]:
+    shapes = set()
+    for line in lines:
+        with suppress(msgspec.DecodeError, UnicodeDecodeError):
+            shapes.add(tuple(_OBJECT.decode(line)))
+    pairs = (pair for keys in shapes for pair in zip(keys, spelled_as(keys, schema), strict=True))
+    return {key: name for key, name in sorted(pairs) if key != name and len(name) > 1}
+
+
+def _refuse_rounding(data: bytes, key: str, dtype: Any) -> None:
+    offset = 0
+    for line in _lines(data):
+        if line.strip() and (integer := rounded(msgspec.json.decode(line).get(key), dtype)):
+            raise RecordError(
+                offset,
+                f"{integer} in the column {key!r} would be rounded as {dtype}, the type that was guessed. "
+                "Choose the column's type with schema_overrides=, where pl.String keeps every digit.",
+            )
+        offset += len(line)
+
+
+def _culprit(line: bytes, schema: Mapping[str, Any]) -> str:
+    for name, dtype in schema.items():
+        try:
+            _polars(line, {name: dtype})
+        except pl.exceptions.PolarsError:
+            return f"in the column {name!r} of type {dtype}, "
+    return ""
+
+
+def _holds_every_value(frame: pl.DataFrame, data: bytes) -> bool:
+    """A quick proof that no key was left out: as many values were parsed as the text has keys with values."""
+    text = pl.Series([data]).cast(pl.String, strict=False)
+    keys: int | None = text.str.count_matches(r'"\s*:\s*[^\sn]').item()
+    return keys == sum(map(_count_values, frame))
+
+
+def _count_values(column: pl.Series, with_items: bool = False, is_item: bool = False) -> int:
+    count = column.count() if with_items or not is_item else 0
+    if isinstance(column.dtype, pl.Struct):
+        return count + sum(_count_values(field, with_items) for field in column.drop_nulls().struct.unnest())
+    if isinstance(column.dtype, pl.List):
+        return count + _count_values(column.explode(), with_items, is_item=True)
+    return count
+
+
+def _refuse_new_keys(data: bytes, row_type: pl.Struct) -> None:
+    offset = 0
+    for line in _lines(data):
+        if line.strip() and (key := _new_key(msgspec.json.decode(line), row_type)) is not None:
+            raise RecordError(
+                offset,
+                f"the key {key!r} was not in the rows that the columns were guessed from. Add it with "
+                "schema_overrides=, guess from more with infer_schema_length=None and infer_schema_files=, "
+                "or name the columns that you want in schema=.",
+            )
+        offset += len(line)
+
+
+def _new_key(value: Any, dtype: Any) -> str | None:
+    if isinstance(value, list) and isinstance(dtype, pl.List):
+        return next((key for item in value if (key := _new_key(item, dtype.inner)) is not None), None)
+    if isinstance(value, dict) and isinstance(dtype, pl.Struct):
+        fields = dtype.to_schema()
+        for name, item in value.items():
+            if name not in fields and item is not None:
+                return str(name)
+            if isinstance(item, list | dict) and (key := _new_key(item, fields[name])) is not None:
+                return f"{name}.{key}"
+    return None

@@ -1,0 +1,287 @@
+"""Reads Parquet files, by row group.
+
+Polars decodes what it can, since it is the faster. Arrow decodes the rest, to the same types and values.
+"""
+
+import io
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import groupby
+from typing import Any, NamedTuple
+
+import polars as pl
+import polars.selectors as cs
+import pyarrow as pa
+
+from drumline.data.io import parquet_arrow
+from drumline.data.io.drift import ColumnRules, FarTimes, OnlyNulls, convert, in_microseconds, spelled_as
+from drumline.data.io.files import ReadRequest
+from drumline.data.io.listing import Piece
+from drumline.data.io.parquet_footer import POLARS_ERRORS, Columns, Footer, byte_range
+from drumline.data.io.parquet_groups import RowGroup, row_groups, runs
+from drumline.data.io.parquet_pages import pages_are_sound
+from drumline.data.io.parquet_types import times
+from drumline.data.io.ranges import RangeReader
+from drumline.data.io.source import FRAME_BYTES
+from drumline.data.io.storage import File, Storage
+from drumline.errors import InputError
+
+# These two decide where frames are cut, and so the blocks of saved runs. They must stay as they are.
+SMALL_FILE_BYTES = 256 << 10  # Read whole, and together with its neighbours.
+GROUP_BYTES = 4 * FRAME_BYTES  # Polars decodes a row group at once, so Arrow streams the larger ones.
+
+_BUFFER_BYTES = 1 << 20  # For the stored bytes of each column that Arrow decodes.
+_REMOTE_BUFFER_BYTES, _REMOTE_BUFFERS_BYTES = 4 << 20, 8 << 20  # The most for one column, and for few.
+
+
+@dataclass(frozen=True)
+class ParquetFormat:
+    rules: ColumnRules
+
+    operator = "read_parquet"
+    is_columnar = True
+    unknown_type = pl.Null()
+
+    def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
+        with blamed(file), storage.open(file) as stream:
+            footer = Footer(file, stream)
+            if declared:
+                return dict(footer.schema)
+            empty = {name: OnlyNulls(footer.schema[name]) for name in footer.all_null_columns()}
+            far = parquet_arrow.far_columns(footer, stream, list(footer.schema))
+            return footer.schema | empty | {name: FarTimes(footer.schema[name]) for name in far}
+
+    def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
+        reader = _Reader(self.rules, request)
+        for is_small, run in groupby((piece for piece in pieces if piece.file.size), _is_small):
+            if is_small:
+                yield from reader.read_small(piece.file for piece in run)
+            else:
+                for piece in run:
+                    yield from reader.read_piece(piece)
+
+
+class _SmallFile(NamedTuple):
+    """Its footer is not kept, since Arrow's takes ten times the memory of a tiny file."""
+
+    file: File
+    data: bytes
+    columns: Columns
+    rows: int
+    suits_polars: bool
+
+
+class _Reader:
+    """Serves one request. Every frame that it yields has the dataset's types, whoever decoded it.
+
+    Polars' result is used only if the pages pass their checksums and no INT96 time is out of its range.
+    Otherwise, or if Polars fails, Arrow decodes the same rows, and its error is the one reported.
+    """
+
+    def __init__(self, rules: ColumnRules, request: ReadRequest) -> None:
+        self._rules, self._request = rules, request
+
+    def read_small(self, files: Iterable[File]) -> Iterator[pl.DataFrame]:
+        """Those of one schema together, since each call into Polars costs as much as twenty tiny files."""
+        run: list[_SmallFile] = []
+        run_bytes = 0
+        for small in self._load(files):
+            if run and (run_bytes > FRAME_BYTES // 8 or not _are_alike(small.columns, run[0].columns)):
+                yield from self._read_together(run)
+                run, run_bytes = [], 0
+            run.append(small)
+            run_bytes += len(small.data)
+        yield from self._read_together(run)
+
+    def _load(self, files: Iterable[File]) -> Iterator[_SmallFile]:
+        columns, leaves = None, []
+        for file in files:
+            with blamed(file), self._request.storage.open(file) as stream:
+                footer = Footer(file, held := io.BytesIO(data := stream.read()))
+                if footer.columns is not columns:
+                    columns, leaves = (
+                        footer.columns,
+                        footer.columns.leaves(self._present(file, footer.columns)),
+                    )
+                suits_polars = footer.suits_polars and all(
+                    pages_are_sound(held, map(byte_range, footer.chunks(group, leaves)))
+                    for group in range(footer.metadata.num_row_groups)
+                )
+            yield _SmallFile(file, data, footer.columns, footer.rows, suits_polars)
+
+    def _read_together(self, files: list[_SmallFile]) -> Iterator[pl.DataFrame]:
+        first = files[0]
+        names = self._present(first.file, first.columns)
+        total, done = sum(small.rows for small in files), 0
+        if all(small.suits_polars for small in files):
+            scan = _scan([small.data for small in files]).select(cs.by_name(names))
+            int96 = {name for small in files for name in small.columns.int96}.intersection(names)
+            step = max(1, FRAME_BYTES // (16 * len(names)))
+            while done < total:
+                frame = self._by_polars(scan.slice(done, step), first.file, first.columns, int96)
+                if frame is None:
+                    break
+                yield frame
+                done = min(total, done + step)
+        for small in files:  # What Polars has not done.
+            if done < small.rows:
+                footer = Footer(small.file, stream := io.BytesIO(small.data))
+                groups = row_groups(footer, Piece(small.file, 0, small.file.size), names)
+                yield from self._by_arrow(footer, stream, groups, names, skipped_rows=done)
+            done = max(0, done - small.rows)
+
+    def read_piece(self, piece: Piece) -> Iterator[pl.DataFrame]:
+        read = self._read_local if self._request.storage.is_local else self._read_remote
+        with self._request.storage.open(piece.file) as stream:
+            with blamed(piece.file):
+                footer = _footer(piece.file, stream)
+                columns = self._present(piece.file, footer.columns)
+                groups = list(row_groups(footer, piece, columns))
+            yield from read(footer, stream, groups, columns)
+
+    def _read_local(
+        self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]
+    ) -> Iterator[pl.DataFrame]:
+        int96 = footer.columns.int96.intersection(columns)
+        for run in runs(groups, FRAME_BYTES):
+            frame = None
+            if footer.suits_polars and run[0].decoded_bytes <= GROUP_BYTES and _is_sound(footer, stream, run):
+                scan = _local_scan(footer).select(cs.by_name(columns))
+                rows = scan.slice(run[0].first_row, sum(group.rows for group in run))
+                frame = self._by_polars(rows, footer.file, footer.columns, int96)
+            yield from self._by_arrow(footer, stream, run, columns) if frame is None else [frame]
+
+    def _read_remote(
+        self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]
+    ) -> Iterator[pl.DataFrame]:
+        share = _REMOTE_BUFFERS_BYTES // len(footer.columns.leaves(columns))
+        buffer_bytes = max(_BUFFER_BYTES, min(_REMOTE_BUFFER_BYTES, share))
+        if isinstance(stream.raw, RangeReader):
+            # Arrow reads each chunk that fits its buffer at once, and in order. It takes turns at the others.
+            ranges = (each for group in groups for each in group.ranges)
+            stream.raw.expect((start, stop) for start, stop in ranges if stop - start <= buffer_bytes)
+        return self._by_arrow(footer, stream, groups, columns, buffer_bytes)
+
+    def _present(self, file: File, columns: Columns) -> list[str]:
+        """The needed columns that the file has, or any one that tells how many rows there are."""
+        own = self._own_names(columns)
+        if complaint := self._rules.complaint(own, self._request.schema):
+            raise InputError(f"{file.path}: {complaint}")
+        return [own[name] for name in self._request.needed if name in own] or list(columns.schema)[:1]
+
+    def _own_names(self, columns: Columns) -> dict[str, str]:
+        """The file's spelling of its columns, by the dataset's."""
+        return dict(zip(spelled_as(columns.schema, self._request.schema), columns.schema, strict=True))
+
+    def _by_polars(
+        self, rows: pl.LazyFrame, file: File, columns: Columns, int96: set[str]
+    ) -> pl.DataFrame | None:
+        """The result, or None. An error in the predicate comes again when Arrow has decoded the rows."""
+        request = self._request
+        try:
+            if not int96 and all(columns.schema.get(name) == request.schema[name] for name in request.needed):
+                return request.finish(rows).collect()
+            frame = rows.collect()
+            if any(_is_saturated(frame[name]) for name in int96):
+                return None
+            return self._finish(frame, file, columns)
+        except (*POLARS_ERRORS, OSError, InputError):
+            return None
+
+    def _by_arrow(
+        self,
+        footer: Footer,
+        stream: io.IOBase,
+        groups: Iterable[RowGroup],
+        columns: list[str],
+        buffer_bytes: int = _BUFFER_BYTES,
+        skipped_rows: int = 0,
+    ) -> Iterator[pl.DataFrame]:
+        def decode() -> Iterator[pl.DataFrame]:  # Apart, so that the file is not blamed for the predicate.
+            with blamed(footer.file):
+                for group in groups:
+                    step = max(1, group.rows * FRAME_BYTES // max(group.decoded_bytes, FRAME_BYTES))
+                    yield from parquet_arrow.decode(footer, stream, group.number, columns, step, buffer_bytes)
+
+        for frame in decode():
+            yield self._finish(frame.slice(skipped_rows), footer.file, footer.columns)
+            skipped_rows = max(0, skipped_rows - frame.height)
+
+    def _finish(self, frame: pl.DataFrame, file: File, columns: Columns) -> pl.DataFrame:
+        found = frame.schema
+        if any(found.get(name) != self._request.schema[name] for name in self._request.needed):
+            own, nulls = self._own_names(columns), pl.Series(dtype=pl.Null).clear(frame.height)
+            names = self._request.needed
+            needed = ((frame[own[name]] if name in own else nulls).alias(name) for name in names)
+            frame = pl.DataFrame({column.name: self._conform(column, file, columns) for column in needed})
+        return self._request.finish(frame.lazy()).collect()
+
+    def _conform(self, column: pl.Series, file: File, columns: Columns) -> pl.Series:
+        name, dtype = column.name, self._request.schema[column.name]
+        if column.dtype == dtype:
+            return column
+        if (converted := convert(column, dtype, is_stated=name not in self._request.guessed)) is not None:
+            return converted
+        if self._own_names(columns)[name] in columns.int96 and column.dtype == in_microseconds(dtype):
+            raise InputError(
+                f"{file.path}: the column {name!r} has times outside the years 1677 to 2262, which "
+                f"nanoseconds cannot hold. Give it the type {column.dtype} with schema_overrides=."
+            )
+        raise InputError(
+            f"{file.path}: the column {name!r} is {column.dtype}, and its values do not fit the "
+            f"dataset's {dtype}. Choose a type for all files with schema_overrides=, "
+            "or read them apart and use dl.concat."
+        )
+
+
+def _is_small(piece: Piece) -> bool:
+    return piece.stop - piece.start == piece.file.size <= SMALL_FILE_BYTES
+
+
+def _are_alike(one: Columns, other: Columns) -> bool:
+    return one is other or list(one.schema.items()) == list(other.schema.items())
+
+
+def _is_sound(footer: Footer, stream: io.BufferedReader, groups: list[RowGroup]) -> bool:
+    """Checks what Polars is about to read by the file's path."""
+    with blamed(footer.file):
+        if not isinstance(stream.raw, io.FileIO):  # A stream that compares hosts' copies must see the bytes.
+            for start, stop in (each for group in groups for each in group.ranges):
+                stream.seek(start)
+                stream.read(stop - start)
+        return all(pages_are_sound(stream, group.ranges) for group in groups)
+
+
+def _is_saturated(column: pl.Series) -> bool:
+    """Polars gives the largest integer for an INT96 time that is too early or too late."""
+    return any(each.to_physical().max() == 2**63 - 1 for each in times(column))
+
+
+def _scan(source: str | list[bytes]) -> pl.LazyFrame:
+    return pl.scan_parquet(source, glob=False, hive_partitioning=False)
+
+
+@lru_cache(maxsize=1)
+def _local_scan(footer: Footer) -> pl.LazyFrame:
+    return _scan(footer.file.path)  # It keeps the footer once it has read it.
+
+
+_last_read: dict[File, Footer] = {}
+
+
+def _footer(file: File, stream: io.BufferedReader) -> Footer:
+    """The last file's is kept, or each split of a huge file would parse it again."""
+    if (footer := _last_read.get(file)) is None:
+        _last_read.clear()
+        footer = _last_read[file] = Footer(file, stream)
+    return footer
+
+
+@contextmanager
+def blamed(file: File) -> Iterator[None]:
+    try:
+        yield
+    except (*POLARS_ERRORS, pa.ArrowException, OSError, ValueError) as error:
+        raise InputError(f"{file.path}: it is damaged, or not Parquet that can be read: {error}") from None

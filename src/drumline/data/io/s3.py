@@ -1,0 +1,81 @@
+"""Input files in an S3-compatible store."""
+
+import io
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+
+from drumline.data.io.ranges import RangeReader
+from drumline.data.io.s3_client import S3Client
+from drumline.data.io.s3_errors import BusyError, NotFoundError, RefusedError, S3Error
+from drumline.data.io.storage import BUFFER_BYTES, DeniedError, File, Folder, changed
+from drumline.errors import InputError
+
+
+class S3Storage:
+    is_local = False
+
+    def __init__(self, options: Mapping[str, Any]) -> None:
+        self.client = S3Client(options)
+
+    def find(self, path: str) -> File | None:
+        with _blamed(path):
+            try:
+                return self.client.find(path)
+            except RefusedError:
+                # To a user who may list only a prefix, S3 does not admit that a key is missing.
+                if next(self.client.list(path, recursive=False), None) is None:
+                    raise
+                return None
+
+    def list(self, folder: str, is_tree_wanted: bool) -> dict[str, Folder]:
+        tree: dict[str, Folder] = defaultdict(lambda: Folder([], []), {folder: Folder([], [])})
+
+        def add(path: str) -> Folder:
+            if path not in tree:
+                add(path.rpartition("/")[0]).folders.append(path)
+            return tree[path]
+
+        with _blamed(folder):
+            for item in self.client.list(folder, recursive=is_tree_wanted):
+                if isinstance(item, str):
+                    tree[folder].folders.append(item)
+                    continue
+                parent, _, name = item.path.rpartition("/")
+                add(parent).files.extend([item] if name else [])
+        return tree
+
+    @contextmanager
+    def open(self, file: File) -> Iterator[io.BufferedReader]:
+        yield io.BufferedReader(RangeReader(partial(self._read, file), file.size), BUFFER_BYTES)
+
+    def _read(self, file: File, span: range) -> bytes:
+        """Each reply says which object it came from, so no range of another version is ever used."""
+        with _blamed(file.path):
+            try:
+                data, now = self.client.read(file.path, span)
+            except NotFoundError:
+                raise changed(file, None) from None
+            except S3Error as error:
+                # An object that has shrunk has no such range.
+                if type(error) is S3Error and (found := self.client.find(file.path)) != file:
+                    raise changed(file, found) from None
+                raise
+        has_etags = file.version and now.version
+        if now.size != file.size or (now.version != file.version if has_etags else now[:3] != file[:3]):
+            raise changed(file, now)
+        return data
+
+
+@contextmanager
+def _blamed(path: str) -> Iterator[None]:
+    """Raises no `OSError`, which the formats would take for a damaged file."""
+    try:
+        yield
+    except BusyError as error:
+        raise InputError(f"{path}: {error}") from None
+    except S3Error as error:
+        kind = DeniedError if isinstance(error, RefusedError) else InputError
+        raise kind(f"{path}: {error} (check the endpoint, region and keys in storage_options).") from None

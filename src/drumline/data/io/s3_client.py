@@ -1,0 +1,181 @@
+"""Requests to an S3-compatible store, through botocore, which only a job that uses one imports."""
+
+import itertools
+import logging
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from datetime import datetime
+from functools import cache, lru_cache
+from typing import Any, TypeVar
+
+from drumline.data.io.s3_credentials import Keys, current_keys
+from drumline.data.io.s3_errors import BusyError, NoAnswerError, NotFoundError, RefusedError, as_s3_errors
+from drumline.data.io.s3_options import Endpoint, settings_of
+from drumline.data.io.storage import File
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+SCHEME = "s3://"
+REQUESTS_AT_ONCE = 16
+OUTAGE_S = 15 * 60  # S3 throttles a prefix for minutes while it divides it.
+FIRST_CONTACT_S = 8  # An endpoint that has never answered is probably mistyped.
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.1, 20
+_TELL_AFTER_S = 10
+_SILENCE_S = 10
+_RENEWALS = 3  # The driver may lend keys that have expired as well.
+_creation_lock = threading.Lock()  # A botocore session is not safe for threads, though its clients are.
+
+
+class S3Client:
+    """Each request is safe to repeat, and is repeated through throttling, outages and expired keys.
+
+    It needs rights only to the keys and prefixes that it is asked for, and raises `S3Error`. Paths are
+    `bucket/key`, with or without the scheme. It pickles with the program's settings.
+    """
+
+    def __init__(self, options: Mapping[str, Any]) -> None:
+        self._settings = settings_of(options)
+        self._has_answered = False
+        self._has_given_up = False  # Then cleaning up does not wait as long again.
+
+    def find(self, path: str) -> File | None:
+        """Raises `RefusedError` also for a missing key, if the user may not list the whole bucket."""
+        place = _place(path)
+        try:
+            reply = self._request(lambda s3: s3.head_object(**place)) if place["Key"] else None
+        except NotFoundError:
+            return None
+        return reply and _file(place["Bucket"], place["Key"], reply["ContentLength"], reply)
+
+    def list(self, folder: str, recursive: bool) -> Iterator[File | str]:
+        """Objects, and folders' paths unless `recursive`. A folder's marker is a file that ends in `/`."""
+        bucket, key = _place(folder).values()
+        query = {"Bucket": bucket, "Prefix": key and f"{key}/"} | ({} if recursive else {"Delimiter": "/"})
+        while True:
+            try:
+                page = self._request(lambda s3: s3.list_objects_v2(**query))
+            except NotFoundError:
+                if "ContinuationToken" in query:
+                    raise
+                return
+            yield from (_file(bucket, item["Key"], item["Size"], item) for item in page.get("Contents", ()))
+            yield from (f"{SCHEME}{bucket}/{item['Prefix'][:-1]}" for item in page.get("CommonPrefixes", ()))
+            if not page.get("IsTruncated"):
+                return
+            query["ContinuationToken"] = page["NextContinuationToken"]
+
+    def read(self, path: str, span: range | None = None) -> tuple[bytes, File]:
+        """The bytes, and the object from which they came."""
+        place = _place(path)
+        header = {} if span is None else {"Range": f"bytes={span.start}-{span.stop - 1}"}
+
+        def get(s3: Any) -> tuple[bytes, File]:
+            reply = s3.get_object(**place, **header)
+            data, size = reply["Body"].read(), reply.get("ContentRange", "").rpartition("/")[2]
+            file = _file(place["Bucket"], place["Key"], int(size or len(data)), reply)
+            return data if size or span is None else data[span.start : span.stop], file
+
+        return self._request(get)
+
+    def write(self, path: str, data: bytes) -> None:
+        self._request(lambda s3: s3.put_object(**_place(path), Body=data))
+
+    def copy(self, source: str, target: str) -> None:
+        self._request(lambda s3: s3.copy_object(**_place(target), CopySource=_place(source)))
+
+    def delete(self, path: str) -> None:
+        self._request(lambda s3: s3.delete_object(**_place(path)))
+
+    def _request(self, request: Callable[[Any], T]) -> T:
+        """Pauses are drawn from the whole of a growing range, so that executors do not return in step."""
+        started, login, pause_s = time.monotonic(), self._settings.login, _FIRST_PAUSE_S
+        refused: Keys | None = None
+        renewals, retries, has_told = 0, itertools.count(), False
+        while True:
+            keys = None
+            try:
+                keys = current_keys(login, refused) if login else None
+                with as_s3_errors():
+                    result = request(_botocore_client(self._settings.endpoint, keys))
+                self._has_answered, self._has_given_up = True, False
+                return result
+            except RefusedError:
+                if keys in (None, refused) or (renewals := renewals + 1) > _RENEWALS:
+                    raise
+                refused = keys
+            except (BusyError, NoAnswerError) as error:
+                self._has_answered |= isinstance(error, BusyError)
+                if not self._may_retry(next(retries), waited_s := time.monotonic() - started):
+                    self._has_given_up = True
+                    raise type(error)(f"gave up after {waited_s:.0f} s: {error}") from None
+                if waited_s > _TELL_AFTER_S and not has_told:
+                    log.warning(
+                        "An S3 request has failed for %.0f s, and is tried again: %s", waited_s, error
+                    )
+                    has_told = True
+                time.sleep(
+                    random.SystemRandom().uniform(0, pause_s)
+                )  # The program's generator is left alone.
+                pause_s, renewals, refused = min(2 * pause_s, _LONGEST_PAUSE_S), 0, None
+
+    def _may_retry(self, retries: int, waited_s: float) -> bool:
+        if self._settings.max_retries is not None:
+            return retries < self._settings.max_retries
+        return waited_s < (OUTAGE_S if self._has_answered and not self._has_given_up else FIRST_CONTACT_S)
+
+
+@lru_cache(maxsize=8)
+def _botocore_client(endpoint: Endpoint, keys: Keys | None) -> Any:
+    from botocore import UNSIGNED
+    from botocore.config import Config
+
+    config = Config(
+        signature_version=None if keys else UNSIGNED,
+        s3={"addressing_style": "virtual" if endpoint.is_virtual_hosted else "auto"},
+        retries={"total_max_attempts": 1},
+        connect_timeout=_SILENCE_S,
+        read_timeout=_SILENCE_S,
+        max_pool_connections=REQUESTS_AT_ONCE,
+        # Many compatible stores refuse the checksums that Amazon's clients add by default.
+        request_checksum_calculation="when_required",
+        response_checksum_validation="when_required",
+    )
+    with _creation_lock:
+        return _session().create_client(
+            "s3",
+            region_name=endpoint.region,
+            endpoint_url=endpoint.url,
+            aws_access_key_id=keys and keys.access_key,
+            aws_secret_access_key=keys and keys.secret_key,
+            aws_session_token=keys and keys.token,
+            config=config,
+        )
+
+
+@cache
+def _session() -> Any:
+    from botocore.session import Session
+    from botocore.utils import parse_timestamp
+
+    def parse_time(text: str) -> Any:
+        """The general parser would take most of a listing's time."""
+        return datetime.fromisoformat(text) if text[:1].isdigit() and "T" in text else parse_timestamp(text)
+
+    session = Session()
+    session.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=parse_time)
+    return session
+
+
+def _place(path: str) -> dict[str, str]:
+    bucket, _, key = path.removeprefix(SCHEME).partition("/")
+    return {"Bucket": bucket, "Key": key}
+
+
+def _file(bucket: str, key: str, size: int, reply: Mapping[str, Any]) -> File:
+    # Listings have milliseconds, and an object's own headers only seconds.
+    modified_ns = int(reply["LastModified"].timestamp()) * 10**9
+    etag = reply.get("ETag", "").removeprefix("W/").strip('"')
+    return File(f"{SCHEME}{bucket}/{key}", size, modified_ns, etag or None)

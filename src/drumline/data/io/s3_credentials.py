@@ -1,0 +1,105 @@
+"""The keys that sign S3 requests. A process keeps them until the store refuses them, and then gets new ones.
+
+What the program names, such as a profile or a role, is resolved by the driver alone: workers lack its files,
+and a thousand of them must not each call STS. If it names nothing, a host's own credentials come first.
+"""
+
+import os
+import threading
+from dataclasses import dataclass, field
+from typing import Any
+
+from drumline.data.io.s3_errors import S3Error, as_s3_errors
+from drumline.runtime.context import in_worker
+from drumline.runtime.session_calls import call_in_session
+
+
+@dataclass(frozen=True)
+class Keys:
+    access_key: str
+    secret_key: str = field(repr=False)
+    token: str | None = field(default=None, repr=False)
+
+
+@dataclass(frozen=True)
+class Role:
+    arn: str
+    session_name: str
+    external_id: str | None = field(repr=False)
+    endpoint: str | None
+    region: str
+
+
+@dataclass(frozen=True)
+class Login:
+    """Where keys come from. A role is assumed with what the other fields give."""
+
+    keys: Keys | None = None
+    are_keys_from_variables: bool = False  # Then the program may have renewed them since.
+    profile: str | None = None
+    role: Role | None = None
+
+
+_held: dict[Login, Keys | None] = {}
+_lock = threading.Lock()
+
+
+def keys_in_variables() -> Keys | None:
+    access_key, secret_key = os.environ.get("AWS_ACCESS_KEY_ID"), os.environ.get("AWS_SECRET_ACCESS_KEY")
+    token = os.environ.get("AWS_SESSION_TOKEN") or None
+    return Keys(access_key, secret_key, token) if access_key and secret_key else None
+
+
+def current_keys(login: Login, refused: Keys | None = None) -> Keys | None:
+    """None if there are none anywhere. Of the callers that report the same refused keys, one renews them."""
+    with _lock:
+        if login not in _held or (refused and refused == _held[login]):
+            _held[login] = _obtain(login, refused)
+        return _held[login]
+
+
+def _obtain(login: Login, refused: Keys | None) -> Keys | None:
+    if login.keys and not login.role and not (refused and login.are_keys_from_variables):
+        return login.keys
+    if not in_worker():
+        return _resolve(login, refused)
+    if login == Login() and (own := _resolve(login, refused)):
+        return own
+    if isinstance(lent := call_in_session(None, _lend, login, refused), S3Error):
+        raise lent
+    return lent
+
+
+def _lend(login: Login, refused: Keys | None) -> Keys | S3Error | None:
+    """An error is returned, so that it reaches the worker whole and is retried there if it may pass."""
+    try:
+        return current_keys(login, refused)
+    except S3Error as error:
+        return error
+
+
+@as_s3_errors()
+def _resolve(login: Login, refused: Keys | None) -> Keys | None:
+    from botocore.session import Session
+
+    session = Session(profile=login.profile)  # A new one, so that files are read and programs run again.
+    if login.keys:
+        renewed = keys_in_variables() if refused and login.are_keys_from_variables else None
+        # The variables may by now name another account, for another dataset.
+        keys = renewed if renewed and renewed != refused else login.keys
+        session.set_credentials(keys.access_key, keys.secret_key, keys.token)
+    if login.role:
+        return _assume(session, login.role)
+    if (credentials := session.get_credentials()) is None:
+        return None
+    frozen = credentials.get_frozen_credentials()
+    return Keys(frozen.access_key, frozen.secret_key, frozen.token)
+
+
+def _assume(session: Any, role: Role) -> Keys:
+    sts = session.create_client("sts", region_name=role.region, endpoint_url=role.endpoint)
+    external_id = {"ExternalId": role.external_id} if role.external_id else {}
+    granted = sts.assume_role(RoleArn=role.arn, RoleSessionName=role.session_name, **external_id)[
+        "Credentials"
+    ]
+    return Keys(granted["AccessKeyId"], granted["SecretAccessKey"], granted["SessionToken"])

@@ -1,0 +1,1 @@
+"""Logical plans and their expressions: checking, optimising and fingerprinting them."""

@@ -1,0 +1,111 @@
+"""Sets apart the values in a call that may have been read from the clock, as in `now() - 30 days`."""
+
+import datetime as dt
+import os
+import re
+import secrets
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct
+
+from drumline.data.logical.digests import Digester
+from drumline.runtime.tasks.refs import ObjectRef
+
+MAX_READINGS = 256  # Any more are data.
+CLOCK_SKEW_S = 2.0  # Between the machines of two attempts.
+_DAY_S = 86_400
+_UNITS_S = _DAY_S, 3600, 60, 1
+_EPOCH = dt.datetime(1970, 1, 1)
+_EARLIEST_S, _LATEST_S = 1e9, 4e9  # The years 2001 to 2096.
+_TIME_TEXT = re.compile(
+    r"(20\d\d)-?(\d\d)-?(\d\d)(?:[T _-]?(\d\d)[:-]?(\d\d)(?:[:-]?(\d\d)(?:\.(\d{6}))?)?)?"
+)
+
+
+class Reading(Struct, frozen=True, array_like=True):
+    text: str  # Exact, which `seconds` is not.
+    seconds: float
+
+
+class Interval(Struct, frozen=True, array_like=True):
+    """From a program's start to one of its calls, by the wall clock. Its readings were taken in between."""
+
+    start: float
+    end: float
+
+    @classmethod
+    def until_now(cls) -> "Interval":
+        start_ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
+        age_s = time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+        return cls((now := time.time()) - age_s, now)
+
+
+class ClockDigester(Digester):
+    """Leaves times out of the digest, and lists them in `readings`.
+
+    It also leaves out what is often new in each attempt of one call, and lists that in `unstable`:
+    references, whose values are not fetched, and trainable parameters, which may start at random.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.readings: list[Reading] = []
+        self.unstable: list[str] = []
+
+    def form(self, value: Any) -> str:
+        if isinstance(value, ObjectRef):
+            self.unstable.append(secrets.token_hex(8))
+            return "reference"
+        if (torch := sys.modules.get("torch")) and type(value) is torch.nn.Parameter and value.requires_grad:
+            self.unstable.append(Digester().digest(value))
+            return f"parameter {tuple(value.shape)} {value.dtype}"
+        if len(self.readings) >= MAX_READINGS:
+            return super().form(value)
+        if type(value) is str:
+            return _TIME_TEXT.sub(self._read_text, super().form(value))
+        if (seconds := _seconds(value)) is None:
+            return super().form(value)
+        self.readings.append(Reading(repr(value), seconds))
+        return "time"
+
+    def unordered(self, items: Any) -> list[str]:
+        return Digester().unordered(items)  # Readings are compared by position.
+
+    def _read_text(self, found: re.Match[str]) -> str:
+        try:
+            moment = dt.datetime(*(int(part or 0) for part in found.groups()))  # type: ignore[arg-type]
+        except ValueError:
+            return found[0]
+        self.readings.append(Reading(found[0], (moment - _EPOCH).total_seconds()))
+        return "<time>"
+
+
+def follows_clock(old: Reading, new: Reading, before: Interval, now: Interval, may_be_rounded: bool) -> bool:
+    """Whether a value has moved as the clock has. A sweep's fixed dates look like rounded readings."""
+    if old == new:
+        return True
+    shift = new.seconds - old.seconds
+    start, end = before.start - CLOCK_SKEW_S, now.end + CLOCK_SKEW_S
+    unit = next((unit for unit in _UNITS_S if old.seconds % unit == new.seconds % unit == 0), None)
+    if unit is None:
+        return now.start - before.end - CLOCK_SKEW_S <= shift <= end - start
+    offsets = 0, time.localtime(end).tm_gmtoff
+    passed = max((end + offset) // unit - (start + offset) // unit for offset in offsets)
+    return may_be_rounded and 0 < shift <= passed * unit
+
+
+def _seconds(value: Any) -> float | None:
+    if type(value) is dt.datetime:
+        return (value.replace(tzinfo=None) - _EPOCH).total_seconds()
+    if type(value) is dt.date:
+        return float((value - _EPOCH.date()).days * _DAY_S)
+    if type(value) is dict and len(value) == 1 and type(value.get("Date")) is int:  # A literal of Polars.
+        return float(value["Date"] * _DAY_S)
+    if type(value) in (int, float) and value >= _EARLIEST_S:
+        for scale in (1, 10**3, 10**6, 10**9):
+            if _EARLIEST_S * scale <= value < _LATEST_S * scale:
+                return float(value / scale)
+    return None

@@ -1,0 +1,61 @@
+"""An optimised plan, as text."""
+
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.lowered import Project, Read, function_label
+from drumline.data.logical.optimizer import consumers, optimize
+from drumline.data.logical.plan import Plan, walk
+from drumline.data.planner import aggregates, sizes
+
+
+def explain(plan: Plan) -> str:
+    """Each numbered paragraph is a run of steps that are fused into one task for each partition."""
+    plan = optimize(plan)
+    uses = consumers(plan)
+    paragraphs: list[list[str]] = []
+    paragraph_of: dict[Plan, int] = {}
+    for node in walk(plan):
+        sources = [paragraph_of[child] for child in node.inputs]
+        is_fused = not isinstance(node, _EXCHANGES) and len(sources) == 1 and uses[node.inputs[0]] == 1
+        if not is_fused:
+            paragraphs.append([f"from {' and '.join(f'#{at + 1}' for at in sources)}"] if sources else [])
+        paragraph_of[node] = at = sources[0] if is_fused else len(paragraphs) - 1
+        paragraphs[at].append(_describe(node))
+        if uses[node] > 1:
+            paragraphs[at].append(f"store once, for {uses[node]} uses")
+    return "\n".join(f"#{at + 1:<3}" + "\n    ".join(lines) for at, lines in enumerate(paragraphs))
+
+
+_EXCHANGES = (nodes.Aggregate, nodes.Repartition, nodes.Sort, nodes.Unique, nodes.WithRowIndex)
+
+
+def _describe(node: Plan) -> str:
+    match node:
+        case Read():
+            columns = "all" if node.columns is None else ", ".join(node.columns)
+            where = "" if node.predicate is None else f"; filter: {node.predicate}"
+            return f"{node.operator} (columns: {columns}{where})"
+        case Project():
+            return f"keep {', '.join(node.schema or node.names)}"
+        case nodes.Filter():
+            return f"filter {node.predicate}"
+        case nodes.Select() | nodes.WithColumns():
+            names = [each.meta.output_name(raise_if_undetermined=False) or each for each in node.expressions]
+            return f"{node.operator} {', '.join(map(str, names))}"
+        case nodes.MapBatches():
+            return function_label(node)
+        case nodes.Repartition():
+            count = "" if node.partitions is None else f" into {node.partitions}"
+            return f"repartition{count}" + (f": shuffle by {', '.join(node.by)}" if node.by else "")
+        case nodes.Aggregate():
+            is_split = aggregates.split(node.keys, node.aggregates, node.inputs[0].schema) is not None
+            return f"group_by {', '.join(node.keys)}: shuffle {'partial aggregates' if is_split else 'rows'}"
+        case nodes.Unique():
+            return f"unique: shuffle by {', '.join(node.subset or ['all columns'])}"
+        case nodes.Sort():
+            return f"sort: shuffle by ranges of {', '.join(node.by)}"
+        case nodes.Join():
+            how = (
+                f"broadcast a side that measures {sizes.BROADCAST_BYTES // sizes.MIB} MiB or less, or shuffle"
+            )
+            return f"{node.how} join on {', '.join(node.left_on)}: {'shuffle' if node.how == 'full' else how}"
+    return node.operator

@@ -1,0 +1,246 @@
+"""Checks that an expression gives the same answer block by block as on the whole dataset.
+
+The check walks Polars' serialised form of the expression and accepts only what it can show to be
+row-wise, so an operation that it has never met is refused. It needs no schema for all but a few
+operations, and so also works after a `map_batches`.
+"""
+
+import json
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import lru_cache
+from typing import Any
+
+import polars as pl
+from polars._utils.parse import parse_into_list_of_expressions
+
+from drumline.data.logical.determinism import (
+    RefusedError,
+    check_deterministic,
+    made_deterministic,
+    needs_types,
+)
+from drumline.data.logical.trees import (
+    NOT_FINITE,
+    Scope,
+    Tree,
+    deep_recursion,
+    from_tree,
+    function_name,
+    in_words,
+    tagged,
+    to_tree,
+)
+from drumline.errors import PlanError
+
+_COLUMNS = {"Column", "Selector", "Field"}
+# Operations that are row-wise if their operands are, and where each keeps those.
+_OPERANDS: dict[str, tuple[str | int, ...]] = {
+    "Alias": (0,),
+    "BinaryExpr": ("left", "right"),
+    "Cast": ("expr",),
+    "Display": ("expr",),
+    "RenameAlias": ("expr",),
+    "Ternary": ("predicate", "truthy", "falsy"),
+}
+# These take collections after their first input. A flat column there stands for all of its values.
+_TAKE_COLLECTIONS = {
+    "Boolean.IsIn": 1,
+    "StringExpr.ContainsAny": 1,
+    "StringExpr.ExtractMany": 1,
+    "StringExpr.FindMany": 1,
+    "Replace": 2,
+    "StringExpr.ReplaceMany": 2,
+    "ReplaceStrict": 2,
+}
+_READS_ROWS = re.compile(r'\{"(?:Column|Selector|Field)":|"Len"')
+_NEEDS_TYPES = re.compile(f'"(?:Selector|{"|".join(name.rpartition(".")[2] for name in _TAKE_COLLECTIONS)})"')
+
+_BY_KEY = (
+    "For values by key, use group_by(keys).agg(...) and join the result back, or "
+    "repartition(by=keys).map_batches(fn). For one value over all rows, use "
+    "group_by(pl.lit(0)).agg(...).collect() and put the result in with pl.lit."
+)
+_IN_ORDER = (
+    "Use repartition(by=keys).map_batches(fn), and sort and compute it in fn, which sees all rows of a key. "
+    "For row numbers, use with_row_index()."
+)
+_OPAQUE = (
+    "If the function treats each row alone, use expr.map_batches(fn, is_elementwise=True), "
+    "expr.map_elements(fn) or Dataset.map_batches(fn)."
+)
+_REMEDIES = {
+    "Agg": _BY_KEY,
+    "Over": _BY_KEY,
+    "Len": f"Use count() or with_row_index(). {_BY_KEY}",
+    "Explode": "Use the dataset's explode().",
+    "Filter": "Use the dataset's filter().",
+    "DropNulls": "Use the dataset's drop_nulls().",
+    "DropNans": "Use the dataset's filter(expr.is_not_nan()).",
+    "Unique": "Use the dataset's unique().",
+    "Sort": "Use the dataset's sort().",
+    "SortBy": "Use the dataset's sort().",
+    "Slice": "Use the dataset's head(), or with_row_index() and filter().",
+    "AnonymousFunction": _OPAQUE,
+    "FoldHorizontal": f"Combine the columns with operators or pl.sum_horizontal. {_OPAQUE}",
+    "ReduceHorizontal": f"Combine the columns with operators or pl.sum_horizontal. {_OPAQUE}",
+}
+
+
+@contextmanager
+def plan_errors(operator: str) -> Iterator[None]:
+    """Reports Polars' complaints about a query as `PlanError`, without its dump of the plan."""
+    try:
+        yield
+    except pl.exceptions.PolarsError as error:
+        cause = str(error).split("\n\nResolved plan until failure")[0].strip()
+        raise PlanError(f"{operator}: {cause}") from None
+
+
+def parse_expressions(*positional: Any, **named: Any) -> tuple[pl.Expr, ...]:
+    """Names, literals, expressions and lists of them, read exactly as `LazyFrame.select` reads them."""
+    return tuple(map(pl.Expr._from_pyexpr, parse_into_list_of_expressions(*positional, **named)))
+
+
+def check_row_wise(operator: str, expressions: Iterable[pl.Expr], schema: pl.Schema | None) -> list[pl.Expr]:
+    """Raises `PlanError` unless each expression is a constant or maps each row to one value.
+
+    Returns those that are not constants. Without a schema, the few checks that need one are left out.
+    """
+    varying = []
+    for expression in expressions:
+        with _checking(operator, expression, schema, may_draw=False) as tree:
+            if _varies(tree, None if schema is None else Scope(schema)):
+                varying.append(expression)
+    return varying
+
+
+def check_aggregates(operator: str, expressions: Iterable[pl.Expr], schema: pl.Schema | None) -> None:
+    """An aggregate sees whole groups, so it need only give the same answer in every process."""
+    for expression in expressions:
+        with _checking(operator, expression, schema, may_draw=True):
+            pass
+
+
+@contextmanager
+def _checking(operator: str, expression: pl.Expr, schema: pl.Schema | None, may_draw: bool) -> Iterator[Tree]:
+    try:
+        with plan_errors(operator), deep_recursion():
+            text = expression.meta.serialize(format="json")
+            tree = json.loads(NOT_FINITE.sub(r"\g<1>0.0", text))
+            check_deterministic(tree, text, schema, may_draw)
+            made_deterministic(expression)
+            yield tree
+    except RefusedError as refusal:
+        raise PlanError(f"{operator}: cannot compute {_shorten(expression)}: {refusal}") from None
+
+
+def depends_on_types(expression: pl.Expr) -> bool:
+    """Whether the checks may have more to say once they have a schema."""
+    with deep_recursion():
+        return bool(_NEEDS_TYPES.search(expression.meta.serialize(format="json"))) or needs_types(
+            to_tree(expression)
+        )
+
+
+def column_names(expressions: Iterable[pl.Expr]) -> frozenset[str] | None:
+    """The columns that they read, or None if a selector chooses some."""
+    names: set[str] = set()
+    for expression in expressions:
+        meta = expression.meta
+        if meta.has_multiple_outputs() or '{"Selector":' in meta.serialize(format="json"):
+            return None
+        names.update(meta.root_names())
+    return frozenset(names)
+
+
+def conjuncts(predicate: pl.Expr) -> list[pl.Expr]:
+    """The parts of `a & b & ...`."""
+    match predicate.meta.pop() if not predicate.meta.has_multiple_outputs() else []:
+        case [one, other] if any(predicate.meta.eq(both) for both in (one & other, other & one)):
+            return [*conjuncts(one), *conjuncts(other)]
+    return [predicate]
+
+
+def _varies(node: Tree, scope: Scope | None) -> bool:
+    """Whether the node has a value for each row, rather than one for all."""
+    kind, body = tagged(node)
+    if kind in _COLUMNS:
+        return True
+    if kind == "Literal" and tagged(body)[0] in ("Dyn", "Scalar"):
+        return False
+    if kind in _OPERANDS:
+        return _any_varies([body[operand] for operand in _OPERANDS[kind]], scope)
+    if kind == "KeepName":
+        return _varies(body, scope)
+    if kind == "Eval" and tagged(body["variant"])[0] != "Cumulative":
+        return _varies(body["expr"], scope)  # The evaluation sees one row's list at a time.
+    if kind == "StructEval":
+        return _varies(body["expr"], scope) | _any_varies(body["evaluation"], scope and scope.inside(node))
+    if kind == "AnonymousFunction" and "ROW_SEPARABLE | LENGTH_PRESERVING" in body["options"]["flags"]:
+        return _any_varies(body["input"], scope)
+    if kind == "Function" and _is_row_wise_function(body):
+        return _function_varies(body, scope)
+    if _is_constant(node):
+        if pl.select(from_tree(node)).height != 1:
+            raise RefusedError(
+                "a series or range is matched to the rows by position, which a block does not know. "
+                "Give it a key column and join it with dl.from_polars(...)."
+            )
+        return False
+    name = function_name(body["function"]) if kind == "Function" else kind
+    shown = tagged(body)[0] if kind == "Agg" else "A Python function" if kind == "AnonymousFunction" else name
+    raise RefusedError(
+        f"{in_words(shown.rpartition('.')[2])} needs rows beyond its own block. "
+        + _REMEDIES.get(name, f"{_IN_ORDER} {_BY_KEY}")
+    )
+
+
+def _any_varies(nodes: Sequence[Tree], scope: Scope | None) -> bool:
+    return sum(_varies(node, scope) for node in nodes) > 0  # Not `any`: every node must be checked.
+
+
+def _is_row_wise_function(call: Tree) -> bool:
+    name = function_name(call["function"])
+    if name in _TAKE_COLLECTIONS or name in ("StructExpr.SelectFields", "StringExpr.Strptime"):
+        return True
+    inputs = [
+        node if position and tagged(node)[0] == "Literal" else {"Column": str(position)}
+        for position, node in enumerate(call["input"])
+    ]
+    return _polars_finds_row_wise(json.dumps({"Function": {"input": inputs, "function": call["function"]}}))
+
+
+@lru_cache(maxsize=1024)
+def _polars_finds_row_wise(call: str) -> bool:
+    try:
+        meta = pl.Expr.deserialize(call.encode(), format="json").meta
+        return meta.is_row_separable() and meta.is_length_preserving()
+    except pl.exceptions.PolarsError:
+        return False
+
+
+def _function_varies(call: Tree, scope: Scope | None) -> bool:
+    name, inputs = function_name(call["function"]), list(call["input"])
+    for position in range(_TAKE_COLLECTIONS.get(name, 0), 0, -1):
+        if _is_constant(inputs[position]):
+            del inputs[position]
+        elif "Replace" in name:
+            raise RefusedError("it takes its mapping from the whole of other columns. Use join().")
+        elif scope and not all(
+            dtype.base_type() in (pl.List, pl.Array) for dtype in scope.types(inputs[position])
+        ):
+            raise RefusedError(
+                "it looks values up in the whole of another column. Use join(), with how='semi' for is_in."
+            )
+    return _any_varies(inputs, scope)
+
+
+def _is_constant(node: Tree) -> bool:
+    return tagged(node)[0] == "Literal" or not _READS_ROWS.search(json.dumps(node))
+
+
+def _shorten(expression: pl.Expr) -> str:
+    text = str(expression)
+    return text if len(text) <= 200 else f"{text[:197]}..."

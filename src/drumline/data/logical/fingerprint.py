@@ -1,0 +1,63 @@
+"""A digest of what a plan computes, which is the same in every process that builds the same plan."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from drumline.data.io.files import FileSource
+from drumline.data.io.memory import FrameSource
+from drumline.data.io.source import Source
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.digests import Digester
+from drumline.data.logical.lowered import Materialized
+from drumline.data.logical.plan import Plan, walk
+
+# Saved runs hold fingerprints, so a change to any form below or in `digests` needs a new version.
+VERSION = 2
+
+# Each node's stored name, and the attributes that are its settings, in their stored order.
+NODE_FORMS: dict[type[Plan], tuple[str, tuple[str, ...]]] = {
+    nodes.Aggregate: ("group_by", ("keys", "aggregates")),
+    nodes.Concat: ("concat", ()),
+    nodes.Filter: ("filter", ("predicate",)),
+    nodes.Join: ("join", ("left_on", "right_on", "how", "suffix", "nulls_equal", "coalesce")),
+    nodes.MapBatches: ("map_batches", ("fn", "declared")),
+    nodes.RandomSplit: ("random_split", ("low", "high", "seed")),
+    nodes.Repartition: ("repartition", ("partitions", "by")),
+    nodes.Reshape: ("reshape", ("method", "arguments", "options")),
+    nodes.Scan: ("scan", ("source",)),
+    nodes.Select: ("select", ("expressions",)),
+    nodes.Sort: ("sort", ("by", "descending", "nulls_last")),
+    nodes.Unique: ("unique", ("subset", "keep")),
+    nodes.WithColumns: ("with_columns", ("expressions",)),
+    nodes.WithRowIndex: ("with_row_index", ("name", "offset")),
+    Materialized: ("materialized", ("columns", "version")),
+}
+
+
+def fingerprint(plan: Plan, pins: Sequence[bytes]) -> str:
+    return Digester().digest([pins, plan_form(plan, _with_identity)])
+
+
+def plan_form(plan: Plan, settings: Callable[[Plan], Any]) -> list[tuple[str, list[int], Any]]:
+    """Each node's stored name, the positions of its inputs, and its settings."""
+    positions = {node: position for position, node in enumerate(walk(plan))}
+    return [
+        (NODE_FORMS[type(node)][0], [positions[child] for child in node.inputs], settings(node))
+        for node in positions
+    ]
+
+
+def settings_of(node: Plan) -> dict[str, Any]:
+    return {name: getattr(node, name) for name in NODE_FORMS[type(node)][1]}
+
+
+def source_form(source: Source) -> Any:
+    if isinstance(source, FileSource):
+        return source.identity, sorted(source.stated_options.items())
+    return "frame" if isinstance(source, FrameSource) else source.identity  # Its pin has the rows' digest.
+
+
+def _with_identity(node: Plan) -> Any:
+    if isinstance(node, nodes.Scan):
+        return source_form(node.source), node.source.schema
+    return list(settings_of(node).values())

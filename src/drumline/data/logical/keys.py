@@ -1,0 +1,95 @@
+"""Turns keys that are expressions into columns, so that the plan's nodes deal in names alone."""
+
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import polars as pl
+
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.expressions import check_row_wise, parse_expressions, plan_errors
+from drumline.data.logical.plan import Plan, Reshape, WithColumns
+from drumline.errors import PlanError
+
+
+@dataclass(frozen=True)
+class Keys:
+    plan: Plan  # The input, with a column for each computed key.
+    columns: tuple[str, ...]
+    computed: dict[str, str]  # The added columns, and the name that Polars gives each one's expression.
+
+
+def resolve_keys(operator: str, plan: Plan, *keys: Any, prefix: str = "__key") -> Keys:
+    expressions = [
+        single for key in parse_expressions(*keys) for single in _expand(operator, key, plan.schema)
+    ]
+    if not expressions:
+        raise PlanError(f"{operator}: needs at least one key.")
+    check_row_wise(operator, expressions, plan.schema)
+    columns, computed, additions = [], {}, []
+    for position, expression in enumerate(expressions):
+        with plan_errors(operator):
+            name = expression.meta.output_name()
+        if expression.meta.is_column():
+            columns.append(name)
+        else:
+            columns.append(f"{prefix}_{position}")
+            computed[columns[-1]] = name
+            additions.append(expression.alias(columns[-1]))
+    return Keys(WithColumns((plan,), tuple(additions)) if additions else plan, tuple(columns), computed)
+
+
+def without_computed(plan: Plan, *keys: Keys) -> Plan:
+    added = tuple(column for key in keys for column in key.computed)
+    return Reshape((plan,), "drop", added, {}) if added else plan
+
+
+def without_shadowed(keys: Keys, aggregates: Sequence[pl.Expr]) -> Plan:
+    """The input of an aggregate. Polars leaves a column out of `pl.all()` if a key has its name."""
+    schema = keys.plan.schema
+    shadowed = tuple(name for name in keys.computed.values() if schema is None or name in schema)
+    text = " ".join(aggregate.meta.serialize(format="json") for aggregate in aggregates) if shadowed else ""
+    if '{"Selector":' not in text:
+        return keys.plan
+    for name in shadowed:
+        if json.dumps(name, ensure_ascii=False) in text or '"ByIndex"' in text:
+            raise PlanError(f"group_by: {name!r} is both a column and a computed key. Give the key an alias.")
+    return Reshape((keys.plan,), "drop", shadowed, {"strict": False})
+
+
+def with_keys_together(plan: Plan) -> Plan:
+    """The input of a `map_batches`. If a step since `repartition(by=)` cut the frames anew, repeats it."""
+    pending, seen = [(plan, False)], set()
+    while pending:
+        node, is_recut = pending.pop()
+        if isinstance(node, nodes.Repartition) and node.by and is_recut:
+            if plan.schema is not None and not plan.schema.keys() >= set(node.by):
+                raise PlanError(
+                    "map_batches: a sort, join, unique or concat has moved the rows since repartition(by=), "
+                    "and its keys are no longer columns. Put repartition(by=) just before map_batches."
+                )
+            return node.with_inputs(plan)
+        if not isinstance(node, nodes.Repartition | nodes.MapBatches | nodes.Aggregate) and node not in seen:
+            seen.add(node)
+            is_recut |= isinstance(node, nodes.Sort | nodes.Join | nodes.Unique | nodes.Concat)
+            inputs = node.inputs[:1] if isinstance(node, nodes.Join) else node.inputs
+            pending += [(child, is_recut) for child in reversed(inputs)]
+    return plan
+
+
+def _expand(operator: str, key: pl.Expr, schema: pl.Schema | None) -> list[pl.Expr]:
+    if not key.meta.has_multiple_outputs():
+        return [key]
+    if schema is None:
+        raise PlanError(
+            f"{operator}: the columns that {key} stands for are not known before map_batches has run. "
+            "Name each one, or pass schema= to map_batches."
+        )
+    with plan_errors(operator):
+        names = pl.LazyFrame(schema=schema).select(key).collect_schema().names()
+    if key.meta.is_column_selection():
+        return [pl.col(name) for name in names]
+    if len(names) == 1:
+        return [key.alias(names[0])]
+    return [pl.struct(key).struct.field(name).alias(name) for name in names]

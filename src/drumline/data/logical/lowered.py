@@ -1,0 +1,81 @@
+"""Plan nodes that only the engine makes."""
+
+import copy
+from dataclasses import dataclass, field
+from typing import Any
+
+import polars as pl
+
+from drumline.data.io.source import Source
+from drumline.data.logical.plan import ByRow, MapBatches, Plan
+from drumline.data.operators.steps import Operation
+
+DRAW = "__drumline_draw"
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Read(Plan):
+    """A scan, with the filter and the choice of columns that were pushed into it."""
+
+    source: Source
+    columns: tuple[str, ...] | None = None
+    predicate: pl.Expr | None = None
+
+    @property
+    def operator(self) -> str:
+        return self.source.label
+
+    def output_schema(self, *schemas: pl.Schema) -> pl.Schema:
+        whole = self.source.schema
+        return whole if self.columns is None else pl.Schema({name: whole[name] for name in self.columns})
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Project(ByRow):
+    """Those of the names that exist, in this order. If none does, one column stays to hold the rows."""
+
+    names: tuple[str, ...]
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        present = frames[0].collect_schema().names()
+        positions = {name: at for at, name in enumerate(present)}
+        return frames[0].select(pl.nth([positions[name] for name in self.names if name in positions] or 0))
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Draw(Plan):
+    """Adds the random number that all sides of a `random_split` filter by."""
+
+    seed: int
+    origin: Plan  # The input as the user built it, which is the same object in every query.
+
+    @property
+    def operator(self) -> str:
+        return "random_split"
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        return frames[0].with_columns(pl.lit(0.0).alias(DRAW))
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Materialized(Plan):
+    """Rows that are already in the cluster. They stay, with their lineage, as long as `keeper` does."""
+
+    columns: pl.Schema
+    version: str
+    keeper: Any = field(compare=False)
+
+    def output_schema(self, *schemas: pl.Schema) -> pl.Schema:
+        return self.columns
+
+
+def operation(node: Plan) -> Operation:
+    """The node's meaning, cut loose from the plan beneath it so that it pickles small."""
+    alone = copy.copy(node)
+    object.__setattr__(alone, "inputs", ())
+    object.__setattr__(alone, "schema", None)
+    return Operation(node.operator, alone.apply)
+
+
+def function_label(node: MapBatches) -> str:
+    return f"map_batches({getattr(node.fn, '__name__', type(node.fn).__name__)})"

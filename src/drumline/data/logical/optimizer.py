@@ -1,0 +1,307 @@
+"""Rewrites a plan so that rows and columns are dropped as early as they can be."""
+
+import re
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import replace
+from operator import is_not
+from typing import Any
+
+import polars as pl
+
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.determinism import made_deterministic
+from drumline.data.logical.expressions import column_names, conjuncts
+from drumline.data.logical.lowered import DRAW, Draw, Project, Read
+from drumline.data.logical.plan import Plan, walk
+from drumline.data.logical.trees import tagged, to_tree
+
+# Column names that may be needed, and need not all exist. None is all columns, in their order.
+Wanted = frozenset[str] | None
+MAX_PUSH_DEPTH = 64
+
+
+def optimize(plan: Plan, wanted: Wanted = None) -> Plan:
+    return _prune(_push_filters(_lower(rebuild(plan, lambda _, node: with_fixed_choices(node)))), wanted)
+
+
+def with_fixed_choices(node: Plan) -> Plan:
+    """The node, with nothing in its expressions left to chance."""
+    match node:
+        case nodes.Filter() if fixed := _fixed([node.predicate]):
+            return replace(node, predicate=fixed[0])
+        case nodes.Select() | nodes.WithColumns() if fixed := _fixed(node.expressions):
+            return replace(node, expressions=fixed)
+        case nodes.Aggregate() if fixed := _fixed(node.aggregates):
+            return replace(node, aggregates=fixed)
+    return node
+
+
+def _fixed(expressions: Sequence[pl.Expr]) -> tuple[pl.Expr, ...] | None:
+    fixed = tuple(map(made_deterministic, expressions))
+    return fixed if any(map(is_not, fixed, expressions)) else None
+
+
+def consumers(plan: Plan) -> Counter[Plan]:
+    return Counter(child for node in walk(plan) for child in node.inputs)
+
+
+def rebuild(plan: Plan, change: Callable[[Plan, Plan], Plan]) -> Plan:
+    """From the sources on. `change` gets each node, and the same node on its new inputs."""
+    rebuilt: dict[Plan, Plan] = {}
+    for node in walk(plan):
+        inputs = tuple(rebuilt[child] for child in node.inputs)
+        rebuilt[node] = change(node, node if inputs == node.inputs else node.with_inputs(*inputs))
+    return rebuilt[plan]
+
+
+def _column(name: str) -> pl.Expr:
+    return pl.col(f"^{re.escape(name)}$" if name == "*" or (name[:1], name[-1:]) == ("^", "$") else name)
+
+
+# Lowering.
+
+
+def _lower(plan: Plan) -> Plan:
+    apart: dict[Plan, Plan] = {}
+    draws: dict[tuple[Plan, int], Plan] = {}
+
+    def set_apart(node: Plan) -> Plan:
+        """A copy that nothing else uses, so that its rows' places do not depend on the rest of the query."""
+        if node not in apart:
+            apart[node] = rebuild(node, lambda old, new: replace(new) if new is old else new)
+        return apart[node]
+
+    def lower(old: Plan, node: Plan) -> Plan:
+        match node:
+            case nodes.Scan():
+                return Read((), node.source)
+            case nodes.RandomSplit(inputs=(child,)):
+                if (child, node.seed) not in draws:
+                    draws[child, node.seed] = Draw((set_apart(child),), node.seed, old.inputs[0])
+                side = nodes.Filter(
+                    (draws[child, node.seed],), pl.col(DRAW).is_between(node.low, node.high, "left")
+                )
+                return _as_select(nodes.Reshape((side,), "drop", (DRAW,), {}))
+            case nodes.WithRowIndex(inputs=(child,)) if _order_depends_on_sizes(child):
+                return node.with_inputs(set_apart(child))
+            case nodes.Reshape():
+                return _as_select(node)
+        return node
+
+    return rebuild(plan, lower)
+
+
+def _as_select(node: nodes.Reshape) -> Plan:
+    before, after = node.inputs[0].schema, node.schema
+    if before is None or not after or node.method not in ("drop", "rename"):
+        return node
+    sources = after if node.method == "drop" else before
+    return nodes.Select(
+        node.inputs, tuple(_column(old).alias(new) for old, new in zip(sources, after, strict=True))
+    )
+
+
+def _order_depends_on_sizes(plan: Plan) -> bool:
+    return any(
+        isinstance(node, nodes.Aggregate | nodes.Join | nodes.Unique)
+        or (isinstance(node, nodes.Repartition) and node.by)
+        for node in walk(plan)
+    )
+
+
+# Filters.
+
+
+def _cannot_fail(predicate: pl.Expr) -> bool:
+    """Only such a filter may see rows that an earlier step would have removed."""
+
+    def is_safe(node: Any) -> bool:
+        kind, body = tagged(node)
+        if kind == "BinaryExpr":
+            return is_safe(body["left"]) and is_safe(body["right"])
+        if kind == "Function":
+            return "Boolean" in body["function"] and all(map(is_safe, body["input"]))
+        return kind in ("Column", "Literal")
+
+    try:
+        return is_safe(to_tree(predicate))
+    except RecursionError:
+        return False
+
+
+def _push_filters(plan: Plan) -> Plan:
+    uses = consumers(plan)
+    shared: set[Plan] = set()
+
+    def push(predicate: pl.Expr, node: Plan, depth: int = 0) -> Plan:
+        names = column_names([predicate])
+        if node in shared or depth > MAX_PUSH_DEPTH or not names:
+            return nodes.Filter((node,), predicate)
+        if isinstance(node, Read):
+            return replace(
+                node, predicate=predicate if node.predicate is None else node.predicate & predicate
+            )
+        if not (sides := _sides_that_decide(node, names)):
+            return nodes.Filter((node,), predicate)
+        return node.with_inputs(
+            *(
+                push(predicate, child, depth + 1) if at in sides else child
+                for at, child in enumerate(node.inputs)
+            )
+        )
+
+    def change(old: Plan, node: Plan) -> Plan:
+        if isinstance(node, nodes.Filter):
+            predicate, [child] = node.predicate, node.inputs
+            if (
+                isinstance(child, Read)
+                and child not in shared
+                and child.predicate is None
+                and column_names([predicate])
+            ):
+                node = replace(child, predicate=predicate)
+            elif _cannot_fail(predicate):
+                for part in conjuncts(predicate):
+                    child = push(part, child)
+                node = child
+        if uses[old] > 1:
+            shared.add(node)
+        return node
+
+    return rebuild(plan, change)
+
+
+def _sides_that_decide(node: Plan, names: frozenset[str]) -> Sequence[int]:
+    """The inputs to filter instead of the node's output, given the columns that the filter reads."""
+    match node:
+        case nodes.Filter() | nodes.Sort() | nodes.Concat():
+            return range(len(node.inputs))
+        case nodes.Repartition(partitions=None):
+            return [0]
+        case nodes.Aggregate(keys=keys) | nodes.Unique(subset=tuple(keys)) if names <= set(keys):
+            return [0]
+        case nodes.Select() | nodes.WithColumns() if leaves_alone(node, names):
+            return [0]
+        case nodes.Join(inputs=(left, right)) if left.schema is not None and right.schema is not None:
+            assert node.schema is not None
+            if node.how not in ("right", "full") and all(left.schema.get(n) == node.schema[n] for n in names):
+                return [0]
+            if node.how == "inner" and names <= right.schema.keys() - {*left.schema, *node.right_on}:
+                return [1]
+    return []
+
+
+def leaves_alone(node: nodes.Select | nodes.WithColumns, names: Iterable[str]) -> bool:
+    """Whether it is known to put no other values under these names."""
+    made = _expressions_by_output(node)
+    return bool(made) and all(
+        name not in made or made[name].meta.undo_aliases().meta.eq(pl.col(name)) for name in names
+    )
+
+
+def _expressions_by_output(node: nodes.Select | nodes.WithColumns | nodes.Aggregate) -> dict[str, pl.Expr]:
+    """Empty unless each expression is known to make one column, from columns that it names."""
+    expressions = node.aggregates if isinstance(node, nodes.Aggregate) else node.expressions
+    if node.schema is None or column_names(expressions) is None:
+        return {}
+    if isinstance(node, nodes.WithColumns):
+        names = pl.LazyFrame(schema=node.inputs[0].schema).select(expressions).collect_schema().names()
+    else:
+        names = node.schema.names()[len(node.keys) if isinstance(node, nodes.Aggregate) else 0 :]
+    return dict(zip(names, expressions, strict=True)) if len(names) == len(expressions) else {}
+
+
+# Columns.
+
+
+def _union(*parts: Iterable[str] | None) -> Wanted:
+    return None if any(part is None for part in parts) else frozenset(n for part in parts for n in part or ())
+
+
+def _prune(plan: Plan, wanted: Wanted) -> Plan:
+    order = list(walk(plan))
+    wants: dict[Plan, Wanted] = {plan: _never_empty(plan, wanted)}
+    narrowed: dict[Plan, tuple[dict[str, Any], list[Wanted]]] = {}
+    for node in reversed(order):
+        changes, needs = _narrow(node, wants[node])
+        needs = [_never_empty(child, need) for child, need in zip(node.inputs, needs, strict=True)]
+        narrowed[node] = changes, needs
+        for child, need in zip(node.inputs, needs, strict=True):
+            wants[child] = _union(wants.get(child, ()), need)
+    rebuilt: dict[Plan, Plan] = {}
+    for node in order:
+        changes, needs = narrowed[node]
+        inputs = tuple(
+            _project(rebuilt[child], need, in_order=isinstance(node, nodes.Concat))
+            if need != wants[child] or isinstance(node, nodes.Concat)
+            else rebuilt[child]
+            for child, need in zip(node.inputs, needs, strict=True)
+        )
+        same = not changes and inputs == node.inputs
+        rebuilt[node] = _project(node if same else replace(node, inputs=inputs, **changes), wants[node])
+    return rebuilt[plan]
+
+
+def _never_empty(node: Plan, wanted: Wanted) -> Wanted:
+    if wanted is None or not node.schema:
+        return wanted
+    return frozenset(wanted & node.schema.keys() or node.schema.names()[:1])
+
+
+def _project(node: Plan, wanted: Wanted, in_order: bool = False) -> Plan:
+    if wanted is None or (not in_order and node.schema is not None and node.schema.keys() <= wanted):
+        return node
+    return Project((node,), tuple(sorted(wanted)))
+
+
+def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
+    """The node's fields to change, and what it then needs of each input."""
+    match node:
+        case Read() if wanted is not None:
+            return {"columns": tuple(name for name in node.source.schema if name in wanted) or None}, []
+        case nodes.Filter():
+            return {}, [_union(wanted, column_names([node.predicate]))]
+        case nodes.Select():
+            kept = _kept(node, wanted)
+            # Constants alone would make a single row.
+            kept = kept if column_names(kept) else node.expressions
+            return {"expressions": kept}, [column_names(kept)]
+        case nodes.WithColumns():
+            kept = _kept(node, wanted)
+            passed = None if wanted is None else wanted - _expressions_by_output(node).keys()
+            return {"expressions": kept}, [_union(passed, column_names(kept))]
+        case nodes.Aggregate():
+            kept = _kept(node, wanted)
+            return {"aggregates": kept}, [_union(node.keys, column_names(kept))]
+        case nodes.Reshape(method="drop") if node.schema is None:
+            pass  # The wanted names may be made later, and without a column there would be no rows.
+        case nodes.Reshape():
+            return {}, [_union(wanted, _named_columns(node.arguments))]
+        case nodes.Repartition(by=keys) | nodes.Sort(by=keys):
+            return {}, [_union(wanted, keys)]
+        case nodes.Unique():
+            return {}, [_union(wanted, node.subset)]
+        case nodes.WithRowIndex(inputs=(child,)) if not _order_depends_on_sizes(child):
+            return {}, [wanted]
+        case nodes.Concat() if node.schema is not None:
+            return {}, [wanted] * len(node.inputs)
+        case nodes.Join():
+            # A column keeps its suffix only while both sides have its name.
+            both = _union(wanted, [name.removesuffix(node.suffix) for name in wanted or ()])
+            both = _union(both, node.left_on, node.right_on)
+            return {}, [both, frozenset(node.right_on) if node.how in ("semi", "anti") else both]
+    return {}, [None] * len(node.inputs)
+
+
+def _kept(node: nodes.Select | nodes.WithColumns | nodes.Aggregate, wanted: Wanted) -> tuple[pl.Expr, ...]:
+    if wanted is not None and (made := _expressions_by_output(node)):
+        return tuple(expression for name, expression in made.items() if name in wanted)
+    return node.aggregates if isinstance(node, nodes.Aggregate) else node.expressions
+
+
+def _named_columns(arguments: Sequence[Any]) -> Wanted:
+    names = [name for a in arguments for name in (a if isinstance(a, list | tuple | Mapping) else [a])]
+    return (
+        column_names(map(pl.col, names)) if names and all(isinstance(name, str) for name in names) else None
+    )

@@ -1,0 +1,313 @@
+"""The logical plan: what a dataset is, with nothing about how it runs.
+
+Nodes are immutable and compared by identity, so a subplan that is used twice is one object.
+`apply` states each node's meaning as a Polars query on its whole inputs. Keys are always column
+names, and every expression outside `Aggregate.aggregates` is row-wise and keeps the row count.
+"""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any, Literal, Self
+
+import polars as pl
+
+from drumline.data.io.source import Source
+from drumline.data.logical.expressions import check_aggregates, check_row_wise, depends_on_types, plan_errors
+from drumline.errors import PlanError
+
+JoinKind = Literal["inner", "left", "right", "full", "semi", "anti"]
+Keep = Literal["first", "last", "any", "none"]
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Plan:
+    inputs: tuple["Plan", ...]
+    # None from a `MapBatches` onward, unless it declared one: see `output_schema`.
+    schema: pl.Schema | None = field(init=False)
+
+    def __post_init__(self) -> None:
+        known = [node.schema for node in self.inputs if node.schema is not None]
+        if len(known) == len(self.inputs):
+            object.__setattr__(self, "schema", self.output_schema(*known))
+        else:
+            self.check(None)
+            object.__setattr__(self, "schema", self.declared_schema())
+
+    @property
+    def operator(self) -> str:
+        """The name that the user knows this node by."""
+        return _OPERATORS.get(type(self), type(self).__name__.lower())
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        """This node's rows from its inputs' rows. The default suits nodes that only move or drop rows."""
+        return frames[0]
+
+    def check(self, schema: pl.Schema | None) -> None:
+        """Refuses what Polars would take, but blocks cannot compute. `schema` is the first input's."""
+
+    def declared_schema(self) -> pl.Schema | None:
+        return None
+
+    def output_schema(self, *schemas: pl.Schema) -> pl.Schema | None:
+        """Checks this node against its inputs' schemas, raising `PlanError`, and gives its own.
+
+        Building a node does this if it can. Otherwise the engine does, once the schemas are known.
+        """
+        with plan_errors(self.operator):
+            output = self.apply(*(pl.LazyFrame(schema=schema) for schema in schemas)).collect_schema()
+            self.check(schemas[0])
+        if not output:
+            raise PlanError(f"{self.operator}: no column would be left.")
+        return output
+
+    def with_inputs(self, *inputs: "Plan") -> Self:
+        """The same operation on other inputs, checked again."""
+        return replace(self, inputs=inputs)
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Scan(Plan):
+    source: Source
+
+    def output_schema(self, *schemas: pl.Schema) -> pl.Schema:
+        return self.source.schema
+
+
+class ByRow(Plan):
+    """A node whose `apply`, block by block, gives the whole-dataset answer."""
+
+
+class Computation(ByRow):
+    """Evaluates expressions. What only types can show is checked when the rows come, if it was not before."""
+
+    awaits_types: bool = False
+    _checked: pl.Schema | None = None
+
+    def computed(self) -> Sequence[pl.Expr]:
+        raise NotImplementedError
+
+    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        raise NotImplementedError
+
+    def check(self, schema: pl.Schema | None) -> None:
+        varying = check_row_wise(self.operator, self.computed(), schema)
+        if schema is None:
+            object.__setattr__(self, "awaits_types", any(map(depends_on_types, self.computed())))
+        if isinstance(self, Select) and not _reads_columns(varying, schema):
+            raise PlanError(
+                "select: no expression reads a column, so each block would give one row. For a "
+                "constant in every row, use with_columns(name=...).select('name')."
+            )
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        result = self.compute(frames[0])
+        if self.awaits_types and (schema := frames[0].collect_schema()) != self._checked:
+            result.collect_schema()
+            self.check(schema)
+            object.__setattr__(self, "_checked", schema)
+        return result
+
+
+def _reads_columns(varying: list[pl.Expr], schema: pl.Schema | None) -> bool:
+    return bool(varying if schema is None else pl.LazyFrame(schema=schema).select(varying).collect_schema())
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Filter(Computation):
+    predicate: pl.Expr
+
+    def computed(self) -> Sequence[pl.Expr]:
+        return [self.predicate]
+
+    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        return rows.filter(self.predicate)
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Select(Computation):
+    expressions: tuple[pl.Expr, ...]
+
+    def computed(self) -> Sequence[pl.Expr]:
+        return self.expressions
+
+    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        return rows.select(self.expressions)
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class WithColumns(Computation):
+    expressions: tuple[pl.Expr, ...]
+
+    def computed(self) -> Sequence[pl.Expr]:
+        return self.expressions
+
+    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        return rows.with_columns(self.expressions)
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Reshape(ByRow):
+    """The `LazyFrame` method of that name: drop, rename, drop_nulls, explode, unnest or cast."""
+
+    method: str
+    arguments: tuple[Any, ...]
+    options: Mapping[str, Any]
+
+    @property
+    def operator(self) -> str:
+        return self.method
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        result: pl.LazyFrame = getattr(frames[0], self.method)(*self.arguments, **self.options)
+        return result
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class WithRowIndex(Plan):
+    name: str
+    offset: int
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        return frames[0].with_row_index(self.name, self.offset)
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class MapBatches(Plan):
+    """`fn` takes a frame, and returns one or yields several. A class is built once for each executor."""
+
+    fn: Callable[..., Any]
+    declared: pl.Schema | None = None  # If given, every frame that `fn` makes must have it.
+
+    def declared_schema(self) -> pl.Schema | None:
+        return self.declared
+
+    def output_schema(self, *schemas: pl.Schema) -> pl.Schema | None:
+        return self.declared
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Repartition(Plan):
+    """With `by`, the next `MapBatches` sees all rows of a key in one frame."""
+
+    partitions: int | None
+    by: tuple[str, ...]
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        frames[0].select(self.by).collect_schema()
+        return frames[0]
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Aggregate(Plan):
+    """`group_by(keys).agg(aggregates)`, with at least one key and any aggregates that Polars takes."""
+
+    keys: tuple[str, ...]
+    aggregates: tuple[pl.Expr, ...]
+
+    def check(self, schema: pl.Schema | None) -> None:
+        check_aggregates(self.operator, self.aggregates, schema)
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        return frames[0].group_by(self.keys, maintain_order=True).agg(self.aggregates)
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Join(Plan):
+    left_on: tuple[str, ...]
+    right_on: tuple[str, ...]
+    how: JoinKind
+    suffix: str = "_right"
+    nulls_equal: bool = False
+    coalesce: bool | None = None
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        return frames[0].join(
+            frames[1],
+            left_on=self.left_on,
+            right_on=self.right_on,
+            how=self.how,
+            suffix=self.suffix,
+            nulls_equal=self.nulls_equal,
+            coalesce=self.coalesce,
+            maintain_order="right_left" if self.how == "right" else "left_right",
+        )
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Unique(Plan):
+    """Which row is first or last goes by the input's row order."""
+
+    subset: tuple[str, ...] | None
+    keep: Keep
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        keep: Keep = "first" if self.keep == "any" else self.keep
+        return frames[0].unique(self.subset, keep=keep, maintain_order=True)
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Sort(Plan):
+    """Stable: equal keys keep the input's order."""
+
+    by: tuple[str, ...]
+    descending: tuple[bool, ...]
+    nulls_last: tuple[bool, ...]
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        return frames[0].sort(
+            self.by, descending=self.descending, nulls_last=self.nulls_last, maintain_order=True
+        )
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Concat(Plan):
+    """The inputs' rows, one input after the other. They have equal schemas."""
+
+    def output_schema(self, *schemas: pl.Schema) -> pl.Schema:
+        for position, schema in enumerate(schemas):
+            if list(schema.items()) != list(schemas[0].items()):
+                raise PlanError(
+                    f"concat: dataset {position} has the columns {dict(schema)}, and dataset 0 has "
+                    f"{dict(schemas[0])}. Select and cast them alike, or pass how='vertical_relaxed' "
+                    "or how='diagonal_relaxed'."
+                )
+        return schemas[0]
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        return pl.concat(frames)
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class RandomSplit(Plan):
+    """One side of a split: the rows whose draw in [0, 1) is at least `low` and below `high`.
+
+    A row's draw depends only on the seed and its place in the input, so all sides agree on it,
+    whatever is selected or filtered after them.
+    """
+
+    low: float
+    high: float
+    seed: int
+
+
+_OPERATORS: dict[type[Plan], str] = {
+    Aggregate: "group_by",
+    MapBatches: "map_batches",
+    RandomSplit: "random_split",
+    WithColumns: "with_columns",
+    WithRowIndex: "with_row_index",
+}
+
+
+def walk(plan: Plan) -> Iterator[Plan]:
+    """Each node once, inputs before the nodes that use them."""
+    seen = {plan}
+    stack = [(plan, iter(plan.inputs))]
+    while stack:
+        node, inputs = stack[-1]
+        if (child := next((child for child in inputs if child not in seen), None)) is None:
+            stack.pop()
+            yield node
+        else:
+            seen.add(child)
+            stack.append((child, iter(child.inputs)))

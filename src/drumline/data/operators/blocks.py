@@ -1,0 +1,150 @@
+"""Reading sources, and writing and reading blocks that are not shuffled."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import polars as pl
+import xxhash
+from msgspec import Struct
+
+from drumline.data.io.source import Source, Split
+from drumline.data.operators import codec
+from drumline.data.operators.batching import batched, rebatched
+from drumline.data.operators.context import Context, Frames
+from drumline.data.operators.work import Part
+from drumline.data.planner import sizes
+from drumline.protocol.store_messages import Keep
+from drumline.storage.object_client import Buffer
+
+# Gives a block's stored buffers, which must depend on its values alone, and a small note on their layout.
+Encoder = Callable[[pl.DataFrame], tuple[list[Buffer], bytes]]
+
+
+@dataclass(frozen=True)
+class ReadSplit:
+    source: Source
+    columns: tuple[str, ...] | None
+    predicate: pl.Expr | None
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return ReadSplit, (self.source.for_executors(), self.columns, self.predicate)
+
+    def __call__(self, context: Context, split: Split) -> Frames:
+        return self.source.read([split], self.columns, self.predicate, context.tally)
+
+
+@dataclass(frozen=True)
+class WriteBlocks:
+    """Small frames share an object, with a bucket for each."""
+
+    keep: Keep
+    keep_frames: bool
+
+    def __call__(self, context: Context, frames: Frames) -> None:
+        if not self.keep_frames:
+            frames = rebatched(frames, sizes.FRAME_BYTES)
+        for blocks in batched(frames, sizes.BLOCK_BYTES):
+            coder = codec.codec_for(blocks[0])
+            blocks = [coder.portable(block) for block in blocks]
+            buffers = [coder.batch(block).serialize() for block in blocks]
+            rows, size = sum(map(len, blocks)), sum(buffer.size for buffer in buffers)
+            part = Part(rows, size, codec.digest(blocks), coder.id, len(blocks))
+            context.emit_buckets(part, dict(enumerate(buffers)), self.keep)
+
+
+class BlockRef(Struct, frozen=True, array_like=True, gc=False):
+    task: int
+    key: str
+    part: Part
+    rows: tuple[int, int] | None = None  # Only this many rows from this offset: (offset, length).
+
+
+@dataclass(frozen=True)
+class ReadBlocks:
+    group: str
+    schema: pl.Schema | None
+    keep_frames: bool
+
+    def __call__(self, context: Context, refs: Sequence[BlockRef]) -> Frames:
+        if not refs and self.schema is not None:
+            yield pl.DataFrame(schema=self.schema)
+        runs = sizes.runs([ref.part.size for ref in refs], sizes.FRAME_BYTES)
+        frames = (frame for run in runs for frame in self._read(context, refs[run.start : run.stop]))
+        yield from frames if self.keep_frames else map(codec.merge, batched(frames, 2 * sizes.FRAME_BYTES))
+
+    def _read(self, context: Context, refs: Sequence[BlockRef]) -> Frames:
+        # Many small partitions may be cut from one part, so the last such part stays decoded.
+        last_key, last = context.cache.get(self.group, (None, None))
+        if refs[0].key != last_key:  # Tasks come in any order, and an earlier part would replace it.
+            last_key = None
+        sources: dict[int, dict[str, str]] = {}
+        for ref in refs:
+            if ref.rows is None or ref.key != last_key:
+                sources.setdefault(ref.part.blocks, {})[ref.key] = context.task.holders[self.group, ref.task]
+        pieces: dict[str, list[memoryview]] = {}
+        for blocks, keys in sources.items():
+            pieces |= context.read(self.group, keys, 0, blocks)
+        for ref in refs:
+            if ref.rows is None:
+                yield from self._decode(ref, pieces.pop(ref.key))
+                continue
+            if ref.key != last_key:
+                last = codec.merge(self._decode(ref, pieces.pop(ref.key)))
+                context.cache[self.group] = ref.key, last
+            yield last.slice(*ref.rows)
+
+    def _decode(self, ref: BlockRef, pieces: list[memoryview]) -> list[pl.DataFrame]:
+        assert self.schema is not None
+        coder = codec.codec_of(ref.part.schema)
+        blocks = [[piece] for piece in pieces] if self.keep_frames else [pieces]
+        return [codec.conform(coder.decode(block), self.schema) for block in blocks]
+
+
+def write_whole(context: Context, frames: Frames) -> None:
+    """One object, for every node to fetch."""
+    if blocks := list(frames):
+        coder = codec.codec_for(blocks[0])
+        frame = coder.portable(codec.merge(blocks))
+        buffer = coder.batch(frame).serialize()
+        context.emit(Part(frame.height, buffer.size, codec.digest([frame]), coder.id), [buffer], Keep.VALUE)
+
+
+@dataclass(frozen=True)
+class Broadcast:
+    """What `write_whole` wrote."""
+
+    group: str | None  # None if it has no rows.
+    schema: bytes
+
+    def frame(self, context: Context) -> pl.DataFrame:
+        coder = codec.codec_of(self.schema)
+        if self.group is None:
+            return coder.empty
+        return context.shared(self.group, lambda data: coder.decode([data]))
+
+
+def count_rows(context: Context, frames: Frames) -> None:
+    context.parts.append(Part(sum(map(len, frames)), 0, "", b""))
+
+
+@dataclass(frozen=True)
+class WriteEncoded:
+    """An object for each block, in the consumer's own format."""
+
+    encode: Encoder
+    keep_small_frames: bool
+
+    def __call__(self, context: Context, frames: Frames) -> None:
+        if self.keep_small_frames:
+            frames = (piece for frame in frames for piece in codec.slices(frame, sizes.BLOCK_BYTES))
+        else:
+            frames = rebatched(frames, sizes.BLOCK_BYTES)
+        for frame in frames:
+            buffers, layout = self.encode(frame)
+            state, size = xxhash.xxh3_64(), 0
+            for buffer in buffers:
+                if length := memoryview(buffer).nbytes:
+                    state.update(buffer)
+                    size += length
+            part = Part(frame.height, size, state.hexdigest(), codec.codec_for(frame).id, layout=layout)
+            context.emit(part, buffers, Keep.ROWS)

@@ -1,0 +1,113 @@
+"""The actor that runs tasks. Nodes import this module before they fork workers."""
+
+import threading
+import time
+from importlib import import_module
+from itertools import islice
+from typing import Any
+
+import msgspec
+import polars as pl
+
+from drumline import linux
+from drumline.data.operators import codec
+from drumline.data.operators.context import Context, Frames, StageProgram
+from drumline.data.operators.work import MissingInputError, Output, Part, Receipt, Task
+from drumline.errors import Error
+from drumline.protocol.store_messages import Keep, UnreadableError
+from drumline.runtime.context import current_worker
+from drumline.runtime.failures import task_error
+from drumline.runtime.serialization import loads
+
+# What programs are made of. Imported here, each is loaded once for the node, and not by every executor.
+for _module in (
+    "logical.lowered",
+    "operators.expansion",
+    "operators.joins",
+    "operators.sorting",
+    "io.csv",
+    "io.memory",
+    "io.ndjson",
+    "io.parquet",
+):
+    import_module(f"drumline.data.{_module}")
+
+KEPT_BYTES = 96 * 2**20  # An executor that has grown by more gives back what it has freed.
+MEMORY_CHECK_S = 0.05
+
+
+class Executor:
+    def __init__(self) -> None:
+        self._store = current_worker().store
+        self._programs: dict[str, StageProgram] = {}
+        self._cached_for = ""
+        self._cache: dict[str, Any] = {}
+        threading.Thread(target=_give_back_memory, args=[linux.anonymous_bytes()], daemon=True).start()
+
+    def ready(self) -> None:
+        """Answers once the actor is built."""
+
+    def store_table(self, name: str, table: bytes) -> Error | None:
+        try:
+            self._store.put(name, [table], Keep.VALUE)
+        except Error as error:
+            return error
+        return None
+
+    def run(self, task: Task, program: bytes | None, forget: list[str]) -> Output | Error:
+        """`program` comes with the first task of each stage, and `forget` names stages that are over.
+
+        Drumline's own errors are returned, so that they reach the program as they are.
+        """
+        try:
+            return self._run(task, program, forget)
+        except Error as error:
+            return error
+
+    def _run(self, task: Task, program: bytes | None, forget: list[str]) -> Output:
+        for group in forget:
+            self._programs.pop(group, None)
+        if program is not None:
+            self._programs[task.group] = loads(program)
+        if task.group != self._cached_for:
+            self._cached_for, self._cache = task.group, {}
+        context, loaded = Context(self._store, task, self._cache), self._programs[task.group]
+        try:
+            loaded.sink(context, _frames_with_rows(context, loaded))
+        except UnreadableError as error:
+            raise MissingInputError(error.source) from None
+        except Error:
+            raise
+        except (Exception, pl.exceptions.PanicException) as error:
+            raise task_error(error, f"the stage {loaded.name}") from None
+        output = Output(tuple(context.parts), context.tally.bad_records)
+        for key, _ in islice(output.objects(task.index), 1):
+            self._store.annotate(f"{task.group}/{key}", msgspec.msgpack.encode(Receipt(task.index, output)))
+        return output
+
+
+def _give_back_memory(start_bytes: int) -> None:
+    """Large buffers leave holes in glibc's heap. Fresh pages are slow, so a small executor keeps them."""
+    while True:
+        time.sleep(MEMORY_CHECK_S)
+        if linux.anonymous_bytes() > start_bytes + KEPT_BYTES:
+            linux.return_free_memory()
+
+
+def _frames_with_rows(context: Context, program: StageProgram) -> Frames:
+    """If there are none, records the schema of an empty one, so that an empty dataset has columns."""
+    empty, has_rows = None, False
+    for partition in context.task.partitions:
+        context.position = partition.position
+        reader, branch_steps = program.branches[partition.branch]
+        frames = reader(context, partition.input)
+        for step in branch_steps:
+            frames = step(context, frames)
+        for frame in frames:
+            if frame.height:
+                has_rows = True
+                yield frame
+            else:
+                empty = frame
+    if not has_rows and empty is not None:
+        context.parts.append(Part(0, 0, "", codec.codec_for(empty).id))

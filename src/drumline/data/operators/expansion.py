@@ -1,0 +1,70 @@
+"""Row-wise operations that may give many times what they are given, and so take a frame in parts."""
+
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from drumline.data.operators import codec
+from drumline.data.operators.context import Context, Frames
+from drumline.data.operators.keys import hash_keys, scramble
+from drumline.data.operators.steps import Fused, Operation, collect
+from drumline.data.planner import sizes
+
+WHOLE_BYTES = 2 * sizes.FRAME_BYTES  # A result that is expected to be no larger is made at once.
+SAMPLE_ROWS = 64
+
+
+@dataclass(frozen=True)
+class Expand:
+    operation: Operation
+    expected_bytes: Callable[[Operation, pl.DataFrame], NDArray[Any]]  # Of each row's result.
+    whole_keys: tuple[str, ...]  # Rows that are equal in these stay in one part.
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        return Fused((self.operation,))(context, (part for frame in frames for part in self._parts(frame)))
+
+    def _parts(self, frame: pl.DataFrame) -> list[pl.DataFrame]:
+        with contextlib.suppress(pl.exceptions.PolarsError):  # The operation itself will raise it.
+            expected = self.expected_bytes(self.operation, frame) if frame.height > 1 else np.zeros(0)
+            if expected.sum() > WHOLE_BYTES:
+                return self._cut(frame, expected)
+        return [frame]
+
+    def _cut(self, frame: pl.DataFrame, expected: NDArray[Any]) -> list[pl.DataFrame]:
+        if self.whole_keys:
+            hashes = hash_keys(frame, self.whole_keys)
+            order = np.argsort(hashes, kind="stable")
+            frame, hashes = frame[order], hashes[order]
+            totals = np.cumsum(expected[order])[np.searchsorted(hashes, hashes, "right") - 1]
+        else:
+            totals = np.cumsum(expected)
+        cuts = np.flatnonzero(np.diff(totals // sizes.BLOCK_BYTES)) + 1
+        return [frame[start:stop] for start, stop in pairwise([0, *cuts.tolist(), frame.height])]
+
+
+def adds_lists(before: pl.Schema, after: pl.Schema) -> bool:
+    return any(isinstance(dtype, pl.List) and before.get(name) != dtype for name, dtype in after.items())
+
+
+def by_list_lengths(explode: Operation, frame: pl.DataFrame) -> NDArray[Any]:
+    """The other columns are repeated for each element."""
+    after = explode.apply(frame.lazy()).collect_schema()
+    if not (exploded := [name for name, dtype in frame.schema.items() if after[name] != dtype]):
+        return np.zeros(frame.height)
+    first = frame[exploded[0]]
+    lengths = (first.arr if isinstance(first.dtype, pl.Array) else first.list).len().fill_null(1).to_numpy()
+    element_bytes = codec.size_of(frame[exploded]) / max(lengths.sum(), 1)
+    return np.asarray(lengths * (element_bytes + codec.size_of(frame.drop(exploded)) / frame.height))
+
+
+def by_sample(operation: Operation, frame: pl.DataFrame) -> NDArray[Any]:
+    if not adds_lists(frame.schema, operation.apply(frame.lazy()).collect_schema()):
+        return np.zeros(frame.height)
+    rows = np.unique(scramble(np.arange(SAMPLE_ROWS, dtype=np.uint64)) % np.uint64(frame.height))
+    return np.full(frame.height, codec.size_of(collect(operation.apply(frame[rows].lazy()))) / len(rows))

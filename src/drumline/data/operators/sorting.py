@@ -1,0 +1,149 @@
+"""The range shuffle behind `sort`. A row's number breaks ties, so even one key is cut evenly."""
+
+from contextlib import ExitStack
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from drumline.data.operators import codec
+from drumline.data.operators.blocks import Broadcast
+from drumline.data.operators.context import Context, Frames
+from drumline.data.operators.exchange import MAX_FAN_OUT, BucketRange, Share, Shuffled, rewrite
+from drumline.data.operators.keys import scramble
+from drumline.data.operators.steps import collect
+from drumline.data.planner import sizes
+
+ROW_NUMBER = "__drumline_row"
+SAMPLES_PER_BUCKET = 64
+
+
+@dataclass(frozen=True)
+class SortOrder:
+    by: tuple[str, ...]
+    descending: tuple[bool, ...]
+    nulls_last: tuple[bool, ...]
+
+    def keys(self, frame: pl.DataFrame) -> pl.DataFrame:
+        return frame[list(dict.fromkeys([*self.by, ROW_NUMBER]))]
+
+    def sort(self, keys: pl.LazyFrame) -> pl.LazyFrame:
+        return keys.sort(
+            [*self.by, ROW_NUMBER],
+            descending=[*self.descending, False],
+            nulls_last=[*self.nulls_last, False],
+            maintain_order=True,
+        )
+
+    def bounds(self, samples: pl.DataFrame, buckets: int) -> pl.DataFrame:
+        samples = collect(self.sort(samples.lazy()))
+        return samples[np.arange(1, buckets) * samples.height // buckets] if len(samples) else samples
+
+    def buckets(self, frame: pl.DataFrame, bounds: pl.DataFrame) -> NDArray[Any]:
+        keys = self.keys(frame)
+        targets = np.empty(frame.height, np.int64)
+        unsure = np.arange(frame.height)
+        first = keys[self.by[0]]
+        if first.dtype.is_numeric() or first.dtype.is_temporal():
+            targets, unsure = self._by_first_key(bounds[first.name], first)
+        if len(unsure):
+            both = pl.concat([bounds, keys[unsure]]).lazy().with_row_index("__drumline_place")
+            places = collect(self.sort(both).select("__drumline_place")).to_series().to_numpy()
+            is_bound = places < bounds.height
+            targets[unsure[places[~is_bound] - bounds.height]] = np.cumsum(is_bound)[~is_bound]
+        return targets
+
+    def _by_first_key(self, bounds: pl.Series, keys: pl.Series) -> tuple[NDArray[Any], NDArray[Any]]:
+        """A binary search places most rows. It is unsure of nulls, NaNs and rows that equal a bound."""
+        values = keys.to_physical()
+        edges = bounds.to_physical().drop_nulls()
+        if values.dtype == pl.Int128 or values.dtype == pl.UInt128 or edges.is_empty():
+            return np.empty(len(keys), np.int64), np.arange(len(keys))
+        numbers, ascending = values.fill_null(0).to_numpy(), np.sort(edges.to_numpy())
+        below = np.searchsorted(ascending, numbers)
+        unsure = (ascending.take(below, mode="clip") == numbers) | (numbers != numbers)
+        targets = len(ascending) - below if self.descending[0] else below
+        if not self.nulls_last[0]:
+            targets += bounds.null_count()
+        return targets, np.flatnonzero(unsure | keys.is_null().to_numpy())
+
+
+@dataclass(frozen=True)
+class Sample:
+    order: SortOrder
+    one_in: int
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        for frame in frames:
+            draws = scramble(frame[ROW_NUMBER].to_numpy().astype(np.uint64))
+            yield self.order.keys(frame).filter(draws % np.uint64(self.one_in) == 0)
+
+
+@dataclass(frozen=True)
+class ChooseBounds:
+    order: SortOrder
+    buckets: int
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        yield self.order.bounds(codec.merge(list(frames)), self.buckets)
+
+
+@dataclass(frozen=True)
+class ByRange:
+    order: SortOrder
+    bounds: Broadcast
+
+    def __call__(
+        self, context: Context, frame: pl.DataFrame, count: int
+    ) -> tuple[pl.DataFrame, NDArray[Any]]:
+        return frame.drop(ROW_NUMBER), self.order.buckets(frame, self.bounds.frame(context))
+
+
+@dataclass(frozen=True)
+class ReadRange:
+    """Frames that need only be sorted one by one. A range is large if its rows are, or the whole input is."""
+
+    shuffled: Shuffled
+    order: SortOrder
+    may_split: bool
+
+    def __call__(self, context: Context, wanted: BucketRange) -> Frames:
+        return self._read(self.shuffled.share(context, wanted))
+
+    def _read(self, share: Share) -> Frames:
+        if share.fits or not self.may_split or (samples := self._samples(share)).height < 2:
+            yield share.whole()
+            return
+        count = min(sizes.ceil_div(share.size, sizes.BLOCK_BYTES // 2), MAX_FAN_OUT)
+        bounds, numbered = self.order.bounds(samples, count), _Numbering()
+        with ExitStack() as cleanup:
+            split, by_bucket = rewrite(
+                share, None, lambda frame, _: self.order.buckets(numbered(frame), bounds), count, cleanup
+            )
+            for run in sizes.runs(by_bucket.tolist(), sizes.BLOCK_BYTES):
+                size = int(by_bucket[run.start : run.stop].sum())
+                yield from self._read(replace(split, start=run.start, stop=run.stop, size=size))
+
+    def _samples(self, share: Share) -> pl.DataFrame:
+        """About equally many of each frame, so that they go by bytes."""
+        keys = map(self.order.keys, map(_Numbering(), share.frames()))
+        steps = (
+            each.gather_every(max(each.height // SAMPLES_PER_BUCKET, SAMPLES_PER_BUCKET)) for each in keys
+        )
+        return codec.merge(list(map(codec.detached, steps)))
+
+
+class _Numbering:
+    def __init__(self) -> None:
+        self._rows = 0
+
+    def __call__(self, frame: pl.DataFrame) -> pl.DataFrame:
+        start, self._rows = self._rows, self._rows + frame.height
+        return frame.hstack([pl.Series(ROW_NUMBER, np.arange(start, self._rows))])
+
+
+def merge_all(context: Context, frames: Frames) -> Frames:
+    if held := list(frames):
+        yield codec.merge(held)

@@ -1,0 +1,196 @@
+"""Steps that need no rows but their own partition's."""
+
+import contextlib
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from functools import cached_property, reduce
+from typing import Any
+
+import numpy as np
+import polars as pl
+import xxhash
+
+from drumline.data.logical.expressions import plan_errors
+from drumline.data.operators import codec
+from drumline.data.operators.context import Context, Frames
+from drumline.data.operators.keys import hash_keys, scramble
+from drumline.data.operators.work import Part
+from drumline.data.planner import sizes
+from drumline.errors import PlanError, TaskError
+from drumline.runtime.failures import task_error
+
+# A function's first frame is this small, in case it returns a thousand times as much.
+TRIAL_BYTES = 8 * 2**10
+TRIAL_STEP = 64  # Each further frame is at most this much larger, since a small one may show too little.
+
+
+def collect(query: pl.LazyFrame) -> pl.DataFrame:
+    """Only the in-memory engine, on contiguous input, sums floats in the same order every time."""
+    return query.collect(engine="in-memory")
+
+
+@dataclass(frozen=True)
+class Operation:
+    """The meaning of a plan node, without its inputs."""
+
+    operator: str
+    apply: Callable[..., pl.LazyFrame]
+
+
+def aggregate(keys: Sequence[str], expressions: Sequence[pl.Expr], rows: pl.LazyFrame) -> pl.LazyFrame:
+    return rows.group_by(keys, maintain_order=True).agg(expressions)
+
+
+def first_rows(sort: Operation, count: int, rows: pl.LazyFrame) -> pl.LazyFrame:
+    return sort.apply(rows).head(count)
+
+
+@dataclass(frozen=True)
+class Fused:
+    """Neighbouring operations, as one Polars query on each frame."""
+
+    operations: tuple[Operation, ...]
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        for frame in frames:
+            try:
+                yield collect(
+                    reduce(lambda query, op: op.apply(query), self.operations, frame.rechunk().lazy())
+                )
+            except pl.exceptions.PolarsError:
+                # A function's empty frame need not have the columns and types of its others.
+                if frame.height:
+                    self._check(frame.lazy())
+                    raise
+
+    def _check(self, query: pl.LazyFrame) -> None:
+        for operation in self.operations:
+            with plan_errors(operation.operator):
+                (query := operation.apply(query)).collect_schema()
+
+
+@dataclass(frozen=True)
+class CallFunction:
+    """`map_batches`. The function sees no empty frame, except once in case there is no other."""
+
+    label: str
+    function: Callable[..., Any]
+    declared: pl.Schema | None
+    keep_frames: bool
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        allowed_bytes, growth = TRIAL_BYTES, 1.0
+        if self.declared is not None:
+            yield pl.DataFrame(schema=self.declared)
+        for frame in frames:
+            if frame.is_empty() and context.position == 0 and self.declared is None:
+                with contextlib.suppress(TaskError):
+                    yield from (result.clear() for result in self._call(frame))
+            row_bytes, start = codec.size_of(frame) / max(frame.height, 1), 0
+            while start < frame.height:
+                rows = frame.height if self.keep_frames else max(int(allowed_bytes / row_bytes), 1)
+                given, largest = frame.slice(start, rows), 1
+                for result in self._call(given):
+                    largest = max(largest, codec.size_of(result))
+                    yield result
+                start += rows
+                growth = max(largest / (given.height * row_bytes), growth)
+                allowed_bytes = min(int(sizes.FRAME_BYTES / growth), TRIAL_STEP * max(allowed_bytes, 1))
+
+    @cached_property
+    def _callable(self) -> Callable[..., Any]:
+        function: Callable[..., Any] = self.function() if isinstance(self.function, type) else self.function
+        return function
+
+    def _call(self, frame: pl.DataFrame) -> Frames:
+        for result in self._results(frame):
+            if not isinstance(result, pl.DataFrame):
+                raise TaskError(
+                    f"{self.label} must return a polars.DataFrame or yield several, not "
+                    f"{type(result).__module__}.{type(result).__qualname__}"
+                )
+            if self.declared is None:
+                if result.width:
+                    yield result
+            elif result.height:
+                if codec.common_schema([self.declared, result.schema], self.label) != self.declared:
+                    raise PlanError(f"{self.label}: declared {self.declared}, and gave {result.schema}")
+                yield codec.conform(result, self.declared)
+
+    def _results(self, frame: pl.DataFrame) -> Iterable[object]:
+        try:
+            result = self._callable(frame)
+            several = isinstance(result, list | tuple) or hasattr(result, "__next__")
+            yield from result if several else [result]
+        except (Exception, SystemExit, pl.exceptions.PanicException) as error:
+            raise task_error(error, self.label) from None
+
+
+@dataclass(frozen=True)
+class Limit:
+    rows: int
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        left = self.rows
+        for frame in frames:
+            yield frame.head(left)
+            if (left := left - frame.height) <= 0:
+                return
+
+
+def note_rows(context: Context, frames: Frames) -> Frames:
+    """Records a part with each partition's row count, ahead of the sink's own, and passes nothing on."""
+    context.parts.append(Part(sum(map(len, frames)), 0, "", b""))
+    return iter(())
+
+
+@dataclass(frozen=True)
+class AddRowIndex:
+    name: str
+    offsets: Sequence[int]  # By partition.
+    dtype: codec.DataType
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        start = self.offsets[context.position]
+        for frame in frames:
+            index = pl.Series(self.name, np.arange(start, start + frame.height), self.dtype)
+            yield index.to_frame().hstack(frame)
+            start += frame.height
+
+
+@dataclass(frozen=True)
+class NoteOrder:
+    """Records a part without rows, whose digest tells the order of the partition's."""
+
+    label: bytes
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        state = xxhash.xxh3_64()
+        for frame in frames:
+            # Floats may differ by rounding or added noise, which moves no row.
+            exact = [
+                name for name, dtype in frame.schema.items() if not (dtype.is_float() or dtype.is_nested())
+            ]
+            if frame.height:
+                state.update(hash_keys(frame, exact or None).data)
+            yield frame
+        context.parts.append(Part(0, 0, state.hexdigest(), b"", layout=self.label + b"%d" % context.position))
+
+
+@dataclass(frozen=True)
+class AddDraw:
+    """A number in [0, 1) for each row, from the seed and the row's place alone."""
+
+    name: str
+    seed: int
+    branch: int
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        stream = np.zeros(1, np.uint64)
+        for salt in (self.seed, self.branch, context.position):
+            stream = scramble(stream, salt)
+        start = 0
+        for frame in frames:
+            places = np.arange(start, start := start + frame.height, dtype=np.uint64)
+            draws = (scramble(scramble(places) ^ stream) >> np.uint64(11)) * 2.0**-53
+            yield frame.hstack([pl.Series(self.name, draws)])

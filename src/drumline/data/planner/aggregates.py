@@ -1,0 +1,279 @@
+"""Splits aggregates into a partial step before the shuffle and a merge after it, where that is exact."""
+
+import contextlib
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import polars as pl
+
+from drumline.data.logical.expressions import check_row_wise
+from drumline.data.logical.trees import Tree, from_tree, tagged, to_tree
+from drumline.errors import PlanError
+
+# Their results are merged by the same aggregate.
+_SELF_MERGING = ("Sum", "Min", "Max", "First", "Last", "FirstNonNull", "LastNonNull")
+
+
+class _IndivisibleError(Exception):
+    """The aggregate needs all rows of its group at once."""
+
+
+class DistinctCount(NamedTuple):
+    column: str
+
+
+class Quantile(NamedTuple):
+    values: pl.Expr
+    fraction: float
+    method: str | None  # None for a median.
+
+
+@dataclass(frozen=True)
+class Halves:
+    partial: tuple[pl.Expr, ...]
+    merge: tuple[pl.Expr, ...]
+    # Further columns that `merge` reads. Each takes several passes over one group's rows.
+    by_passes: dict[str, DistinctCount | Quantile]
+
+
+def split(
+    keys: Sequence[str],
+    aggregates: Sequence[pl.Expr],
+    schema: pl.Schema | None,
+    may_reread: bool = False,
+    may_select: bool = False,
+) -> Halves | None:
+    """None if any aggregate cannot be split. Some, such as means, can be only if the schema is known."""
+    splitter = _Splitter(schema, may_reread, may_select)
+    try:
+        merge = tuple(splitter.merge_of(one) for each in aggregates for one in _expand(each, keys, schema))
+    except (_IndivisibleError, RecursionError, pl.exceptions.PolarsError, ValueError):
+        return None
+    return Halves(tuple(splitter.partials.values()), merge, splitter.by_passes)
+
+
+def _substitute(node: Tree, kind: str, replacement: Tree, found: list[Tree]) -> Tree:
+    if isinstance(node, list):
+        return [_substitute(item, kind, replacement, found) for item in node]
+    if not isinstance(node, dict):
+        return node
+    if node.keys() == {kind}:
+        found.append(node)
+        return replacement
+    return {key: _substitute(value, kind, replacement, found) for key, value in node.items()}
+
+
+def _expand(aggregate: pl.Expr, keys: Sequence[str], schema: pl.Schema | None) -> list[pl.Expr]:
+    """One named expression for each output column."""
+    tree, selectors = to_tree(aggregate), list[Tree]()
+    if not from_tree(tree).meta.eq(aggregate):  # JSON has no NaN or infinity.
+        raise _IndivisibleError
+    _substitute(tree, "Selector", None, selectors)
+    if schema is None:
+        if selectors:
+            raise _IndivisibleError
+        return [aggregate.alias(aggregate.meta.output_name())]
+    groups = pl.LazyFrame(schema=schema).group_by(keys)
+    names = groups.agg(aggregate).collect_schema().names()[len(keys) :]
+    trees = [tree]
+    if selectors:
+        columns = groups.agg(from_tree(selectors[0])).collect_schema().names()[len(keys) :]
+        trees = [_substitute(tree, "Selector", {"Column": name}, []) for name in columns]
+    if len(trees) != len(names) or any(selector != selectors[0] for selector in selectors):
+        raise _IndivisibleError
+    return [from_tree(one).alias(name) for one, name in zip(trees, names, strict=True)]
+
+
+class _Splitter:
+    def __init__(self, schema: pl.Schema | None, may_reread: bool, may_select: bool) -> None:
+        self.partials: dict[str, pl.Expr] = {}
+        self.by_passes: dict[str, DistinctCount | Quantile] = {}
+        self._schema, self._may_reread, self._may_select = schema, may_reread, may_select
+
+    def merge_of(self, aggregate: pl.Expr) -> pl.Expr:
+        tree = to_tree(aggregate)
+        while (kind := tagged(tree)[0]) in ("Alias", "RenameAlias"):
+            tree = tree[kind][0 if kind == "Alias" else "expr"]
+        return from_tree(self._rewrite(tree)).alias(aggregate.meta.output_name())
+
+    def _rewrite(self, node: Tree) -> Tree:
+        """Above the aggregates, a tree works on one value for each group, so it stays as it is."""
+        kind, body = tagged(node)
+        if self._may_select:
+            with contextlib.suppress(_IndivisibleError):
+                return self._of_selections(node)
+        if (count := self._count(node)) is not None:
+            return to_tree(count.cast(pl.get_index_type()))
+        if self._may_reread and (statistic := self._statistic(node)) is not None:
+            self.by_passes[name := f"__drumline_passes_{len(self.by_passes)}"] = statistic
+            return to_tree(pl.col(name).first())
+        if (choice := self._choice(node)) is not None:
+            return choice
+        if kind == "Agg":
+            return to_tree(self._aggregate(node))
+        if kind == "Literal":
+            return node
+        if kind == "Cast":
+            count = self._count(body["expr"])  # A wide type keeps a count of over 2**32.
+            return {kind: body | {"expr": self._rewrite(body["expr"]) if count is None else to_tree(count)}}
+        if kind == "BinaryExpr":
+            return {kind: body | {side: self._rewrite(body[side]) for side in ("left", "right")}}
+        if kind == "Ternary":
+            return {kind: {role: self._rewrite(operand) for role, operand in body.items()}}
+        if kind == "Function" and body["function"] != "AsStruct":  # Its fields take the operands' names.
+            if body["function"] in ({"Boolean": {name: {"ignore_nulls": True}}} for name in ("Any", "All")):
+                self._values(body["input"][0])
+                return {kind: body | {"input": [to_tree(self._partial(from_tree(node)))]}}
+            return {kind: body | {"input": [self._rewrite(operand) for operand in body["input"]]}}
+        raise _IndivisibleError
+
+    def _of_selections(self, node: Tree) -> Tree:
+        """For a tree that sees its group only through `top_k` and the like."""
+        if node == "Len" or (isinstance(node, dict) and node.keys() & {"Column", "Selector"}):
+            raise _IndivisibleError
+        if isinstance(node, list):
+            return [self._of_selections(item) for item in node]
+        if not isinstance(node, dict):
+            return node
+        return self._selection(node) or {key: self._of_selections(value) for key, value in node.items()}
+
+    def _selection(self, node: Tree) -> Tree | None:
+        """The rows that these select from a group are among those that they select from its blocks."""
+        match node:
+            case {"Function": {"input": [values, *others], "function": {"TopK": _} | {"TopKBy": _}} as call}:
+                count, *by = others
+                if "Literal" not in count:
+                    return None
+                return self._reselect(
+                    lambda v, *by: {"Function": call | {"input": [v, count, *by]}}, values, *by
+                )
+            case {"Function": {"input": [values], "function": {"Unique": _}} as call}:
+                return self._reselect(lambda v: {"Function": call | {"input": [v]}}, values)
+            case {
+                "Slice": {
+                    "input": rows,
+                    "offset": {"Literal": {"Dyn": {"Int": offset}}},
+                    "length": {"Literal": {"Dyn": {"Int": length}}},
+                } as ends
+            } if offset in (0, -length):
+                pass
+            case _:
+                return None
+        kind, sort = tagged(rows)
+        if kind not in ("Sort", "SortBy"):
+            return self._reselect(lambda v: {"Slice": ends | {"input": v}}, rows)
+        return self._reselect(
+            lambda v, *by: {
+                "Slice": ends | {"input": {kind: sort | {"expr": v} | ({"by": by} if by else {})}}
+            },
+            sort["expr"],
+            *sort.get("by", ()),
+        )
+
+    def _reselect(self, select: Callable[..., Tree], values: Tree, *by: Tree) -> Tree:
+        if by:
+            self._check_order(values, *by)
+        else:
+            self._values(values)
+        lists = (self._partial(from_tree(select(each, *by))) for each in (values, *by))
+        return select(*(to_tree(each.explode(empty_as_null=False, keep_nulls=False)) for each in lists))
+
+    def _check_order(self, values: Tree, *by: Tree) -> None:
+        self._check_row_wise([values, *by])
+        if any(self._type_of(from_tree(key)).is_nested() for key in by):
+            raise _IndivisibleError  # Within groups, Polars' order of these is not a stable one.
+
+    def _count(self, node: Tree) -> pl.Expr | None:
+        kind, body = tagged(node)
+        if kind == "Agg" and "Count" in body:
+            self._values(body["Count"]["input"])
+        elif kind == "Function" and body["function"] == "NullCount":
+            self._values(body["input"][0])
+        elif kind != "Len":
+            return None
+        return self._partial(from_tree(node)).cast(pl.UInt64).sum()
+
+    def _statistic(self, node: Tree) -> DistinctCount | Quantile | None:
+        match node:
+            case {"Agg": {"NUnique": {"Column": name}}}:
+                return DistinctCount(name)
+            case {"Agg": {"Median": values}}:
+                return Quantile(self._values(values), 0.5, None)
+            case {
+                "Function": {
+                    "input": [values, {"Literal": {"Scalar": {"Float64": fraction}}}],
+                    "function": {"Quantile": {"method": method}},
+                }
+            } if method != "Equiprobable" and 0 <= fraction <= 1:
+                return Quantile(self._values(values), fraction, method.lower())
+        return None
+
+    def _choice(self, node: Tree) -> Tree | None:
+        """The first or last row in some order is also the first or last of those that the blocks chose."""
+        match node:
+            case {"Agg": {"First": {"SortBy": sort}} | {"Last": {"SortBy": sort}} as body}:
+                operands, [end] = [sort["expr"], *sort["by"]], body
+
+                def choose(value: Tree, *by: Tree) -> Tree:
+                    return {"Agg": {end: {"SortBy": sort | {"expr": value, "by": by}}}}
+
+            case {"Function": {"input": operands, "function": "MinBy" | "MaxBy" as function}}:
+
+                def choose(value: Tree, *by: Tree) -> Tree:
+                    return {"Function": {"input": [value, *by], "function": function}}
+
+            case _:
+                return None
+        self._check_order(*operands)
+        return choose(*(to_tree(self._partial(from_tree(choose(each, *operands[1:])))) for each in operands))
+
+    def _aggregate(self, node: Tree) -> pl.Expr:
+        name, body = tagged(node["Agg"])
+        operand = (
+            body[0] if isinstance(body, list) else body.get("input", body) if isinstance(body, dict) else body
+        )
+        values = self._values(operand)
+        # A filter may leave a block with no rows of the group, which looks like a first value of null.
+        if name in _SELF_MERGING and not (name in ("First", "Last") and "Filter" in operand):
+            partial = to_tree(self._partial(from_tree(node)))
+            return from_tree({"Agg": {name: body | {"input": partial} if "input" in body else partial}})
+        if name not in ("Mean", "Var", "Std"):
+            raise _IndivisibleError
+        given, result = self._type_of(values), self._type_of(from_tree(node))
+        if not (given.is_integer() or given.is_float() or given == pl.Boolean):
+            raise _IndivisibleError
+        values = values.cast(pl.Float64)
+        counts, sums = self._partial(values.count()).cast(pl.Float64), self._partial(values.sum())
+        total = counts.sum()
+        if name == "Mean":
+            return pl.when(total > 0).then(sums.sum() / total).cast(result)
+        # Chan's rule: the squares within each block, plus those of the blocks' means about the group's.
+        between = (counts * (sums / counts - sums.sum() / total) ** 2).filter(counts > 0)
+        squares = (self._partial(values.var(ddof=0)) * counts).sum() + between.sum()
+        variance = pl.when(total > body[1]).then(squares / (total - body[1]))
+        return (variance.sqrt() if name == "Std" else variance).cast(result)
+
+    def _type_of(self, expression: pl.Expr) -> pl.DataType:
+        if self._schema is None:
+            raise _IndivisibleError
+        return pl.LazyFrame(schema=self._schema).select(expression).collect_schema().dtypes()[0]
+
+    def _values(self, node: Tree) -> pl.Expr:
+        """An aggregate's operand. Each of its values must come from one row."""
+        kind, body = tagged(node)
+        self._check_row_wise(list(body.values()) if kind == "Filter" else [node])
+        return from_tree(node)
+
+    def _check_row_wise(self, nodes: Sequence[Tree]) -> None:
+        operands = [from_tree(node) for node in nodes]
+        try:
+            if len(check_row_wise("group_by", operands, self._schema)) < len(operands):
+                raise _IndivisibleError
+        except PlanError:
+            raise _IndivisibleError from None
+
+    def _partial(self, aggregate: pl.Expr) -> pl.Expr:
+        key = aggregate.meta.serialize(format="json")
+        named = self.partials.setdefault(key, aggregate.alias(f"__drumline_{len(self.partials)}"))
+        return pl.col(named.meta.output_name())

@@ -1,0 +1,120 @@
+"""Rows that a stage would make, while steps can still be fused onto it."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Any, NamedTuple, Self
+
+import polars as pl
+
+from drumline.data.operators import codec
+from drumline.data.operators.blocks import BlockRef, ReadBlocks
+from drumline.data.operators.context import Reader, Step
+from drumline.data.operators.steps import Fused, Operation
+from drumline.data.planner import sizes
+from drumline.data.scheduler.stage import Stage, TaskId
+
+
+class Input(NamedTuple):
+    """One partition, before any step."""
+
+    value: Any
+    size: int
+    tasks: Sequence[TaskId] = ()
+
+
+@dataclass(frozen=True)
+class Branch:
+    reader: Reader
+    inputs: Sequence[Input]
+    steps: tuple[Step, ...] = ()
+    whole: tuple[Stage, ...] = ()
+    is_raw: bool = False  # Its inputs are a source's splits.
+
+    def then(self, step: Step, needs: Stage | None = None) -> Self:
+        steps = (*self.steps, step)
+        if isinstance(step, Fused) and self.steps and isinstance(last := self.steps[-1], Fused):
+            steps = (*self.steps[:-1], Fused(last.operations + step.operations))
+        return replace(self, steps=steps, whole=self.whole if needs is None else (*self.whole, needs))
+
+
+@dataclass(frozen=True)
+class Flow:
+    branches: tuple[Branch, ...]  # Several after a concat.
+    labels: tuple[str, ...]
+    estimated_bytes: int
+    schema: pl.Schema | None = None  # Known after a function, too, once its rows have been stored.
+    may_grow: bool = False  # The estimate may be far too low.
+    keep_frames: bool = False  # The user chose the frames, so they are neither merged nor cut.
+    stored: "StoredBlocks | None" = None  # If the flow only reads these blocks.
+
+    @property
+    def partitions(self) -> int:
+        return sum(len(branch.inputs) for branch in self.branches)
+
+    def then(self, label: str | None, step: Step, needs: Stage | None = None, **changes: Any) -> Self:
+        branches = tuple(branch.then(step, needs) for branch in self.branches)
+        labels = (*self.labels, label) if label and (label,) != self.labels[-1:] else self.labels
+        return replace(self, branches=branches, labels=labels, stored=None, **changes)
+
+    def fuse(self, label: str | None, operation: Operation, **changes: Any) -> Self:
+        return self.then(label, Fused((operation,)), **changes)
+
+
+def schema_of(stage: Stage) -> pl.Schema | None:
+    """From what the stage has made so far. Empty frames count only if there are no others."""
+    parts = [part for output in stage.outputs if output for part in output.parts if part.schema]
+    ids = dict.fromkeys(part.schema for part in [part for part in parts if part.rows] or parts[:1])
+    return codec.common_schema([codec.codec_of(id).schema for id in ids], stage.name) if ids else None
+
+
+class StoredBlocks:
+    """A finished stage's blocks, and ways to cut them into partitions."""
+
+    def __init__(self, stage: Stage, schema: pl.Schema | None, keep_frames: bool) -> None:
+        self.stage, self.schema, self.keep_frames = stage, schema, keep_frames
+        self.refs = [
+            BlockRef(task, key, part)
+            for task, output in enumerate(stage.outputs)
+            if output
+            for key, part in output.objects(task)
+        ]
+        self.size = sum(ref.part.size for ref in self.refs)
+        self.rows = sum(ref.part.rows for ref in self.refs)
+
+    def flow(self) -> Flow:
+        limit = 1 if self.keep_frames else sizes.partition_bytes(self.size)
+        runs = sizes.runs([ref.part.size for ref in self.refs], limit)
+        flow = self._flow([self.refs[run.start : run.stop] for run in runs], self.keep_frames)
+        return replace(flow, keep_frames=self.keep_frames, stored=self)
+
+    def as_one(self) -> Flow:
+        return self._flow([self.refs], keep_frames=False)
+
+    def evenly(self, count: int) -> Flow:
+        """In order, with row counts that differ by one at most."""
+        partitions: list[list[BlockRef]] = []
+        refs, ref, left = iter(self.refs), None, 0
+        count = min(count, self.rows)
+        for at in range(count):
+            partitions.append([])
+            rows = self.rows * (at + 1) // count - self.rows * at // count
+            while rows:
+                if ref is None or not left:
+                    ref = next(refs)
+                    left = ref.part.rows
+                taken = min(rows, left)
+                partitions[-1].append(BlockRef(ref.task, ref.key, ref.part, (ref.part.rows - left, taken)))
+                rows, left = rows - taken, left - taken
+        return replace(self._flow(partitions, keep_frames=False), keep_frames=True)
+
+    def _flow(self, partitions: list[list[BlockRef]], keep_frames: bool) -> Flow:
+        inputs = [
+            Input(refs, sum(map(_bytes_of, refs)), [(self.stage, ref.task) for ref in refs])
+            for refs in partitions or [[]]
+        ]
+        reader = ReadBlocks(self.stage.group, self.schema, keep_frames)
+        return Flow((Branch(reader, inputs),), (), self.size, self.schema)
+
+
+def _bytes_of(ref: BlockRef) -> int:
+    return ref.part.size if ref.rows is None else ref.part.size * ref.rows[1] // ref.part.rows

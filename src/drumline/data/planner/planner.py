@@ -1,0 +1,411 @@
+"""Cuts an optimised plan into stages. It runs each as it goes, and makes its choices from measured sizes."""
+
+import asyncio
+import itertools
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import Any, TypeVar
+
+import polars as pl
+
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.expressions import depends_on_types
+from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read, function_label, operation
+from drumline.data.logical.optimizer import Wanted, consumers, optimize
+from drumline.data.logical.plan import Plan, walk
+from drumline.data.operators import blocks, exchange, expansion, groups, joins, sorting, steps
+from drumline.data.operators.context import Reader, Sink, Step
+from drumline.data.operators.exchange import BucketRange, Shuffled
+from drumline.data.operators.joins import LEFT, RIGHT
+from drumline.data.planner import aggregates, random_split, sizes
+from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
+from drumline.data.planner.query import Query
+from drumline.data.planner.record import BOUNDED_SINCE
+from drumline.data.planner.whole_keys import WholeKeys, whole_keys
+from drumline.data.scheduler.stage import Stage
+from drumline.errors import PlanError
+from drumline.protocol.store_messages import Keep
+
+T = TypeVar("T")
+
+FILTER_GUESS = 3  # A filter is taken to keep one row in this many.
+MAX_KEYED_TASKS = 1024  # For `repartition(n, by=)`: beyond it, a task makes several of the n blocks.
+
+
+async def together(work: Sequence[Awaitable[T]]) -> list[T]:
+    """Like `gather`, but the first error cancels the rest."""
+    tasks = [asyncio.ensure_future(each) for each in work]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def plan_last_stage(
+    query: Query, wanted: Wanted = None, limit: int | None = None, is_kept: bool = False
+) -> Flow:
+    """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
+    plan = optimize(query.pinned.plan, wanted)
+    uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
+    keys, top = whole_keys(plan, is_kept), plan
+    while isinstance(top, nodes.Select | nodes.WithColumns | Project) and uses[top.inputs[0]] == 1:
+        top = top.inputs[0]
+
+    async def build(number: int, node: Plan) -> Flow:
+        planner = _NodePlanner(query, str(number), node, limit if node is top else None, keys)
+        inputs = [await flows[child] for child in node.inputs]
+        schema = node.schema or planner.check(*(flow.schema for flow in inputs))
+        flow = replace(await planner.build(inputs, schema), schema=schema)
+        return (await planner.store("shared", flow)).flow() if uses[node] > 1 else flow
+
+    for number, node in enumerate(walk(plan)):
+        flows[node] = asyncio.create_task(build(number, node))
+    flow = (await together(list(flows.values())))[-1]
+    return flow if limit is None else flow.then(None, steps.Limit(limit))
+
+
+@dataclass(frozen=True)
+class _Shuffle:
+    stage: Stage
+    schema: pl.Schema | None
+    bucket_sizes: list[int]
+
+
+@dataclass(frozen=True)
+class _NodePlanner:
+    query: Query
+    key: str
+    node: Plan
+    limit: int | None
+    whole_keys: Mapping[Plan, WholeKeys]
+
+    @property
+    def _is_bounded(self) -> bool:
+        return self.query.saved.version >= BOUNDED_SINCE
+
+    async def build(self, inputs: list[Flow], schema: pl.Schema | None) -> Flow:
+        match node := self.node:
+            case Read():
+                return await self._read(node)
+            case Materialized():
+                stored: StoredBlocks = node.keeper.stored
+                if node.keeper.query.runtime is not self.query.runtime:
+                    raise PlanError(
+                        "this dataset was materialized in a session that has ended, or in another"
+                    )
+                return stored.flow()
+            case nodes.ByRow():
+                return _by_row(node, inputs[0], schema, self._row_wise_step(inputs[0], schema))
+            case nodes.MapBatches():
+                [flow] = inputs
+                label = function_label(node)
+                step = steps.CallFunction(label, node.fn, node.declared, flow.keep_frames)
+                return flow.then(label, step, may_grow=True)
+            case nodes.Concat():
+                return Flow(
+                    tuple(branch for flow in inputs for branch in flow.branches),
+                    (*dict.fromkeys(label for flow in inputs for label in flow.labels), "concat"),
+                    sum(flow.estimated_bytes for flow in inputs),
+                    may_grow=any(flow.may_grow for flow in inputs),
+                    keep_frames=any(flow.keep_frames for flow in inputs),
+                )
+            case Draw():
+                [flow] = inputs
+                branches = list(flow.branches)
+                if notes := random_split.watch_order(self.query, node, self.key, len(branches)):
+                    branches = [branch.then(note) for branch, note in zip(branches, notes, strict=True)]
+                branches = [b.then(steps.AddDraw(DRAW, node.seed, at)) for at, b in enumerate(branches)]
+                return replace(
+                    flow, branches=tuple(branches), labels=(*flow.labels, node.operator), stored=None
+                )
+            case nodes.WithRowIndex():
+                return await self._with_row_index(node, *inputs)
+            case nodes.Repartition():
+                return await self._repartition(node, *inputs)
+            case nodes.Aggregate():
+                return await self._aggregate(node, *inputs)
+            case nodes.Unique():
+                [flow] = inputs
+                if node.keep != "none":
+                    shrink = steps.Fused((operation(node),))
+                    flow = flow.then(None, groups.Combine(node.subset, shrink, steps.Fused(())))
+                flow = await self._by_key(flow, node.subset, groups.ReadCandidates)
+                return flow.fuse(node.operator, operation(node))
+            case nodes.Sort():
+                return await self._sort(node, *inputs)
+            case nodes.Join():
+                return await self._join(node, *inputs)
+        raise AssertionError(f"no way to run {node.operator}")
+
+    # Stages.
+
+    async def _run(self, role: str, flow: Flow, sink: Sink, label: str) -> Stage:
+        stage = await self.query.add_stage(f"{self.key}.{role}", flow, sink, label)
+        await self.query.measure(stage)
+        return stage
+
+    async def store(self, role: str, flow: Flow) -> StoredBlocks:
+        if flow.stored is not None:
+            return flow.stored
+        stage = await self._run(role, flow, blocks.WriteBlocks(Keep.INTERMEDIATE, flow.keep_frames), "store")
+        return StoredBlocks(stage, schema_of(stage) or flow.schema, flow.keep_frames)
+
+    async def _store_input(self, side: int, flow: Flow) -> StoredBlocks:
+        return await self.store(f"input {side}", flow)
+
+    async def _broadcast(self, flow: Flow) -> tuple[blocks.Broadcast, Stage | None]:
+        stage = await self._run("broadcast", flow, blocks.write_whole, "broadcast")
+        [output] = stage.outputs
+        assert output is not None
+        rows = blocks.Broadcast(stage.group if output.size else None, output.parts[0].schema)
+        return rows, stage if output.size else None
+
+    async def _shuffle(self, role: str, flow: Flow, sink: exchange.WriteBuckets) -> _Shuffle:
+        stage = await self._run(role, flow, sink, "shuffle")
+        total = sum(output.size for output in stage.outputs if output)
+        if sink.count > 1:
+            sums = await self.query.sum_buckets(f"{self.key}.{role}", stage, sink.count)
+        return _Shuffle(stage, schema_of(stage), sums if sink.count > 1 else [total])
+
+    def check(self, *schemas: pl.Schema | None) -> pl.Schema | None:
+        """What could not be checked when the plan was built, because a function had not run."""
+        known = [schema for schema in schemas if schema is not None]
+        return self.node.output_schema(*known) if len(known) == len(schemas) else None
+
+    # Operators.
+
+    async def _read(self, node: Read) -> Flow:
+        source, pinned = node.source, self.query.pinned.pins[node.source]
+
+        def cut() -> list[Input]:
+            splits = source.splits(pinned, sizes.MAX_SPLIT_BYTES)
+            target = sizes.split_bytes(sum(split.bytes for split in splits))
+            if target != sizes.MAX_SPLIT_BYTES and not source.fixed_blocks:
+                splits = source.splits(pinned, target)
+            return [Input(split, split.bytes) for split in splits]
+
+        inputs = await asyncio.to_thread(cut)
+        estimate = sum(each.size for each in inputs) * len(node.schema or ()) // max(len(source.schema), 1)
+        branch = Branch(blocks.ReadSplit(source, node.columns, node.predicate), inputs, is_raw=True)
+        estimate //= 1 if node.predicate is None else FILTER_GUESS
+        return Flow((branch,), (node.operator,), estimate, keep_frames=source.fixed_blocks)
+
+    def _row_wise_step(self, flow: Flow, after: pl.Schema | None) -> Step:
+        node, before = self.node, flow.schema
+        keys = self.whole_keys[node.inputs[0]] if flow.keep_frames else ()
+        if keys is not None and (self._is_bounded or not flow.keep_frames):
+            if node.operator == "explode":
+                return expansion.Expand(operation(node), expansion.by_list_lengths, keys)
+            may_add_lists = self._is_bounded and isinstance(node, nodes.Select | nodes.WithColumns)
+            if expansion.adds_lists(before, after) if before and after else may_add_lists:
+                return expansion.Expand(operation(node), expansion.by_sample, keys)
+        return steps.Fused((operation(node),))
+
+    async def _with_row_index(self, node: nodes.WithRowIndex, flow: Flow) -> Flow:
+        read = node.inputs[0]
+        if isinstance(read, Read) and read.source.is_columnar and flow.stored is None:
+            # Reading one column twice costs less than storing them all.
+            [branch], first = flow.branches, (next(iter(flow.schema or ())),)
+            narrow = replace(branch, reader=blocks.ReadSplit(read.source, first, read.predicate))
+            counting = replace(flow, branches=(narrow,)).then(None, steps.note_rows)
+            stage = await self._run("count", counting, blocks.count_rows, "count")
+            rows = [part.rows for output in stage.outputs if output for part in output.parts[:-1]]
+        else:
+            stored = await self._store_input(0, flow)
+            self.check(stored.schema)
+            flow, rows = stored.flow(), _rows_by_partition(stored.flow())
+        if node.offset + sum(rows) > 2**32 and pl.get_index_type() == pl.UInt32:
+            raise PlanError(f"with_row_index: {node.offset + sum(rows):,} rows overflow a UInt32")
+        offsets = list(itertools.accumulate(rows, initial=node.offset))
+        return flow.then(node.operator, steps.AddRowIndex(node.name, offsets, pl.get_index_type()))
+
+    async def _by_key(self, flow: Flow, keys: exchange.Keys, reader_of: Callable[[Shuffled], Reader]) -> Flow:
+        count = sizes.bucket_count(flow.estimated_bytes, flow.partitions, flow.may_grow)
+        sink = exchange.WriteBuckets(count, exchange.ByHash(self.node.operator, keys))
+        shuffle = await self._shuffle("shuffle", flow, sink)
+        runs = sizes.runs(shuffle.bucket_sizes, sizes.partition_bytes(sum(shuffle.bucket_sizes)))
+        return _reduce(shuffle, runs, keys, reader_of)
+
+    async def _repartition(self, node: nodes.Repartition, flow: Flow) -> Flow:
+        if not node.by:
+            stored = await self._store_input(0, flow)
+            count = node.partitions or sizes.ceil_div(stored.size, sizes.partition_bytes(stored.size))
+            flow = stored.evenly(count)
+        elif node.partitions is None:
+            flow = await self._by_key(
+                flow, node.by, partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES)
+            )
+        else:
+            count = min(node.partitions, MAX_KEYED_TASKS)
+            sink = exchange.WriteBuckets(count, exchange.ByHash(node.operator, node.by, node.partitions))
+            finer = node.partitions if node.partitions > count else None
+            reader = partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES, partitions=finer)
+            shuffle = await self._shuffle("shuffle", flow, sink)
+            flow = _reduce(shuffle, (range(at, at + 1) for at in range(count)), node.by, reader)
+        return replace(flow, labels=(node.operator,), keep_frames=True)
+
+    async def _aggregate(self, node: nodes.Aggregate, flow: Flow) -> Flow:
+        schema = flow.schema
+        halves = aggregates.split(node.keys, node.aggregates, schema)
+        if halves is None and schema is None:
+            stored = await self._store_input(0, flow)
+            self.check(stored.schema)
+            flow, halves = stored.flow(), aggregates.split(node.keys, node.aggregates, stored.schema)
+        elif schema is None and any(map(depends_on_types, node.aggregates)):
+            flow = flow.then(None, groups.CheckTypes(node.aggregates))
+        if halves is not None:
+            shrink, otherwise = (
+                steps.Fused((steps.Operation(node.operator, partial(function, node.keys, halves.partial)),))
+                for function in (steps.aggregate, groups.aggregate_each_row)
+            )
+            flow = flow.then(node.operator, groups.Combine(node.keys, shrink, otherwise))
+        reader = partial(
+            groups.ReadAggregates,
+            expressions=node.aggregates if halves is None else halves.merge,
+            may_select=self._is_bounded,
+        )
+        return replace(await self._by_key(flow, node.keys, reader), labels=(node.operator,))
+
+    async def _sort(self, node: nodes.Sort, flow: Flow) -> Flow:
+        sort = operation(node)
+        if self.limit is not None:
+            flow = flow.fuse(
+                node.operator, steps.Operation(node.operator, partial(steps.first_rows, sort, self.limit))
+            )
+        stored = await self._store_input(0, flow)
+        self.check(stored.schema)
+        if stored.size <= sizes.BLOCK_BYTES // 2:
+            return stored.as_one().then(None, sorting.merge_all).fuse(node.operator, sort)
+        order = sorting.SortOrder(node.by, node.descending, node.nulls_last)
+        count = sizes.ceil_div(stored.size, max(sizes.partition_bytes(stored.size), sizes.BLOCK_BYTES // 2))
+        offsets = list(itertools.accumulate(_rows_by_partition(flow := stored.flow()), initial=0))
+        flow = flow.then(node.operator, steps.AddRowIndex(sorting.ROW_NUMBER, offsets, pl.Int64))
+        sample = sorting.Sample(order, max(stored.rows // (count * sorting.SAMPLES_PER_BUCKET), 1))
+        samples = await self.store(
+            "samples", replace(flow.then("sample", sample), keep_frames=False, schema=None)
+        )
+        bounds, needs = await self._broadcast(
+            samples.as_one().then("sort", sorting.ChooseBounds(order, count))
+        )
+        if needs is not None:
+            flow = replace(flow, branches=tuple(replace(branch, whole=(needs,)) for branch in flow.branches))
+        shuffle = await self._shuffle(
+            "shuffle", flow, exchange.WriteBuckets(count, sorting.ByRange(order, bounds))
+        )
+        ranges = sizes.runs(shuffle.bucket_sizes, sizes.BLOCK_BYTES // 2)
+        reader = partial(sorting.ReadRange, order=order, may_split=self._is_bounded)
+        return _reduce(shuffle, ranges, node.by, reader).fuse(node.operator, sort)
+
+    async def _join(self, node: nodes.Join, left: Flow, right: Flow) -> Flow:
+        spec = joins.JoinSpec(operation(node), node.how, (node.left_on, node.right_on), node.nulls_equal)
+        flows = [left, right]
+        # Measuring a side means storing it, so begin with the one that is likelier to be small.
+        small_sides = [side for side in (RIGHT, LEFT) if node.how in joins.STREAMS[1 - side]]
+        for side in small_sides:
+            is_last_hope = side == small_sides[-1] and side != small_sides[0]
+            if is_last_hope and flows[side].estimated_bytes > 4 * sizes.BROADCAST_BYTES:
+                break
+            if side == RIGHT and node.how == "inner" and _is_much_smaller(flows[LEFT], flows[RIGHT]):
+                continue
+            if flows[side].estimated_bytes > 2 * sizes.BROADCAST_BYTES and _keeps_all_rows(node.inputs[side]):
+                continue
+            stored = await self._store_input(side, flows[side])
+            flows[side] = stored.flow()
+            if stored.size <= sizes.BROADCAST_BYTES:
+                _require_schema(stored.schema)
+                rows, needs = await self._broadcast(stored.as_one())
+                step = joins.BroadcastJoin(spec, side, rows)
+                return flows[1 - side].then(node.operator, step, needs, may_grow=True, keep_frames=False)
+        return await self._shuffle_join(spec, flows)
+
+    async def _shuffle_join(self, spec: joins.JoinSpec, flows: list[Flow]) -> Flow:
+        estimate, maps = sum(flow.estimated_bytes for flow in flows), sum(flow.partitions for flow in flows)
+        count = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows))
+        shuffles = await together(
+            [
+                self._shuffle(
+                    f"side {side}", flow, exchange.WriteBuckets(count, exchange.ByHash("join", keys))
+                )
+                for side, (flow, keys) in enumerate(zip(flows, spec.keys, strict=True))
+            ]
+        )
+        left, right = (
+            Shuffled(shuffle.stage.group, _require_schema(shuffle.schema or flow.schema), keys)
+            for shuffle, flow, keys in zip(shuffles, flows, spec.keys, strict=True)
+        )
+        self.check(left.schema, right.schema)
+        totals = [a + b for a, b in zip(*(shuffle.bucket_sizes for shuffle in shuffles), strict=True)]
+        inputs = [
+            Input(pair, sum(each.size // each.shares for each in pair))
+            for run in sizes.runs(totals, sizes.partition_bytes(sum(totals)))
+            for pair in _share_out(spec.how, [_bucket_range(shuffle, run) for shuffle in shuffles])
+        ]
+        branch = Branch(
+            joins.ShuffleJoin(spec, (left, right)), inputs, whole=tuple(s.stage for s in shuffles)
+        )
+        return Flow((branch,), ("join",), sum(totals), may_grow=True)
+
+
+def _by_row(node: Plan, flow: Flow, after: pl.Schema | None, step: Step) -> Flow:
+    before = flow.schema
+    estimate = flow.estimated_bytes * len(after) // len(before) if before and after else flow.estimated_bytes
+    return flow.then(
+        None if isinstance(node, Project) else node.operator,
+        step,
+        estimated_bytes=estimate // FILTER_GUESS if isinstance(node, nodes.Filter) else estimate,
+        may_grow=flow.may_grow or node.operator in ("explode", "with_columns", "select"),
+    )
+
+
+def _rows_by_partition(stored: Flow) -> list[int]:
+    return [sum(ref.part.rows for ref in each.value) for each in stored.branches[0].inputs]
+
+
+def _bucket_range(shuffle: _Shuffle, run: range) -> BucketRange:
+    return BucketRange(run.start, run.stop, sum(shuffle.bucket_sizes[run.start : run.stop]))
+
+
+def _reduce(shuffle: _Shuffle, runs: Iterator[range], keys: exchange.Keys, reader_of: Any) -> Flow:
+    if shuffle.schema is None:
+        return StoredBlocks(shuffle.stage, None, keep_frames=False).flow()
+    reader: Reader = reader_of(Shuffled(shuffle.stage.group, shuffle.schema, keys))
+    inputs = [Input(wanted := _bucket_range(shuffle, run), wanted.size) for run in runs]
+    return Flow((Branch(reader, inputs, whole=(shuffle.stage,)),), (), sum(shuffle.bucket_sizes))
+
+
+def _share_out(how: str, ranges: list[BucketRange]) -> Iterator[tuple[BucketRange, ...]]:
+    """A hot range of one side goes to several tasks, each of which reads all of the other side's."""
+    for side in (LEFT, RIGHT):
+        hot, other = ranges[side], ranges[1 - side]
+        if how in joins.STREAMS[side] and hot.size > sizes.FRAME_BYTES >= other.size:
+            shares = sizes.ceil_div(hot.size, sizes.BLOCK_BYTES)
+            for share in range(shares):
+                part = BucketRange(hot.start, hot.stop, hot.size, share, shares)
+                yield (part, other) if side == LEFT else (other, part)
+            return
+    yield tuple(ranges)
+
+
+def _is_much_smaller(flow: Flow, other: Flow) -> bool:
+    return not flow.may_grow and flow.estimated_bytes <= sizes.BROADCAST_BYTES < other.estimated_bytes // 4
+
+
+def _keeps_all_rows(plan: Plan) -> bool:
+    """Then it cannot be far smaller than its estimate."""
+    return all(
+        node.predicate is None
+        if isinstance(node, Read)
+        else isinstance(node, nodes.Select | nodes.WithColumns | nodes.Concat | Project)
+        for node in walk(plan)
+    )
+
+
+def _require_schema(schema: pl.Schema | None) -> pl.Schema:
+    if schema is None:
+        raise PlanError(
+            "join: one side's map_batches made no frame at all, so its columns are not known. "
+            "Pass schema= to map_batches."
+        )
+    return schema

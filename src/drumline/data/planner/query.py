@@ -1,0 +1,218 @@
+"""One run of a plan: its pinned inputs, its stages, and its first error."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+import numpy as np
+import xxhash
+
+from drumline.data.logical.pinning import Pinned
+from drumline.data.operators.blocks import write_whole
+from drumline.data.operators.context import Sink, StageProgram
+from drumline.data.operators.work import Part, Partition
+from drumline.data.planner import sizes
+from drumline.data.planner.flow import Flow
+from drumline.data.planner.record import QueryRecord
+from drumline.data.scheduler.executors import Work, runtime_of
+from drumline.data.scheduler.stage import NOWHERE, Needs, Stage
+from drumline.data.scheduler.stores import GROUP_PREFIX
+from drumline.errors import Error, ResumeError
+from drumline.protocol.status_messages import StageProgress
+from drumline.protocol.store_messages import DemoteGroup, SumBuckets
+from drumline.runtime.context import current_worker, in_worker
+from drumline.runtime.serialization import dumps
+from drumline.runtime.session import Session
+
+FIRST_ATTEMPT = 0
+PIECES_PER_SUM = 2**19  # So that a node answers long before it would count as silent.
+
+
+class Query:
+    """Make and use it on the session's loop."""
+
+    def __init__(
+        self, session: Session, pinned: Pinned, name: str | None = None, saved: QueryRecord | None = None
+    ) -> None:
+        self.runtime = runtime_of(session)
+        self.pinned = pinned
+        # The same in a successor of the driver, and unique in the job, whose tasks may run queries too.
+        process = current_worker().lease.id if in_worker() else "driver"
+        self.name = f"{process} {next(self.runtime.query_numbers)}" if name is None else f"named {name}"
+        self.saved = saved or QueryRecord()
+        self.stages: dict[str, Stage] = {}  # By a key that depends on the plan alone.
+        self.bucket_sizes = dict(self.saved.bucket_sizes)
+        self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
+        self.watchers: list[Callable[[Stage, list[int]], None]] = []
+        self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
+        self._owners: dict[Stage, _Owner] = {}
+        self._versions: dict[Stage, bytes] = {}
+        self._closed = False
+
+    def fail(self, error: BaseException) -> None:
+        if not self.failed.done():
+            self.failed.set_result(error)
+        self._withdraw_all()
+        self._notify()
+
+    def close(self) -> None:
+        if not self._closed:
+            self._closed = True
+            self._withdraw_all()
+            self.runtime.close(list(self.stages.values()))
+            self._notify()
+
+    async def add_stage(self, key: str, flow: Flow, sink: Sink, label: str, pack: bool = True) -> Stage:
+        """Runs nothing. With `pack`, tiny partitions share tasks."""
+        self._check()
+        partitions, needs, input_bytes = _cut_into_tasks(flow, pack)
+        labels = [*flow.labels, label]
+        name = " > ".join(labels if len(labels) <= 8 else _shortened(labels))
+        program = StageProgram(name, [(branch.reader, branch.steps) for branch in flow.branches], sink)
+        stage = Stage(self._group(key, needs), name, needs, is_broadcast=sink is write_whole)
+        progress = StageProgress(name, len(needs))
+        pickled = dumps(program, f"the stage {name}")
+        self.runtime.open(Work(stage, pickled, partitions, input_bytes, progress, self._on_change))
+        self.stages[key] = stage
+        for task, output in self.saved.outputs.pop(key, {}).items():
+            if task >= len(needs):
+                raise ResumeError(f"the stage {name} had more tasks when the checkpoint was saved")
+            stage.record(task, output)
+            progress.done, progress.rows = progress.done + 1, progress.rows + output.rows
+            if not output.size:
+                stage.move(task, NOWHERE)
+        if self.runtime.session.caller.attempt > FIRST_ATTEMPT:
+            await self.runtime.stores.adopt(stage.group)
+        return stage
+
+    def demand(self, stage: Stage, tasks: Sequence[int]) -> None:
+        if not self._closed and not self.failed.done():
+            self.runtime.scheduler.demand(self._owners.setdefault(stage, _Owner(self)), stage, tasks)
+            self.runtime.wake()
+
+    def withdraw(self, stage: Stage) -> None:
+        if owner := self._owners.pop(stage, None):
+            self.runtime.scheduler.withdraw(owner)
+            self.runtime.wake()
+
+    async def until(self, is_done: Callable[[], bool]) -> None:
+        """`is_done` is asked after each change to an output. Raises the query's first error."""
+        self._check()
+        while not is_done():
+            self._waiters[waiter := asyncio.get_running_loop().create_future()] = is_done
+            try:
+                await waiter
+            finally:
+                del self._waiters[waiter]
+            self._check()
+
+    async def measure(self, stage: Stage) -> None:
+        """Run the tasks that have never run. Their outputs may be lost again, but their records stay."""
+        self.demand(stage, [task for task, output in enumerate(stage.outputs) if output is None])
+        await self.until(lambda: not stage.unknown)
+        self.withdraw(stage)
+        for shuffle in {s for needs in stage.needs for s in needs.whole if not s.is_broadcast}:
+            self.runtime.stores.tell(shuffle.visited, DemoteGroup(shuffle.group))
+
+    async def sum_buckets(self, key: str, stage: Stage, count: int) -> list[int]:
+        """The bytes in each bucket of a map stage. The nodes add up their own objects' indexes."""
+        while key not in self.bucket_sizes:
+            self.demand(stage, range(len(stage.needs)))
+            await self.until(lambda: not stage.missing)
+            held: dict[str, list[tuple[str, Part]]] = {}
+            for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True)):
+                if output and holder:
+                    held.setdefault(holder, []).extend(output.objects(task))
+            totals = np.zeros(count, np.int64)
+            if all(await asyncio.gather(*(self._add_up(stage, *each, totals) for each in held.items()))):
+                self.bucket_sizes[key] = totals.tolist()
+        self.withdraw(stage)
+        return self.bucket_sizes[key]
+
+    async def _add_up(
+        self, stage: Stage, node: str, held: list[tuple[str, Part]], totals: np.ndarray
+    ) -> bool:
+        stores = self.runtime.stores
+        try:
+            for run in sizes.runs([part.most_pieces for _, part in held], PIECES_PER_SUM):
+                keys = [key for key, _ in held[run.start : run.stop]]
+                totals += await stores.ask(node, SumBuckets(stage.group, keys, len(totals)))
+        except Error:
+            if node in self.runtime.session.nodes:
+                await stores.unreadable(stores.address(node))
+            return False
+        return True
+
+    def warn_of_bad_records(self) -> None:
+        for stage in self.stages.values():
+            if count := sum(output.bad_records for output in stage.outputs if output):
+                self.runtime.session.print(
+                    "stderr",
+                    f"{stage.name.partition(' > ')[0]}: {count:,} bad records were skipped or nulled",
+                )
+
+    def _group(self, key: str, needs: Sequence[Needs]) -> str:
+        """Named after its inputs' digests, so that outputs made from other versions are never adopted."""
+        inputs = {stage: None for each in needs for stage in (*each.whole, *(s for s, _ in each.tasks))}
+        state = xxhash.xxh3_64(f"{self.name}/{self.pinned.fingerprint}/{self.saved.version}/{key}".encode())
+        for stage in inputs:
+            state.update(
+                self._versions.get(stage) or self._versions.setdefault(stage, version_of(stage).encode())
+            )
+        return f"{self.runtime.session.caller.job}/{GROUP_PREFIX}{state.hexdigest()}"
+
+    def _on_change(self, stage: Stage, tasks: list[int]) -> None:
+        for watcher in self.watchers:
+            watcher(stage, tasks)
+        self._notify()
+
+    def _notify(self) -> None:
+        is_over = self._closed or self.failed.done()
+        for waiter, is_done in self._waiters.items():
+            if not waiter.done() and (is_over or is_done()):
+                waiter.set_result(None)
+
+    def _check(self) -> None:
+        if self.failed.done():
+            raise self.failed.result()
+        if self._closed:
+            raise Error("the query was closed")
+
+    def _withdraw_all(self) -> None:
+        for stage in list(self._owners):
+            self.withdraw(stage)
+
+
+class _Owner:
+    """A query has a demand of its own for each stage that it waits for."""
+
+    def __init__(self, query: Query) -> None:
+        self.fail = query.fail
+
+
+def version_of(stage: Stage) -> str:
+    state = xxhash.xxh3_128()
+    for task, output in enumerate(stage.outputs):
+        assert output is not None
+        for key, part in output.objects(task):
+            state.update(key.encode() + part.schema)
+    return state.hexdigest()
+
+
+def _shortened(labels: list[str]) -> list[str]:
+    """Functions stay, because errors name the stage."""
+    return [labels[0], "...", *(label for label in labels[1:-2] if "map_batches" in label), *labels[-2:]]
+
+
+def _cut_into_tasks(flow: Flow, pack: bool) -> tuple[list[list[Partition]], list[Needs], list[int]]:
+    partitions, needs, input_bytes = [], [], []
+    for number, branch in enumerate(flow.branches):
+        total = sum(each.size for each in branch.inputs)
+        step = sizes.partitions_per_task(len(branch.inputs), total) if pack else 1
+        for start in range(0, len(branch.inputs), step):
+            run = branch.inputs[start : start + step]
+            partitions.append([Partition(number, start + at, each.value) for at, each in enumerate(run)])
+            needs.append(
+                Needs(branch.whole, tuple(dict.fromkeys(task for each in run for task in each.tasks)))
+            )
+            input_bytes.append(sum(each.size for each in run) if branch.is_raw else 0)
+    return partitions, needs, input_bytes

@@ -1,0 +1,55 @@
+"""Keeps the sides of a `random_split` disjoint when each is made by a query of its own.
+
+A row's side goes by its place, so a function that orders its rows differently in each query would put some
+on both sides. Tasks therefore note the order that they saw, and the driver compares the queries' notes.
+"""
+
+from dataclasses import dataclass
+from weakref import WeakKeyDictionary
+
+import xxhash
+
+from drumline.data.logical.lowered import Draw, Read
+from drumline.data.logical.plan import MapBatches, Plan, walk
+from drumline.data.operators.steps import NoteOrder
+from drumline.data.planner.query import Query
+from drumline.data.scheduler.stage import Stage
+from drumline.errors import DataLostError
+
+# For each dataset that was split: by version of its input and partition, the digest of its order.
+_orders: "WeakKeyDictionary[Plan, dict[tuple[int, bytes], str]]" = WeakKeyDictionary()
+
+
+def watch_order(query: Query, draw: Draw, key: str, branches: int) -> list[NoteOrder] | None:
+    """A step for each branch, or None if no function comes before the split."""
+    nodes = list(walk(draw))
+    if not any(isinstance(node, MapBatches) for node in nodes):
+        return None
+    pins = b"".join(query.pinned.pins[node.source] for node in nodes if isinstance(node, Read))
+    prefix = f"order at {key}:".encode()
+    seen = _orders.setdefault(draw.origin, {})
+    query.watchers.append(_Watcher(query, prefix, xxhash.xxh3_64_intdigest(pins), seen))
+    return [NoteOrder(prefix + b"%d." % branch) for branch in range(branches)]
+
+
+@dataclass(frozen=True)
+class _Watcher:
+    query: Query
+    prefix: bytes
+    version: int
+    seen: dict[tuple[int, bytes], str]
+
+    def __call__(self, stage: Stage, tasks: list[int]) -> None:
+        parts = (part for task in tasks if (output := stage.outputs[task]) for part in output.parts)
+        for part in parts:
+            if part.size or not part.layout.startswith(self.prefix):
+                continue
+            partition = part.layout.removeprefix(self.prefix)
+            if self.seen.setdefault((self.version, partition), part.digest) != part.digest:
+                self.query.fail(
+                    DataLostError(
+                        "random_split: a map_batches before it gave other rows, or another order, than "
+                        "last time, so the sides would overlap. Pass maintain_order=True to group_by, "
+                        "unique and join inside the function, or call materialize() before random_split."
+                    )
+                )

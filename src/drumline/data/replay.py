@@ -1,0 +1,106 @@
+"""Describes a plan as the program asked for it, and builds an earlier attempt's plan again from a note."""
+
+import dataclasses
+from collections.abc import Iterable
+from typing import Any
+
+from msgspec import Struct
+
+from drumline.data import actions
+from drumline.data.io.files import FileSource
+from drumline.data.logical.clock_readings import ClockDigester
+from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
+from drumline.data.logical.lowered import Materialized
+from drumline.data.logical.optimizer import rebuild
+from drumline.data.logical.pinning import Pinned
+from drumline.data.logical.plan import Plan, Scan, walk
+from drumline.runtime.serialization import dumps, loads
+
+MAX_KEPT_BYTES = 64 << 10  # Of settings and pins for one call, since a note is a record of the controller.
+
+
+class Kept(Struct):
+    """What another attempt may build differently, by the node's position in `nodes_of`."""
+
+    settings: dict[int, bytes] = {}  # Pickled, where they hold a time.
+    materialized: dict[int, tuple[str, list[bytes] | None]] = {}  # The rows' version, and their inputs' pins.
+
+
+def nodes_of(plans: Iterable[Plan]) -> list[Plan]:
+    """Each node once, after its inputs. The plan that made materialized rows counts as their input."""
+    found: dict[Plan, None] = {}
+
+    def visit(plan: Plan) -> None:
+        for node in walk(plan):
+            if node not in found and isinstance(node, Materialized):
+                visit(_origin(node).plan)
+            found.setdefault(node)
+
+    for plan in plans:
+        visit(plan)
+    return list(found)
+
+
+def request_form(plan: Plan) -> Any:
+    """Files count by the paths that the program named, whatever is found there now."""
+    forms: dict[Plan, Any] = {}
+
+    def settings(node: Plan) -> Any:
+        if isinstance(node, Materialized):
+            return forms[node]
+        if isinstance(node, Scan):
+            if isinstance(source := node.source, FileSource):
+                return source_form(source), source.named_paths
+            return source_form(source), source.schema, source.pin()
+        return list(settings_of(node).values())
+
+    for node in nodes_of([plan]):
+        if isinstance(node, Materialized):
+            forms[node] = plan_form(_origin(node).plan, settings)
+    return plan_form(plan, settings)
+
+
+def keep(plans: Iterable[Plan]) -> Kept:
+    kept, room = Kept(), MAX_KEPT_BYTES
+
+    def fits(size: int) -> bool:
+        nonlocal room
+        room -= size * (does_fit := size <= room)
+        return does_fit
+
+    nodes = nodes_of(plans)
+    for position, node in enumerate(nodes):
+        if not isinstance(node, Materialized | Scan):
+            (digester := ClockDigester()).digest(settings := settings_of(node))
+            is_timed = digester.readings and not digester.unstable
+            if is_timed and fits(len(pickled := dumps(settings, node.operator))):
+                kept.settings[position] = pickled
+    for position, node in enumerate(nodes):
+        if isinstance(node, Materialized):
+            pins = list(_origin(node).pins.values())
+            kept.materialized[position] = node.version, pins if fits(sum(map(len, pins))) else None
+    return kept
+
+
+def as_before(plans: dict[str, Plan], kept: Kept) -> dict[str, Plan]:
+    """The plans with the earlier attempt's times. Materialized rows that differ from its are made again."""
+    changed: dict[Plan, Plan] = {}
+    positions = {node: position for position, node in enumerate(nodes_of(plans.values()))}
+
+    def change(old: Plan, node: Plan) -> Plan:
+        if old not in changed:
+            if pickled := kept.settings.get(positions[old]):
+                node = dataclasses.replace(node, **loads(pickled))
+            elif isinstance(old, Materialized) and (earlier := kept.materialized.get(positions[old])):
+                version, pins = earlier
+                if version != old.version:
+                    node = actions.materialize(rebuild(_origin(old).plan, change), pins)
+            changed[old] = node
+        return changed[old]
+
+    return {name: rebuild(plan, change) for name, plan in plans.items()}
+
+
+def _origin(node: Materialized) -> Pinned:
+    pinned: Pinned = node.keeper.query.pinned
+    return pinned

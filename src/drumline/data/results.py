@@ -1,0 +1,82 @@
+"""Brings a last stage's blocks into the driver."""
+
+import asyncio
+from collections.abc import AsyncIterator
+
+import polars as pl
+
+from drumline.data.operators import codec
+from drumline.data.operators.blocks import WriteBlocks
+from drumline.data.operators.work import Part
+from drumline.data.planner.flow import schema_of
+from drumline.data.planner.planner import plan_last_stage, together
+from drumline.data.planner.query import Query
+from drumline.data.scheduler.stage import Stage
+from drumline.protocol.store_messages import Keep, UnreadableError
+
+READERS = 8
+MAX_AHEAD = 64
+
+
+class Results:
+    def __init__(self, query: Query, stage: Stage) -> None:
+        self._query, self._stage = query, stage
+
+    @classmethod
+    async def open(cls, query: Query, limit: int | None = None) -> "Results":
+        flow = await plan_last_stage(query, limit=limit)
+        sink = WriteBlocks(Keep.VALUE, flow.keep_frames)
+        return cls(query, await query.add_stage("last", flow, sink, "collect"))
+
+    @property
+    def schema(self) -> pl.Schema:
+        """As far as the blocks made so far show it."""
+        made = schema_of(self._stage)
+        is_empty = not any(output.rows for output in self._stage.outputs if output)
+        return (self._query.pinned.plan.schema if is_empty else made) or made or pl.Schema()
+
+    async def all(self) -> list[pl.DataFrame]:
+        tasks = range(len(self._stage.needs))
+        frames: list[list[pl.DataFrame]] = [[] for _ in tasks]
+        turns = iter(tasks)
+
+        async def read_in_turn() -> None:
+            for task in turns:
+                frames[task] = [frame async for frame in self._read(task, keep_frames=False)]
+
+        self._query.demand(self._stage, tasks)
+        await together([read_in_turn() for _ in range(min(READERS, len(tasks)))])
+        return [frame for each in frames for frame in each]
+
+    async def stream(self) -> AsyncIterator[pl.DataFrame]:
+        """Looks further ahead the more has been taken, so that a reader who stops early wastes little."""
+        count = len(self._stage.needs)
+        for task in range(count):
+            ahead = min(2 * task + 1, self._query.runtime.scheduler.slots + 1, MAX_AHEAD)
+            self._query.demand(self._stage, range(task, min(task + ahead, count)))
+            async for frame in self._read(task, keep_frames=True):
+                yield frame
+
+    async def _read(self, task: int, keep_frames: bool) -> AsyncIterator[pl.DataFrame]:
+        await self._query.until(lambda: task not in self._stage.missing)
+        output = self._stage.outputs[task]
+        assert output is not None
+        for key, part in output.objects(task):
+            for frame in await self._read_part(task, key, part, keep_frames):
+                yield frame
+        self._query.runtime.scheduler.retire(self._stage, task)
+        self._query.runtime.wake()
+
+    async def _read_part(self, task: int, key: str, part: Part, keep_frames: bool) -> list[pl.DataFrame]:
+        runtime, coder = self._query.runtime, codec.codec_of(part.schema)
+
+        def read(source: str) -> list[pl.DataFrame]:
+            pieces = runtime.reader.read(self._stage.group, {source: [key]}, 0, part.blocks)[key].pieces
+            return [coder.decode([piece]) for piece in pieces] if keep_frames else [coder.decode(pieces)]
+
+        while True:
+            await self._query.until(lambda: task not in self._stage.missing)
+            try:
+                return await asyncio.to_thread(read, runtime.stores.address(self._stage.holders[task] or ""))
+            except UnreadableError as error:
+                await runtime.stores.unreadable(error.source)

@@ -1,0 +1,1 @@
+"""Decides which task runs on which executor, and makes lost outputs again."""

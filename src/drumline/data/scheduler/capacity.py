@@ -1,0 +1,25 @@
+"""How many executors are worth running at once."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from drumline.protocol.types import NodeInfo
+
+EXECUTORS_PER_CORE = 2
+EXECUTORS_ON_ANY_HOST = 32
+
+
+def useful_slots(nodes: Iterable[NodeInfo]) -> int:
+    """Every slot, but for those that hundreds of logical nodes add to one host beyond what its cores can run.
+
+    Executors on those would cost memory, start-up and connections, and finish nothing sooner.
+    """
+    by_host: dict[str, list[NodeInfo]] = defaultdict(list)
+    for node in nodes:
+        by_host[node.host].append(node)
+    return max(sum(map(_useful_on_host, by_host.values())), 1)
+
+
+def _useful_on_host(nodes: list[NodeInfo]) -> int:
+    limit = max(max(EXECUTORS_ON_ANY_HOST, EXECUTORS_PER_CORE * node.cores, node.slots) for node in nodes)
+    return min(sum(node.slots for node in nodes), limit)

@@ -1,0 +1,262 @@
+"""Carries out the scheduler's decisions with leases and actors. There is one for each session."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol, cast
+from weakref import WeakKeyDictionary
+
+from drumline.data.operators.executor import Executor
+from drumline.data.operators.work import MissingInputError, Output, Partition, Place, Task
+from drumline.data.scheduler import scheduler as decisions
+from drumline.data.scheduler.capacity import useful_slots
+from drumline.data.scheduler.locations import Places
+from drumline.data.scheduler.stage import Stage
+from drumline.data.scheduler.stores import Stores, object_names
+from drumline.errors import ActorDiedError, ClusterUnavailableError, Error
+from drumline.protocol.status_messages import StageProgress
+from drumline.protocol.types import Lease, NodeInfo
+from drumline.rpc.connection import spawn
+from drumline.rpc.frames import ConnectionLostError
+from drumline.runtime.api import ActorHandle, exit_of, lease_pool, remote
+from drumline.runtime.session import Session
+from drumline.storage.bucket_reader import BucketReader
+
+TICK_S = 0.1
+RETRY_S = 0.05
+MAX_FAILED_STARTS = 8  # In a row, for each slot of the cluster.
+STAGES_SHOWN = 64
+
+_Executor = remote(Executor).options(label="executor", inline=True)
+
+
+class Owner(Protocol):
+    """Whoever demands outputs."""
+
+    def fail(self, error: BaseException) -> None: ...
+
+
+@dataclass
+class Work:
+    """What it takes to run a stage's tasks, and whom to tell."""
+
+    stage: Stage
+    program: bytes
+    partitions: Sequence[list[Partition]]  # By task.
+    input_bytes: Sequence[int]  # Of raw input, by task.
+    progress: StageProgress
+    on_change: Callable[[Stage, list[int]], None]
+    first_run_at: float | None = None
+
+
+@dataclass
+class _Hired:
+    actor: ActorHandle
+    lease: Lease
+    node: NodeInfo
+    programs: set[str] = field(default_factory=set)
+
+
+_runtimes: "WeakKeyDictionary[Session, Runtime]" = WeakKeyDictionary()
+
+
+def runtime_of(session: Session) -> "Runtime":
+    """Call on the session's loop."""
+    if session not in _runtimes:
+        _runtimes[session] = Runtime(session)
+        session.at_close.callback(_runtimes.pop, session)
+    return _runtimes[session]
+
+
+class Runtime:
+    def __init__(self, session: Session) -> None:
+        self.session = session
+        self.scheduler = decisions.Scheduler()
+        self.query_numbers = itertools.count()
+        self.reader = BucketReader(session.key)  # Unlike the session's store, it depends on no one node.
+        session.at_close.callback(self.reader.close)
+        self._work: dict[str, Work] = {}
+        self._stages: dict[str, Stage] = {}
+        self.stores = Stores(session, self.scheduler, self._stages, self.wake)
+        self._loop = asyncio.get_running_loop()
+        self._leases = lease_pool(self._on_grant, self._on_revoke)
+        self._hired: dict[str, _Hired] = {}
+        self._starting: dict[str, Lease] = {}
+        self._failed_starts = 0
+        self._places = Places(self.stores, session.caller.attempt)
+        self._woken = self._ticking = False
+        session.on_nodes(self._on_nodes)
+        self._on_nodes([], [])
+
+    def open(self, work: Work) -> None:
+        self._work[work.stage.group], self._stages[work.stage.group] = work, work.stage
+        self.scheduler.open(work.stage)
+        shown = self.session.progress.stages
+        shown.append(work.progress)
+        if len(shown) > STAGES_SHOWN:
+            shown[:-STAGES_SHOWN] = [stage for stage in shown[:-STAGES_SHOWN] if not stage.ended]
+
+    def close(self, stages: Sequence[Stage]) -> None:
+        for stage in stages:
+            self.scheduler.close(stage)
+            self._places.forget_stage(stage)
+            self._work.pop(stage.group).progress.ended = True
+            del self._stages[stage.group]
+        self._delete_groups(set().union(*(stage.visited for stage in stages)), stages)
+        self.wake()
+
+    def wake(self) -> None:
+        """Act on whatever the scheduler has been told."""
+        if not self._woken:
+            self._woken = True
+            self._loop.call_soon(self._act)
+
+    def _act(self) -> None:
+        self._woken = False
+        effects = self.scheduler.decide(time.monotonic())
+        self._leases.want(self.scheduler.executors_wanted)
+        for effect in effects:
+            match effect:
+                case decisions.Run(executor, stage, task):
+                    self._run(executor, self._work[stage.group], task)
+                case decisions.Stop(executor):
+                    self._leases.release(self._hired.pop(executor).lease)
+                case decisions.Discard(node, stage, task, output):
+                    self.session.collector.delete(node, object_names(stage.group, task, output))
+                case decisions.Changed(stage, tasks) if stage.group in self._work:
+                    self._work[stage.group].progress.done = len(stage.needs) - stage.unknown
+                    self._work[stage.group].on_change(stage, tasks)
+                case decisions.Failed(owner, error):
+                    cast(Owner, owner).fail(error)
+        if self.scheduler.has_executors and not self._ticking:
+            self._ticking = True
+            self._loop.call_later(TICK_S, self._tick)
+
+    def _tick(self) -> None:
+        self._ticking = False
+        self.scheduler.tick(time.monotonic())
+        self.wake()
+
+    # Executors.
+
+    def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
+        self.scheduler.slots = useful_slots(self.session.nodes.values())
+        for node in died:
+            self._places.forget_source(node.store_address)
+        self.stores.on_nodes(joined, died)
+
+    def _on_grant(self, lease: Lease) -> None:
+        self._starting[lease.id] = lease
+        spawn(self._hire(lease))
+
+    def _on_revoke(self, lease: Lease) -> None:
+        self._starting.pop(lease.id, None)
+        self.scheduler.executor_revoked(lease.id)
+        self.wake()
+
+    async def _hire(self, lease: Lease) -> None:
+        """Runs an executor on the lease, until it ends."""
+        started_on = await self.session.live_node(lease.node)
+        try:
+            actor = _Executor.options(lease=lease).remote()
+            await actor.ready.remote()
+        except Error as error:
+            self._starting.pop(lease.id, None)
+            self._failed_starts += lease.node in self.session.nodes
+            if self._failed_starts > MAX_FAILED_STARTS * self.scheduler.slots:
+                self._failed_starts = 0
+                self.scheduler.fail_demands(ActorDiedError(f"no executor can be started: {error}"))
+            return self.wake()
+        self._failed_starts = 0
+        node = self.session.nodes.get(lease.node)
+        is_wanted = self._starting.pop(lease.id, None) is not None
+        if not (is_wanted and node and node == started_on) or not self.stores.is_in_use(node.id):
+            return self._leases.release(lease)
+        self._hired[lease.id] = _Hired(actor, lease, node)
+        self.scheduler.executor_started(lease.id, lease.node, time.monotonic())
+        self.wake()
+        with contextlib.suppress(ClusterUnavailableError):  # The job has ended.
+            end = await exit_of(actor)
+            self.scheduler.executor_gone(lease.id, end.detail or end.cause if end.is_crash else None)
+            self.wake()
+
+    # Tasks.
+
+    def _run(self, executor: str, work: Work, index: int) -> None:
+        """Locations are looked up now, while the scheduler's view of them holds."""
+        needs, hired = work.stage.needs[index], self._hired[executor]
+        holders = {
+            (source.group, task): self.stores.address(source.holders[task] or "")
+            for source, task in needs.tasks
+        }
+        places = {
+            side.group: self._places.of_broadcast(side, hired.node.id)
+            for side in needs.whole
+            if side.is_broadcast
+        }
+        tables = {
+            side.group: self._places.of_table(
+                side, hired.actor, hired.node.store_address, len(work.stage.needs)
+            )
+            for side in needs.whole
+            if not side.is_broadcast
+        }
+        task = Task(work.stage.group, index, work.partitions[index], holders, places)
+        work.first_run_at = work.first_run_at or time.monotonic()
+        spawn(self._attempt(executor, hired, work, task, tables))
+
+    async def _attempt(
+        self,
+        executor: str,
+        hired: _Hired,
+        work: Work,
+        task: Task,
+        tables: dict[str, asyncio.Task[Place | None]],
+    ) -> None:
+        node = hired.node.id
+        try:
+            for group, table in tables.items():
+                if (place := await asyncio.shield(table)) is None:
+                    raise ConnectionLostError("a location table was lost or outdated before it was stored")
+                task.places[group] = place
+            forget = [group for group in hired.programs if group not in self._work]
+            program = None if task.group in hired.programs else work.program
+            output = await hired.actor.run.remote(task, program, forget)
+            if isinstance(output, Error):
+                raise output
+            hired.programs.difference_update(forget)
+            hired.programs.add(task.group)
+        except ActorDiedError:
+            pass  # How it ended decides whether the task is to blame.
+        except MissingInputError as error:
+            self._places.forget_source(str(error))
+            await self.stores.unreadable(str(error), node)
+            self.scheduler.failed(executor, None, time.monotonic())
+        except ConnectionLostError:  # A node is going, and the news will follow.
+            await asyncio.sleep(RETRY_S)
+            self.scheduler.failed(executor, None, time.monotonic())
+        except Exception as error:
+            self.scheduler.failed(executor, error, time.monotonic())
+        else:
+            self._count(work, task.index, output)
+            self.scheduler.finished(executor, output, time.monotonic())
+        if task.group not in self._work:
+            self._delete_groups({node}, [work.stage])
+        self.wake()
+
+    def _count(self, work: Work, task: int, output: Output) -> None:
+        progress = work.progress
+        if work.stage.outputs[task] is None:
+            progress.rows += output.rows
+            progress.input_bytes += work.input_bytes[task]
+            progress.seconds = time.monotonic() - (work.first_run_at or 0)
+        else:
+            progress.redone_tasks += task in work.stage.missing  # Not the loser of a race.
+            progress.redone_input_bytes += work.input_bytes[task]
+
+    def _delete_groups(self, nodes: set[str], stages: Sequence[Stage]) -> None:
+        for node in nodes:
+            self.session.collector.delete(node, [], [stage.group for stage in stages])

@@ -1,0 +1,119 @@
+"""The objects that each node fetches once: broadcast sides, and the location tables of shuffles."""
+
+import asyncio
+import itertools
+from typing import NamedTuple
+
+import msgspec
+
+from drumline.data.operators.work import Place, Table
+from drumline.data.scheduler.merges import merge
+from drumline.data.scheduler.stage import Stage
+from drumline.data.scheduler.stores import Stores
+from drumline.errors import ActorDiedError
+from drumline.rpc.connection import spawn
+from drumline.rpc.frames import ConnectionLostError
+from drumline.runtime.api import ActorHandle
+
+# A parent's children share its link, so a fetch takes about FAN_OUT transfers for each level of the tree.
+FAN_OUT = 3
+
+
+class _Published(NamedTuple):
+    version: int  # Of the stage.
+    source: str
+    place: asyncio.Task[Place | None]
+
+
+class Places:
+    def __init__(self, stores: Stores, attempt: int) -> None:
+        self._stores, self._attempt = stores, attempt
+        self._tables: dict[Stage, _Published] = {}
+        self._merging: dict[Stage, asyncio.Lock] = {}
+        self._told: dict[Stage, list[str]] = {}  # To fetch a broadcast side. They may not have it.
+        self._serials = itertools.count()
+
+    def of_broadcast(self, side: Stage, reader: str) -> Place:
+        """Readers form a tree below the holder, so that it does not serve the whole cluster.
+
+        A node's parent was told before it, and the order never changes, so no waits form a cycle.
+        """
+        [output], [holder] = side.outputs, side.holders
+        assert output and holder
+        [(key, _)] = output.objects(0)
+        nodes = [holder]
+        if reader != holder:
+            told = self._told.setdefault(side, [])
+            if reader not in told:
+                told.append(reader)
+            at = told.index(reader) // FAN_OUT - 1
+            while at >= 0 and not self._stores.is_in_use(told[at]):
+                at = at // FAN_OUT - 1
+            if at >= 0 and told[at] != holder:
+                nodes.insert(0, told[at])
+        return Place(f"{side.group}/{key}", tuple(map(self._stores.address, nodes)))
+
+    def of_table(
+        self, stage: Stage, reader: ActorHandle, source: str, readers: int
+    ) -> asyncio.Task[Place | None]:
+        """The first executor to need a version stores it on its own node. None means to ask again."""
+        table = self._tables.get(stage)
+        if table is None or table.version != stage.version or (table.place.done() and not _is_stored(table)):
+            name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
+            place = Place(name, (source,))
+            turn = self._merging.setdefault(stage, asyncio.Lock())
+            storing = spawn(self._publish(stage, stage.version, turn, readers, reader, place))
+            table = self._tables[stage] = _Published(stage.version, source, storing)
+        return table.place
+
+    def forget_source(self, source: str) -> None:
+        self._tables = {stage: table for stage, table in self._tables.items() if table.source != source}
+
+    def forget_stage(self, stage: Stage) -> None:
+        self._tables.pop(stage, None)
+        self._merging.pop(stage, None)
+        self._told.pop(stage, None)
+
+    async def _publish(
+        self,
+        stage: Stage,
+        version: int,
+        turn: asyncio.Lock,
+        readers: int,
+        executor: ActorHandle,
+        place: Place,
+    ) -> Place | None:
+        async with turn:
+            if stage.version == version:
+                await merge(self._stores, stage, readers)
+        if stage.version != version or stage not in self._merging:  # Closed, so nobody would delete it.
+            return None
+        try:
+            if error := await executor.store_table.remote(place.name, self._encode(stage)):
+                raise error
+        except (ActorDiedError, ConnectionLostError):
+            return None
+        return place
+
+    def _encode(self, stage: Stage) -> bytes:
+        sources: dict[str, int] = {}
+        schemas: dict[bytes, int] = {}
+        schema_of: list[int] = []
+        alone: dict[str, tuple[int, int]] = {}
+        for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True)):
+            if output and holder:
+                for key, part in output.objects(task):
+                    alone[key] = sources.setdefault(holder, len(sources)), len(schema_of)
+                    schema_of.append(schemas.setdefault(part.schema, len(schemas)))
+        objects = [
+            (each.key, sources[holder], [alone.pop(key)[1] for key in each.members])
+            for holder, merged in stage.merged.items()
+            for each in merged
+        ]
+        objects += [(key, source, [position]) for key, (source, position) in alone.items()]
+        addresses = list(map(self._stores.address, sources))
+        return msgspec.msgpack.encode(Table(addresses, list(schemas), schema_of, objects))
+
+
+def _is_stored(table: _Published) -> bool:
+    return not table.place.exception() and table.place.result() is not None

@@ -1,0 +1,398 @@
+"""Decides what runs where, and what to make again. No I/O: events come in, and `decide` gives effects."""
+
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from drumline.data.operators.work import Output
+from drumline.data.scheduler.placement import Room
+from drumline.data.scheduler.ready_queue import Agenda, blockers_of
+from drumline.data.scheduler.stage import NOWHERE, Stage, TaskId
+from drumline.data.scheduler.stragglers import Stragglers, patience_s
+from drumline.errors import DataLostError, WorkerCrashedError
+
+IDLE_S = 1.0  # An executor waits this long for the next stage or query.
+NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end by itself.
+MAX_CRASHES = 4
+RACING_SHARE = 8  # Second attempts go before first ones on one slot in this many.
+MAX_COPIES = 8
+
+
+class Run(NamedTuple):
+    executor: str
+    stage: Stage
+    task: int
+
+
+class Stop(NamedTuple):
+    executor: str
+
+
+class Discard(NamedTuple):
+    node: str
+    stage: Stage
+    task: int
+    output: Output
+
+
+class Changed(NamedTuple):
+    """These outputs were made, moved or lost."""
+
+    stage: Stage
+    tasks: list[int]
+
+
+class Failed(NamedTuple):
+    owner: Hashable
+    error: BaseException
+
+
+Effect = Run | Stop | Discard | Changed | Failed
+
+
+@dataclass(slots=True)
+class _Executor:
+    node: str
+    since: float  # When it became idle, or began its task.
+    task: TaskId | None = None
+    needless_since: float | None = None
+    revoked: bool = False
+
+
+class Scheduler:
+    def __init__(self) -> None:
+        self.slots = 1  # In the whole cluster. It bounds the look-ahead, and never changes a result.
+        self._demands: dict[Hashable, tuple[Stage, Sequence[int]]] = {}
+        self._agenda: Agenda | None = None
+        self._executors: dict[str, _Executor] = {}
+        self._idle: dict[str, None] = {}
+        self._attempts: dict[TaskId, list[str]] = {}
+        self._held: dict[str, set[TaskId]] = defaultdict(set)
+        self._stages: set[Stage] = set()
+        self._stragglers = Stragglers()
+        self._rooms: dict[Stage, Room] = {}
+        self._running: Counter[str] = Counter()  # Attempts, by node.
+        self._held_back = 0  # Idle executors whose nodes have no room.
+        self._overdue: list[TaskId] = []
+        self._changed: dict[Stage, list[int]] = defaultdict(list)
+        self._effects: list[Effect] = []
+
+    # Stages and demands.
+
+    def open(self, stage: Stage) -> None:
+        self._stages.add(stage)
+
+    def close(self, stage: Stage) -> None:
+        """Its demands must be withdrawn, and the caller deletes its objects."""
+        self._stages.discard(stage)
+        self._rooms.pop(stage, None)
+        for task, holder in enumerate(stage.holders):
+            if holder:
+                self._held[holder].discard((stage, task))
+
+    def demand(self, owner: Hashable, stage: Stage, tasks: Sequence[int]) -> None:
+        """Keep these outputs in being, the first most urgently, until the owner's next demand."""
+        self._demands[owner] = stage, tasks
+        self._agenda = None
+
+    def confine(self, stage: Stage, limits: Mapping[str, int], is_awaited: bool) -> None:
+        """Let tasks wait for an executor on another node, rather than put more bytes than this on one."""
+        if stage in self._stages:
+            room = self._rooms.setdefault(stage, Room(stage))
+            room.limits, room.is_awaited = limits, is_awaited
+
+    def even_out(self, stage: Stage, evenly: bool) -> None:
+        """Let tasks wait for an executor on a node that has less than its share of the stage's outputs."""
+        if stage in self._stages:
+            self._rooms.setdefault(stage, Room(stage)).evenly = evenly
+
+    def withdraw(self, owner: Hashable) -> None:
+        if self._demands.pop(owner, None):
+            self._agenda = None
+
+    def release(self, stage: Stage, task: int) -> None:
+        """Delete an output that no task needs. Its record stays, and a demand makes it again."""
+        holder, output = stage.holders[task], stage.outputs[task]
+        if holder and output:
+            self._move(stage, task, None)
+            self._effects.append(Discard(holder, stage, task, output))
+            self._agenda = None
+
+    def retire(self, stage: Stage, task: int) -> None:
+        """Delete an output that has been used for good. No demand makes it again."""
+        holder, output = stage.holders[task], stage.outputs[task]
+        if task in stage.missing:
+            self._agenda = None
+        self._move(stage, task, NOWHERE)
+        if holder and output:
+            self._effects.append(Discard(holder, stage, task, output))
+
+    # What happened to executors.
+
+    def executor_started(self, executor: str, node: str, now: float) -> None:
+        self._executors[executor] = _Executor(node, now)
+        self._idle[executor] = None
+
+    def executor_revoked(self, executor: str) -> None:
+        if executor in self._idle:
+            self._stop(executor)
+        elif executor in self._executors:
+            self._executors[executor].revoked = True
+
+    def executor_gone(self, executor: str, crash: str | None = None) -> None:
+        """Only a crash counts against the task. A lost lease or machine is no fault of its own."""
+        if (state := self._executors.get(executor)) is None:
+            return
+        if state.task is not None and crash is not None and state.task[1] in state.task[0].missing:
+            stage, task = state.task
+            stage.crashes[task] = stage.crashes.get(task, 0) + 1
+            if stage.crashes[task] >= MAX_CRASHES:
+                stage.failure = WorkerCrashedError(
+                    f"task {task} of the stage {stage.name} killed its worker {MAX_CRASHES} times: {crash}"
+                )
+        self._stop(executor)
+
+    def finished(self, executor: str, output: Output, now: float) -> None:
+        if (state := self._executors.get(executor)) is None or state.task is None:
+            return
+        stage, task = state.task
+        self._stragglers.finished(stage, state.node, now - state.since)
+        self._end_attempt(executor, now)
+        if stage not in self._stages or stage.holders[task] == state.node:
+            return
+        for side in stage.needs[task].whole:
+            if side.is_broadcast and len(side.copies) < MAX_COPIES and state.node not in side.copies:
+                side.copies.append(state.node)
+        if task not in stage.missing:
+            self._effects.append(Discard(state.node, stage, task, output))
+        elif stage.record(task, output):
+            self._move(stage, task, state.node if output.size else NOWHERE)
+            if self._agenda:
+                self._agenda.made(stage, task)
+        else:
+            self.fail(stage, _came_back_different(stage, task, output))
+
+    def failed(self, executor: str, error: BaseException | None, now: float) -> None:
+        """With no error, the attempt could not reach its inputs, and the task is tried again."""
+        if (state := self._executors.get(executor)) is None or state.task is None:
+            return
+        stage, task = state.task
+        self._end_attempt(executor, now)
+        self._agenda = None
+        if error is not None and task in stage.missing:
+            self.fail(stage, error)
+
+    def fail(self, stage: Stage, error: BaseException) -> None:
+        stage.failure = stage.failure or error
+        self._agenda = None
+
+    def fail_demands(self, error: BaseException) -> None:
+        for owner in list(self._demands):
+            self._effects.append(Failed(owner, error))
+            self.withdraw(owner)
+
+    # What happened to stores.
+
+    def held_by(self, node: str) -> list[TaskId]:
+        return list(self._held.get(node, ()))
+
+    def node_lost(self, node: str) -> None:
+        self._stragglers.forget(node)
+        for stage in self._stages:
+            if node in stage.copies:
+                stage.copies.remove(node)
+        self.outputs_lost(node, self.held_by(node))
+        for executor in [name for name, state in self._executors.items() if state.node == node]:
+            self._stop(executor)
+        self._agenda = None
+
+    def outputs_lost(self, node: str, tasks: Iterable[TaskId]) -> None:
+        for stage, task in tasks:
+            if stage.holders[task] == node and stage in self._stages:
+                stage.copies = [other for other in stage.copies if other != node]
+                self._move(stage, task, stage.copies[0] if stage.copies else None)
+                self._agenda = None
+
+    def found(self, node: str, stage: Stage, task: int, output: Output) -> None:
+        """An output that an earlier driver left, or that a node brought back."""
+        if stage in self._stages and task in stage.missing and stage.record(task, output):
+            self._move(stage, task, node)
+            self._agenda = None
+
+    # Decisions.
+
+    @property
+    def executors_wanted(self) -> int:
+        busy = len(self._executors) - len(self._idle) + self._held_back
+        waiting = self._agenda.waiting if self._agenda else 0
+        return max(min(busy + waiting + len(self._overdue), self.slots), len(self._executors))
+
+    @property
+    def has_executors(self) -> bool:
+        return bool(self._executors)
+
+    def tick(self, now: float) -> None:
+        """Call several times a second while there are executors."""
+        for executor, state in list(self._executors.items()):
+            if state.task is None:
+                if now - state.since > IDLE_S and not self._held_back:
+                    self._stop(executor)
+            elif state.task[0] not in self._stages or state.task[1] not in state.task[0].missing:
+                state.needless_since = state.needless_since or now
+                if now - state.needless_since > NEEDLESS_S:
+                    self._stragglers.observe(state.task[0], state.node, now - state.since)
+                    self._stop(executor)
+        for room in self._rooms.values():
+            room.tick(self._held_back > 0 and not self._attempts, now)
+        patience = {stage: patience_s(stage) for stage in {stage for stage, _ in self._attempts}}
+        self._overdue = [
+            task
+            for task, [executor, *others] in self._attempts.items()
+            if not others and now - self._executors[executor].since > patience[task[0]]
+        ]
+
+    def decide(self, now: float) -> list[Effect]:
+        agenda = self._current_agenda()
+        if self._overdue and self._idle:  # A gang may be waiting for one, however much else there is to do.
+            racing = len(self._executors) - len(self._idle) - len(self._attempts)
+            more = max(self.slots // RACING_SHARE + 1 - racing, 0)
+            self._overdue[:more] = self._race(self._overdue[:more], now)
+        room = self._room_in_force() if agenda.has_ready and self._idle else None
+        at_work = self._nodes_at_work() if room and room.evenly else set()
+        for may_steal in (False, True):
+            self._held_back = 0
+            for executor in self._idle_by_pace() if agenda.has_ready else ():
+                node = self._executors[executor].node
+                if room and (
+                    self._lacks_room(executor, room) or room.has_its_share(node, self._running, at_work)
+                ):
+                    self._held_back += 1
+                elif task := agenda.take(node, may_steal):
+                    self._start(executor, task, now)
+                    agenda.fill()
+                if not agenda.has_ready:
+                    break
+        self._overdue = self._race(self._overdue, now)
+        if self._stragglers.slow and self._idle:
+            slow = (state.task for state in self._executors.values() if state.node in self._stragglers.slow)
+            self._race([task for task in slow if task], now)
+        self._current_agenda()
+        effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
+        self._changed, self._effects = defaultdict(list), []
+        return effects
+
+    def _current_agenda(self) -> Agenda:
+        while True:
+            self._agenda = agenda = self._agenda or Agenda(self._demands, self._attempts, 2 * self.slots)
+            agenda.fill()
+            if not agenda.failed:
+                return agenda
+            for owner, error in agenda.failed.items():
+                self._effects.append(Failed(owner, error))
+                self.withdraw(owner)
+
+    def _room_in_force(self) -> Room | None:
+        """An executor that is held back does nothing at all, so none is while other demands are unmet."""
+        for room in self._rooms.values():
+            others = [demand for demand in self._demands.values() if demand[0] is not room.stage]
+            if (room.limits or room.evenly) and all(
+                stage.missing.isdisjoint(tasks) for stage, tasks in others
+            ):
+                return room
+        return None
+
+    def _nodes_at_work(self) -> set[str]:
+        return {state.node for state in self._executors.values() if not state.revoked} - self._stragglers.slow
+
+    def _lacks_room(self, executor: str, room: Room) -> bool:
+        node = self._executors[executor].node
+        return room.is_better_elsewhere(node, self._running[node])
+
+    def _idle_by_pace(self) -> list[str]:
+        return sorted(
+            self._idle, key=lambda executor: self._executors[executor].node in self._stragglers.slow
+        )
+
+    def _race(self, tasks: list[TaskId], now: float) -> list[TaskId]:
+        """Give each a second attempt on another node. Returns those that still wait for one."""
+        waiting = []
+        for task in tasks:
+            stage, index = task
+            attempts = self._attempts.get(task, [])
+            if len(attempts) != 1 or index not in stage.missing or stage not in self._stages:
+                continue
+            first = self._executors[attempts[0]].node
+            rivals = (executor for executor in self._idle if self._executors[executor].node != first)
+            if first in self._stragglers.slow:
+                rivals = (
+                    rival for rival in rivals if self._executors[rival].node not in self._stragglers.slow
+                )
+            if room := self._rooms.get(stage):
+                rivals = (rival for rival in rivals if not self._lacks_room(rival, room))
+            if (rival := next(rivals, None)) is None:
+                waiting.append(task)
+            elif not blockers_of(task):
+                self._start(rival, task, now)
+        return waiting
+
+    def _start(self, executor: str, task: TaskId, now: float) -> None:
+        del self._idle[executor]
+        state = self._executors[executor]
+        state.task, state.since = task, now
+        self._attempts.setdefault(task, []).append(executor)
+        self._running[state.node] += 1
+        for stage in (task[0], *task[0].needs[task[1]].whole):
+            stage.visited.add(state.node)
+        self._effects.append(Run(executor, *task))
+
+    def _end_attempt(self, executor: str, now: float) -> None:
+        state = self._executors[executor]
+        self._drop_attempt(executor)
+        state.since, state.needless_since = now, None
+        self._idle[executor] = None
+        if state.revoked:
+            self._stop(executor)
+
+    def _drop_attempt(self, executor: str) -> None:
+        state = self._executors[executor]
+        assert state.task is not None
+        self._attempts[state.task].remove(executor)
+        self._running[state.node] -= 1
+        if not self._attempts[state.task]:
+            del self._attempts[state.task]
+        state.task = None
+
+    def _stop(self, executor: str) -> None:
+        self._effects.append(Stop(executor))
+        if self._executors[executor].task is not None:
+            self._drop_attempt(executor)
+            self._agenda = None
+        del self._executors[executor]
+        self._idle.pop(executor, None)
+
+    def _move(self, stage: Stage, task: int, holder: str | None) -> None:
+        if old := stage.holders[task]:
+            self._held[old].discard((stage, task))
+        if holder:
+            self._held[holder].add((stage, task))
+        stage.move(task, holder)
+        self._changed[stage].append(task)
+
+
+def _came_back_different(stage: Stage, task: int, output: Output) -> DataLostError:
+    first = stage.outputs[task]
+    assert first is not None
+    how = "with other values or in another order"
+    if first.rows != output.rows:
+        how = f"with {output.rows:,} rows instead of {first.rows:,}"
+    advice = "Its expressions must give the same values, in the same order, every time."
+    if "map_batches" in stage.name:
+        advice = (
+            "A map_batches function must give the same rows, in the same order, every time: seed its random "
+            "numbers from its input, and pass maintain_order=True to group_by and unique, and "
+            "maintain_order='left_right' to join."
+        )
+    return DataLostError(
+        f"task {task} of the stage {stage.name} was made again and came back {how}. {advice}"
+    )

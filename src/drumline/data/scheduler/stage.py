@@ -1,0 +1,84 @@
+"""What the driver knows of a stage: what each task needs, what it made, and where that is now."""
+
+from collections import Counter, deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from drumline.data.operators.work import Output, Part
+
+# The holder of an output that has no objects, and so cannot be lost.
+NOWHERE = ""
+
+
+class Needs(NamedTuple):
+    whole: Sequence["Stage"] = ()  # Shuffles and broadcast sides.
+    tasks: Sequence[tuple["Stage", int]] = ()
+
+
+class Merged(NamedTuple):
+    """A copy of several map outputs in one object, on the node that holds them."""
+
+    key: str
+    members: list[str]
+    tasks: frozenset[int]
+
+
+class Stage:
+    def __init__(self, group: str, name: str, needs: Sequence[Needs], is_broadcast: bool = False) -> None:
+        self.group = group  # Of its objects. It changes with the version of any input.
+        self.name = name
+        self.needs = needs
+        self.is_broadcast = is_broadcast
+        self.outputs: list[Output | None] = [None] * len(needs)  # Never changed once set.
+        self.unknown = len(needs)  # How many of them are None.
+        self.holders: list[str | None] = [None] * len(needs)
+        self.missing = set(range(len(needs)))  # The tasks that have no holder.
+        self.bytes_on: Counter[str] = Counter()  # By holder.
+        self._recorded_bytes = 0
+        self.copies: list[str] = []  # Nodes that have fetched a broadcast side.
+        self.visited: set[str] = set()  # Nodes that may hold objects of the group.
+        self.merged: dict[str, list[Merged]] = {}  # By holder.
+        self.settled: set[int] = set()  # Tasks that were considered for a merge where they now are.
+        self.version = 0  # Rises whenever a holder changes, or a merged object is lost.
+        self.failure: BaseException | None = None
+        self.durations: deque[float] = deque(maxlen=31)
+        self.crashes: dict[int, int] = {}
+        self._texts: dict[bytes, bytes] = {}
+
+    @property
+    def usual_bytes(self) -> int:
+        return self._recorded_bytes // max(len(self.needs) - self.unknown, 1)
+
+    def record(self, task: int, output: Output) -> bool:
+        """Whether the output is the task's first, or equal to its first."""
+        if self.outputs[task] is None:
+            self.outputs[task] = output = Output(tuple(map(self._share, output.parts)), output.bad_records)
+            self.unknown -= 1
+            self._recorded_bytes += output.size
+        return self.outputs[task] == output
+
+    def _share(self, part: Part) -> Part:
+        """Nearly all parts have the same schema and layout, which are most of their bytes."""
+        schema, layout = (self._texts.setdefault(text, text) for text in (part.schema, part.layout))
+        return Part(part.rows, part.size, part.digest, schema, part.blocks, layout)
+
+    def move(self, task: int, holder: str | None) -> None:
+        if output := self.outputs[task]:
+            self.bytes_on[self.holders[task] or NOWHERE] -= output.size
+            self.bytes_on[holder or NOWHERE] += output.size
+        self.settled.discard(task)
+        if (old := self.holders[task]) in self.merged:
+            self.merged[old] = [each for each in self.merged[old] if task not in each.tasks]
+        self.holders[task] = holder
+        self.version += 1
+        if holder is None:
+            self.missing.add(task)
+        else:
+            self.missing.discard(task)
+
+    def lose_merged(self, holder: str, key: str) -> None:
+        self.merged[holder] = [each for each in self.merged[holder] if each.key != key]
+        self.version += 1
+
+
+TaskId = tuple[Stage, int]

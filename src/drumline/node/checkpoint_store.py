@@ -1,0 +1,303 @@
+"""The durable artifacts that a node holds: checkpoints and submitted programs.
+
+The vault deletes an intact artifact only on the controller's order. It cannot tell by itself that one with
+no commit note is unsaved: the controller may have committed it and died before saying so.
+"""
+
+import asyncio
+import contextlib
+import errno
+import itertools
+import logging
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import xxhash
+
+from drumline.errors import DataLostError, Error, OutOfSpaceError
+from drumline.node.disk import off_loop
+from drumline.protocol.control_messages import Copy
+from drumline.protocol.node_messages import ListParts, Part
+from drumline.protocol.store_messages import Range
+from drumline.protocol.types import Artifact, NodeInfo
+from drumline.rpc.pool import ConnectionPool
+from drumline.storage import artifact_files as files
+from drumline.storage.artifact_client import CHUNK_BYTES, ask_holder, stream_part
+from drumline.storage.artifact_files import ArtifactManifest, Extent, Layout
+
+log = logging.getLogger(__name__)
+
+SCRUB_INTERVAL_S = 30.0
+SCRUB_BYTES_PER_S = 5e6
+COPY_SILENCE_S = 10.0
+SMALL_PARTS_AT_ONCE = 16
+
+# Yields a part's bytes, unchecked. Each chunk lasts until the next is asked for.
+Source = Callable[[], AsyncIterator[bytes | memoryview]]
+
+
+@dataclass(eq=False)
+class _Held:
+    layout: Layout
+    revision: int | None = None
+
+
+class CheckpointStore:
+    def __init__(
+        self,
+        folder: Path,
+        read_object: Callable[[Range, memoryview], Awaitable[None]],
+        pool: ConnectionPool,
+        report_lost: Callable[[Artifact], None],
+    ) -> None:
+        self._folder, self._pool = folder, pool
+        self._read_object, self._report_lost = read_object, report_lost
+        self._held: dict[Artifact, _Held] = {}
+        self._users: Counter[Path] = Counter()  # Of each file: held artifacts, and those being written.
+        self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
+        self._draft_numbers = itertools.count()
+
+    @property
+    def copies(self) -> list[Copy]:
+        return [Copy(artifact, held.revision) for artifact, held in self._held.items()]
+
+    def load(self) -> None:
+        # On the loop: nothing else runs yet, and an idle node needs no thread.
+        found, leftovers = files.scan(self._folder)
+        if leftovers:
+            log.warning("removing %d unfinished or damaged files from %s", len(leftovers), self._folder)
+            files.remove(leftovers)
+        for layout, revision in found:
+            self._held[layout.artifact] = _Held(layout, revision)
+            self._users.update(layout.files)
+
+    def list_parts(self, artifact: Artifact) -> list[Part]:
+        return [Part(digest, extent.size) for digest, extent in self._find(artifact).layout.parts.items()]
+
+    async def hold(self, artifact: Artifact, parts: Sequence[Part]) -> None:
+        """Return once all of the artifact is fsynced here."""
+        sources: dict[str, list[Source]] = {part.digest: [] for part in parts}
+        for part in parts:
+            if part.inline is not None:
+                sources[part.digest].append(partial(_given, part.inline))
+            sources[part.digest] += [partial(self._from_store, *where, part.size) for where in part.objects]
+        await self._store(ArtifactManifest(artifact, {part.digest: part.size for part in parts}), sources)
+
+    async def copy(self, artifact: Artifact, revision: int, holders: Sequence[NodeInfo]) -> None:
+        problem: Error = DataLostError(f"no holder of {artifact.owner} at step {artifact.step} is alive")
+        for holder in holders:
+            try:
+                parts = await ask_holder(self._pool, holder, ListParts(artifact), COPY_SILENCE_S)
+                break
+            except Error as error:
+                problem = error
+        else:
+            raise DataLostError(str(problem))
+        nearest_first = [holder, *(other for other in holders if other != holder)]
+        sources: dict[str, list[Source]] = {
+            part.digest: [
+                partial(stream_part, self._pool, source, artifact, part.digest, COPY_SILENCE_S)
+                for source in nearest_first
+            ]
+            for part in parts
+        }
+        await self._store(ArtifactManifest(artifact, {part.digest: part.size for part in parts}), sources)
+        await self.note_commit(artifact, revision)
+
+    async def note_commit(self, artifact: Artifact, revision: int) -> None:
+        async with self._naming:
+            held = self._find(artifact)
+            if (noted := held.revision) is None or noted < revision:
+                with self._disk_errors():
+                    await off_loop(files.note_commit, held.layout, revision)
+                held.revision = revision
+                if noted is not None:
+                    await off_loop(files.remove, [held.layout.commit_note(noted)])
+
+    async def read(self, artifact: Artifact, digest: str, offset: int, length: int) -> bytes:
+        held = self._find(artifact)
+        if (extent := held.layout.parts.get(digest)) is None:
+            raise DataLostError(f"{artifact.owner} at step {artifact.step} has no part {digest}")
+        # Checked once for each reader, at its last chunk, when the rest is in the page cache.
+        if offset + length > extent.size and not await off_loop(files.matches, extent, digest):
+            await self._condemn(held)
+            raise DataLostError("its copy is damaged")
+        try:
+            return await off_loop(files.read, extent, offset, length)
+        except OSError as error:
+            await self._verify(held)
+            raise DataLostError(f"its copy cannot be read: {error}") from None
+
+    async def prune(self, owner: str, keep: Artifact | None, ended: bool) -> None:
+        def is_obsolete(artifact: Artifact) -> bool:
+            return (
+                artifact.owner == owner
+                and artifact != keep
+                and (ended or not keep or artifact.order < keep.order)
+            )
+
+        await self._drop([held for artifact, held in self._held.items() if is_obsolete(artifact)])
+
+    async def scrub_forever(self) -> None:
+        """Find damage while other copies can still replace this one."""
+        while True:
+            await asyncio.sleep(SCRUB_INTERVAL_S)
+            for held in list(self._held.values()):
+                await asyncio.sleep(sum(part.size for part in held.layout.parts.values()) / SCRUB_BYTES_PER_S)
+                await self._verify(held)
+
+    def _find(self, artifact: Artifact) -> _Held:
+        if artifact not in self._held:
+            raise DataLostError(f"it holds no copy of {artifact.owner} at step {artifact.step}")
+        return self._held[artifact]
+
+    def _is_held(self, held: _Held) -> bool:
+        return self._held.get(held.layout.artifact) is held
+
+    async def _verify(self, held: _Held) -> None:
+        try:
+            if self._is_held(held) and not await off_loop(files.is_intact, held.layout):
+                await self._condemn(held)
+        except OSError as error:
+            log.warning("could not check %s: %s", held.layout.path, error)
+
+    async def _condemn(self, held: _Held) -> None:
+        if self._is_held(held):
+            log.error("discarding the damaged copy of %s", held.layout.artifact)
+            self._report_lost(held.layout.artifact)
+            await self._drop([held])
+
+    async def _drop(self, dropped: list[_Held]) -> None:
+        released: list[Path] = []
+        for held in dropped:
+            del self._held[held.layout.artifact]
+            released += held.layout.files
+        async with self._naming:
+            notes = [
+                held.layout.commit_note(held.revision)
+                for held in dropped
+                if held.revision is not None and held.layout.artifact not in self._held
+            ]
+            await self._release(released, also_remove=notes)
+
+    async def _release(self, released: Sequence[Path], also_remove: Sequence[Path]) -> None:
+        self._users -= Counter(released)
+        if unused := [*(path for path in released if path not in self._users), *also_remove]:
+            await off_loop(files.remove, unused)
+
+    async def _store(self, manifest: ArtifactManifest, sources: dict[str, list[Source]]) -> None:
+        if held := self._held.get(manifest.artifact):
+            await self._verify(held)
+            if self._is_held(held):
+                return
+        if manifest.artifact.root not in manifest.sizes:
+            raise Error(f"the parts of {manifest.artifact.owner} do not include its root")
+        layout = files.lay_out(self._folder, manifest)
+        drafts: dict[Path, Path] = {}  # By final name.
+        async with self._naming:  # A deletion that is under way must not take a part that is then reused.
+            self._users.update(layout.files)
+        try:
+            with self._disk_errors():
+                await self._write_drafts(layout, sources, drafts)
+                await off_loop(files.sync_all, drafts.values())
+                async with self._naming:
+                    if layout.artifact not in self._held:  # A repeat of the request may have overtaken this.
+                        await off_loop(files.publish, self._folder, drafts)
+                        self._held[layout.artifact] = _Held(layout)
+                        return
+        except BaseException:
+            await self._abandon(layout, drafts)
+            raise
+        await self._abandon(layout, drafts)
+
+    async def _abandon(self, layout: Layout, drafts: dict[Path, Path]) -> None:
+        async with self._naming:
+            await self._release(list(layout.files), also_remove=list(drafts.values()))
+
+    async def _write_drafts(
+        self, layout: Layout, sources: dict[str, list[Source]], drafts: dict[Path, Path]
+    ) -> None:
+        async def write_part(digest: str) -> None:
+            extent = layout.parts[digest]
+            candidates = [*self._older_copies(digest), *sources[digest]]
+            await _write_checked(extent._replace(path=drafts[extent.path]), digest, candidates)
+
+        drafts[layout.path] = self._new_draft()
+        await off_loop(files.write, drafts[layout.path], 0, layout.header)
+        small = [digest for digest, extent in layout.parts.items() if extent.path == layout.path]
+        for start in range(0, len(small), SMALL_PARTS_AT_ONCE):
+            writes = map(write_part, small[start : start + SMALL_PARTS_AT_ONCE])
+            for outcome in await asyncio.gather(*writes, return_exceptions=True):
+                if outcome:
+                    raise outcome
+        for digest, extent in layout.parts.items():  # One at a time, to bound memory.
+            if extent.path != layout.path and not await off_loop(files.matches, extent, digest):
+                drafts[extent.path] = self._new_draft()
+                await write_part(digest)
+
+    def _new_draft(self) -> Path:
+        return self._folder / f"{next(self._draft_numbers)}.draft"
+
+    def _older_copies(self, digest: str) -> list[Source]:
+        """Of a small part. A large one is shared, not copied."""
+        layouts = (held.layout for held in self._held.values())
+        extents = (layout.parts[digest] for layout in layouts if digest in layout.parts)
+        return [partial(_from_disk, extent) for extent in extents if extent.size < files.PACKED_PART_BYTES]
+
+    async def _from_store(self, address: str, name: str, size: int) -> AsyncIterator[memoryview]:
+        buffer = memoryview(bytearray(min(size, CHUNK_BYTES)))
+        for offset in range(0, size, CHUNK_BYTES):
+            chunk = buffer[: size - offset]
+            await self._read_object(Range(address, name, offset, len(chunk)), chunk)
+            yield chunk
+
+    @contextlib.contextmanager
+    def _disk_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except Error:
+            raise
+        except OSError as error:
+            full = error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+            raise (OutOfSpaceError if full else Error)(
+                f"cannot write to {self._folder}: {error.strerror}"
+            ) from None
+
+
+async def _given(data: bytes) -> AsyncIterator[bytes]:
+    yield data
+
+
+async def _from_disk(extent: Extent) -> AsyncIterator[bytes]:
+    try:
+        yield await off_loop(files.read, extent, 0, extent.size)
+    except OSError as error:
+        raise DataLostError(str(error)) from None
+
+
+async def _write_checked(target: Extent, digest: str, sources: Sequence[Source]) -> None:
+    """Fill `target` from the first source whose bytes match the digest."""
+    problem = "it is not held, and came with no source"
+    for source in sources:
+        hasher, written = xxhash.xxh3_128(), 0
+        try:
+            async for chunk in source():
+                if written + len(chunk) > target.size:
+                    raise DataLostError("it is longer than stated")
+                await off_loop(_hash_and_write, hasher, target.path, target.offset + written, chunk)
+                written += len(chunk)
+        except Error as error:
+            problem = str(error)
+            continue
+        if written == target.size and hasher.hexdigest() == digest:
+            return
+        problem = "its bytes do not match its digest"
+    raise DataLostError(f"part {digest} cannot be stored: {problem}")
+
+
+def _hash_and_write(hasher: xxhash.xxh3_128, path: Path, offset: int, chunk: bytes | memoryview) -> None:
+    hasher.update(chunk)
+    files.write(path, offset, chunk)

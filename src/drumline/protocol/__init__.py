@@ -1,0 +1,1 @@
+"""The messages that controllers, nodes and programs exchange."""

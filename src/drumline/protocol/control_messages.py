@@ -1,0 +1,345 @@
+"""Requests to the leading controller, from nodes and programs. Each is safe to repeat."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from drumline.errors import Error, ResumeError
+from drumline.protocol.types import Artifact, Caller, Lease, NodeInfo, Program
+from drumline.rpc.frames import Request
+
+
+class NotLeaderError(Error):
+    """This controller stands by, or has lost its term."""
+
+
+# Every release must be able to read these two, to refuse the others clearly. The first named no build.
+FIRST_BUILD = "0.1.0"
+
+
+class Leader(Struct, frozen=True):
+    cluster: str  # Made with the first record, so it tells an empty disk from a new cluster.
+    term: int
+    build: str = FIRST_BUILD
+
+
+class FindLeader(Request[Leader]):
+    """The first request on a connection, and its ping.
+
+    Raises `NotLeaderError`, or from a leader of another build `ClusterUnavailableError`.
+    """
+
+    build: str = FIRST_BUILD
+
+
+# From nodes.
+
+
+class Copy(Struct, frozen=True):
+    """An artifact on a node's disk that matches its digests."""
+
+    artifact: Artifact
+    revision: int | None  # None until its commit is noted.
+
+
+class Witness(Struct, frozen=True):
+    """What a node last heard of saved checkpoints, whether or not it holds them."""
+
+    node: str  # Its id at the time.
+    revision: int  # Of the records, at the newest commit.
+
+
+class Register(Request[int]):
+    """Returns the node's incarnation. If that is not `node.incarnation`, the node was dead: it ends its
+    workers and drivers, and keeps its objects and copies. A new process presents incarnation 0.
+
+    Raises `ClusterUnavailableError` while a job runs whose versions differ from a joining node's.
+    """
+
+    node: NodeInfo
+    pid: int
+    dir: str
+    versions: dict[str, str]
+    cluster: str | None  # As last seen, and kept on the node's disk, like the term.
+    highest_term: int
+    leases: list[Lease]
+    drivers: list[Caller]
+    copies: list[Copy]
+    witness: Witness | None = None
+
+
+# What a producer waits for: a disk that takes its object, or spills that are making room in the store.
+Shortage = Literal["disk", "store"]
+
+
+class Heard(Struct, array_like=True):
+    rest_s: float  # To add to the usual wait before the next heartbeat.
+    saved_revision: int  # For the node's `Witness`. It is 0 until this leader has made a commit.
+
+
+class Heartbeat(Request[Heard]):
+    """Raises `FencedError` if the node has been declared dead: it then registers again."""
+
+    store_bytes: int
+    spilled_bytes: int
+    shortages: dict[str, Shortage] = {}  # By job.
+
+
+class LeaseEnded(Request[None]):
+    """Its worker is gone, or never started in time."""
+
+    lease: str
+
+
+class DriverEnded(Request[None]):
+    caller: Caller
+    exit_code: int | None  # None if it was killed or stopped from outside: it starts again.
+
+
+class CopyLost(Request[None]):
+    artifact: Artifact
+
+
+# From programs.
+
+
+class OpenJob(Request[Caller]):
+    """Start a job for a program that was not submitted."""
+
+    key: str  # Random, so that a repeat opens no second job.
+    name: str
+    versions: dict[str, str]  # A mismatch with any node's raises `ClusterUnavailableError`.
+
+
+class Attach(Request[list[NodeInfo]]):
+    """Sent on each new connection. Returns the live nodes; `NodesChanged` notices follow.
+
+    A job that was not submitted ends when its driver's connection closes.
+    """
+
+    caller: Caller
+    is_driver: bool  # Workers that start tasks attach too.
+    versions: dict[str, str] = {}  # A submitted driver's. A mismatch with any node's fails the job.
+
+
+class ConfirmAttempt(Request[None]):
+    """Raises `FencedError` if the caller's job has ended, or has a later attempt."""
+
+    caller: Caller
+
+
+class CloseJob(Request[None]):
+    caller: Caller
+    state: Literal["finished", "failed", "cancelled"]
+    why: str = ""
+
+
+class NodesChanged(Request[None]):
+    joined: list[NodeInfo]
+    died: list[str]
+
+
+class JobEnded(Request[None]):
+    """To a program whose job was cancelled, or whose attempt was superseded."""
+
+    reason: str
+
+
+class WantLeases(Request[None]):
+    """How many leases the pool should hold in all. Sent on each change and each new connection.
+
+    Lowering it takes nothing back: the holder ends a lease with `StopWorker`. The pool's leases end
+    when its process is gone.
+    """
+
+    caller: Caller
+    pool: str  # Unique in the job.
+    kind: Literal["batch", "actor"]
+    slots: int  # For each lease. May be 0.
+    count: int
+    avoid: list[str] = []  # Nodes.
+
+
+class LeasesChanged(Request[None]):
+    """All that the pool holds now. A revoked lease is taken after a short grace."""
+
+    pool: str
+    leases: list[Lease]
+    revoked: list[str]
+
+
+class Lend(Request[None]):
+    """Let batch work use these leases' slots while their workers wait, or take them back."""
+
+    caller: Caller
+    leases: list[str]
+    lent: bool
+
+
+# Runs.
+
+# A job's next attempt reads the files that its checkpoint pinned, so only a resume compares this term.
+FILES_TERM = "data with its files"
+DATA_TERM = "data"
+FINGERPRINT_TERM = "fingerprint"  # The version of those two. Runs of releases 0.1.0 and 0.2.0 lack it.
+# A query that runs before `train` cannot know that an older run will be resumed on its result.
+DATASET_VERSION_VARIABLE = "DRUMLINE_DATASET_VERSION"
+MISREAD_ADVICE = (
+    "Drumline 0.1.0 or 0.2.0 saved the run. If the program, its files and its Python are unchanged, that "
+    "release misread the files, and the run has trained on wrong rows or types. Start a new run, from "
+    "load_checkpoint if its model is worth keeping"
+)
+
+
+class OtherDataError(ResumeError):
+    """`DATA_TERM` is among the terms that differ."""
+
+
+class OldRunError(ResumeError):
+    """The run lacks `FINGERPRINT_TERM`, so the request must bring `old_terms`."""
+
+
+def has_raised(error: str | None) -> bool:
+    """Whether a run's error is an exception from the user's code."""
+    return error is not None and error.startswith("TaskError: ")
+
+
+class Saved(Struct, frozen=True):
+    artifact: Artifact
+    holders: list[NodeInfo]  # The live ones, which may be none.
+
+
+class Run(Struct, frozen=True):
+    id: str
+    name: str | None
+    state: Literal["open", "finished", "failed"]
+    generations: int  # How many have been granted.
+    saved: Saved | None
+    error: str | None = None
+
+
+class OpenRun(Request[Run]):
+    """The job's `train` call with that `index`. A later attempt of the job gets the same run back.
+
+    With `resume`, the run starts from the newest checkpoint of that name. Raises `ResumeError` if there
+    is none, if its run is still going, or if `terms` differ from its own. Raises `GangRefusedError` if its
+    gang can never fit.
+    """
+
+    caller: Caller
+    index: int
+    name: str | None
+    workers: int
+    slots_per_worker: int
+    terms: dict[str, str]
+    resume: bool
+    old_terms: dict[str, str] | None = None  # The same terms, as the first releases wrote them.
+
+
+class Placement(Struct, frozen=True):
+    generation: int
+    leases: list[Lease]  # By rank. Neighbouring ranks share a node; the gang is spread over the nodes.
+    saved: Saved | None  # Where this generation starts.
+
+
+class AdmitGang(Request[Placement]):
+    """Wait for all of the slots. Raises `GangRefusedError` if they can never fit, or on the timeout."""
+
+    caller: Caller
+    run: str
+    after: int  # Generations up to this one are aborted first; -1 at the start.
+    queue_timeout_s: float | None
+    avoid_pairs: list[tuple[str, str]] = []  # Nodes that could not talk to each other.
+    avoid: list[str] = []  # Nodes that the driver cannot reach. Both are used only as a last resort.
+    lent: bool = False  # Start with the slots lent, so that batch work in them need not end first.
+
+
+class AbortGeneration(Request[None]):
+    caller: Caller
+    run: str
+    generation: int
+    reason: str
+
+
+class GenerationAborted(Request[None]):
+    """To the driver, when a member's lease or node has gone."""
+
+    run: str
+    generation: int
+    reason: str
+
+    @property
+    def topic(self) -> str:
+        return generation_topic(self.run, self.generation)
+
+
+def generation_topic(run: str, generation: int) -> str:
+    return f"generation {generation} of run {run}"
+
+
+class Commit(Request[None]):
+    """Answers once the checkpoint is saved. Raises `FencedError` if its generation is over.
+
+    With too few live holders it raises `ClusterUnavailableError`, and changes nothing.
+    A final artifact finishes the run and frees its slots.
+    """
+
+    caller: Caller
+    artifact: Artifact
+    holders: list[str]
+
+
+class FailRun(Request[None]):
+    caller: Caller
+    run: str
+    error: str
+
+
+class FinishUnchanged(Request[None]):
+    """Finish a run that has saved nothing. If it resumed a finished one, that checkpoint is its result."""
+
+    caller: Caller
+    run: str
+
+
+class GetRun(Request[Run]):
+    run: str
+
+
+class FindCheckpoint(Request[Saved | None]):
+    """The newest saved checkpoint of a name, or of a run's id."""
+
+    name: str
+    without: list[str] = []  # Runs to pass over.
+
+
+# From the command line.
+
+
+class Submit(Request[str]):
+    """Returns the job's id. The program's artifact is already on `holders`."""
+
+    program: Program
+    holders: list[str]
+
+
+class CancelJob(Request[None]):
+    job: str
+
+
+class DeleteCheckpoint(Request[None]):
+    run: str
+
+
+class RemoveNode(Request[None]):
+    """Stop waiting for a node that will not return."""
+
+    node: str
+
+
+class ConfirmRecords(Request[bool]):
+    """An operator's word to go on from records that were restored. The answer is whether they were."""
+
+
+class ListNodes(Request[list[NodeInfo]]):
+    """The live nodes."""

@@ -1,0 +1,176 @@
+"""A link to whichever controller leads."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
+
+from drumline.errors import ClusterUnavailableError, Error
+from drumline.protocol.build import BUILD, build_mismatch
+from drumline.protocol.control_messages import FindLeader, Leader, NotLeaderError
+from drumline.rpc.auth import WrongKeyError
+from drumline.rpc.connection import Connection, Routes, connect, spawn
+from drumline.rpc.frames import ConnectionLostError, R, Request
+
+PING_INTERVAL_S = 0.5
+PING_TIMEOUT_S = 1.5
+RETRY_INTERVAL_S = 0.1
+PATIENCE_S = 120.0
+
+
+class LeaderLink:
+    """Finds the leader, and finds the next one when it goes.
+
+    `greet` runs on each new connection before any call uses it. A silent leader is kept until another
+    answers with a higher term: hanging up on one that is merely slow would end the caller's job.
+    """
+
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        key: bytes,
+        routes: Routes | None = None,
+        greet: Callable[[Connection, Leader], Awaitable[None]] | None = None,
+    ) -> None:
+        self._addresses, self._key, self._routes, self._greet = addresses, key, routes, greet
+        self.connection: Connection | None = None
+        self._ready = asyncio.Event()
+        self._problem = "no controller answered"
+        self._refusal: Error | None = None
+        # Kept while there is no leader, or every node would shake hands with each ten times a second.
+        self._standbys: dict[str, Connection] = {}
+        self._keeper = spawn(self._keep_connected())
+
+    async def wait(self, patience_s: float | None = PATIENCE_S) -> Connection:
+        """Return the leader's connection. Raises `ClusterUnavailableError` if none leads for that long."""
+        try:
+            async with asyncio.timeout(patience_s):
+                while self.connection is None or self.connection.closed:
+                    if self._refusal:
+                        raise self._refusal
+                    self._ready.clear()
+                    await self._ready.wait()
+        except TimeoutError:
+            where = ", ".join(self._addresses)
+            raise ClusterUnavailableError(f"the cluster at {where} is down: {self._problem}") from None
+        return self.connection
+
+    async def call(self, request: Request[R], patience_s: float | None = PATIENCE_S) -> R:
+        """Repeat the request until a leader answers it."""
+        while True:
+            connection = await self.wait(patience_s)
+            try:
+                return await connection.call(request)
+            except NotLeaderError:
+                connection.abort()
+            except ConnectionLostError:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    def notify(self, request: Request[None]) -> None:
+        """Tell the leader if there is one. What the next one must know belongs in `greet`."""
+        if self.connection:
+            self.connection.notify(request)
+
+    def close(self) -> None:
+        self._keeper.cancel()
+        self._leave_standbys()
+        self._refuse(ClusterUnavailableError("the connection to the cluster was closed"))
+        if self.connection:
+            self.connection.close()
+
+    def _leave_standbys(self) -> None:
+        while self._standbys:
+            self._standbys.popitem()[1].abort()
+
+    def _refuse(self, error: Error) -> None:
+        self._refusal = error
+        self._ready.set()
+
+    async def _keep_connected(self) -> None:
+        found = None
+        while True:
+            try:
+                while found is None:
+                    if (found := await self._search(above_term=-1)) is None:
+                        await asyncio.sleep(RETRY_INTERVAL_S)
+                (connection, leader), found = found, None
+                try:
+                    found = await self._follow(connection, leader)
+                finally:
+                    if not self._refusal:
+                        connection.abort()
+            except WrongKeyError as error:
+                return self._refuse(error)
+            except (ConnectionLostError, NotLeaderError) as error:
+                self._problem = str(error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            except Error as error:
+                return self._refuse(error)
+
+    async def _follow(self, connection: Connection, leader: Leader) -> tuple[Connection, Leader] | None:
+        """Use the connection until it closes, or until a successor answers, which is returned."""
+        closed = asyncio.Event()
+        connection.on_close(closed.set)
+        exchange: asyncio.Future[float | None] = spawn(self._introduce(connection, leader))
+        try:
+            while not closed.is_set():
+                while not (await asyncio.wait([exchange], timeout=PING_TIMEOUT_S))[0]:
+                    if successor := await self._search(above_term=leader.term):
+                        return successor
+                self._leave_standbys()
+                rest_s = exchange.result() or 0
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(closed.wait(), PING_INTERVAL_S + rest_s)
+                exchange = spawn(self._ping(connection))
+        finally:
+            exchange.cancel()
+        return None
+
+    async def _introduce(self, connection: Connection, leader: Leader) -> None:
+        if self._greet:
+            await self._greet(connection, leader)
+        self.connection = connection
+        self._ready.set()
+
+    async def _ping(self, connection: Connection) -> float:
+        """Returns the seconds to add to the usual wait before the next."""
+        await connection.call(FindLeader(BUILD))
+        return 0
+
+    async def _search(self, above_term: int) -> tuple[Connection, Leader] | None:
+        """Ask all controllers at once, so that a paused one costs no time."""
+        probes = [spawn(self._probe(address, above_term)) for address in self._addresses]
+        found = None
+        try:
+            for probe in asyncio.as_completed(probes):
+                if found := await probe:
+                    break
+        finally:
+            for task in probes:
+                if task.cancel() or task.cancelled() or task.exception():
+                    continue
+                if (other := task.result()) and other is not found:
+                    other[0].abort()
+        return found
+
+    async def _probe(self, address: str, above_term: int) -> tuple[Connection, Leader] | None:
+        connection, found = self._standbys.pop(address, None), None
+        try:
+            async with asyncio.timeout(PING_TIMEOUT_S):
+                if connection is None or connection.closed:
+                    connection = await connect(address, self._key, self._routes)
+                leader = await connection.call(FindLeader(BUILD))
+            if leader.build != BUILD:
+                raise ClusterUnavailableError(build_mismatch(leader.build, BUILD))
+            found = (connection, leader) if leader.term > above_term else None
+        except WrongKeyError:
+            raise
+        except (ConnectionLostError, NotLeaderError) as error:
+            self._problem = str(error)
+            if connection and isinstance(error, NotLeaderError) and not self._refusal:
+                self._standbys[address], connection = connection, None
+        except TimeoutError:
+            self._problem = f"{address} did not answer"
+        finally:
+            if connection and not found:
+                connection.abort()
+        return found

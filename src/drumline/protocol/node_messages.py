@@ -1,0 +1,161 @@
+"""Requests to a node, from the controller and from programs."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from drumline.protocol.types import Artifact, Caller, Lease, NodeInfo, Program
+from drumline.rpc.frames import Request
+
+# From the controller, on the connection that the node opened. A lower term gets `FencedError`.
+
+
+class DriverOrder(Struct, frozen=True):
+    caller: Caller
+    program: Program
+    holders: list[NodeInfo]
+
+
+class Assign(Request[None]):
+    """All that the node should be running. A lease that is left out ends at once, with its worker.
+
+    A lease whose worker has not started within 10 s expires on the node's own clock.
+    """
+
+    term: int
+    version: int  # Rises within a term; a late one is ignored.
+    leases: list[Lease]
+    drivers: list[DriverOrder]
+    attempts: dict[str, int]  # Each running job's current attempt. Other jobs' objects are deleted.
+    abort_reasons: dict[str, str] = {}  # By lease, for the members' leases that have just been left out.
+
+
+class NoteCommit(Request[None]):
+    """Record durably that the artifact is saved, as of this revision of the controller's records."""
+
+    term: int
+    artifact: Artifact
+    revision: int
+
+
+class CopyArtifact(Request[None]):
+    """Fetch a saved artifact from its holders, check it, fsync it and note its commit."""
+
+    term: int
+    artifact: Artifact
+    revision: int
+    holders: list[NodeInfo]
+
+
+class PruneArtifacts(Request[None]):
+    """Delete the owner's artifacts whose order is below `keep`'s, or all of them."""
+
+    term: int
+    owner: str
+    keep: Artifact | None
+    ended: bool = False  # The owner is over, so higher orders go too.
+
+
+class UnnotedCopies(Request[None]):
+    """To the controller: these have had no commit note for a while. It notes or prunes what it can."""
+
+    artifacts: list[Artifact]
+
+
+# From programs.
+
+
+class WorkerInfo(Struct, frozen=True):
+    address: str
+    pid: int
+
+
+class StartWorker(Request[WorkerInfo]):
+    """Fork the lease's worker, waiting briefly for the lease to arrive. Raises `FencedError` without it.
+
+    The worker's output and its end are sent as notices on this connection. Its end ends the lease.
+    """
+
+    caller: Caller
+    lease: str
+    libraries: tuple[str, ...] = ()  # Installed modules that the worker is to find imported.
+
+
+class WarmUp(Request[None]):
+    """Prepare to fork workers with these libraries, and stay prepared until the job ends."""
+
+    caller: Caller
+    libraries: tuple[str, ...]
+
+
+class StopWorker(Request[None]):
+    """Kill the worker and end its lease, whether or not a controller leads."""
+
+    caller: Caller
+    lease: str
+
+
+class SignalWorker(Request[None]):
+    caller: Caller
+    lease: str
+    signal: int
+
+
+class WorkerOutput(Request[None]):
+    lease: str
+    stream: Literal["stdout", "stderr"]
+    lines: list[str]
+
+
+# With "aborted", its gang's generation ended, and the detail says why.
+EndCause = Literal["exited", "memory", "stopped", "lease ended", "aborted", "machine lost"]
+
+
+class WorkerEnded(Request[None]):
+    lease: str
+    cause: EndCause
+    detail: str
+
+
+class Part(Struct, frozen=True):
+    """A part comes inline, or from an object in any of some stores, or is already held."""
+
+    digest: str  # xxh3-128, in hex.
+    size: int
+    inline: bytes | None = None
+    objects: list[tuple[str, str]] = []  # Store address and object name.
+
+
+class HoldArtifact(Request[None]):
+    """Fetch and check every part that is not yet held, and answer once all of it is fsynced."""
+
+    caller: Caller | None
+    artifact: Artifact
+    parts: list[Part]
+
+
+class ReadPart(Request[bytes]):
+    """Up to `length` bytes. The reader checks the digest. Raises `DataLostError` if it is not here."""
+
+    artifact: Artifact
+    digest: str
+    offset: int
+    length: int
+
+
+class LogChunk(Struct, frozen=True):
+    offset: int  # Past the one asked for, if that part is no longer kept.
+    data: bytes  # Empty if there is no more yet.
+
+
+class ReadLog(Request[LogChunk]):
+    """A submitted driver's output from `offset` on."""
+
+    caller: Caller
+    offset: int
+
+
+class ListParts(Request[list[Part]]):
+    """The digest and size of each part of an artifact. Raises `DataLostError` if it is not here."""
+
+    artifact: Artifact

@@ -1,0 +1,132 @@
+"""What programs report about themselves, and what the controller shows to people."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from drumline.protocol.types import Caller
+from drumline.rpc.frames import Request
+
+
+class StageProgress(Struct):
+    name: str
+    tasks: int
+    done: int = 0
+    rows: int = 0
+    input_bytes: int = 0
+    redone_tasks: int = 0
+    redone_input_bytes: int = 0
+    seconds: float = 0
+    ended: bool = False  # Its query has, perhaps without needing every task.
+
+
+class MemberStatus(Struct):
+    rank: int
+    node: str
+    pid: int | None = None
+    data_s: float = 0
+    compute_s: float = 0
+    all_reduce_s: float = 0
+
+
+class GangProgress(Struct):
+    run: str
+    name: str | None = None
+    generation: int = 0
+    epoch: int = 0
+    epochs: int = 0
+    step: int = 0
+    saved_step: int | None = None
+    rows: int = 0
+    members: list[MemberStatus] = []
+    metrics: dict[str, float] = {}
+
+
+class Progress(Struct):
+    waiting_for: str | None = None
+    stages: list[StageProgress] = []
+    gangs: list[GangProgress] = []
+
+
+class ReportProgress(Request[None]):
+    caller: Caller
+    progress: Progress
+
+
+class ControllerStatus(Struct):
+    id: str
+    address: str
+    pid: int
+    dir: str
+    leader: bool
+
+
+class NodeStatus(Struct):
+    id: str
+    state: Literal["alive", "dead"]
+    pid: int
+    dir: str
+    address: str
+    slots: int
+    slots_used: int
+    store_capacity: int
+    store_bytes: int
+    spilled_bytes: int
+
+
+class JobStatus(Struct):
+    id: str
+    name: str
+    state: Literal["running", "finished", "failed", "cancelled"]
+    node: str | None  # None unless it was submitted.
+    attempt: int
+    attempt_nodes: list[str]  # Where each attempt ran, and so where its log is.
+    exit_code: int | None
+    waiting_for: str | None
+    stages: list[StageProgress]
+    error: str | None = None  # Why it failed or was cancelled, as the controller saw it.
+
+
+class GangStatus(Struct):
+    run: str
+    job: str
+    name: str | None
+    state: Literal["queued", "reserving", "running", "finished", "failed"]
+    generation: int
+    epoch: int
+    step: int
+    saved_step: int | None
+    saved_on: list[str]
+    slots_needed: int
+    slots_held: int
+    members: list[MemberStatus]
+    metrics: dict[str, float]
+
+
+class Status(Struct):
+    controllers: list[ControllerStatus]
+    nodes: list[NodeStatus]
+    jobs: list[JobStatus]
+    gangs: list[GangStatus]
+
+
+class GetStatus(Request[Status]):
+    pass
+
+
+class Event(Struct):
+    serial: int
+    time: float
+    kind: str  # Such as "node died", "generation started" or "checkpoint saved".
+    subject: str  # A node's, job's or run's id.
+    text: str
+
+
+class GetEvents(Request[list[Event]]):
+    after: int = 0
+
+
+class GetMetrics(Request[dict[str, list[tuple[int, float]]]]):
+    """A thinned history of a run's reported numbers, by step."""
+
+    run: str

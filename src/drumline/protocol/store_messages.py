@@ -1,0 +1,185 @@
+"""Requests to a node's object store.
+
+An object's name is `job/group/key`. A group is listed, summed or deleted as a whole, and a job's
+objects are deleted when the job ends.
+"""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+from drumline.errors import Error
+from drumline.protocol.types import Caller
+from drumline.rpc.frames import Request
+
+SILENT_SOURCE_S = 3.0
+MERGE_BUFFER_BYTES = 8 * 2**20  # Shared by the members of a merge.
+
+
+class Keep(IntEnum):
+    """How much an object deserves memory. The lowest leaves first."""
+
+    CACHED = 0  # A copy of another node's object: dropped, not spilled.
+    RECOVERY = 1  # Read again only if something is lost.
+    INTERMEDIATE = 2
+    VALUE = 3
+    ROWS = 4
+
+
+class UnreadableError(Error):
+    """A store is out of reach or lacks an object. The message starts with that store's address."""
+
+    @property
+    def source(self) -> str:
+        return str(self).partition(" ")[0]
+
+
+class ObjectInfo(Struct, array_like=True, frozen=True):
+    name: str
+    size: int
+    note: bytes  # Its maker's own record, such as a row count and digest. Small.
+
+
+class Range(Struct, array_like=True, frozen=True):
+    source: str  # The holder's store address.
+    name: str
+    offset: int
+    length: int
+
+
+class ListObjects(Request[list[ObjectInfo]]):
+    """This node's own objects, in every group whose `job/group` starts with `prefix`."""
+
+    prefix: str
+
+
+class SumBuckets(Request[list[int]]):
+    """The bytes in each bucket, over these indexed objects of a group."""
+
+    group: str
+    keys: list[str]
+    count: int
+
+
+class MergeBuckets(Request[bool | None]):
+    """Copy these indexed objects into one, named `key`. False if it will not be, and None if not yet."""
+
+    group: str
+    key: str
+    keys: list[str]
+    min_spilled: int = 0  # Only if this many of them are on disk.
+
+
+class DeleteObjects(Request[None]):
+    """Pinned objects go when their last reader does."""
+
+    caller: Caller
+    names: list[str] = []
+    groups: list[str] = []
+
+
+class DemoteGroup(Request[None]):
+    """Mark a group as kept only for recovery, so that it spills before anything else."""
+
+    group: str
+
+
+# From a `Store` client. Its handles last until it releases them or its first connection closes.
+
+
+class Arena(Struct):
+    client: int
+    path: str  # Opens the arena on the node's host...
+    label: str  # ...if the link's target holds this.
+
+
+class Place(Struct, array_like=True):
+    handle: int
+    size: int
+    offset: int
+    file: str | None  # None for the arena.
+
+
+class OpenStore(Request[Arena]):
+    caller: Caller
+
+
+class Reserve(Request[Place | None]):
+    """None if `memory_only` and there is no room."""
+
+    client: int
+    size: int
+    keep: Keep
+    memory_only: bool
+
+
+class Seal(Request[ObjectInfo]):
+    client: int
+    handle: int
+    name: str
+
+
+class Annotate(Request[None]):
+    """Replace an object's note, if the object is here."""
+
+    name: str
+    note: bytes
+
+
+class Pin(Request[Place]):
+    """An object that has to be fetched is kept as `keep` says. Unless cached, it is then this node's own.
+
+    The last source must have it. The others may still be fetching it, and are waited for briefly.
+    """
+
+    client: int
+    name: str
+    sources: list[str]
+    keep: Keep
+
+
+class Gather(Request[Place]):
+    client: int
+    ranges: list[Range]
+    is_ahead: bool  # The client will begin another before it needs this one, so there is no hurry.
+
+
+class Release(Request[None]):
+    client: int
+    handle: int
+
+
+class WritePlace(Request[bool]):
+    """For a client on another host. False if the disk is full."""
+
+    client: int
+    handle: int
+    offset: int
+    data: bytes
+
+
+class ReadPlace(Request[bytes]):
+    client: int
+    handle: int
+    offset: int
+    length: int
+
+
+# To a store address. The raw bytes follow the reply.
+
+
+class ReadRanges(Request[list[int]]):
+    """Returns each range's length. A length of -1 asks for the whole object."""
+
+    ranges: list[Range]
+    may_wait: bool = False  # The store was told to fetch these objects, and may not have them yet.
+
+
+class ReadBuckets(Request[list[bytes]]):
+    """Returns each object's index entries for these buckets."""
+
+    group: str
+    keys: list[str]
+    start: int
+    stop: int
+    index_only: bool = False

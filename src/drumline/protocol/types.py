@@ -1,0 +1,59 @@
+"""What the messages of controllers, nodes and programs speak of."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+
+class NodeInfo(Struct, frozen=True):
+    id: str
+    incarnation: int  # Given by the controller; rises each time the node rejoins after being dead.
+    address: str
+    store_address: str  # Where the bytes of its objects are read.
+    host: str  # Names the physical machine: logical nodes of one host share it.
+    slots: int
+    store_capacity: int
+    cores: int = 1  # Of its host, as far as it may use them.
+
+
+class Caller(Struct, frozen=True):
+    """Who asks. Controller and nodes answer a superseded attempt with `FencedError`."""
+
+    job: str
+    attempt: int
+
+
+class Lease(Struct, frozen=True):
+    """The right to run one worker process on a node. Its id is never reused."""
+
+    id: str
+    caller: Caller
+    pool: str  # The pool that asked for it, or for a gang member the run.
+    node: str
+    slots: int
+    kind: Literal["batch", "actor", "gang"]  # Only batch leases are revoked to make room.
+    generation: int = 0
+    rank: int = 0
+
+
+class Artifact(Struct, frozen=True):
+    """A durable set of content-named parts: a checkpoint, or a submitted program. Each holder has all."""
+
+    owner: str  # A run's id, or a job's.
+    generation: int
+    step: int
+    final: bool
+    root: str  # The digest of the part that describes the others.
+
+    @property
+    def order(self) -> tuple[int, int, bool]:
+        return self.generation, self.step, self.final
+
+
+class Program(Struct, frozen=True):
+    """A submitted program. The artifact's root part is a zip file of it and its modules."""
+
+    artifact: Artifact = field(name="bundle")  # As it is stored.
+    script: str
+    arguments: list[str]
+    working_dir: str

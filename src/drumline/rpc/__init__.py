@@ -1,0 +1,1 @@
+"""Transport: frames, authentication, encryption and calls."""

@@ -1,0 +1,58 @@
+"""A bounded set of connections, opened on demand."""
+
+import asyncio
+
+from drumline.rpc.connection import Connection, connect, spawn
+from drumline.rpc.frames import ConnectionLostError, R, Request
+
+MAX_IDLE_CONNECTIONS = 256
+
+
+class ConnectionPool:
+    def __init__(self, key: bytes) -> None:
+        self._key = key
+        self._open: dict[str, Connection] = {}  # Least recently used first.
+        self._opening: dict[str, asyncio.Task[Connection | ConnectionLostError]] = {}
+
+    async def call(self, address: str, request: Request[R]) -> R:
+        """Raises `ConnectionLostError`. A silent peer is waited for until `drop` or the caller's timeout."""
+        connection = self._open.pop(address, None)
+        if connection is not None and not connection.closed:
+            self._open[address] = connection
+            return await connection.call(request)
+        if address not in self._opening:
+            self._opening[address] = spawn(self._connect(address))
+        opened = await asyncio.shield(self._opening[address])
+        if isinstance(opened, ConnectionLostError):
+            raise type(opened)(*opened.args)
+        return await opened.call(request)
+
+    def drop(self, address: str) -> None:
+        """Fail the calls in flight to a peer that is known to be dead."""
+        if connection := self._open.pop(address, None):
+            connection.abort()
+
+    def close(self) -> None:
+        while self._open:
+            self._open.popitem()[1].close()
+
+    async def _connect(self, address: str) -> Connection | ConnectionLostError:
+        try:
+            self._open[address] = connection = await connect(address, self._key)
+        except ConnectionLostError as error:
+            return error
+        finally:
+            del self._opening[address]
+        connection.on_close(lambda: self._forget(address, connection))
+        if len(self._open) > MAX_IDLE_CONNECTIONS:
+            # Later, because a connection looks idle until its first caller has woken.
+            asyncio.get_running_loop().call_later(1, self._trim, connection)
+        return connection
+
+    def _trim(self, opened: Connection) -> None:
+        if len(self._open) > MAX_IDLE_CONNECTIONS and opened.idle:
+            opened.close()
+
+    def _forget(self, address: str, closed: Connection) -> None:
+        if self._open.get(address) is closed:
+            del self._open[address]

@@ -1,0 +1,138 @@
+"""TCP sockets with Drumline's options, and whole-buffer reads and writes on them."""
+
+import asyncio
+import contextlib
+import socket
+from collections import deque
+from collections.abc import Callable, Sequence
+from itertools import islice
+from typing import Any
+
+from drumline.rpc.frames import HEADER, ConnectionLostError, Header, parse_header
+
+MAX_WRITE_BUFFERS = 1024  # In one system call.
+TURN_BYTES = 4 * 2**20  # After this much, a transfer that never has to wait lets the event loop run.
+LOOPBACK = "127.0.0.1"
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host, int(port)
+
+
+def is_loopback(ip: str) -> bool:
+    return ip.startswith("127.") or ip == "::1"
+
+
+def own_host_towards(address: str) -> str:
+    """This machine's address on the route to another. Sends nothing. Raises `OSError` without a route."""
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.connect(split_address(address))
+        return str(probe.getsockname()[0])
+
+
+def tune(sock: socket.socket) -> socket.socket:
+    if sock.family == socket.AF_UNIX:
+        return sock
+    # A host's default may be BBR, which spreads out the short bursts that Drumline's traffic is made of.
+    for algorithm in (b"cubic", b"reno"):  # Linux lets anyone choose the second.
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
+            break
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # A machine that lost power never closes its connections. A paused process still answers probes.
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 15)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)
+    return sock
+
+
+def new_socket() -> socket.socket:
+    return tune(socket.socket())
+
+
+def listen(host: str, port: int) -> socket.socket:
+    listener = socket.create_server((host, port), backlog=socket.SOMAXCONN)
+    listener.setblocking(False)
+    return tune(listener)
+
+
+def receive_into(sock: socket.socket, target: memoryview) -> None:
+    while target:
+        if not (count := sock.recv_into(target)):
+            raise ConnectionLostError("the peer closed the connection")
+        target = target[count:]
+
+
+def receive_exactly(sock: socket.socket, count: int) -> bytearray:
+    data = bytearray(count)
+    receive_into(sock, memoryview(data))
+    return data
+
+
+async def _until_ready(
+    sock: socket.socket, watch: Callable[..., Any], unwatch: Callable[[int], Any], silence_s: float | None
+) -> None:
+    ready, fd = asyncio.Event(), sock.fileno()
+    watch(fd, ready.set)
+    try:
+        async with asyncio.timeout(silence_s):
+            await ready.wait()
+    finally:
+        unwatch(fd)
+
+
+async def receive_into_async(sock: socket.socket, target: memoryview, silence_s: float | None = None) -> None:
+    await scatter_async(sock, [target], silence_s)
+
+
+async def scatter_async(sock: socket.socket, targets: Sequence[memoryview], silence_s: float | None) -> None:
+    """Fill each from a non-blocking socket. Raises `TimeoutError` after `silence_s` without a byte."""
+    loop, turn = asyncio.get_running_loop(), 0
+    rest: deque[Any] = deque(filter(None, targets))
+    while rest:
+        try:
+            count = sock.recvmsg_into(islice(rest, MAX_WRITE_BUFFERS))[0]
+        except BlockingIOError:
+            await _until_ready(sock, loop.add_reader, loop.remove_reader, silence_s)
+            continue
+        if not count:
+            raise ConnectionLostError("the peer closed the connection")
+        drop_written(rest, count)
+        if (turn := turn + count) > TURN_BYTES:
+            await asyncio.sleep(0)
+            turn = 0
+
+
+async def send_async(
+    sock: socket.socket, buffers: Sequence[bytes | memoryview], silence_s: float | None = None
+) -> None:
+    """Copy the buffers into a non-blocking socket, so that their memory may be reused on return."""
+    loop, rest, turn = asyncio.get_running_loop(), deque(buffers), 0
+    while rest:
+        try:
+            count = sock.sendmsg(islice(rest, MAX_WRITE_BUFFERS))
+        except BlockingIOError:
+            await _until_ready(sock, loop.add_writer, loop.remove_writer, silence_s)
+            continue
+        drop_written(rest, count)
+        if (turn := turn + count) > TURN_BYTES:
+            await asyncio.sleep(0)
+            turn = 0
+
+
+def drop_written(buffers: deque[bytes | memoryview], count: int) -> None:
+    while buffers and count >= len(buffers[0]):
+        count -= len(buffers.popleft())
+    if count:
+        buffers[0] = memoryview(buffers[0])[count:]
+
+
+async def receive_frame_async(
+    sock: socket.socket, silence_s: float | None = None
+) -> tuple[Header, bytearray]:
+    await receive_into_async(sock, start := memoryview(bytearray(HEADER.size)), silence_s)
+    header = parse_header(start)
+    await receive_into_async(sock, memoryview(body := bytearray(header.body_bytes)), silence_s)
+    return header, body

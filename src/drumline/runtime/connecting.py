@@ -1,0 +1,104 @@
+"""Which cluster a program joins, and how its sessions end when it does."""
+
+import atexit
+import contextlib
+import os
+import threading
+from collections.abc import Iterator
+from functools import cache
+
+from drumline.daemons import allow_many_files
+from drumline.errors import Error
+from drumline.launch.discovery import find_cluster
+from drumline.protocol.types import Caller
+from drumline.runtime.context import current_worker, in_worker
+from drumline.runtime.failures import fatal_error, shorten_uncaught_errors
+from drumline.runtime.session import Session, on_loop
+from drumline.runtime.tasks.client import Client, worker_client
+
+sessions: list[Session] = []  # Innermost last.
+_lock = threading.RLock()
+
+shorten_uncaught_errors()  # Already, because building a plan can fail before anything connects.
+
+
+def connect(
+    *, nodes: int | None = None, slots: int | None = None, memory: str | int | None = None
+) -> Session:
+    """Join a cluster, and return the session, which is also a context manager.
+
+    With no arguments this is the session that is already open, or else one on the cluster named by
+    `$DRUMLINE_DIR` or `$DRUMLINE_ADDRESS`, or else one on a private cluster, which keeps its named runs
+    for later programs. With any argument it is always a new private cluster, which keeps nothing:
+    `nodes` logical nodes, each with `slots` slots and a store of `memory`.
+    """
+    private = (nodes, slots, memory) != (None, None, None)
+    with _lock:
+        if sessions and sessions[-1].thread.failure:  # Its job was ended from outside.
+            sessions[-1].close()
+        if sessions and not private:
+            sessions[-1].is_shared = True
+            return sessions[-1]
+        if in_worker():
+            if private:
+                raise Error("code in a worker cannot start a private cluster")
+            worker = current_worker()
+            session = Session(worker.controllers, worker.key, worker.caller, worker)
+        else:
+            _watch_exit()
+            allow_many_files()
+            if not private and (endpoint := find_cluster()):
+                session = Session(endpoint.addresses, endpoint.token.encode(), _submitted_as())
+            else:
+                # A program that joins a cluster is spared these imports.
+                from drumline.runtime.private_sessions import start_private
+
+                session = start_private(nodes, slots, memory)
+        sessions.append(session)
+        session.at_close.callback(sessions.remove, session)
+        return session
+
+
+def current_session() -> Session:
+    """Return the open session, connecting as `connect()` would if there is none."""
+    return getattr(on_loop, "session", None) or (sessions[-1] if sessions else connect())
+
+
+def current_client() -> Client:
+    return worker_client() if in_worker() else current_session().client
+
+
+def disconnect() -> None:
+    """Close the open session, if there is one. A program that just ends need not call this."""
+    if sessions and not in_worker():
+        sessions[-1].close()
+
+
+@contextlib.contextmanager
+def session_for_run(name: str | None, is_new: bool) -> Iterator[Session]:
+    """The session in which to begin the run of this name, or to find it."""
+    session = current_session()
+    if name is None or not session.keeps_runs:
+        yield session
+        return
+    from drumline.runtime.private_sessions import session_of_run
+
+    with session_of_run(session, name, is_new) as found:
+        yield found
+
+
+def _submitted_as() -> Caller | None:
+    if "DRUMLINE_JOB" not in os.environ:
+        return None
+    return Caller(os.environ["DRUMLINE_JOB"], int(os.environ["DRUMLINE_ATTEMPT"]))
+
+
+@cache
+def _watch_exit() -> None:
+    def close_sessions() -> None:
+        for session in reversed(list(sessions)):
+            session.close(fatal_error())
+
+    atexit.register(close_sessions)
+    # A forked child has no loop thread, and must not end its parent's job.
+    os.register_at_fork(after_in_child=sessions.clear)

@@ -1,0 +1,48 @@
+"""What code inside a worker can know about where it runs."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+from drumline.errors import Error
+from drumline.protocol.types import Caller, Lease, NodeInfo
+from drumline.runtime.messages import Environment
+from drumline.storage.object_client import Store
+
+
+@dataclass
+class WorkerContext:
+    key: bytes
+    node: NodeInfo
+    lease: Lease
+    controllers: list[str]
+    host: str
+    advertise: str
+    scratch: Path
+    environment: Environment
+
+    @property
+    def caller(self) -> Caller:
+        return self.lease.caller
+
+    @cached_property
+    def store(self) -> Store:
+        return Store(self.node, self.key, self.caller)
+
+
+_current: WorkerContext | None = None
+
+
+def enter_worker(context: WorkerContext) -> None:
+    global _current
+    _current = context
+
+
+def in_worker() -> bool:
+    return _current is not None
+
+
+def current_worker() -> WorkerContext:
+    if _current is None:
+        raise Error("this code runs only inside a worker")
+    return _current

@@ -1,0 +1,44 @@
+"""Groups of leases that are granted all at once, and end all at once."""
+
+import contextlib
+from typing import Self
+
+from drumline.errors import Error
+from drumline.protocol.control_messages import AdmitGang, FinishUnchanged, OpenRun, Placement
+from drumline.runtime.call_log import unlogged_index
+from drumline.runtime.session import Session
+
+
+async def admit(
+    session: Session, run: str, after: int, slots: int, timeout_s: float | None, lent: bool = False
+) -> Placement:
+    """Wait for the run's next generation, away from the nodes and links that have given trouble."""
+    avoided = session.health.broken_links, sorted(session.health.avoided)
+    with session.waiting_for(f"{slots} slots for the gang"):
+        return await session.leader.call(AdmitGang(session.caller, run, after, timeout_s, *avoided, lent))
+
+
+class Group:
+    """Holds `leases` until it is released. If one of their actors ends, the others are ended too."""
+
+    def __init__(self, session: Session, count: int, slots: int, timeout_s: float | None) -> None:
+        self._session = session
+        opening = OpenRun(session.caller, unlogged_index(), None, count, slots, {}, False)
+        self._run = session.run(session.leader.call(opening)).id
+        try:
+            self.leases = session.run(admit(session, self._run, -1, count * slots, timeout_s)).leases
+        except BaseException:
+            self.release()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
+
+    def release(self) -> None:
+        """End the leases and their actors."""
+        session = self._session
+        with contextlib.suppress(Error):  # The job has ended, and the group with it.
+            session.run(session.leader.call(FinishUnchanged(session.caller, self._run)))

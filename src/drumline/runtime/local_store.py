@@ -1,0 +1,72 @@
+"""The node whose store a driver uses, and the move to another when that one goes."""
+
+import os
+import threading
+import time
+import zlib
+
+from drumline.errors import ClusterUnavailableError
+from drumline.protocol.types import NodeInfo
+from drumline.rpc.frames import ConnectionLostError
+from drumline.rpc.sockets import LOOPBACK, split_address
+from drumline.runtime.cluster_link import ClusterLink
+from drumline.runtime.node_health import NodeHealth
+from drumline.runtime.node_links import NodeLinks
+from drumline.storage.object_client import Store
+
+PATIENCE_S = 30.0
+RETRY_INTERVAL_S = 0.1
+
+
+class LocalStore:
+    def __init__(self, cluster: ClusterLink, health: NodeHealth, links: NodeLinks) -> None:
+        self._cluster, self._health, self._links = cluster, health, links
+        self.host = LOOPBACK  # The driver's address, once it has one.
+        self._open: tuple[NodeInfo, Store] | None = None
+        self._opening = threading.Lock()
+        cluster.on_nodes(lambda joined, died: self.leave_if_lost())
+        health.on_change.append(self.leave_if_lost)
+
+    def node(self) -> NodeInfo | None:
+        """The node in use, or the one that would be: the driver's own, or else one on its machine."""
+        if opened := self._open:
+            return opened[0]
+        nodes = [node for node in list(self._cluster.nodes.values()) if self._is_usable(node)]
+        here = (LOOPBACK, self.host)
+        own = [node for node in nodes if node.id == os.environ.get("DRUMLINE_NODE")]
+        near = own or [node for node in nodes if split_address(node.address)[0] in here] or nodes
+        return near[zlib.crc32(self._cluster.caller.job.encode()) % len(near)] if near else None
+
+    def open(self) -> tuple[NodeInfo, Store]:
+        """Blocks while no node's store can be opened."""
+        cluster, deadline = self._cluster, time.monotonic() + PATIENCE_S
+        problem = "the cluster has no live node"
+        with self._opening:
+            while (opened := self._open) is None:
+                if cluster.thread.failure:
+                    raise cluster.thread.fresh_failure()
+                if time.monotonic() > deadline:
+                    raise ClusterUnavailableError(f"no node's store is in reach: {problem}")
+                try:
+                    if node := self.node():
+                        cluster.thread.loop.call_soon_threadsafe(self._links.watch, node.id)
+                        self._open = node, Store(node, cluster.key, cluster.caller)
+                        self.leave_if_lost()
+                        continue
+                except ConnectionLostError as error:
+                    problem = str(error)
+                time.sleep(RETRY_INTERVAL_S)
+        return opened
+
+    def leave_if_lost(self) -> None:
+        if (opened := self._open) and not self._is_usable(opened[0]):
+            self.close()
+
+    def close(self) -> None:
+        """Calls that are stuck on the node fail."""
+        opened, self._open = self._open, None
+        if opened:
+            opened[1].close()
+
+    def _is_usable(self, node: NodeInfo) -> bool:
+        return self._cluster.nodes.get(node.id) == node and node.id not in self._health.unreachable

@@ -1,0 +1,34 @@
+"""Requests to a worker, from the program that leased it; and a worker's requests for the user's modules."""
+
+from msgspec import Struct
+
+from drumline.rpc.frames import Request
+
+
+class Environment(Struct, frozen=True):
+    """What a worker needs to run a program's code as the program itself would."""
+
+    driver: str  # Serves the user's modules, and keeps the job's tasks, actors and refs.
+    working_dir: str | None
+    import_path: list[str]  # For compiled modules, which do not travel but may be on this machine too.
+    shadowing: list[str]  # The user's modules that are named like a standard one.
+    script: tuple[str, str] | None  # Path and text, for tracebacks.
+    argv: list[bytes] = []  # A module that reads it as it is imported must find the program's.
+
+
+class Setup(Request[None]):
+    """The first request to a worker."""
+
+    environment: Environment
+
+
+class Module(Struct, frozen=True):
+    path: str | None  # None for a namespace package.
+    source: bytes
+    package_path: list[str] | None
+
+
+class FindModule(Request[Module | None]):
+    """The user's own module of this name, or None if it is installed or unknown."""
+
+    name: str

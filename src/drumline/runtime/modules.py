@@ -1,0 +1,184 @@
+"""The user's own modules reach workers on demand: a worker's import asks the driver for the source.
+
+So nothing is scanned or artifactd, and lazy imports need no special care.
+"""
+
+import contextlib
+import linecache
+import os
+import site
+import sys
+import sysconfig
+from collections.abc import Callable, Iterator, Sequence
+from importlib.abc import MetaPathFinder
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from importlib.util import decode_source, find_spec
+from pathlib import Path
+from types import CodeType, ModuleType
+
+from drumline.rpc.channel import Channel
+from drumline.runtime.messages import Environment, FindModule, Module
+
+
+def _installed_folders() -> tuple[str, ...]:
+    folders = [sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()]
+    return tuple(folder + os.sep for folder in folders)
+
+
+class ModuleLibrary(MetaPathFinder):
+    """The driver's side. It serves each source as the program imported it, whatever is on disk later."""
+
+    def __init__(self, on_reload: Callable[[], None]) -> None:
+        self._on_reload = on_reload
+        self._installed = _installed_folders()
+        # A program that is itself installed, as the demo is, still owns the modules beside it.
+        beside = os.path.join(sys.path[0], "")
+        is_inside = beside.startswith(self._installed) and beside not in self._installed
+        self._installed_program = (beside,) if is_inside else ()
+        self._modules: dict[str, Module] = {}
+        for name, module in list(sys.modules.items()):
+            if (
+                name != "__main__"
+                and type(module) is ModuleType
+                and self._is_own(name, vars(module).get("__file__"))
+            ):
+                self.find(name)
+
+    def environment(self, driver: str) -> Environment:
+        working_dir = script = None
+        with contextlib.suppress(OSError):
+            working_dir = os.getcwd()
+        if path := getattr(sys.modules["__main__"], "__file__", None):
+            script = path, "".join(linecache.getlines(path))
+        import_path = [os.path.abspath(entry) for entry in sys.path if entry or working_dir]
+        return Environment(
+            driver,
+            working_dir,
+            [entry for entry in import_path if not self._is_installed(entry + os.sep)],
+            [name for name in self._modules if name in sys.stdlib_module_names],
+            script,
+            [os.fsencode(str(word)) for word in sys.argv],
+        )
+
+    def find(self, name: str) -> Module | None:
+        if name not in self._modules and (module := self._read(name)):
+            self._modules[name] = module
+        return self._modules.get(name)
+
+    @contextlib.contextmanager
+    def watching_reloads(self) -> Iterator[None]:
+        sys.meta_path.insert(0, self)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(ValueError):
+                sys.meta_path.remove(self)
+
+    def find_spec(self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None) -> None:
+        """Finds nothing, but sees the program import a module again, as `importlib.reload` does."""
+        if (known := self._modules.get(fullname)) and known.path:
+            with contextlib.suppress(OSError):
+                if (source := Path(known.path).read_bytes()) != known.source:
+                    self._modules[fullname] = Module(known.path, source, known.package_path)
+                    self._on_reload()
+
+    def _is_own(self, name: str, path: object) -> bool:
+        if name.partition(".")[0] == "drumline" or not isinstance(path, str):
+            return False
+        return path.endswith(".py") and not self._is_installed(path)
+
+    def _is_installed(self, path: str) -> bool:
+        return path.startswith(self._installed) and not path.startswith(self._installed_program)
+
+    def _read(self, name: str) -> Module | None:
+        if name in sys.modules:
+            attributes = getattr(sys.modules[name], "__dict__", {})
+            path, folders = attributes.get("__file__"), attributes.get("__path__")
+        elif spec := self._locate(name):
+            path, folders = spec.origin, spec.submodule_search_locations
+        else:
+            # Test runners load a module by its path, and may leave out the packages above it.
+            has_children = any(loaded.startswith(name + ".") for loaded in list(sys.modules))
+            return Module(None, b"", []) if has_children else None
+        package_path = None if folders is None else [os.path.abspath(folder) for folder in folders]
+        if path is None and package_path is not None:
+            installed = any(map(self._is_installed, package_path))
+            return None if installed else Module(None, b"", package_path)
+        if path is None or not self._is_own(name, path):
+            return None
+        try:
+            return Module(os.path.abspath(path), Path(path).read_bytes(), package_path)
+        except OSError:
+            return None
+
+    def _locate(self, name: str) -> ModuleSpec | None:
+        """Search without importing anything."""
+        parent, _, child = name.rpartition(".")
+        if not parent:
+            return find_spec(name)
+        package = self.find(parent)
+        if package is None or not package.package_path:
+            return None
+        # By its last name alone, or a namespace package would look for its parent in `sys.modules`.
+        spec = PathFinder.find_spec(child, package.package_path)
+        if spec and spec.origin is None:
+            folders = [os.path.join(folder, child) for folder in package.package_path]
+            spec.submodule_search_locations = [folder for folder in folders if os.path.isdir(folder)]
+        return spec
+
+
+def _remember_lines(path: str, text: str) -> None:
+    """Let tracebacks show the code that ran, whatever is at that path on this machine."""
+    linecache.cache[path] = len(text), None, text.splitlines(keepends=True), path
+
+
+class _ShippedLoader(SourceFileLoader):
+    """Runs the driver's text, whatever source or bytecode is at that path on this machine."""
+
+    def __init__(self, name: str, path: str, source: bytes) -> None:
+        super().__init__(name, path)
+        self._source = source
+
+    def get_data(self, path: str) -> bytes:
+        return self._source if path == self.path else super().get_data(path)
+
+    def get_code(self, fullname: str) -> CodeType:
+        _remember_lines(self.path, decode_source(self._source))
+        return self.source_to_code(self._source, self.path)
+
+
+class _DriverFinder(MetaPathFinder):
+    def __init__(self, environment: Environment, key: bytes) -> None:
+        self._driver, self._key = environment.driver, key
+        self._standard = sys.stdlib_module_names - set(environment.shadowing)
+        self._shipped: set[str] = set()
+
+    def find_spec(
+        self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        parent = fullname.rpartition(".")[0]
+        if fullname in self._standard or (parent and parent not in self._shipped):
+            return None
+        # A connection for each import, since imports happen on any thread and in forked children.
+        with contextlib.closing(Channel.open(self._driver, self._key, timeout_s=None)) as channel:
+            module = channel.call(FindModule(fullname))
+        if module is None:
+            return None
+        self._shipped.add(fullname)
+        loader = _ShippedLoader(fullname, module.path, module.source) if module.path else None
+        spec = ModuleSpec(fullname, loader, origin=module.path)
+        spec.has_location = module.path is not None
+        spec.submodule_search_locations = module.package_path
+        return spec
+
+
+def adopt_environment(environment: Environment, key: bytes) -> None:
+    """The worker's side."""
+    if environment.working_dir:
+        with contextlib.suppress(OSError):
+            os.chdir(environment.working_dir)
+    sys.argv = [os.fsdecode(word) for word in environment.argv] or [""]
+    if environment.script:
+        _remember_lines(*environment.script)
+    sys.path += [entry for entry in environment.import_path if entry not in sys.path]
+    sys.meta_path.insert(0, _DriverFinder(environment, key))

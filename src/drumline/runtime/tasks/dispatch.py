@@ -1,0 +1,235 @@
+"""Which task goes to which leased worker, how many leases to hold, and what a worker's end means. No I/O."""
+
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import NamedTuple
+
+from drumline.runtime.tasks.references import Task
+
+BATCH_S = 0.002
+MAX_BATCH_CALLS = 1000
+MAX_BATCH_BYTES = 4 * 2**20
+IDLE_S = 0.5
+MAX_TIMED_FUNCTIONS = 10_000
+MAX_MACHINE_LOSSES = 10
+MAX_FAILED_STARTS = 100
+
+
+class Fault(Enum):
+    CRASH = auto()  # The process died, perhaps of the task.
+    MACHINE = auto()  # The machine died, or paused the process, or is cut off.
+
+
+class Send(NamedTuple):
+    lease: str
+    tasks: list[Task]
+
+
+class Want(NamedTuple):
+    leases: int
+
+
+class Release(NamedTuple):
+    lease: str
+
+
+class Interrupt(NamedTuple):
+    lease: str
+
+
+class GiveUp(NamedTuple):
+    task: Task
+    why: str
+
+
+Instruction = Send | Want | Release | Interrupt | GiveUp
+
+
+@dataclass(eq=False)
+class _Worker:
+    running: dict[int, Task] = field(default_factory=dict)
+    revoked: bool = False
+    interrupted: bool = False
+
+    @property
+    def retiring(self) -> bool:
+        return self.revoked or self.interrupted
+
+
+class Dispatcher:
+    """For tasks that need one number of slots. Methods record events, and `decide` says what to do.
+
+    A worker has one batch at a time: tasks that are expected to take `BATCH_S` together. If they take
+    longer, it hands back those that it has not started.
+    """
+
+    def __init__(self) -> None:
+        self._queues: defaultdict[int, deque[Task]] = defaultdict(deque)  # By depth.
+        self._queued = 0
+        self._workers: dict[str, _Worker] = {}
+        self._idle_since: dict[str, float] = {}  # Longest idle first.
+        self._busy = 0
+        self._seconds: dict[str, float] = {}  # What each function took last time.
+        self._cancelled: dict[Task, bool] = {}  # Whether by force.
+        self._wanted = self._failed_starts = 0
+        self._instructions: list[Instruction] = []
+
+    @property
+    def has_idle_workers(self) -> bool:
+        return bool(self._idle_since)
+
+    def add(self, task: Task) -> None:
+        self._queues[task.call.depth].append(task)
+        self._queued += 1
+
+    def granted(self, lease: str) -> None:
+        self._workers[lease] = _Worker()
+
+    def started(self, lease: str, now: float) -> None:
+        self._failed_starts = 0
+        if lease in self._workers:
+            self._idle_since[lease] = now
+
+    def failed_to_start(self, lease: str, why: str) -> None:
+        self._workers.pop(lease, None)
+        self._failed_starts += 1
+        if self._failed_starts >= MAX_FAILED_STARTS and not self._busy:
+            self._instructions += [GiveUp(task, why) for queue in self._queues.values() for task in queue]
+            self._queues.clear()
+            self._queued = self._failed_starts = 0
+
+    def revoked(self, lease: str) -> None:
+        if worker := self._workers.get(lease):
+            worker.revoked = True
+            if not worker.running:
+                self._release(lease)
+
+    def cancelled(self, task: Task, force: bool) -> None:
+        self._cancelled[task] = force
+
+    def insisted(self, ref: int) -> None:
+        """A task that was cancelled, and may have ignored it, is now cancelled by force."""
+        for worker in self._workers.values():
+            self._cancelled |= {task: True for task in worker.running.values() if ref in task.results}
+
+    def reported(
+        self, lease: str, done: list[int], seconds: float, unstarted: list[int], now: float
+    ) -> list[Task]:
+        """Return the tasks of `done`, or nothing if the worker has been given up on."""
+        worker = self._workers.get(lease)
+        if worker is None or not worker.running:
+            return []
+        tasks = [worker.running.pop(call) for call in done]
+        if len(self._seconds) > MAX_TIMED_FUNCTIONS:  # A program may make new ones for ever.
+            self._seconds.clear()
+        if tasks:
+            self._seconds[tasks[0].call.function] = seconds / len(tasks)
+        self._requeue([worker.running.pop(call) for call in unstarted])
+        if not worker.running:
+            self._busy -= 1
+            if worker.retiring:
+                self._release(lease)
+            else:
+                self._idle_since[lease] = now
+        return tasks
+
+    def ended(self, lease: str, fault: Fault, why: str) -> None:
+        self._idle_since.pop(lease, None)
+        worker = self._workers.pop(lease, None)
+        if worker is None or not worker.running:
+            return
+        self._busy -= 1
+        tasks = [task for task in worker.running.values() if task.pending]
+        if worker.revoked and fault is Fault.MACHINE:
+            return self._requeue(tasks)
+        again = []
+        for task in tasks:
+            if fault is Fault.MACHINE:
+                task.losses += 1
+            elif len(worker.running) == 1:
+                task.crashes += 1
+            else:
+                task.suspect = True
+            retries = task.call.retries
+            if (
+                retries == 0
+                or 0 < retries < task.crashes
+                or (retries > 0 and task.losses > MAX_MACHINE_LOSSES)
+            ):
+                attempts = task.crashes + task.losses
+                self._instructions.append(
+                    GiveUp(task, f"{why} (attempts: {attempts}, max_retries={retries})")
+                )
+            else:
+                again.append(task)
+        self._requeue(again)
+
+    def decide(self, now: float, capacity: int) -> list[Instruction]:
+        """`capacity` is the most leases that the cluster could grant."""
+        if self._cancelled:
+            self._stop_cancelled()
+        while self._queued and self._idle_since:
+            if tasks := self._take_batch():
+                lease, _ = self._idle_since.popitem()  # The most recently used, so that spare ones expire.
+                self._workers[lease].running = {task.call.id: task for task in tasks}
+                self._busy += 1
+                self._instructions.append(Send(lease, tasks))
+        while self._idle_since and now - self._idle_since[lease := next(iter(self._idle_since))] >= IDLE_S:
+            self._release(lease)
+        instructions, self._instructions = self._instructions, []
+        wanted = max(len(self._workers), min(self._busy + self._queued, capacity))
+        if wanted != self._wanted:
+            self._wanted = wanted
+            instructions.insert(0, Want(wanted))  # First, or a released lease would be granted again.
+        return instructions
+
+    def _take_batch(self) -> list[Task]:
+        # Deepest first: their parents are waiting, each in a process of its own.
+        queue = self._queues[depth := max(self._queues)]
+        share = min(-(-self._queued // len(self._workers)), MAX_BATCH_CALLS)
+        tasks: list[Task] = []
+        seconds, size = 0.0, 0
+        while queue and len(tasks) < share and seconds < BATCH_S and size < MAX_BATCH_BYTES:
+            task = queue[0]
+            # After a crash nobody knows which tasks of a batch ran, so these must go alone.
+            alone = task.suspect or task.call.retries == 0
+            expected_s = BATCH_S if alone else self._seconds.get(task.call.function, BATCH_S)
+            if tasks and expected_s >= BATCH_S:
+                break
+            queue.popleft()
+            self._queued -= 1
+            if task.pending:
+                tasks.append(task)
+                seconds += expected_s
+                size += task.bytes
+        if not queue:
+            del self._queues[depth]
+        return tasks
+
+    def _requeue(self, tasks: list[Task]) -> None:
+        for task in reversed(tasks):
+            self._queues[task.call.depth].appendleft(task)
+        self._queued += len(tasks)
+
+    def _stop_cancelled(self) -> None:
+        """A cancelled task is stopped once it is alone on its worker, so that no other is disturbed."""
+        still_batched = {}
+        for lease, worker in list(self._workers.items()):
+            for task in worker.running.values():
+                if task not in self._cancelled:
+                    continue
+                if len(worker.running) > 1:
+                    still_batched[task] = self._cancelled[task]
+                elif self._cancelled[task]:
+                    self._busy -= 1
+                    self._release(lease)
+                else:
+                    worker.interrupted = True
+                    self._instructions.append(Interrupt(lease))
+        self._cancelled = still_batched
+
+    def _release(self, lease: str) -> None:
+        self._idle_since.pop(lease, None)
+        del self._workers[lease]
+        self._instructions.append(Release(lease))

@@ -1,0 +1,315 @@
+"""The driver's manager of a job's tasks, actors and refs. It takes orders from every process of the job.
+
+With one manager, a ref or an actor outlives the worker that made it, and counting references is exact.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+from typing import Any
+
+from drumline.errors import ActorDiedError, Error, TaskCancelledError
+from drumline.protocol.types import Lease, NodeInfo
+from drumline.rpc.connection import Connection
+from drumline.runtime.collector import ObjectCollector
+from drumline.runtime.leases import LeasePools
+from drumline.runtime.loans import Loans
+from drumline.runtime.local_store import LocalStore
+from drumline.runtime.tasks import messages as m
+from drumline.runtime.tasks.references import Task, Waiter
+from drumline.runtime.tasks.worker_pools import ActorSupervisor, JobState, WorkerOwner, WorkerPool
+
+IDS_FOR_EACH_PROCESS = 2**40
+_READY = m.Value()
+
+
+class Requester:
+    """A process that gives orders: the driver itself, or a worker."""
+
+    def __init__(self, answer: Callable[[m.Answer], None], lease: Lease | None = None) -> None:
+        self.answer, self.lease = answer, lease
+        self.holds: dict[int, int] = {}  # A worker's, which end when it does.
+        self.waits: dict[str, list[str]] = {}  # Likewise, with the leases that each has lent.
+
+
+class _Question(Waiter):
+    def __init__(self, requester: Requester, order: m.Wait) -> None:
+        super().__init__(order.ids, order.count, order.for_values)
+        self.requester, self.order = requester, order
+        self.timer: asyncio.TimerHandle | None = None
+        self.lent = False
+
+
+class TaskManager:
+    """Takes every order on the driver's loop. Each call gets a result or an error, exactly once."""
+
+    def __init__(
+        self, pools: LeasePools, collector: ObjectCollector, loans: Loans, local_store: LocalStore
+    ) -> None:
+        self._job, self._cluster = JobState(pools, self.act), pools.cluster
+        self._collector, self._loans, self._local_store, self.references = (
+            collector,
+            loans,
+            local_store,
+            self._job.references,
+        )
+        self._callable: dict[int, m.Definition] = {}  # By the ref that a process holds while it may call it.
+        self._largest_node = 0
+        self._worker_pools: dict[int, WorkerPool] = {}
+        self._actors: dict[int, ActorSupervisor] = {}
+        self._names: dict[str, ActorSupervisor] = {}
+        self._to_review: dict[WorkerOwner, None] = {}
+        self._requesters: dict[Connection, Requester] = {}
+        self._first_ids = itertools.count(IDS_FOR_EACH_PROCESS, IDS_FOR_EACH_PROCESS)
+        self._handlers: dict[type, Callable[[Requester, Any], None]] = {
+            m.Call: self._submit,
+            m.Definition: self._define,
+            m.Put: self._put,
+            m.Hold: self._hold,
+            m.Cancel: lambda _, order: self._cancel(order),
+            m.Kill: lambda _, order: self._kill(order),
+            m.Report: lambda _, report: self._on_report(report),
+            m.Wait: self._wait,
+            m.Unreadable: lambda _, order: self.references.unreadable(order.id, order.stored),
+            m.CreateActor: self._create_actor,
+            m.FindActor: self._find_actor,
+            m.Waiting: self._on_waiting,
+            m.ModulesReloaded: lambda *_: self._replace_pooled_workers(),
+        }
+        self._cluster.routes.add(m.Join, self._join)
+        self._cluster.routes.add(
+            m.Orders, lambda link, batch: self.take_orders(self._requesters[link], batch.orders)
+        )
+        self._cluster.routes.add(m.Reported, self._on_reported)
+        self._cluster.on_nodes(self._on_nodes)
+
+    def take_orders(self, requester: Requester, orders: list[m.Order]) -> None:
+        drops: list[int] = []  # Last, which only keeps values a little longer.
+        for order in orders:
+            if isinstance(order, int):
+                drops.append(order)
+            else:
+                self._handlers[type(order)](requester, order)
+        if requester.lease:
+            for ref in drops:
+                if count := requester.holds.pop(ref) - 1:
+                    requester.holds[ref] = count
+        self.references.drop(drops)
+        self.act()
+
+    def act(self, owner: WorkerOwner | None = None) -> None:
+        """Do all that the events so far call for."""
+        if owner:
+            self._to_review[owner] = None
+        references = self.references
+        while not self._cluster.closed and (
+            references.ready or references.unheld or references.woken or self._to_review
+        ):
+            while references.ready:
+                self._route(references.ready.popleft())
+            while references.unheld:
+                self._callable.pop(ref := references.unheld.pop(), None)
+                if actor := self._actors.pop(ref, None):
+                    actor.kill(f"{actor.name} ended, because no handle to it was left")
+            while self._to_review and not references.ready:
+                self._to_review.popitem()[0].act()
+            while references.woken:
+                question = references.woken.pop()
+                assert isinstance(question, _Question)
+                self._answer(question)
+        while references.garbage:
+            stored = references.garbage.pop()
+            for node in self._job.readers.pop(stored.name, set()) | {stored.node}:
+                self._collector.delete(node, [stored.name])
+
+    def _free_name(self, actor: ActorSupervisor) -> None:
+        if actor.order.name is not None and self._names.get(actor.order.name) is actor:
+            del self._names[actor.order.name]
+            self.references.drop([actor.order.constructor.actor])
+
+    def _join(self, connection: Connection, request: m.Join) -> int:
+        self._requesters[connection] = requester = Requester(connection.notify, request.lease)
+
+        def leave() -> None:
+            del self._requesters[connection]
+            for wait, leases in requester.waits.items():
+                self._loans.mark(leases, (requester, wait), False)
+            if request.lease.id in self._job.owners:  # Its reports would go nowhere, if it still lives.
+                self._job.workers.on_hang_up(request.lease)
+            self.references.drop([ref for ref, count in requester.holds.items() for _ in range(count)])
+            self.act()
+
+        connection.on_close(leave)
+        return next(self._first_ids)
+
+    def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
+        self._job.cluster_slots = sum(node.slots for node in self._cluster.nodes.values())
+        self._largest_node = max([self._largest_node, *(node.slots for node in joined)])
+        for node in died:
+            self.references.node_died(node.id)
+        self._to_review |= dict.fromkeys(self._worker_pools.values())
+        self.act()
+
+    def _define(self, requester: Requester, order: m.Definition) -> None:
+        self._callable[order.id] = self._job.definitions.setdefault(order.key, order)
+        self.references.put(order.id, None)
+        self._count_holds(requester, [order.id])
+
+    def _count_holds(self, requester: Requester, refs: range | list[int]) -> None:
+        if requester.lease:
+            for ref in refs:
+                requester.holds[ref] = requester.holds.get(ref, 0) + 1
+
+    def _put(self, requester: Requester, order: m.Put) -> None:
+        self.references.put(order.id, order.value)
+        self._count_holds(requester, [order.id])
+
+    def _hold(self, requester: Requester, order: m.Hold) -> None:
+        self.references.hold([order.id])
+        if not order.for_good:
+            self._count_holds(requester, [order.id])
+
+    def _submit(self, requester: Requester, call: m.Call) -> None:
+        actor = self._actors.get(call.actor)
+        if call.role == "task":
+            definition = self._job.definitions[call.function]
+            task = Task(call, call.name or definition.name, definition)
+        else:
+            task = Task(call, call.function)
+        self.references.submit(task)
+        if requester.lease:
+            self._count_holds(requester, task.results)
+            if parent := self.references.pending.get(call.parent):
+                parent.children = parent.children or []
+                parent.children.append(call.id)
+        if actor:
+            actor.add(requester, task)
+        elif call.role != "task":
+            self.references.settle(task, [m.failed(ActorDiedError, "the actor has ended")])
+        elif call.slots > self._largest_node > 0:
+            self.references.settle(task, [m.failed(Error, self._never_fits(task.name, call.slots))])
+
+    def _never_fits(self, name: str, slots: int) -> str:
+        largest = self._largest_node
+        return f"{name} can never run: it needs {slots} slots on one node, and the largest has {largest}"
+
+    def _route(self, task: Task) -> None:
+        call = task.call
+        if not task.pending:
+            return
+        if task.failure:
+            self.references.settle(task, [task.failure])
+        if call.role != "task":
+            if actor := self._actors.get(call.actor):
+                self._to_review[actor] = None
+        elif task.pending:
+            if (owner := self._worker_pools.get(call.slots)) is None:
+                owner = self._worker_pools[call.slots] = WorkerPool(self._job, call.slots)
+            owner.dispatcher.add(task)
+            self._to_review[owner] = None
+
+    def _on_reported(self, _: Connection, request: m.Reported) -> None:
+        self._on_report(request.report)
+        self.act()
+
+    def _on_report(self, report: m.Report) -> None:
+        if owner := self._job.owners.get(report.lease):
+            owner.on_report(report)
+            self._to_review[owner] = None
+        else:
+            self._job.discard(report)
+
+    def _cancel(self, order: m.Cancel) -> None:
+        tasks = [self.references.producer(order.id)]
+        if order.force and tasks == [None]:
+            for pool in self._worker_pools.values():
+                pool.dispatcher.insisted(order.id)
+                self._to_review[pool] = None
+        for task in tasks:
+            if task is None or not task.pending or task.rebuilds:
+                continue
+            owner: WorkerOwner | None
+            if task.call.role == "task":
+                if owner := self._worker_pools.get(task.call.slots):
+                    owner.dispatcher.cancelled(task, order.force)
+            elif (owner := self._actors.get(task.call.actor)) and owner.calls.is_running(task):
+                continue  # Interrupting a method would leave the actor's state half changed.
+            self.references.settle(task, [m.failed(TaskCancelledError, f"{task.name} was cancelled")])
+            if owner:
+                self._to_review[owner] = None
+            if order.recursive:
+                tasks.extend(self.references.pending.get(child) for child in task.children or ())
+
+    def _create_actor(self, requester: Requester, order: m.CreateActor) -> None:
+        call = order.constructor
+        if order.name in self._names:
+            return requester.answer(m.Answer(order.ticket, [_READY]))
+        self.references.put(call.actor, None)
+        self._count_holds(requester, [call.actor])
+        self._actors[call.actor] = actor = ActorSupervisor(self._job, order, self._free_name)
+        if order.name is not None:
+            self._names[order.name] = actor
+            self.references.hold([call.actor])
+            requester.answer(m.Answer(order.ticket, []))
+        if call.slots > self._largest_node > 0:
+            actor.kill(self._never_fits(actor.name, call.slots))
+
+    def _find_actor(self, requester: Requester, order: m.FindActor) -> None:
+        if (actor := self._names.get(order.name)) is None:
+            return requester.answer(m.Answer(order.ticket, []))
+        self._hold(requester, m.Hold(ref := actor.order.constructor.actor))
+        requester.answer(m.Answer(order.ticket, [m.Value(actor.order.handle, (ref,))]))
+
+    def _kill(self, order: m.Kill) -> None:
+        if actor := self._actors.get(order.actor):
+            actor.kill(f"{actor.name} was killed", for_good=order.no_restart)
+            self._to_review[actor] = None
+
+    def _wait(self, requester: Requester, order: m.Wait) -> None:
+        self.references.wait(question := _Question(requester, order))
+        if question.missing <= 0:
+            return
+        if order.timeout_s is not None:
+            question.timer = asyncio.get_running_loop().call_later(order.timeout_s, self._time_out, question)
+        if order.timeout_s != 0:
+            self._lend(question, True)
+
+    def _time_out(self, question: _Question) -> None:
+        self._answer(question)
+        self.act()
+
+    def _answer(self, question: _Question) -> None:
+        if question.timer:
+            question.timer.cancel()
+        if question.lent:
+            self._lend(question, False)
+        requester, values = question.requester, self.references.end_wait(question)
+        if not question.order.for_values:
+            values = [value and _READY for value in values]
+        elif any(value and value.stored for value in values):
+            if requester.lease:
+                self._job.note_reader(requester.lease.node, values)
+            elif local_store := self._local_store.node():
+                self._job.note_reader(local_store.id, values)
+        requester.answer(m.Answer(question.order.ticket, values))
+
+    def _on_waiting(self, requester: Requester, order: m.Waiting) -> None:
+        if order.is_waiting:
+            requester.waits[order.wait] = order.leases
+        else:
+            requester.waits.pop(order.wait, None)
+        self._loans.mark(order.leases, (requester, order.wait), order.is_waiting)
+
+    def _replace_pooled_workers(self) -> None:
+        """Each finishes what it is running. Actors keep their code, as objects do in one process."""
+        for pool in list(self._job.pools.open.values()):
+            pool.revoke_all()
+
+    def _lend(self, question: _Question, lent: bool) -> None:
+        lease = question.requester.lease
+        if lease is None or (not lease.slots and lease.kind != "batch"):
+            return
+        question.lent = lent
+        self._job.waiting_workers += 1 if lent else -1
+        self._loans.mark([lease.id], question, lent)
+        self._to_review |= dict.fromkeys(self._worker_pools.values())

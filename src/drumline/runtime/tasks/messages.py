@@ -1,0 +1,196 @@
+"""What passes between the driver, which keeps a job's records, and the job's workers."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from drumline.protocol.types import Lease
+from drumline.rpc.frames import Request
+
+# A call with the role "exit" runs nothing. Its result says how its actor ended.
+Role = Literal["task", "constructor", "method", "exit"]
+
+
+class _Compact(Struct, array_like=True, omit_defaults=True, gc=False):
+    """Small on the wire, and never part of a cycle, so the collector need not visit it."""
+
+
+class Stored(_Compact):
+    node: str
+    source: str
+    name: str
+    size: int
+    digest: str  # Empty if it cannot be recomputed.
+
+
+class Failure(_Compact):
+    kind: str  # The name of a `drumline.Error` class.
+    message: str
+    cause: bytes | None = None  # The user's own exception, if it could be pickled.
+
+
+class Value(_Compact):
+    """What a ref stands for: a small object itself, the place of a large one, or an error."""
+
+    data: bytes = b""
+    refs: tuple[int, ...] = ()  # Inside the object, and kept for as long as it is.
+    stored: Stored | None = None
+    failure: Failure | None = None
+
+
+def failed(kind: type[Exception], message: str) -> Value:
+    return Value(failure=Failure(kind.__name__, message))
+
+
+class Call(_Compact, tag=1):
+    id: int  # Also the ref of its first result; the others follow.
+    function: str  # A definition's key, or for an actor that is already built a method's name.
+    arguments: bytes | None  # None if they are large: they are then the last of `needs`.
+    retries: int  # Negative for no limit.
+    role: Role = "task"
+    actor: int = 0
+    refs: tuple[int, ...] = ()  # Passed as refs, and kept until the call ends.
+    needs: tuple[int, ...] = ()  # Passed as values.
+    inputs: list[Value] | None = None  # The values of `needs`, added by the driver unless they are bulky.
+    returns: int = 1
+    slots: int = 1
+    retry_exceptions: bool = False
+    parent: int = 0  # The call that made this one.
+    depth: int = 0
+    name: str = ""
+    inline: bool = False  # Its result travels in a message, however large it is.
+
+
+class Definition(_Compact, tag=2, gc=True, weakref=True):
+    id: int  # A ref, which the defining process holds for as long as it may call this.
+    key: str
+    name: str
+    code: bytes
+
+
+class Put(_Compact, tag=3):
+    id: int
+    value: Value
+
+
+class Hold(_Compact, tag=4):
+    id: int
+    for_good: bool = False  # The ref was pickled out of sight, so it is kept until the job ends.
+
+
+class Cancel(_Compact, tag=5):
+    id: int
+    force: bool
+    recursive: bool
+
+
+class Kill(_Compact, tag=6):
+    actor: int
+    no_restart: bool
+
+
+class Outcome(_Compact):
+    call: int
+    values: list[Value]
+
+
+class Report(_Compact, tag=7):
+    lease: str
+    outcomes: list[Outcome]  # All of one function.
+    seconds: float  # That they took.
+    unstarted: list[int]  # Tasks handed back, because one before them is slow.
+
+
+class Wait(_Compact, tag=8):
+    """Answered once `count` of the refs are ready, or on the timeout, with None for the others."""
+
+    ticket: int
+    ids: list[int]
+    count: int
+    timeout_s: float | None
+    for_values: bool  # If so, the first error ends the wait too.
+
+
+class Unreadable(_Compact, tag=9):
+    id: int
+    stored: Stored
+
+
+class CreateActor(_Compact, tag=10):
+    """With a name, it is answered: with nothing, or with a value if the name is taken."""
+
+    ticket: int
+    constructor: Call
+    max_restarts: int
+    name: str | None
+    handle: bytes
+    lease: Lease | None = None  # Without one, the actor gets leases of its own.
+    preload: tuple[str, ...] = ()
+
+
+class FindActor(_Compact, tag=11):
+    """Answered with a handle, whose ref the asker then holds, or with nothing."""
+
+    ticket: int
+    name: str
+
+
+class Waiting(_Compact, tag=12):
+    """A worker's own query or `train` call begins or ends a wait, during which these leases are lent."""
+
+    leases: list[str]
+    wait: str
+    is_waiting: bool
+
+
+class ModulesReloaded(_Compact, tag=13):
+    """Later tasks must go to workers that have not imported the old source."""
+
+
+Drop = int  # The commonest order is just the ref's id.
+Order = (
+    Drop
+    | Call
+    | Definition
+    | Put
+    | Hold
+    | Cancel
+    | Kill
+    | Report
+    | Wait
+    | Unreadable
+    | CreateActor
+    | FindActor
+    | Waiting
+    | ModulesReloaded
+)
+
+
+class Join(Request[int]):
+    """From a worker whose code uses tasks, actors or refs. Returns the first id that it may give out."""
+
+    lease: Lease
+
+
+class Orders(Request[None]):
+    orders: list[Order]
+
+
+class Answer(Request[None]):
+    ticket: int
+    values: list[Value | None]
+
+
+class Define(Request[None]):
+    definition: Definition
+    unused: list[str]  # Keys that the worker may forget.
+
+
+class RunCalls(Request[None]):
+    calls: list[Call]
+
+
+class Reported(Request[None]):
+    """A worker that has joined reports among its `Orders` instead, behind its holds on refs."""
+
+    report: Report

@@ -1,0 +1,318 @@
+"""Which refs are held, what they stand for, and how lost values can be made again. No I/O."""
+
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from drumline.errors import DataLostError
+from drumline.runtime.tasks.messages import Call, Definition, Stored, Value, failed
+
+LINEAGE_BYTES = 128 * 2**20
+TASK_RECORD_BYTES = 1000
+MAX_REBUILDS = 10
+MAX_INPUT_BYTES = 8 * 2**20  # A worker asks for more than this in pieces.
+
+_UNKNOWN = failed(DataLostError, "this ref's value has been freed")
+
+
+@dataclass(slots=True, eq=False)
+class Task:
+    call: Call
+    name: str
+    definition: Definition | None = None  # A method has none.
+    pending: bool = False  # From its submission or resubmission until its results are in.
+    missing: int = 0  # Inputs that it waits for.
+    failure: Value | None = None  # An input's, which becomes its own.
+    bytes: int = 0  # Of its arguments and small inputs.
+    lineage_bytes: int = 0
+    rebuilds: int = 0
+    crashes: int = 0
+    losses: int = 0
+    suspect: bool = False  # It was in a batch whose worker died.
+    children: list[int] | None = None
+
+    @property
+    def results(self) -> range:
+        return range(self.call.id, self.call.id + self.call.returns)
+
+
+class Waiter:
+    """A `get` or `wait`."""
+
+    def __init__(self, ids: list[int], count: int, stops_at_failure: bool) -> None:
+        self.ids, self.missing, self.stops_at_failure = ids, count, stops_at_failure
+
+
+class _Entry:
+    __slots__ = ("contains", "digest", "holds", "id", "needed", "task", "value", "waiters")
+
+    def __init__(self, ref: int, task: Task | None) -> None:
+        self.id, self.task = ref, task
+        self.holds = 1  # By processes, unfinished calls and other values. Keeps the value.
+        self.needed = 0  # By finished tasks that may have to run again. Keeps the record.
+        self.value: Value | None = None
+        self.contains: tuple[int, ...] = ()
+        self.digest = ""
+        self.waiters: dict[Task | Waiter, None] | None = None
+
+
+class ReferenceTable:
+    """Methods record events. What is to be done then collects in `ready`, `woken`, `garbage` and `unheld`."""
+
+    def __init__(self, lineage_bytes: int = LINEAGE_BYTES) -> None:
+        self.ready: deque[Task] = deque()
+        self.woken: list[Waiter] = []
+        self.garbage: list[Stored] = []
+        self.unheld: list[int] = []  # Of the refs that stand for no value, such as actors'.
+        self.pending: dict[int, Task] = {}
+        self.argument_bytes = 0  # Of the pending tasks.
+        self._entries: dict[int, _Entry] = {}
+        self._rebuildable: defaultdict[str, set[int]] = defaultdict(set)  # By node.
+        self._lineage: OrderedDict[int, Task] = OrderedDict()  # Oldest first.
+        self._lineage_room = lineage_bytes
+        # Chains of tasks may be far deeper than Python's stack.
+        self._wanted: list[_Entry] = []
+        self._unused: list[_Entry] = []
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def value(self, ref: int) -> Value | None:
+        entry = self._entries.get(ref)
+        return entry.value if entry else _UNKNOWN
+
+    def producer(self, ref: int) -> Task | None:
+        entry = self._entries.get(ref)
+        return entry.task if entry else None
+
+    def put(self, ref: int, value: Value | None) -> None:
+        self._entries[ref] = entry = _Entry(ref, None)
+        if value:
+            self._set(entry, value)
+
+    def hold(self, refs: Iterable[int]) -> None:
+        for ref in refs:
+            if entry := self._entries.get(ref):
+                entry.holds += 1
+
+    def drop(self, refs: Iterable[int]) -> None:
+        self._release(refs)
+        self._sweep()
+
+    def submit(self, task: Task) -> None:
+        """Its submitter holds its results. Nobody holds a constructor's."""
+        if task.call.role != "constructor":
+            for ref in task.results:
+                self._entries[ref] = _Entry(ref, task)
+        self._start(task)
+        if self._wanted:
+            self._rebuild_wanted()
+
+    def settle(self, task: Task, values: list[Value]) -> None:
+        """Record its results, or one error for all of them. Results that come too late are discarded."""
+        if not task.pending:
+            return self.discard(values)
+        call = task.call
+        task.pending, call.inputs = False, None
+        del self.pending[call.id]
+        self.argument_bytes -= len(call.arguments or b"")
+        if len(values) != call.returns:
+            values = values * call.returns
+        worth_keeping = False
+        for ref, value in enumerate(values, call.id):
+            entry = self._entries.get(ref)
+            if entry is None or entry.value or not entry.holds:
+                self.discard([value])
+            else:
+                self._set(entry, self._checked(entry, task, value) if entry.digest else value)
+                worth_keeping |= bool(entry.digest)
+        if call.id not in self._lineage:
+            if worth_keeping:
+                self._keep(task)
+            else:
+                self._detach(task)
+        if call.refs or call.needs or self._unused or self._wanted:
+            self.drop(call.refs + call.needs)
+            self._rebuild_wanted()
+
+    def discard(self, values: list[Value]) -> None:
+        self.garbage += [value.stored for value in values if value.stored]
+
+    def wait(self, waiter: Waiter) -> None:
+        absent = []
+        for ref in waiter.ids:
+            entry = self._entries.get(ref)
+            if entry and entry.value is None:
+                absent.append(entry)
+            elif waiter.stops_at_failure and (entry is None or (entry.value and entry.value.failure)):
+                waiter.missing = 0
+        waiter.missing -= len(waiter.ids) - len(absent)
+        if waiter.missing <= 0:
+            return self.woken.append(waiter)
+        for entry in absent:
+            self._await(entry, waiter)
+        self._rebuild_wanted()
+
+    def end_wait(self, waiter: Waiter) -> list[Value | None]:
+        """Return what is ready."""
+        values: list[Value | None] = []
+        for ref in waiter.ids:
+            entry = self._entries.get(ref)
+            values.append(entry.value if entry else _UNKNOWN)
+            if entry and entry.waiters:
+                entry.waiters.pop(waiter, None)
+        return values
+
+    def unreadable(self, ref: int, stored: Stored) -> None:
+        entry = self._entries.get(ref)
+        if entry and entry.value and entry.value.stored == stored:
+            self._unset(entry)
+
+    def node_died(self, node: str) -> None:
+        """Values that cannot be recomputed stay listed: the node may only be paused."""
+        for ref in list(self._rebuildable.get(node, ())):
+            if (entry := self._entries[ref]).task:
+                self._unset(entry)
+
+    def _start(self, task: Task) -> None:
+        call = task.call
+        task.pending = True
+        self.pending[call.id] = task
+        self.argument_bytes += len(call.arguments or b"")
+        if call.refs or call.needs:
+            self.hold(call.refs + call.needs)
+        self._gather_inputs(task)
+
+    def _gather_inputs(self, task: Task) -> None:
+        call = task.call
+        task.bytes = len(call.arguments or b"")
+        if call.needs:
+            values = {ref: self.value(ref) for ref in call.needs}
+            if absent := [ref for ref, value in values.items() if value is None]:
+                task.missing = len(absent)
+                for ref in absent:
+                    self._await(self._entries[ref], task)
+                return
+            inputs = [value for ref in call.needs if (value := values[ref])]
+            task.failure = next((value for value in inputs if value.failure), None)
+            task.bytes += sum(len(value.data) for value in inputs)
+            call.inputs = inputs if task.bytes <= MAX_INPUT_BYTES else None
+        self.ready.append(task)
+
+    def _await(self, entry: _Entry, waiter: Task | Waiter) -> None:
+        if entry.waiters is None:
+            entry.waiters = {}
+        entry.waiters[waiter] = None
+        if entry.task is None or not entry.task.pending:
+            self._wanted.append(entry)
+
+    def _rebuild_wanted(self) -> None:
+        while self._wanted:
+            entry = self._wanted.pop()
+            task = entry.task
+            if entry.value or (task and task.pending):
+                continue
+            if task and task.rebuilds < MAX_REBUILDS:
+                task.rebuilds += 1
+                self._start(task)
+            elif task:
+                self._set(entry, failed(DataLostError, f"a result of {task.name} was lost again and again"))
+            else:
+                why = "it came from put(), an actor, a task with max_retries=0, or a task too far back"
+                self._set(entry, failed(DataLostError, f"a value was lost and cannot be recomputed: {why}"))
+
+    def _checked(self, entry: _Entry, task: Task, value: Value) -> Value:
+        if value.stored and value.stored.digest == entry.digest:
+            return value
+        self.discard([value])
+        why = f"it could not be recomputed: {value.failure.message}" if value.failure else None
+        why = why or "running the task again gave a different value"
+        return failed(DataLostError, f"a result of {task.name} was lost, and {why}")
+
+    def _set(self, entry: _Entry, value: Value) -> None:
+        entry.value = value
+        if value.refs or entry.contains:
+            self.hold(value.refs)
+            self._release(entry.contains)
+            entry.contains = value.refs
+        if value.stored and value.stored.digest:
+            entry.digest = value.stored.digest
+            self._rebuildable[value.stored.node].add(entry.id)
+        waiters, entry.waiters = entry.waiters, None
+        for waiter in waiters or ():
+            if waiter.missing <= 0:
+                continue
+            waiter.missing -= 1
+            if isinstance(waiter, Task):
+                if not waiter.missing and waiter.pending:
+                    self._gather_inputs(waiter)
+            elif not waiter.missing or (value.failure and waiter.stops_at_failure):
+                waiter.missing = 0
+                self.woken.append(waiter)
+
+    def _unset(self, entry: _Entry) -> None:
+        if entry.value and (stored := entry.value.stored):
+            self.garbage.append(stored)
+            self._rebuildable[stored.node].discard(entry.id)
+        entry.value = None
+
+    def _release(self, refs: Iterable[int]) -> None:
+        for ref in refs:
+            if entry := self._entries.get(ref):
+                entry.holds -= 1
+                if not entry.holds:
+                    self._unused.append(entry)
+
+    def _sweep(self) -> None:
+        while self._unused:
+            entry = self._unused.pop()
+            if entry.holds or self._entries.get(entry.id) is not entry:
+                continue
+            if entry.value is None:
+                if entry.task is None:
+                    self.unheld.append(entry.id)
+            elif entry.value.stored or entry.contains:  # A small value stays while lineage needs it.
+                self._unset(entry)
+            if entry.contains:
+                self._release(entry.contains)
+                entry.contains = ()
+            if not entry.needed:
+                del self._entries[entry.id]
+                task = entry.task
+                if task and task.call.id in self._lineage and self._entries.keys().isdisjoint(task.results):
+                    self._forget(task)
+
+    def _keep(self, task: Task) -> None:
+        call = task.call
+        for ref in call.refs + call.needs:
+            if entry := self._entries.get(ref):
+                entry.needed += 1
+        if call.arguments is None:  # Nothing else could make them again.
+            self.hold(call.needs[-1:])
+        self._lineage[call.id] = task
+        self._lineage_room -= self._weigh(task)
+        while self._lineage_room < 0:
+            self._forget(next(iter(self._lineage.values())))
+
+    def _forget(self, task: Task) -> None:
+        call = self._lineage.pop(task.call.id).call
+        self._lineage_room += task.lineage_bytes
+        if not task.pending:
+            self._detach(task)
+        if call.arguments is None:
+            self._release(call.needs[-1:])
+        for ref in call.refs + call.needs:
+            if entry := self._entries.get(ref):
+                entry.needed -= 1
+                self._unused.append(entry)
+
+    def _weigh(self, task: Task) -> int:
+        arguments = self.value(task.call.needs[-1]) if task.call.arguments is None else None
+        stored_bytes = arguments.stored.size if arguments and arguments.stored else 0
+        task.lineage_bytes = TASK_RECORD_BYTES + task.bytes + stored_bytes
+        return task.lineage_bytes
+
+    def _detach(self, task: Task) -> None:
+        for ref in task.results:
+            if entry := self._entries.get(ref):
+                entry.task = None

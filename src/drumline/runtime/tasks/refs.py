@@ -1,0 +1,79 @@
+"""Refs, and how they are counted as they are pickled and dropped."""
+
+import threading
+from collections.abc import Callable, Generator
+from typing import Any, Generic, TypeVar
+
+from drumline.errors import Error
+from drumline.runtime.context import in_worker
+from drumline.runtime.serialization import pack
+from drumline.runtime.tasks.client import Client, clients_by_driver, worker_client
+from drumline.runtime.tasks.messages import Hold
+
+T = TypeVar("T", covariant=True)
+
+_packing = threading.local()
+
+
+class ObjectRef(Generic[T]):
+    """Stands for a value that may not be ready. The value is kept while any process has a ref to it."""
+
+    __slots__ = ("client", "id")
+
+    def __init__(self, client: Client, ref: int) -> None:
+        """Take over a hold that the task manager has been told of."""
+        self.client, self.id = client, ref
+
+    def __del__(self) -> None:
+        self.client.post(self.id)
+
+    def __await__(self) -> Generator[Any, None, T]:
+        """`await ref` is `dl.get(ref)` for a coroutine. Cancelling the wait does not cancel the call."""
+        from drumline.runtime.tasks.values import fetch_async
+
+        value: T = yield from fetch_async(self.client, self.id).__await__()
+        return value
+
+    def __repr__(self) -> str:
+        return f"ObjectRef({self.id:x})"
+
+    def __hash__(self) -> int:
+        return hash(self.id)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, ObjectRef) and (self.id, self.client) == (other.id, other.client)
+
+    def __copy__(self) -> "ObjectRef[T]":
+        return self
+
+    def __deepcopy__(self, memo: object) -> "ObjectRef[T]":
+        return self
+
+    def __reduce__(self) -> tuple[Callable[[str, int], "ObjectRef[Any]"], tuple[str, int]]:
+        if (found := getattr(_packing, "found", None)) is None:
+            self.client.post(Hold(self.id, for_good=True))
+        else:
+            found.append(self)
+        return _restore, (self.client.driver, self.id)
+
+
+def _restore(driver: str, ref: int) -> ObjectRef[Any]:
+    client = worker_client() if in_worker() else clients_by_driver.get(driver)
+    if client is None or client.driver != driver:
+        raise foreign_ref()
+    client.post(Hold(ref))
+    return ObjectRef(client, ref)
+
+
+def foreign_ref() -> Error:
+    return Error("a ref or an actor handle can be used only in the job that made it")
+
+
+def pack_with_refs(obj: object, what: str) -> tuple[list[bytes | memoryview], list[ObjectRef[Any]]]:
+    """Also return the refs inside. Keep them until the task manager has been told what now holds them."""
+    outer = getattr(_packing, "found", None)
+    found = _packing.found = []
+    try:
+        return pack(obj, what), found
+    finally:
+        _packing.found = outer

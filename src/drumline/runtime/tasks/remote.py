@@ -1,0 +1,276 @@
+"""`@remote` functions and classes, and handles to actors."""
+
+import functools
+import inspect
+import pickle
+import secrets
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from typing import Any, Literal, NoReturn, Self, overload
+
+import xxhash
+
+from drumline.errors import Error
+from drumline.protocol.types import Lease
+from drumline.runtime.connecting import current_client
+from drumline.runtime.serialization import dumps, is_plain
+from drumline.runtime.tasks import runner, values
+from drumline.runtime.tasks.client import Client
+from drumline.runtime.tasks.messages import Call, CreateActor, Definition, Put
+from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
+
+MAX_CODE_BYTES = 100 * 2**20
+# A store dies with its node, so the driver keeps even large arguments itself, within these bounds.
+MAX_KEPT_ARGUMENT_BYTES = 8 * 2**20
+ALL_KEPT_ARGUMENT_BYTES = 256 * 2**20
+_NO_ARGUMENTS = pickle.dumps(((), {}), 5)
+
+
+@dataclass(frozen=True, slots=True)
+class _Options:
+    slots: int
+    max_retries: int
+    max_restarts: int = 0
+    num_returns: int = 1
+    retry_exceptions: bool = False
+    name: str | None = None
+    label: str | None = None
+    lease: Lease | None = None
+    preload: tuple[str, ...] = ()
+    inline: bool = False
+
+    def changed(self, allowed: tuple[str, ...], changes: dict[str, Any]) -> Self:
+        least = {"slots": 0, "max_retries": -1, "max_restarts": -1, "num_returns": 1}
+        for option, value in changes.items():
+            if option not in allowed:
+                raise TypeError(f"{option!r} is not an option here; the options are {', '.join(allowed)}")
+            if option in least and (type(value) is not int or value < least[option]):
+                raise ValueError(f"{option} must be a whole number from {least[option]} up, not {value!r}")
+            if option in ("name", "label") and not isinstance(value, str | None):
+                raise TypeError(f"{option} must be a string, not {value!r}")
+        if not isinstance(changes.get("lease"), Lease | None):
+            raise TypeError(
+                f"lease must come from dl.reserve or dl.lease_pool, and {changes['lease']!r} does not"
+            )
+        modules = changes.get("preload", ())
+        if not isinstance(modules, tuple | list) or not all(isinstance(module, str) for module in modules):
+            raise TypeError(f"preload must be a list of module names, not {modules!r}")
+        return replace(self, **changes)
+
+
+class _Code:
+    """A function or class. It is pickled at its first call, and reaches each worker once."""
+
+    def __init__(self, target: Callable[..., Any]) -> None:
+        self.target, self.key = target, secrets.token_hex(8)
+        self.name: str = getattr(target, "__name__", type(target).__name__)
+        self._hold: ObjectRef[None] | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_hold": None}
+
+    def define(self, client: Client) -> None:
+        if self._hold and self._hold.client is client:
+            return
+        code = dumps(self.target, f"{self.name}, or something that it refers to,")
+        if len(code) > MAX_CODE_BYTES:
+            raise Error(
+                f"{self.name} refers to {len(code):,} bytes of data, and the limit is {MAX_CODE_BYTES:,}: "
+                "pass large data as an argument"
+            )
+        client.post(Definition(ref := client.new_ids(1), self.key, self.name, code))
+        self._hold = ObjectRef(client, ref)
+
+
+def _new_call(
+    client: Client,
+    function: str,
+    role: Literal["task", "constructor", "method"],
+    options: _Options,
+    args: tuple[Any, ...],
+    kwargs: dict[str, Any],
+) -> tuple[Call, list[ObjectRef[Any]]]:
+    """Also return refs that must outlive the posting of the call."""
+    call = Call(client.new_ids(options.num_returns), function, _NO_ARGUMENTS, options.max_retries, role)
+    call.returns, call.slots, call.inline = options.num_returns, options.slots, bool(options.inline)
+    if parent := runner.running:
+        call.parent, call.depth = parent.id, parent.depth + 1
+    if not args and not kwargs:
+        return call, []
+    if is_plain(args) and is_plain(kwargs.values()):
+        call.arguments = pickle.dumps((args, kwargs), 5)
+        if len(call.arguments) <= values.INLINE_BYTES:
+            return call, []
+    needs: list[ObjectRef[Any]] = []
+
+    def marked(argument: Any) -> Any:
+        if type(argument) is not ObjectRef:
+            return argument
+        needs.append(argument)
+        return runner.Input(len(needs) - 1)
+
+    arguments = [marked(arg) for arg in args], {name: marked(arg) for name, arg in kwargs.items()}
+    has_room = client.references is not None and client.references.argument_bytes < ALL_KEPT_ARGUMENT_BYTES
+    inline_bytes = MAX_KEPT_ARGUMENT_BYTES if has_room else values.INLINE_BYTES
+    if options.inline:
+        inline_bytes = values.MAX_INLINE_BYTES
+    value, inside = values.write(client, arguments, "an argument", inline_bytes)
+    if value.stored:
+        client.post(Put(ref := client.new_ids(1), value))
+        needs.append(ObjectRef(client, ref))
+        call.arguments = None
+    else:
+        call.arguments, call.refs = value.data, value.refs
+    if any(ref.client is not client for ref in needs + inside):
+        raise foreign_ref()
+    call.needs = tuple(ref.id for ref in needs)
+    return call, needs + inside
+
+
+def _submit(client: Client, call: Call) -> Any:
+    first, count = call.id, call.returns
+    client.post(call)
+    if count == 1:
+        return ObjectRef(client, first)
+    return [ObjectRef(client, ref) for ref in range(first, first + count)]
+
+
+class RemoteFunction:
+    OPTIONS = ("slots", "max_retries", "retry_exceptions", "num_returns", "name")
+
+    def __init__(self, code: _Code, options: _Options) -> None:
+        self._code, self._options = code, options
+        functools.update_wrapper(self, code.target, updated=())
+
+    def __call__(self, *args: Any, **kwargs: Any) -> NoReturn:
+        raise TypeError(f"a remote function is called as {self._code.name}.remote(...)")
+
+    def options(self, **changes: Any) -> "RemoteFunction":
+        """The same function, with some of `OPTIONS` changed."""
+        return RemoteFunction(self._code, self._options.changed(self.OPTIONS, changes))
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> Any:
+        """Start a task, and return a ref to its result at once; with `num_returns`, a list of refs."""
+        client, code, options = current_client(), self._code, self._options
+        code.define(client)
+        call, _refs = _new_call(client, code.key, "task", options, args, kwargs)
+        call.retry_exceptions, call.name = bool(options.retry_exceptions), options.name or ""
+        return _submit(client, call)
+
+
+class ActorClass:
+    OPTIONS = ("slots", "max_restarts", "max_retries", "name", "label", "lease", "preload", "inline")
+
+    def __init__(self, code: _Code, options: _Options) -> None:
+        self._code, self._options = code, options
+        functools.update_wrapper(self, code.target, updated=())
+
+    def __call__(self, *args: Any, **kwargs: Any) -> NoReturn:
+        raise TypeError(f"an actor is made with {self._code.name}.remote(...)")
+
+    def options(self, **changes: Any) -> "ActorClass":
+        """The same class, with some of `OPTIONS` changed. Here `max_retries` is that of its calls."""
+        return ActorClass(self._code, self._options.changed(self.OPTIONS, changes))
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> "ActorHandle":
+        """Start an actor and return its handle. Unless it has a name, it ends with its last handle."""
+        client, code, options = current_client(), self._code, self._options
+        code.define(client)
+        call, _refs = _new_call(client, code.key, "constructor", options, args, kwargs)
+        if options.lease and options.max_restarts:
+            raise ValueError("an actor that is given a lease ends with it, so it cannot have max_restarts")
+        if options.lease and options.lease.caller.job != client.job:
+            raise Error("a lease can be used only in the job that holds it")
+        call.actor, call.name = client.new_ids(1), options.label or ""
+        description = pickle.dumps((code.name, _methods(code.target), options.max_retries, options.inline))
+        placement = options.lease, tuple(options.preload)
+        order = CreateActor(0, call, options.max_restarts, options.name, description, *placement)
+        if options.name is None:
+            client.post(order)
+        elif client.ask(order):
+            raise ValueError(f"the name {options.name!r} is taken by another actor")
+        return ActorHandle(ObjectRef(client, call.actor), description, call.arguments)
+
+
+class ActorHandle:
+    """`handle.method.remote(...)` calls the actor. Each process's calls run in the order made."""
+
+    def __init__(self, ref: ObjectRef[Any], description: bytes, arguments: bytes | None = None) -> None:
+        self._actor_ref, self._actor_description = ref, description
+        # Unlike the ref, this is the same when the program runs again.
+        self._actor_origin = xxhash.xxh3_128_digest(description + (arguments or b""))
+
+    def __getattr__(self, name: str) -> "ActorMethod":
+        class_name, methods, max_retries, inline = pickle.loads(self._actor_description)
+        if name not in methods:
+            raise AttributeError(f"the actor class {class_name} has no method {name!r}")
+        method = self.__dict__[name] = ActorMethod(
+            self._actor_ref, name, _Options(1, max_retries, inline=inline)
+        )
+        return method
+
+    def __reduce__(self) -> tuple[type, tuple[ObjectRef[Any], bytes]]:
+        return ActorHandle, (self._actor_ref, self._actor_description)
+
+    def __repr__(self) -> str:
+        return f"ActorHandle({pickle.loads(self._actor_description)[0]}, {self._actor_ref.id:x})"
+
+    def __hash__(self) -> int:
+        return hash(self._actor_ref)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, ActorHandle) and self._actor_ref == other._actor_ref
+
+
+class ActorMethod:
+    OPTIONS = ("num_returns", "max_retries")
+
+    def __init__(self, actor: ObjectRef[Any], name: str, options: _Options) -> None:
+        self._actor, self._name, self._options = actor, name, options
+
+    def __call__(self, *args: Any, **kwargs: Any) -> NoReturn:
+        raise TypeError(f"an actor's method is called as {self._name}.remote(...)")
+
+    def options(self, **changes: Any) -> "ActorMethod":
+        return ActorMethod(self._actor, self._name, self._options.changed(self.OPTIONS, changes))
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> Any:
+        client = self._actor.client
+        call, _refs = _new_call(client, self._name, "method", self._options, args, kwargs)
+        call.actor = self._actor.id
+        call.refs += (call.actor,)
+        return _submit(client, call)
+
+
+def _methods(cls: Any) -> frozenset[str]:
+    inherited = vars(object)
+    return frozenset(
+        name
+        for name, member in inspect.getmembers(cls, inspect.isroutine)
+        if not name.startswith("__") or (name not in inherited and inspect.isfunction(member))
+    )
+
+
+def _refuse_async(function: Any) -> None:
+    if inspect.iscoroutinefunction(function) or inspect.isasyncgenfunction(function):
+        raise TypeError(f"{function.__qualname__} is async, and tasks and actors run only ordinary functions")
+
+
+@overload
+def remote(target: type, /) -> ActorClass: ...  # type: ignore[overload-overlap]
+@overload
+def remote(target: Callable[..., Any], /) -> RemoteFunction: ...
+@overload
+def remote(**options: Any) -> Callable[[Any], Any]: ...
+def remote(target: Any = None, /, **options: Any) -> Any:
+    """Make a function run as tasks, or a class as actors: `@remote`, or with options `@remote(slots=2)`."""
+    if target is None:
+        return functools.partial(remote, **options)
+    if inspect.isclass(target):
+        for name in _methods(target):
+            _refuse_async(getattr(target, name))
+        return ActorClass(_Code(target), _Options(slots=0, max_retries=0)).options(**options)
+    if not callable(target):
+        raise TypeError(f"remote takes a function or a class, not {type(target).__name__}")
+    _refuse_async(target)
+    return RemoteFunction(_Code(target), _Options(slots=1, max_retries=3)).options(**options)

@@ -1,0 +1,164 @@
+"""Runs batches of calls on a worker's main thread, and reports their results."""
+
+import contextlib
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from drumline.rpc.channel import Channel
+from drumline.rpc.frames import ConnectionLostError
+from drumline.runtime.serialization import loads, unpack
+from drumline.runtime.tasks import values
+from drumline.runtime.tasks.client import joined_client, worker_client
+from drumline.runtime.tasks.messages import Call, Definition, Outcome, Report, Reported, Value
+from drumline.runtime.tasks.refs import ObjectRef
+
+PATIENCE_S = 0.01
+
+running: Call | None = None
+
+
+class Input(NamedTuple):
+    """Stands, among a call's arguments, for the value of one of its `needs`."""
+
+    position: int
+
+
+class Runner:
+    """A batch's results leave together, unless it proves slow.
+
+    Then a second thread sends those that are ready, and hands back the tasks that have not started. That
+    thread exists only in workers that have been sent more than one call at once.
+    """
+
+    def __init__(self, channel: Channel, lease: str) -> None:
+        self._channel, self._lease = channel, lease
+        self._definitions: dict[str, Definition] = {}
+        self._functions: dict[str, Callable[..., Any]] = {}
+        self._actor: Any = None
+        self._queue: deque[Call] = deque()
+        self._done: deque[tuple[Outcome, list[ObjectRef[Any]], float]] = deque()
+        self._reporting = threading.Lock()
+        self._batch_began = 0.0
+        self._in_batch: threading.Event | None = None
+
+    def define(self, definition: Definition, unused: list[str]) -> None:
+        for key in unused:
+            del self._definitions[key]
+            self._functions.pop(key, None)
+        self._definitions[definition.key] = definition
+
+    def run(self, calls: list[Call]) -> None:
+        global running
+        with self._reporting:
+            self._queue.extend(calls)
+            self._batch_began = began = time.monotonic()
+        if len(calls) > 1:
+            self._watch_batch()
+        function = calls[0].function
+        while call := _take(self._queue):
+            # Early, so that a method that kills the process cannot take others' results with it.
+            if call.function != function:
+                self._report()
+            running, function = call, call.function
+            outcome, refs = self._perform(call)
+            now = time.monotonic()
+            self._done.append((outcome, refs, now - began))
+            began = now
+        self._report()
+
+    def _perform(self, call: Call) -> tuple[Outcome, list[ObjectRef[Any]]]:
+        try:
+            args, kwargs = _arguments(call)
+            if call.role == "method":
+                result = getattr(self._actor, call.function)(*args, **kwargs)
+            else:
+                result = self._function(call.function)(*args, **kwargs)
+            if call.role == "constructor":
+                self._actor, result = result, None
+            return self._outcome(call, result)
+        except (KeyboardInterrupt, SystemExit):
+            raise
+        except BaseException as error:
+            return Outcome(call.id, [Value(failure=values.failure_of(error, self._name(call)))]), []
+
+    def _function(self, key: str) -> Callable[..., Any]:
+        if key not in self._functions:
+            self._functions[key] = loads(self._definitions[key].code)
+        return self._functions[key]
+
+    def _name(self, call: Call) -> str:
+        if call.role == "method":
+            return f"{type(self._actor).__name__}.{call.function}"
+        return call.name or self._definitions[call.function].name
+
+    def _outcome(self, call: Call, result: Any) -> tuple[Outcome, list[ObjectRef[Any]]]:
+        rebuildable = call.role == "task" and call.retries != 0
+        inline_bytes = values.MAX_INLINE_BYTES if call.inline else values.INLINE_BYTES
+        if call.returns == 1:
+            value, refs = values.write(None, result, "the result", inline_bytes, rebuildable)
+            return Outcome(call.id, [value]), refs
+        results = list(result)
+        if len(results) != call.returns:
+            raise ValueError(f"it returned {len(results)} values, but num_returns is {call.returns}")
+        inline_bytes //= call.returns
+        written = [values.write(None, each, "a result", inline_bytes, rebuildable) for each in results]
+        return Outcome(call.id, [value for value, _ in written]), [ref for _, refs in written for ref in refs]
+
+    def _report(self, only_if_slow: bool = False) -> None:
+        with self._reporting:
+            unstarted: list[int] = []
+            if only_if_slow:
+                if time.monotonic() - self._batch_began < PATIENCE_S:
+                    return
+                while self._actor is None and (call := _take(self._queue)):
+                    unstarted.append(call.id)
+            done = [self._done.popleft() for _ in range(len(self._done))]
+            if done or unstarted:
+                outcomes, seconds = [each[0] for each in done], sum(each[2] for each in done)
+                self._send(Report(self._lease, outcomes, seconds, unstarted))
+
+    def _send(self, report: Report) -> None:
+        if client := joined_client():
+            client.post(report)
+        else:
+            self._channel.notify(Reported(report))
+
+    def _watch_batch(self) -> None:
+        if self._in_batch is None:
+            self._in_batch = threading.Event()
+            threading.Thread(target=self._watch, args=[self._in_batch], name="drumline", daemon=True).start()
+        self._in_batch.set()
+
+    def _watch(self, in_batch: threading.Event) -> None:
+        with contextlib.suppress(ConnectionLostError):
+            while in_batch.wait():
+                in_batch.clear()
+                while self._queue or self._done:
+                    time.sleep(PATIENCE_S)
+                    self._report(only_if_slow=True)
+
+
+def _take(queue: deque[Call]) -> Call | None:
+    try:
+        return queue.popleft()
+    except IndexError:
+        return None
+
+
+def _arguments(call: Call) -> tuple[Any, Any]:
+    inputs: list[Any] = []
+    if call.inputs:
+        inputs = [values.read(None, ref, value) for ref, value in zip(call.needs, call.inputs, strict=True)]
+    elif call.needs:
+        inputs = values.fetch(worker_client(), list(call.needs))
+    args, kwargs = inputs.pop() if call.arguments is None else unpack(call.arguments)
+    if not inputs:
+        return args, kwargs
+
+    def resolved(argument: Any) -> Any:
+        return inputs[argument.position] if type(argument) is Input else argument
+
+    return [resolved(arg) for arg in args], {name: resolved(arg) for name, arg in kwargs.items()}

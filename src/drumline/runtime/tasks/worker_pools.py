@@ -1,0 +1,276 @@
+"""Carries out the dispatch decisions: leases, worker processes and the messages to them."""
+
+import asyncio
+import pickle
+import signal
+import weakref
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable
+
+from msgspec.structs import replace
+
+from drumline.errors import ActorDiedError, TaskError, WorkerCrashedError
+from drumline.protocol.types import Lease
+from drumline.rpc.connection import spawn
+from drumline.runtime.leases import LeasePool, LeasePools
+from drumline.runtime.tasks import dispatch
+from drumline.runtime.tasks.actor_calls import ActorCalls
+from drumline.runtime.tasks.dispatch import Dispatcher, Fault
+from drumline.runtime.tasks.exits import ActorExit
+from drumline.runtime.tasks.messages import CreateActor, Define, Definition, Report, RunCalls, Value, failed
+from drumline.runtime.tasks.references import ReferenceTable, Task
+from drumline.runtime.worker_links import WorkerLink
+
+
+class JobState:
+    """What the task manager shares with its worker pools and actors."""
+
+    def __init__(self, pools: LeasePools, act: Callable[["WorkerOwner"], None]) -> None:
+        self.pools, self.workers, self.act, self.references = pools, pools.workers, act, ReferenceTable()
+        # Each lasts while a process may call it, or a task or an actor may run again.
+        self.definitions = weakref.WeakValueDictionary[str, Definition]()
+        self.owners: dict[str, WorkerOwner] = {}  # By lease.
+        self.readers: defaultdict[str, set[str]] = defaultdict(set)  # The nodes with a copy of each object.
+        self.cluster_slots = self.waiting_workers = 0
+
+    def note_reader(self, node_id: str, values: Iterable[Value | None]) -> None:
+        for value in values:
+            if value and value.stored:
+                self.readers[value.stored.name].add(node_id)
+
+    def discard(self, report: Report) -> None:
+        for outcome in report.outcomes:
+            self.references.discard(outcome.values)
+
+
+class _Worker:
+    """A started worker, and the functions that it has been sent."""
+
+    def __init__(self, job: JobState, link: WorkerLink) -> None:
+        self._job, self.link = job, link
+        self._knows: set[str] = set()
+
+    def send(self, tasks: list[Task]) -> None:
+        assert self.link.connection
+        for task in tasks:
+            if task.definition and task.definition.key not in self._knows:
+                unused = self._knows.difference(self._job.definitions)
+                self._knows ^= {*unused, task.definition.key}
+                self.link.connection.notify(Define(task.definition, list(unused)))
+            if task.call.inputs:
+                self._job.note_reader(self.link.node.id, task.call.inputs)
+        self.link.connection.notify(RunCalls([task.call for task in tasks]))
+
+
+async def _run_worker(
+    job: JobState,
+    owner: "WorkerOwner",
+    lease: Lease,
+    on_started: Callable[[_Worker], None],
+    label: str = "",
+    preload: tuple[str, ...] = (),
+) -> ActorExit:
+    """Start a worker on its lease, pass its reports to its owner, and return how it ended."""
+    try:
+        link = await job.workers.start(lease, label, preload)
+    except ActorDiedError as error:
+        return ActorExit("not started", str(error))
+    job.owners[lease.id] = owner
+    on_started(_Worker(job, link))
+    job.act(owner)
+    end = await link.wait_for_end()
+    del job.owners[lease.id]
+    return ActorExit(end.cause, link.death(), end.detail)
+
+
+class WorkerPool:
+    """The workers for tasks that need one number of slots."""
+
+    def __init__(self, job: JobState, slots: int) -> None:
+        self._job, self._slots = job, slots
+        self.dispatcher = Dispatcher()
+        self._pool = job.pools.add(self._on_grant, self._on_revoke, slots)
+        self._leases: dict[str, Lease] = {}
+        self._workers: dict[str, _Worker] = {}
+        self._loop = asyncio.get_running_loop()
+        self._idle_check: asyncio.TimerHandle | None = None
+
+    def on_report(self, report: Report) -> None:
+        references, done = self._job.references, [outcome.call for outcome in report.outcomes]
+        tasks = self.dispatcher.reported(
+            report.lease, done, report.seconds, report.unstarted, self._loop.time()
+        )
+        if not tasks:
+            return self._job.discard(report)
+        for task, outcome in zip(tasks, report.outcomes, strict=True):
+            if task.call.retry_exceptions and self._retries(task, outcome.values[0]):
+                self.dispatcher.add(task)
+            else:
+                references.settle(task, outcome.values)
+
+    def act(self) -> None:
+        job = self._job
+        capacity = job.cluster_slots // max(self._slots, 1) + job.waiting_workers
+        for instruction in self.dispatcher.decide(self._loop.time(), max(capacity, 1)):
+            match instruction:
+                case dispatch.Send(lease, tasks):
+                    self._workers[lease].send(tasks)
+                case dispatch.Want(count):
+                    self._pool.want(count)
+                case dispatch.Release(lease) if lease in self._leases:
+                    self._pool.release(self._leases[lease])
+                case dispatch.Interrupt(lease):
+                    job.workers.signal(self._leases[lease], signal.SIGINT)
+                case dispatch.GiveUp(task, why):
+                    job.references.settle(task, [failed(WorkerCrashedError, f"{task.name} failed: {why}")])
+        if self._idle_check is None and self.dispatcher.has_idle_workers:
+            self._idle_check = self._loop.call_later(dispatch.IDLE_S / 4, self._check_idle)
+
+    def _retries(self, task: Task, value: Value) -> bool:
+        if value.failure is None or value.failure.kind != TaskError.__name__:
+            return False
+        task.crashes += 1
+        return not 0 <= task.call.retries < task.crashes
+
+    def _check_idle(self) -> None:
+        self._idle_check = None
+        self._job.act(self)
+
+    def _on_grant(self, lease: Lease) -> None:
+        self._leases[lease.id] = lease
+        self.dispatcher.granted(lease.id)
+        spawn(self._employ(lease))
+
+    def _on_revoke(self, lease: Lease) -> None:
+        self.dispatcher.revoked(lease.id)
+        self._job.act(self)
+
+    async def _employ(self, lease: Lease) -> None:
+        def on_started(worker: _Worker) -> None:
+            self._workers[lease.id] = worker
+            self.dispatcher.started(lease.id, self._loop.time())
+
+        end = await _run_worker(self._job, self, lease, on_started)
+        if self._workers.pop(lease.id, None):
+            self.dispatcher.ended(lease.id, Fault.CRASH if end.is_crash else Fault.MACHINE, end.message)
+        else:
+            self.dispatcher.failed_to_start(lease.id, end.message)
+        del self._leases[lease.id]
+        self._job.act(self)
+
+
+class ActorSupervisor:
+    """One actor's process, and its successors. Every call that it is given gets a result or an error."""
+
+    def __init__(
+        self, job: JobState, order: CreateActor, on_exit: Callable[["ActorSupervisor"], None]
+    ) -> None:
+        self._job, self.order, self._on_exit = job, order, on_exit
+        self._definition = job.definitions[order.constructor.function]
+        self.name = order.constructor.name or self._definition.name
+        self._processes = 0  # Those that were given up on count until they are gone.
+        self.calls = ActorCalls(order.max_restarts)
+        self.exit: ActorExit | None = None  # Set once it has ended for good.
+        self._exit_calls: list[Task] = []
+        self._lease: Lease | None = None
+        self._worker: _Worker | None = None
+        self._pool: LeasePool | None = None
+        self._arguments = order.constructor.refs + order.constructor.needs
+        job.references.hold(self._arguments)  # For restarts.
+        self._constructor = self._submit_constructor()
+        if order.lease:
+            self._start_on(order.lease)
+        else:
+            slots = order.constructor.slots
+            self._pool = job.pools.add(self._on_grant, lambda _: None, slots, "actor")
+
+    def add(self, caller: Hashable, task: Task) -> None:
+        if task.call.role == "exit":
+            self._exit_calls.append(task)
+            self._announce_exit()
+        elif self.exit:
+            self._job.references.settle(task, [failed(ActorDiedError, self.exit.message)])
+        else:
+            self.calls.add(caller, task)
+
+    def on_report(self, report: Report) -> None:
+        if self._lease is None or self._lease.id != report.lease:
+            return self._job.discard(report)
+        tasks = self.calls.reported([outcome.call for outcome in report.outcomes])
+        for task, outcome in zip(tasks, report.outcomes, strict=True):
+            self._job.references.settle(task, outcome.values)
+            if task is self._constructor:
+                task.failure = outcome.values[0] if outcome.values[0].failure else None
+                if not task.failure:
+                    self.calls.built()
+
+    def act(self) -> None:
+        constructor = self._constructor
+        if self.exit:
+            return
+        if constructor.failure and constructor.failure.failure:
+            self.kill(f"{self.name} could not be built: {constructor.failure.failure.message}")
+        elif self._worker:
+            if tasks := self.calls.take_constructor(constructor) or self.calls.take_batch():
+                self._worker.send(tasks)
+        elif self._pool and not (self._lease or constructor.missing):  # Its inputs may need the slots first.
+            self._pool.want(1)
+
+    def kill(self, why: str, for_good: bool = True) -> None:
+        if self._lease or for_good:
+            self._end(ActorExit("killed", why), for_good)
+
+    def _end(self, end: ActorExit, for_good: bool) -> None:
+        if self.exit:
+            return
+        if self._lease:
+            (self._pool.release if self._pool else self._job.workers.stop)(self._lease)
+        self._lease = self._worker = None
+        again, failing = self.calls.ended(for_good or not self._pool)
+        for task in (self._constructor, *failing):
+            self._job.references.settle(task, [failed(ActorDiedError, end.message)])
+        if again:
+            self._constructor = self._submit_constructor()
+            return
+        self.exit = end
+        if self._pool:
+            self._pool.close()
+        self._job.references.drop(self._arguments)
+        self._on_exit(self)
+        self._announce_exit()
+
+    def _announce_exit(self) -> None:
+        while self.exit and not self._processes and self._exit_calls:
+            self._job.references.settle(self._exit_calls.pop(), [Value(pickle.dumps(self.exit))])
+
+    def _submit_constructor(self) -> Task:
+        task = Task(replace(self.order.constructor), self.name, self._definition)
+        self._job.references.submit(task)
+        return task
+
+    def _on_grant(self, lease: Lease) -> None:
+        assert self._pool
+        self._pool.want(0)
+        if self._lease:
+            return self._pool.release(lease)
+        self._start_on(lease)
+
+    def _start_on(self, lease: Lease) -> None:
+        self._lease = lease
+        self._processes += 1
+        spawn(self._employ(lease))
+
+    async def _employ(self, lease: Lease) -> None:
+        def on_started(worker: _Worker) -> None:
+            if self._lease is lease:
+                self._worker = worker
+
+        end = await _run_worker(self._job, self, lease, on_started, self.name, self.order.preload)
+        self._processes -= 1
+        if self._lease is lease:
+            self._end(end, for_good=False)
+        self._announce_exit()
+        self._job.act(self)
+
+
+WorkerOwner = WorkerPool | ActorSupervisor

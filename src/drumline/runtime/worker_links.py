@@ -1,0 +1,187 @@
+"""Starts and stops workers on leases, and learns of each one's end, whichever way that comes."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import Literal
+
+from drumline.daemons import allow_many_files
+from drumline.errors import ActorDiedError, Error
+from drumline.protocol.node_messages import (
+    SignalWorker,
+    StartWorker,
+    StopWorker,
+    WarmUp,
+    WorkerEnded,
+    WorkerOutput,
+)
+from drumline.protocol.types import Lease, NodeInfo
+from drumline.rpc.connection import Connection, connect, spawn
+from drumline.rpc.frames import ConnectionLostError, FencedError
+from drumline.runtime.cluster_link import ClusterLink
+from drumline.runtime.loans import Loans
+from drumline.runtime.messages import Environment, Setup
+from drumline.runtime.node_links import RETRY_INTERVAL_S, NodeLinks
+
+# The node knows best why a worker ended, so other signs of the end wait this long for its notice.
+NOTICE_GRACE_S = 2.0
+LAST_OUTPUT_TIMEOUT_S = 1.0
+
+
+class WorkerLink:
+    """One leased worker, seen from the program that holds its lease."""
+
+    def __init__(self, lease: Lease, node: NodeInfo, label: str) -> None:
+        self.lease, self.node, self.label = lease, node, label
+        self.connection: Connection | None = None
+        self.end: WorkerEnded | None = None
+        self._end_known = asyncio.Event()
+
+    async def wait_for_end(self) -> WorkerEnded:
+        await self._end_known.wait()
+        assert self.end
+        return self.end
+
+    def note_end(self, end: WorkerEnded) -> None:
+        self.end = end
+        self._end_known.set()
+        if self.connection:
+            self.connection.abort()
+
+    def death(self) -> str:
+        assert self.end
+        if self.end.cause == "aborted":
+            return self.end.detail
+        return f"{self.label or 'a worker'} on node {self.node.id} died: {self.end.detail or self.end.cause}"
+
+
+class WorkerLinks:
+    """Every worker that is started here gets exactly one end, also if its node never reports one."""
+
+    environment: Environment
+
+    def __init__(
+        self,
+        cluster: ClusterLink,
+        nodes: NodeLinks,
+        loans: Loans,
+        print_output: Callable[[Literal["stdout", "stderr"], str], None],
+    ) -> None:
+        self._cluster, self._nodes, self._loans, self._print = cluster, nodes, loans, print_output
+        self._links: dict[str, WorkerLink] = {}
+        self._stopping: set[str] = set()
+        cluster.routes.add(WorkerOutput, self._on_output)
+        cluster.routes.add(WorkerEnded, lambda _, end: self._finish(end))
+        nodes.on_lost.append(self._on_node_lost)
+
+    async def start(self, lease: Lease, label: str, libraries: tuple[str, ...] = ()) -> WorkerLink:
+        """Raises `ActorDiedError` if the worker or its lease ends first."""
+        allow_many_files()  # Again, since a library may have set a limit of its own since `connect`.
+        node = await self._cluster.live_node(lease.node)
+        if node is None:
+            self.stop(lease)
+            raise ActorDiedError(f"{label or 'a worker'} could not start: node {lease.node} is dead")
+        self._links[lease.id] = link = WorkerLink(lease, node, label)
+        starting, ending = spawn(self._start(link, libraries)), spawn(link.wait_for_end())
+        try:
+            await asyncio.wait([starting, ending], return_when=asyncio.FIRST_COMPLETED)
+            if link.connection is None or link.end:
+                await ending
+                raise ActorDiedError(link.death())
+        except BaseException:
+            self.stop(lease)
+            raise
+        finally:
+            starting.cancel()
+            ending.cancel()
+        return link
+
+    def stop(self, lease: Lease) -> None:
+        self._loans.forget(lease.id)
+        if lease.id not in self._stopping:
+            self._stopping.add(lease.id)
+            spawn(self._stop(lease))
+
+    def signal(self, lease: Lease, number: int) -> None:
+        async def send() -> None:
+            with contextlib.suppress(Error):
+                await self._nodes.call(lease.node, SignalWorker(self._cluster.caller, lease.id, number))
+
+        spawn(send())
+
+    def warm_up(self, libraries: tuple[str, ...]) -> None:
+        """Have every node import these now, since a later worker may be placed on any."""
+
+        async def send(node: NodeInfo) -> None:
+            with contextlib.suppress(Error):
+                await self._cluster.pool.call(node.address, WarmUp(self._cluster.caller, libraries))
+
+        for node in self._cluster.nodes.values() if libraries else ():
+            spawn(send(node))
+
+    def on_hang_up(self, lease: Lease) -> None:
+        self._end_unless_told(lease, "exited", "its connection was lost")
+
+    def on_lease_gone(self, lease: Lease) -> None:
+        self._end_unless_told(lease, "lease ended", "its lease ended")
+
+    async def close(self) -> None:
+        """Stop every worker, and wait a moment for what they printed last."""
+        links = list(self._links.values())
+        for link in links:
+            self.stop(link.lease)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LAST_OUTPUT_TIMEOUT_S):
+                for link in links:
+                    await link.wait_for_end()
+
+    async def _start(self, link: WorkerLink, libraries: tuple[str, ...]) -> None:
+        cluster, lease = self._cluster, link.lease
+        try:
+            started = await self._nodes.call(lease.node, StartWorker(cluster.caller, lease.id, libraries))
+        except Error as error:
+            return self._finish(WorkerEnded(lease.id, "lease ended", f"it could not start: {error}"))
+        try:
+            connection = await connect(started.address, cluster.key, cluster.routes, timeout_s=None)
+        except ConnectionLostError:
+            return self.on_hang_up(lease)
+        connection.on_close(lambda: self.on_hang_up(lease))
+        connection.notify(Setup(self.environment))
+        link.connection = connection
+
+    async def _stop(self, lease: Lease) -> None:
+        try:
+            while lease.node in self._cluster.nodes:
+                try:
+                    await self._nodes.call(lease.node, StopWorker(self._cluster.caller, lease.id))
+                    break
+                except ConnectionLostError:
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+                except FencedError:
+                    break
+        finally:
+            self._stopping.discard(lease.id)
+        self.on_lease_gone(lease)
+
+    def _end_unless_told(self, lease: Lease, cause: Literal["exited", "lease ended"], detail: str) -> None:
+        def give_up() -> None:
+            if lease.id in self._links:
+                self._finish(WorkerEnded(lease.id, cause, detail))
+                self.stop(lease)
+
+        if lease.id in self._links:
+            asyncio.get_running_loop().call_later(NOTICE_GRACE_S, give_up)
+
+    def _finish(self, end: WorkerEnded) -> None:
+        if link := self._links.pop(end.lease, None):
+            link.note_end(end)
+
+    def _on_output(self, _: Connection, output: WorkerOutput) -> None:
+        link = self._links.get(output.lease)
+        mark = f"[{link.label}] " if link and link.label else ""
+        self._print(output.stream, "\n".join(mark + line for line in output.lines))
+
+    def _on_node_lost(self, node_id: str, why: str) -> None:
+        for link in [link for link in self._links.values() if link.node.id == node_id]:
+            self._finish(WorkerEnded(link.lease.id, "machine lost", why))
+            self.stop(link.lease)

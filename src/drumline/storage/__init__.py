@@ -1,0 +1,1 @@
+"""The clients of the nodes' object and checkpoint stores, and the formats of their files."""

@@ -1,0 +1,179 @@
+"""Stores artifacts on nodes, and reads their parts back."""
+
+import asyncio
+import contextlib
+import zlib
+from collections.abc import AsyncIterator, Sequence
+
+import xxhash
+
+from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
+from drumline.protocol.node_messages import HoldArtifact, Part, ReadPart
+from drumline.protocol.types import Artifact, Caller, NodeInfo
+from drumline.rpc.channel import Channel
+from drumline.rpc.connection import spawn
+from drumline.rpc.frames import ConnectionLostError, FencedError, R, Request
+from drumline.rpc.pool import ConnectionPool
+
+COPIES = 2
+CHUNK_BYTES = 2**20  # Larger buffers come in fresh pages, which cost more than the copying.
+READ_SILENCE_S = 3.0
+HOLD_PATIENCE_S, HOLD_PATIENCE_BYTES_PER_S = 1.5, 50e6
+HOLD_LIMIT_S, HOLD_LIMIT_BYTES_PER_S = 60.0, 1e6
+MAX_SOURCE_FAILURES = 3
+
+
+def digest_of(data: bytes | bytearray | memoryview) -> str:
+    return xxhash.xxh3_128_hexdigest(data)
+
+
+def _in_order_of_choice(nodes: Sequence[NodeInfo], owner: str, prefer: Sequence[str]) -> list[NodeInfo]:
+    """After the preferred, an order of the owner's own: owners spread out, and each keeps its holders."""
+    places = {node_id: place for place, node_id in enumerate(dict.fromkeys(prefer))}
+    return sorted(
+        nodes, key=lambda node: (places.get(node.id, len(places)), zlib.crc32(f"{owner}{node.id}".encode()))
+    )
+
+
+async def store_artifact(
+    pool: ConnectionPool,
+    nodes: Sequence[NodeInfo],
+    caller: Caller | None,
+    artifact: Artifact,
+    parts: list[Part],
+    prefer: Sequence[str] = (),
+) -> list[str]:
+    """Return the ids of two nodes that have fsynced the artifact, or of the only node.
+
+    They are on two hosts if `nodes` span hosts. A node that fails is replaced. One that is silent gets a
+    rival, and may still win. Raises `FencedError`; `DataLostError` if a part's sources cannot be read;
+    `OutOfSpaceError`; or `ClusterUnavailableError` if too few nodes answer.
+    """
+    spans_hosts = len({node.host for node in nodes}) > 1
+
+    def machine(node: NodeInfo) -> str:
+        return node.host if spans_hosts else node.id
+
+    loop, size = asyncio.get_running_loop(), sum(part.size for part in parts)
+    patience_s = HOLD_PATIENCE_S + size / HOLD_PATIENCE_BYTES_PER_S
+    deadline = loop.time() + HOLD_LIMIT_S + size / HOLD_LIMIT_BYTES_PER_S
+    copies = 1 if len(nodes) == 1 else COPIES
+    untried = _in_order_of_choice(nodes, artifact.owner, prefer)
+    asked: dict[asyncio.Task[None], NodeInfo] = {}
+    overdue: set[NodeInfo] = set()
+    holders: dict[str, str] = {}  # By machine.
+    failures: list[Error] = []
+    try:
+        while len(holders) < copies:
+            covered = set(holders) | {machine(node) for node in asked.values() if node not in overdue}
+            while len(covered) < copies and (
+                node := next((n for n in untried if machine(n) not in covered), None)
+            ):
+                untried.remove(node)
+                covered.add(machine(node))
+                asked[spawn(pool.call(node.address, HoldArtifact(caller, artifact, parts)))] = node
+            unreadable = sum(isinstance(failure, DataLostError) for failure in failures)
+            if not asked or loop.time() >= deadline or unreadable >= MAX_SOURCE_FAILURES:
+                raise _first_cause(failures, copies)
+            timeout_s = min(patience_s, deadline - loop.time())
+            done, _ = await asyncio.wait(asked, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+            if not done:
+                overdue.update(asked.values())
+                patience_s *= 2  # If every disk is slow, more rivals only slow them further.
+            for task in done:
+                node = asked.pop(task)
+                try:
+                    task.result()
+                    holders.setdefault(machine(node), node.id)
+                except FencedError:
+                    raise
+                except Error as error:
+                    failures.append(error)
+    finally:
+        for task in asked:
+            if not task.cancel():
+                task.exception()
+    return list(holders.values())[:copies]
+
+
+def _first_cause(failures: list[Error], copies: int) -> Error:
+    for failure in failures:
+        if isinstance(failure, OutOfSpaceError | DataLostError):
+            return failure
+    cause = failures[0] if failures else "too few answered"
+    return ClusterUnavailableError(f"could not store copies on {copies} nodes: {cause}")
+
+
+async def ask_holder(pool: ConnectionPool, holder: NodeInfo, request: Request[R], silence_s: float) -> R:
+    try:
+        async with asyncio.timeout(silence_s):
+            return await pool.call(holder.address, request)
+    except TimeoutError:
+        raise ConnectionLostError("it did not answer") from None
+
+
+async def stream_part(
+    pool: ConnectionPool, holder: NodeInfo, artifact: Artifact, digest: str, silence_s: float
+) -> AsyncIterator[bytes]:
+    """Yield a part's bytes from one holder, unchecked."""
+    offset, chunk = 0, None
+    while chunk is None or len(chunk) == CHUNK_BYTES:
+        chunk = await ask_holder(pool, holder, ReadPart(artifact, digest, offset, CHUNK_BYTES), silence_s)
+        offset += len(chunk)
+        yield chunk
+
+
+def _attempts(holders: Sequence[NodeInfo]) -> list[tuple[NodeInfo, float]]:
+    """Pass over a silent holder quickly, but before giving up allow for a slow disk."""
+    return [(holder, silence_s) for silence_s in (READ_SILENCE_S, 5 * READ_SILENCE_S) for holder in holders]
+
+
+def _checked(chunks: list[bytes], digest: str) -> bytes:
+    if digest_of(data := b"".join(chunks)) != digest:
+        raise DataLostError("its copy is damaged")
+    return data
+
+
+def _no_copy(artifact: Artifact, problems: dict[str, Error]) -> DataLostError:
+    why = "; ".join(f"{node}: {problem}" for node, problem in problems.items()) or "no holder is alive"
+    return DataLostError(f"no copy of {artifact.owner} at step {artifact.step} can be read ({why})")
+
+
+def _demote(holder: NodeInfo, holders: list[NodeInfo]) -> None:
+    holders.sort(key=lambda each: each == holder)
+
+
+async def read_part(pool: ConnectionPool, holders: list[NodeInfo], artifact: Artifact, digest: str) -> bytes:
+    """Return the part from the first holder whose bytes match the digest, or raise `DataLostError`.
+
+    A holder that fails goes to the end of `holders`, so a silent one is not waited for again at each part.
+    """
+    problems: dict[str, Error] = {}
+    for holder, silence_s in _attempts(holders):
+        try:
+            return _checked(
+                [chunk async for chunk in stream_part(pool, holder, artifact, digest, silence_s)], digest
+            )
+        except Error as error:
+            problems[holder.id] = error
+            _demote(holder, holders)
+    raise _no_copy(artifact, problems)
+
+
+def read_part_blocking(key: bytes, holders: list[NodeInfo], artifact: Artifact, digest: str) -> bytes:
+    """`read_part` for a process that keeps no event loop."""
+    problems: dict[str, Error] = {}
+    for holder, silence_s in _attempts(holders):
+        try:
+            with contextlib.closing(Channel.open(holder.address, key, silence_s)) as channel:
+                channel.sock.settimeout(silence_s)
+                chunks: list[bytes] = []
+                while not chunks or len(chunks[-1]) == CHUNK_BYTES:
+                    chunks.append(
+                        channel.call(ReadPart(artifact, digest, len(chunks) * CHUNK_BYTES, CHUNK_BYTES))
+                    )
+            return _checked(chunks, digest)
+        except Error as error:
+            problems[holder.id] = error
+            _demote(holder, holders)
+    raise _no_copy(artifact, problems)

@@ -1,0 +1,168 @@
+"""The vault's format on disk, as docs/formats-node.md gives it. Every function here blocks."""
+
+import contextlib
+import errno
+import os
+import struct
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import xxhash
+
+from drumline.durable import make_folder, sync
+from drumline.errors import Error
+from drumline.protocol.types import Artifact
+from drumline.storage.artifact_client import digest_of
+
+CHECKPOINT_FOLDER = "vault"  # Stored: the folders of every release have this name.
+FORMAT = 1
+PACKED_PART_BYTES = 256 * 2**10  # Smaller parts lie in the artifact's own file, and share its fsync.
+HASH_CHUNK_BYTES = 2**18
+_HEADER = struct.Struct("<8sII32s")  # Magic, format, the manifest's length, and a digest of those two.
+_MAGIC = b"DRUMBNDL"
+
+
+class Extent(NamedTuple):
+    """Where a part's bytes lie."""
+
+    path: Path
+    offset: int
+    size: int
+
+
+class ArtifactManifest(msgspec.Struct, rename={"artifact": "bundle"}):  # As it is stored.
+    artifact: Artifact
+    sizes: dict[str, int]  # By digest, in the order in which the small parts follow.
+
+
+class Layout(NamedTuple):
+    artifact: Artifact
+    path: Path
+    header: bytes
+    parts: dict[str, Extent]
+
+    @property
+    def files(self) -> set[Path]:
+        return {self.path} | {extent.path for extent in self.parts.values()}
+
+    def commit_note(self, revision: int) -> Path:
+        return self.path.with_suffix(f".{revision}.commit")
+
+
+class Found(NamedTuple):
+    layout: Layout
+    revision: int | None
+
+
+def _seal(version: int, manifest: bytes) -> bytes:
+    return _HEADER.pack(_MAGIC, version, len(manifest), digest_of(b"%d" % version + manifest).encode())
+
+
+def lay_out(folder: Path, manifest: ArtifactManifest) -> Layout:
+    encoded = msgspec.json.encode(manifest)
+    header = _seal(FORMAT, encoded) + encoded
+    path = folder / f"{digest_of(msgspec.json.encode(manifest.artifact))}.bundle"
+    parts, end = {}, len(header)
+    for digest, size in manifest.sizes.items():
+        if size < PACKED_PART_BYTES:
+            parts[digest], end = Extent(path, end, size), end + size
+        else:
+            parts[digest] = Extent(folder / f"{bytes.fromhex(digest).hex()}.part", 0, size)
+    return Layout(manifest.artifact, path, header, parts)
+
+
+def read(extent: Extent, offset: int, length: int) -> bytes:
+    with extent.path.open("rb") as file:
+        file.seek(extent.offset + offset)
+        return file.read(max(0, min(length, extent.size - offset)))
+
+
+def write(path: Path, offset: int, data: bytes | memoryview) -> None:
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file.seek(offset)
+        file.write(data)
+
+
+def matches(extent: Extent, digest: str) -> bool:
+    hasher = xxhash.xxh3_128()
+    with _damage_suppressed(), extent.path.open("rb") as file:
+        file.seek(extent.offset)
+        for offset in range(0, extent.size, HASH_CHUNK_BYTES):
+            hasher.update(file.read(min(HASH_CHUNK_BYTES, extent.size - offset)))
+        return hasher.hexdigest() == digest
+    return False
+
+
+def is_intact(layout: Layout) -> bool:
+    header = Extent(layout.path, 0, len(layout.header))
+    return matches(header, digest_of(layout.header)) and all(
+        matches(extent, digest) for digest, extent in layout.parts.items()
+    )
+
+
+@contextlib.contextmanager
+def _damage_suppressed() -> Iterator[None]:
+    """Only a file that is gone or unreadable is damaged. A shortage of descriptors condemns nothing."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN):
+            raise
+
+
+def sync_all(paths: Iterable[Path]) -> None:
+    for path in paths:
+        sync(path)
+
+
+def publish(folder: Path, drafts: dict[Path, Path]) -> None:
+    """Give fsynced drafts their final names. A crash midway leaves an artifact that `scan` discards."""
+    for final, draft in drafts.items():
+        draft.replace(final)
+    sync(folder)
+
+
+def note_commit(layout: Layout, revision: int) -> None:
+    layout.commit_note(revision).touch(0o600)
+    sync(layout.path.parent)
+
+
+def remove(paths: Iterable[Path]) -> None:
+    for path in paths:
+        with contextlib.suppress(OSError):  # The next `scan` tries again.
+            path.unlink()
+
+
+def _read_layout(path: Path) -> Layout | None:
+    with _damage_suppressed(), path.open("rb") as file:
+        if len(header := file.read(_HEADER.size)) < _HEADER.size:
+            return None
+        _, version, length, _ = _HEADER.unpack(header)
+        manifest = file.read(min(length, path.stat().st_size))
+        if header != _seal(version, manifest):
+            return None
+        if version != FORMAT:
+            raise Error(f"{path} has format {version}, and this version of Drumline reads {FORMAT}")
+        return lay_out(path.parent, msgspec.json.decode(manifest, type=ArtifactManifest))
+    return None
+
+
+def scan(folder: Path) -> tuple[list[Found], list[Path]]:
+    """Return the artifacts that match their digests, and the files that belong to none of them."""
+    make_folder(folder)
+    files = set(folder.iterdir())
+    revisions: dict[str, int] = {}
+    for note in files:
+        match note.name.split("."):
+            case [stem, number, "commit"] if number.isdecimal():
+                revisions[stem] = max(int(number), revisions.get(stem, 0))
+    found = []
+    for path in sorted(files):
+        if path.suffix == ".bundle" and (layout := _read_layout(path)) and is_intact(layout):
+            found.append(Found(layout, revision := revisions.get(path.stem)))
+            files -= layout.files | (set() if revision is None else {layout.commit_note(revision)})
+    if found:
+        sync(folder)  # The last process may have died between a rename and its fsync.
+    return found, sorted(files)

@@ -1,0 +1,303 @@
+"""A process's client of its node's object store."""
+
+import contextlib
+import mmap
+import os
+import socket
+import time
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from drumline.errors import Error, OutOfSpaceError
+from drumline.protocol import store_messages as m
+from drumline.protocol.store_messages import Keep, ObjectInfo, Range
+from drumline.protocol.types import Caller, NodeInfo
+from drumline.rpc.channel import Channel
+from drumline.rpc.frames import ConnectionLostError, R, Request
+from drumline.rpc.idle import is_readable
+from drumline.storage import buckets as layout
+from drumline.storage import spill_files
+from drumline.storage.bucket_reader import BucketReader, Found, buckets_of
+
+# Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
+Buffer: TypeAlias = Any
+
+OPEN_TIMEOUT_S = 15.0  # `close` cannot interrupt a connection that is still being made.
+FULL_DISK_PATIENCE_S = 20.0
+FULL_DISK_RETRY_S = 0.25
+REMOTE_CHUNK_BYTES = 4 * 2**20
+MAX_READS_IN_PLACE = 4  # Each costs a call to the node, so many small pieces are cheaper as one copy.
+PADDING = memoryview(bytes(8))
+
+
+def _as_bytes(buffer: Buffer) -> memoryview:
+    view = memoryview(buffer)
+    return view.cast("B") if view.nbytes else memoryview(b"")
+
+
+class _Pins:
+    """The connection that owns this process's pins. Views keep it open after their store is closed."""
+
+    def __init__(self, node: NodeInfo, key: bytes, caller: Caller) -> None:
+        self._channel, self._pid = Channel.open(node.address, key, OPEN_TIMEOUT_S), os.getpid()
+        weakref.finalize(self, self._channel.close).atexit = False
+        self._channel.sock.settimeout(OPEN_TIMEOUT_S)
+        arena = self._channel.call(m.OpenStore(caller))
+        self._channel.sock.settimeout(None)
+        self.client, self.arena_fd = arena.client, None
+        with contextlib.suppress(OSError):
+            if arena.label in os.readlink(arena.path):
+                self.arena_fd = os.open(arena.path, os.O_RDWR)
+                weakref.finalize(self, os.close, self.arena_fd).atexit = False
+                self.arena = mmap.mmap(self.arena_fd, 0, prot=mmap.PROT_READ)
+
+    def release(self, handle: int) -> None:
+        if os.getpid() == self._pid:  # A forked child must not unpin what its parent reads.
+            with contextlib.suppress(ConnectionLostError):
+                self._channel.notify(m.Release(self.client, handle))
+
+
+class Gathering:
+    """A read that the node performs while this process does something else."""
+
+    def __init__(self, store: "Store", channel: Channel, call_id: int) -> None:
+        self._store, self._channel, self._call_id = store, channel, call_id
+        self._outcome: memoryview | Exception | None = None
+
+    def fileno(self) -> int:
+        """Readable once `result` would not wait."""
+        return self._channel.fileno()
+
+    def done(self) -> bool:
+        return self._outcome is not None or is_readable(self._channel.sock)
+
+    def result(self) -> memoryview:
+        if self._outcome is None:
+            try:
+                with self._store._using(self._channel):
+                    place = self._channel.finish(m.Gather, self._call_id)
+                self._outcome = self._store._view(place)
+            except Error as error:  # Its channel is closed now, and cannot be asked again.
+                self._outcome = error
+            except BaseException:
+                self._outcome = ConnectionLostError("the read was interrupted")
+                raise
+        if isinstance(self._outcome, Exception):
+            raise self._outcome
+        return self._outcome
+
+    def cancel(self) -> None:
+        self._store._cancelled.append(self)
+
+
+class Store:
+    """Blocking and thread-safe, with no thread of its own. Shares the arena if the node is on this host.
+
+    Calls raise `ConnectionLostError` once the node has gone or the store is closed.
+    """
+
+    def __init__(self, node: NodeInfo, key: bytes, caller: Caller) -> None:
+        self.address = node.store_address
+        self._node, self._key, self._caller = node, key, caller
+        self._open_pins: _Pins | None = _Pins(node, key, caller)
+        self._idle: list[Channel] = []
+        self._busy: set[Channel] = set()
+        self._cancelled: list[Gathering] = []
+        self._buckets = BucketReader(key)
+
+    def put(self, name: str, buffers: Sequence[Buffer], keep: Keep) -> ObjectInfo:
+        """Store the buffers back to back. If the name is taken, that object stays and is returned."""
+        return self._put(name, map(_as_bytes, buffers), keep)
+
+    def _put(self, name: str, parts: Iterable[memoryview], keep: Keep) -> ObjectInfo:
+        views, pins = list(filter(None, parts)), self._pins
+        size, deadline = sum(map(len, views)), time.monotonic() + FULL_DISK_PATIENCE_S
+        while True:
+            for memory_only in (False, True):
+                if (place := self._call(m.Reserve(pins.client, size, keep, memory_only))) is None:
+                    continue
+                try:
+                    if self._write(place, views):
+                        return self._call(m.Seal(pins.client, place.handle, name))
+                except BaseException:
+                    pins.release(place.handle)
+                    raise
+                pins.release(place.handle)
+            if time.monotonic() > deadline:
+                raise OutOfSpaceError(
+                    f"node {self._node.id} has no room for {size:,} bytes: its store is full, and its "
+                    f"disk has refused writes for {FULL_DISK_PATIENCE_S:.0f} s. "
+                    "Free some disk space, or add nodes."
+                )
+            time.sleep(FULL_DISK_RETRY_S)
+
+    def put_buckets(self, name: str, buckets: Mapping[int, Buffer], keep: Keep) -> ObjectInfo:
+        """Store an indexed object, which `read_buckets` can read by range. Give the buckets in order."""
+        views, pieces = [], []
+        for bucket, buffer in buckets.items():
+            views.append(view := _as_bytes(buffer))
+            pieces.append((bucket, 0, len(view)))
+            if len(view) % 8:
+                views.append(PADDING[: -len(view) % 8])
+        return self._put(name, [*layout.build_index(len(pieces), pieces), *views], keep)
+
+    def annotate(self, name: str, note: bytes) -> None:
+        """Leave a note on an object, for whoever lists it. Does not wait."""
+        with self._using(channel := self._channel()):
+            channel.notify(m.Annotate(name, note))
+
+    def get(self, name: str, sources: Sequence[str] = (), keep: Keep = Keep.CACHED) -> memoryview:
+        """Read in place, pinned until the view is collected, or copy from the disk.
+
+        The node fetches a remote object once.
+        """
+        return self._view(self._call(m.Pin(self._pins.client, name, list(sources), keep)))
+
+    def read_buckets(
+        self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int
+    ) -> dict[str, Found]:
+        """Read buckets `start` to `stop - 1` of each object, with one request to each source."""
+        remote = dict(keys_by_source)
+        local = (
+            remote.pop(self.address, ()) if self._reads_in_place(len(remote.get(self.address, ()))) else ()
+        )
+        found = {key: self._buckets_here(f"{group}/{key}", start, stop) for key in local}
+        return found | self._buckets.read(group, remote, start, stop)
+
+    def find_buckets(
+        self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int
+    ) -> dict[str, bytes]:
+        """Each object's index entries for those buckets."""
+        return self._buckets.find(group, keys_by_source, start, stop)
+
+    def read_ranges(self, ranges: Sequence[Range]) -> list[memoryview]:
+        """With one request to each source."""
+        local = [wanted for wanted in ranges if wanted.source == self.address]
+        found = {}
+        for wanted in local if self._reads_in_place(len(local)) else ():
+            with self._reading(self._pin_here(wanted.name)) as read:
+                found[wanted] = read(wanted.offset, wanted.length)
+        found |= self._buckets.read_ranges([wanted for wanted in ranges if wanted not in found])
+        return [found[wanted] for wanted in ranges]
+
+    def gather(self, ranges: Sequence[Range], is_ahead: bool = False) -> Gathering:
+        """Have the node read these ranges, back to back, into one temporary buffer."""
+        for gathering in [gathering for gathering in self._cancelled if gathering.done()]:
+            self._cancelled.remove(gathering)
+            with contextlib.suppress(Error):
+                gathering.result()
+        request, channel = m.Gather(self._pins.client, list(ranges), is_ahead), self._channel()
+        try:
+            return Gathering(self, channel, channel.begin(request))
+        except BaseException:
+            self._busy.discard(channel)
+            channel.close()
+            raise
+
+    def delete(self, names: Sequence[str]) -> None:
+        self._call(m.DeleteObjects(self._caller, list(names)))
+
+    def close(self) -> None:
+        """Interrupt calls in other threads. Views that are still in use stay valid."""
+        self._open_pins = None
+        self._buckets.close()
+        self._cancelled.clear()
+        for channel in list(self._busy):
+            with contextlib.suppress(OSError):
+                channel.sock.shutdown(socket.SHUT_RDWR)
+        while self._idle:
+            self._idle.pop().close()
+
+    @property
+    def _pins(self) -> _Pins:
+        if (pins := self._open_pins) is None:
+            raise ConnectionLostError(f"the store of node {self._node.id} is closed")
+        return pins
+
+    def _channel(self) -> Channel:
+        try:
+            channel = self._idle.pop()
+        except IndexError:
+            channel = Channel.open(self._node.address, self._key, OPEN_TIMEOUT_S)
+        self._busy.add(channel)
+        return channel
+
+    @contextlib.contextmanager
+    def _using(self, channel: Channel) -> Iterator[None]:
+        try:
+            yield
+        except BaseException:
+            channel.close()  # It may have been interrupted in the middle of a frame.
+            raise
+        else:
+            self._idle.append(channel)
+        finally:
+            self._busy.discard(channel)
+
+    def _call(self, request: Request[R]) -> R:
+        with self._using(channel := self._channel()):
+            return channel.call(request)
+
+    def _write(self, place: m.Place, views: list[memoryview]) -> bool:
+        """Return False if the disk refuses."""
+        pins = self._pins
+        if pins.arena_fd is None:
+            chunks = spill_files.in_chunks(views, REMOTE_CHUNK_BYTES)
+            return all(
+                self._call(m.WritePlace(pins.client, place.handle, index * REMOTE_CHUNK_BYTES, bytes(chunk)))
+                for index, chunk in enumerate(chunks if views else [b""])
+            )
+        if place.file is None:
+            spill_files.write_all(pins.arena_fd, place.offset, views)
+            return True
+        try:
+            spill_files.write(place.file, place.size, 0, views)
+        except OSError:
+            return False
+        return True
+
+    def _reads_in_place(self, count: int) -> bool:
+        return count <= MAX_READS_IN_PLACE and self._pins.arena_fd is not None
+
+    def _pin_here(self, name: str) -> m.Place:
+        return self._call(m.Pin(self._pins.client, name, [], Keep.CACHED))
+
+    def _buckets_here(self, name: str, start: int, stop: int) -> Found:
+        with self._reading(place := self._pin_here(name)) as read:
+            return buckets_of(read, place.size, start, stop)
+
+    def _view(self, place: m.Place) -> memoryview:
+        with self._reading(place) as read:
+            return read(0, place.size)
+
+    @contextlib.contextmanager
+    def _reading(self, place: m.Place) -> Iterator[Callable[[int, int], memoryview]]:
+        """Takes over the pin. A spill file is never mapped, since its bytes could change after the check."""
+        pins = self._pins
+        if pins.arena_fd is None or place.file is not None or not place.size:
+            try:
+                yield partial(self._copy, place)
+            finally:
+                pins.release(place.handle)
+            return
+        # Every view of the bytes keeps this array alive, so its end is the last reader's.
+        owner = np.frombuffer(pins.arena, np.uint8, place.size, place.offset)
+        weakref.finalize(owner, pins.release, place.handle).atexit = False
+        yield lambda offset, length: owner.data[offset : offset + length]
+
+    def _copy(self, place: m.Place, offset: int, length: int) -> memoryview:
+        data, pins = np.empty(length, np.uint8).data, self._pins
+        if pins.arena_fd is not None and place.file is not None:
+            with contextlib.suppress(
+                OSError
+            ):  # Then the node tries, and discards the object if it fails too.
+                spill_files.read_into(place.file, place.size, offset, data)
+                return data.toreadonly()
+        for at in range(0, length, REMOTE_CHUNK_BYTES):
+            part = data[at : at + REMOTE_CHUNK_BYTES]
+            part[:] = self._call(m.ReadPlace(pins.client, place.handle, offset + at, len(part)))
+        return data.toreadonly()

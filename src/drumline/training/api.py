@@ -1,0 +1,170 @@
+"""Training: `train`, its `Result`, and `load_checkpoint`."""
+
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import timedelta
+from typing import Any, Generic, Literal, TypeVar
+
+from drumline.data.dataset import Dataset
+from drumline.data.logical.plan import Plan
+from drumline.errors import ResumeError
+from drumline.protocol.control_messages import FindCheckpoint, GetRun, Run, Saved, has_raised
+from drumline.runtime.arguments import seconds, whole_number
+from drumline.runtime.connecting import session_for_run
+from drumline.runtime.serialization import dumps
+from drumline.training.checkpoints.packing import unpack
+from drumline.training.checkpoints.reader import OpenCheckpoint, read_patiently
+from drumline.training.driver.calls import identify, runs_ahead
+from drumline.training.driver.coordinator import Coordinator, Ending, TrainCall, TrainOrder
+from drumline.training.driver.old_runs import naming_misread_file
+from drumline.training.member.handle import Epoch, Gang
+
+__all__ = ["Checkpoint", "Epoch", "Gang", "Result", "load_checkpoint", "train"]
+
+T = TypeVar("T")
+Outcome = Literal["running", "finished", "raised", "failed"]
+
+# Each takes seconds to import and is safe to fork after. Building any optimiser imports the second.
+TORCH_MODULES = ("torch", "torch._dynamo")
+
+
+@dataclass(frozen=True)
+class Result(Generic[T]):
+    """Each rank's return value, the steps taken (before a resume too), and the generations (1 if clean)."""
+
+    values: list[T]
+    steps: int
+    generations: int
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    """Rank 0's tracked state by name, with a `state_dict` for each object that had one.
+
+    `run` is the id of the run that saved it. `outcome` is "raised" if that run ended with an exception from
+    the user's code, and "failed" if it ended early for another reason. `error` then says why.
+    """
+
+    step: int
+    state: dict[str, Any]
+    run: str = ""
+    outcome: Outcome = "finished"
+    error: str | None = None
+
+
+def train(
+    fn: Callable[[Gang], T],
+    data: Dataset | None = None,
+    *,
+    workers: int,
+    name: str | None = None,
+    seed: int = 0,
+    shuffle: bool = True,
+    validation: Dataset | None = None,
+    slots_per_worker: int = 1,
+    checkpoint_every: int | timedelta | None = None,
+    max_restarts: int = 10,
+    queue_timeout: float | timedelta | None = None,
+    step_timeout: float | timedelta | None = timedelta(minutes=30),
+    resume: bool = False,
+    deterministic: bool = True,
+) -> Result[T]:
+    """Run `fn(gang)` on all `workers` members at once, and wait until its end is saved.
+
+    When any member is lost, all start `fn` again from the newest saved checkpoint, at most `max_restarts`
+    times in a row without a new one. `checkpoint_every` is a number of steps or a time; by default it is
+    half a second, stretched to keep its cost under 1%. `resume=True` continues the newest run of `name`.
+    A rank that holds up a step or the other ranks for `step_timeout` counts as lost.
+    Steps that run again after a restart must give the same numbers, or the run stops;
+    `deterministic=False` turns that check off.
+
+    Raises `TaskError` if `fn` raises; `GangRefusedError` if the gang can never fit, or has not got its
+    slots within `queue_timeout` seconds; `GangFailedError` if the restarts are used up or the members'
+    collective calls do not match; and `ResumeError` if the run to resume is missing, running or different.
+    """
+    if not callable(fn):
+        raise TypeError(
+            f"the first argument of train must be a function of the gang, not a {type(fn).__name__}"
+        )
+    if name is not None and not (isinstance(name, str) and name):
+        raise TypeError(f"name must be a string that is not empty, not {name!r}")
+    if resume and name is None:
+        raise ResumeError("resume=True needs the name of the run to continue")
+    every_steps, every_s = _checkpoint_interval(checkpoint_every)
+    order = TrainOrder(
+        function=dumps(fn, "the training function"),
+        # Settled once, so that every generation's members begin alike.
+        libraries=TORCH_MODULES if "torch" in sys.modules else (),
+        plans=_plans(data=data, validation=validation),
+        workers=whole_number(workers, "workers", 1),
+        slots_per_worker=whole_number(slots_per_worker, "slots_per_worker", 1),
+        name=name,
+        seed=whole_number(seed, "seed", 0),
+        shuffle=bool(shuffle),
+        checkpoint_steps=every_steps,
+        checkpoint_s=every_s,
+        max_restarts=whole_number(max_restarts, "max_restarts", 0),
+        queue_timeout_s=None if queue_timeout is None else seconds(queue_timeout, "queue_timeout"),
+        step_timeout_s=None if step_timeout is None else seconds(step_timeout, "step_timeout"),
+        resume=bool(resume),
+        deterministic=bool(deterministic),
+    )
+
+    async def coordinate(call: TrainCall, order: TrainOrder) -> Ending:
+        async with naming_misread_file(order.plans.get("data")):
+            return await Coordinator(session, call, order).run()
+
+    with session_for_run(name, is_new=not resume) as session:
+        ending = session.run(coordinate(*identify(session, fn, order)))
+    values = [unpack(value, ending.pieces) for value in ending.values]
+    return Result(values, ending.artifact.step, ending.artifact.generation + 1)
+
+
+def load_checkpoint(name: str) -> Checkpoint:
+    """Return the newest saved checkpoint of a name, or of a run's id.
+
+    A name passes over a run whose code raised, if an earlier run of that name finished.
+    Raises `ResumeError` if there is none, and `DataLostError` if no copy of it can be reached.
+    """
+
+    async def find() -> Saved:
+        if saved := await session.leader.call(FindCheckpoint(name, passed_over)):
+            return saved
+        raise ResumeError(f"there is no saved checkpoint named {name!r}")
+
+    async def read(checkpoint: OpenCheckpoint) -> tuple[OpenCheckpoint, dict[str, bytes]]:
+        tracked = checkpoint.manifest.ranks[0].tracked.values()
+        return checkpoint, await checkpoint.read(d for packed in tracked for d in packed.digests())
+
+    with session_for_run(name, is_new=False) as session:
+        passed_over = runs_ahead(session)
+        checkpoint, pieces = session.run(read_patiently(session, find, read))
+        manifest, artifact = checkpoint.manifest, checkpoint.saved.artifact
+        run = session.run(session.leader.call(GetRun(artifact.owner)))
+    state = {key: unpack(packed, pieces) for key, packed in manifest.ranks[0].tracked.items()}
+    return Checkpoint(manifest.position.step, state, run.id, _outcome(run, artifact.final), run.error)
+
+
+def _outcome(run: Run, is_final: bool) -> Outcome:
+    if run.state == "failed":
+        return "raised" if has_raised(run.error) else "failed"
+    return "finished" if is_final else "running"
+
+
+def _plans(**datasets: Dataset | None) -> dict[str, Plan]:
+    for what, dataset in datasets.items():
+        if not isinstance(dataset, Dataset | None):
+            raise TypeError(
+                f"{what} must be a Drumline dataset, not a {type(dataset).__name__}: "
+                "see dl.read_csv, dl.read_parquet and dl.from_polars"
+            )
+    return {what: dataset.plan for what, dataset in datasets.items() if dataset is not None}
+
+
+def _checkpoint_interval(every: int | timedelta | None) -> tuple[int | None, float | None]:
+    if every is None:
+        return None, None
+    if isinstance(every, timedelta):
+        return None, seconds(every, "checkpoint_every")
+    return whole_number(every, "checkpoint_every, unless it is a timedelta,", 1), None

@@ -1,0 +1,106 @@
+"""Joining the ranks' snapshots into one checkpoint. No I/O."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from drumline.errors import GangFailedError
+from drumline.protocol.node_messages import Part
+from drumline.protocol.types import Artifact
+from drumline.storage.artifact_client import digest_of
+from drumline.training.checkpoints.format import (
+    MAX_INLINE_BYTES,
+    VERSION,
+    Manifest,
+    Position,
+    encode_manifest,
+)
+from drumline.training.messages import SnapshotTaken
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """Every rank's state at one step boundary."""
+
+    ranks: list[SnapshotTaken]
+
+    @property
+    def serial(self) -> int:
+        return self.ranks[0].serial
+
+    @property
+    def position(self) -> Position:
+        return self.ranks[0].position
+
+    @property
+    def final(self) -> bool:
+        return self.ranks[0].state.value is not None
+
+    @property
+    def obstacle(self) -> str | None:
+        """Why some rank could not go on from here."""
+        carried = (rank.state.carried for rank in self.ranks)
+        return next((each.obstacle for each in carried if each and each.obstacle), None)
+
+    @property
+    def resumable(self) -> bool:
+        """A final obstacle is left for a member to report, since a resume may have no epochs left to run."""
+        has_state = any(rank.state.tracked or rank.state.carried for rank in self.ranks)
+        return has_state and (self.final or not self.obstacle)
+
+    @property
+    def is_complete(self) -> bool:
+        """True if every live object of every rank was saved, as far as the members can see."""
+        return all(rank.state.carried and rank.state.carried.is_complete for rank in self.ranks)
+
+    def to_artifact(self, records: Mapping[str, Sequence[bytes]]) -> tuple[Artifact, list[Part]]:
+        """Return the artifact and its parts, in which equal pieces appear once."""
+        inline: dict[str, bytes] = {}
+        parts: dict[str, Part] = {}
+        for part in (part for rank in self.ranks for part in rank.parts):
+            if part.inline is not None:
+                inline[part.digest] = part.inline
+            else:
+                parts[part.digest] = part
+        record_digests = {name: [digest_of(piece) for piece in pieces] for name, pieces in records.items()}
+        for name, pieces in records.items():
+            for digest, piece in zip(record_digests[name], pieces, strict=True):
+                if len(piece) <= MAX_INLINE_BYTES:
+                    inline[digest] = piece
+                else:
+                    parts[digest] = Part(digest, len(piece), inline=piece)
+        states = [rank.state for rank in self.ranks]
+        manifest = Manifest(
+            VERSION, self.position, self.resumable, states, record_digests, inline, list(parts)
+        )
+        root = encode_manifest(manifest)
+        sender = self.ranks[0].sender
+        artifact = Artifact(sender.run, sender.generation, self.position.step, self.final, digest_of(root))
+        return artifact, [Part(artifact.root, len(root), inline=root), *parts.values()]
+
+
+class Collector:
+    """Serves one generation, so the snapshots of two attempts never mix."""
+
+    def __init__(self, size: int) -> None:
+        self._size = size
+        self._partial: dict[int, dict[int, SnapshotTaken]] = {}
+
+    def add(self, taken: SnapshotTaken) -> Snapshot | None:
+        """Return the snapshot that this completes, if any."""
+        ranks = self._partial.setdefault(taken.serial, {})
+        other = next(iter(ranks.values()), taken)
+        if (other.position, other.state.value is None) != (taken.position, taken.state.value is None):
+            raise GangFailedError(
+                f"the ranks are out of step: {_where(other)}, but {_where(taken)}. "
+                "Every rank must use the same batch size and leave its loops at the same point"
+            )
+        ranks[taken.sender.rank] = taken
+        if len(ranks) < self._size:
+            return None
+        del self._partial[taken.serial]
+        return Snapshot([ranks[rank] for rank in range(self._size)])
+
+
+def _where(taken: SnapshotTaken) -> str:
+    position, doing = taken.position, "is" if taken.state.value is None else "returned"
+    return f"rank {taken.sender.rank} {doing} at step {position.step} with batch size {position.batch_size}"

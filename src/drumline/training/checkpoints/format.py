@@ -1,0 +1,101 @@
+"""The stored form of a checkpoint: a manifest, and pieces that are named by their content."""
+
+from collections.abc import Iterator
+
+import msgspec
+from msgspec import Struct
+
+from drumline.errors import ResumeError
+
+VERSION = 2
+# Smaller pieces travel in messages and lie in the manifest, which saves a file and an fsync for each.
+MAX_INLINE_BYTES = 16 * 2**10
+
+
+class Position(Struct, frozen=True):
+    """Where the training loop goes on from."""
+
+    epoch: int = 0
+    batch: int | None = None  # Batches finished in the epoch; None before the epoch has begun.
+    step: int = 0
+    batch_size: int | None = None
+    epochs: int | None = None  # How many the function asked for, if it called `epochs`.
+
+
+class Packed(Struct, frozen=True):
+    """A pickled object. The pickle and each out-of-band buffer are lists of pieces' digests."""
+
+    pickle: list[str]
+    buffers: list[list[str]]
+
+    def digests(self) -> Iterator[str]:
+        for pieces in (self.pickle, *self.buffers):
+            yield from pieces
+
+
+class CarriedValue(Struct, frozen=True):
+    """What has changed of one variable, or one tracked name, since the loop began."""
+
+    changes: Packed
+    arrays: Packed | None
+
+
+class Carried(Struct, frozen=True):
+    """What the function carries from step to step: see `gang.carried`."""
+
+    values: dict[str, CarriedValue]  # By `function.variable`, or by tracked name.
+    loop: Packed
+    functions: list[str]  # The names of the frames, outermost first.
+    rebound: list[str]  # Tracked names that no longer stand for the object that was tracked.
+    unsaved: list[str]  # Live objects that were left out, such as open files.
+    obstacle: str | None  # Why no process could go on from here.
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.unsaved and not self.obstacle
+
+    def packed(self) -> Iterator[Packed | None]:
+        yield self.loop
+        for value in self.values.values():
+            yield from (value.changes, value.arrays)
+
+
+class RankState(Struct, frozen=True):
+    tracked: dict[str, Packed]
+    anchors: Packed  # Which nested objects are restored in place: see `tracking`.
+    generators: Packed
+    value: Packed | None  # What the function returned, in a final checkpoint.
+    carried: Carried | None = None  # None in format 1, and if the function had no loop.
+
+    def digests(self) -> Iterator[str]:
+        carried = self.carried.packed() if self.carried else ()
+        for packed in (*self.tracked.values(), self.anchors, self.generators, self.value, *carried):
+            if packed:
+                yield from packed.digests()
+
+
+class Manifest(Struct, frozen=True):
+    """An artifact's root part."""
+
+    version: int
+    position: Position
+    resumable: bool  # False if it does not hold the function's state.
+    ranks: list[RankState]
+    records: dict[str, list[str]]  # By dataset: the pieces of its pins, counts and digests.
+    inline: dict[str, bytes]
+    parts: list[str]  # The pieces that are parts of the artifact, rather than inline.
+
+
+class _Versioned(Struct):
+    version: int
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    return msgspec.msgpack.encode(manifest)
+
+
+def decode_manifest(data: bytes) -> Manifest:
+    version = msgspec.msgpack.decode(data, type=_Versioned).version
+    if not 1 <= version <= VERSION:
+        raise ResumeError(f"the checkpoint has format {version}, and this Drumline reads 1 to {VERSION}")
+    return msgspec.msgpack.decode(data, type=Manifest)

@@ -1,0 +1,41 @@
+"""How long to leave between snapshots. No I/O."""
+
+from collections import deque
+
+from drumline.training.checkpoints.collector import Snapshot
+
+DEFAULT_INTERVAL_S = 0.5
+# Of 1% in all. The rest is for the nodes' copying, which competes with the members for cores.
+SNAPSHOT_SHARE = 0.006
+MAX_SAVING_SHARE = 0.25  # Leaves the holders' disks and links mostly to the rows.
+# Storing a megabyte holds up a gang that has every core for 1 to 2 ms, and its own clock does not show that.
+STORED_BYTES_PER_S = 8e6
+COLD_FACTOR = 3  # The first snapshot also pays for cold pages and connections.
+
+
+class CheckpointPace:
+    """The time to leave between snapshots: as the user fixed it, or stretched by what they cost."""
+
+    def __init__(self, fixed_s: float | None) -> None:
+        self._fixed_s = fixed_s
+        self._needed_s: deque[float] = deque(maxlen=3)
+        self._last_digests: set[str] = set()
+        self._new_bytes = 0
+
+    def on_saved(self, snapshot: Snapshot, saving_s: float) -> None:
+        # The shortest wait is the network's. The rest of a wait is for a slower rank, as in any step.
+        cost_s = max(rank.cost_s for rank in snapshot.ranks) + min(rank.waited_s for rank in snapshot.ranks)
+        needed_s = max(cost_s / SNAPSHOT_SHARE, saving_s / MAX_SAVING_SHARE)
+        self._needed_s.append(needed_s if self._needed_s else needed_s / COLD_FACTOR)
+        sizes = {part.digest: part.size for rank in snapshot.ranks for part in rank.parts}
+        self._new_bytes = sum(size for digest, size in sizes.items() if digest not in self._last_digests)
+        self._last_digests = set(sizes)
+
+    @property
+    def interval_s(self) -> float:
+        if self._fixed_s is not None:
+            return self._fixed_s
+        if not self._needed_s:
+            return DEFAULT_INTERVAL_S
+        # The least, because one rank that was once descheduled says nothing of the next snapshot.
+        return max(DEFAULT_INTERVAL_S, min(self._needed_s), self._new_bytes / STORED_BYTES_PER_S)

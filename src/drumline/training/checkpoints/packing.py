@@ -1,0 +1,65 @@
+"""Objects to content-named pieces and back. Large arrays are not copied on the way out."""
+
+import io
+import pickle
+import sys
+from collections.abc import Mapping
+from typing import Any
+
+import cloudpickle
+
+from drumline.pickled import loads, rebuild_tensor
+from drumline.storage.artifact_client import digest_of
+from drumline.training.checkpoints.format import Packed
+
+OUT_OF_BAND_BYTES = 2**20
+PIECE_BYTES = 8 * 2**20  # Bounds what a node holds in memory while it copies a checkpoint.
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, obj: Any) -> Any:
+        # PyTorch's own pickles hold memory addresses, so equal models would never be stored once.
+        torch = sys.modules.get("torch")
+        if torch and type(obj) is torch.Tensor and _is_plain(obj, torch):
+            data = obj.detach().as_strided([obj.numel()], [1]).view(torch.uint8).numpy()
+            return rebuild_tensor, (data, obj.dtype, tuple(obj.shape), obj.requires_grad)
+        return super().reducer_override(obj)
+
+
+def _is_plain(tensor: Any, torch: Any) -> bool:
+    unusual = tensor.is_quantized or tensor.is_nested or tensor.is_conj() or tensor.is_neg()
+    dense = tensor.is_cpu and tensor.layout is torch.strided and not unusual
+    return bool(dense and tensor.is_contiguous() and tensor.numel())
+
+
+def pack(obj: object, what: str, pieces: dict[str, memoryview]) -> Packed:
+    """Add the object's pieces to `pieces`. They may be views of the object, so use them at once."""
+    buffers: list[memoryview] = []
+
+    def stays_in_band(buffer: pickle.PickleBuffer) -> bool:
+        if (raw := buffer.raw()).nbytes < OUT_OF_BAND_BYTES:
+            return True
+        buffers.append(raw)
+        return False
+
+    def cut(data: memoryview) -> list[str]:
+        views = [data[at : at + PIECE_BYTES] for at in range(0, len(data), PIECE_BYTES)]
+        digests = [digest_of(view) for view in views]
+        pieces.update(zip(digests, views, strict=True))
+        return digests
+
+    stream = io.BytesIO()
+    try:
+        _Pickler(stream, protocol=5, buffer_callback=stays_in_band).dump(obj)
+    except Exception as error:
+        raise TypeError(f"{what} cannot be pickled, so it cannot be saved: {error}") from None
+    return Packed(cut(memoryview(stream.getvalue())), [cut(buffer) for buffer in buffers])
+
+
+def unpack(packed: Packed, pieces: Mapping[str, bytes]) -> Any:
+    """Return a fresh copy, which shares no memory with `pieces`."""
+
+    def join(digests: list[str]) -> bytearray:
+        return bytearray().join(pieces[digest] for digest in digests)
+
+    return loads(join(packed.pickle), map(join, packed.buffers))

@@ -1,0 +1,76 @@
+"""Reading a saved checkpoint from its holders."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from drumline.errors import DataLostError
+from drumline.protocol.control_messages import Saved
+from drumline.runtime.session import Session
+from drumline.storage.artifact_client import read_part
+from drumline.training.checkpoints.format import Manifest, decode_manifest
+from drumline.training.messages import Resumption
+
+T = TypeVar("T")
+
+PATIENCE_S = 30.0
+RETRY_INTERVAL_S = 0.25
+
+
+@dataclass(frozen=True)
+class OpenCheckpoint:
+    """Its reads raise `DataLostError` if no holder has a good copy."""
+
+    session: Session
+    saved: Saved
+    manifest: Manifest
+
+    async def read(self, digests: Iterable[str]) -> dict[str, bytes]:
+        return {digest: await self._piece(digest) for digest in set(digests)}
+
+    async def records(self) -> dict[str, bytes]:
+        records = self.manifest.records
+        return {name: b"".join([await self._piece(digest) for digest in records[name]]) for name in records}
+
+    async def verify(self) -> None:
+        for digest in self.manifest.parts:
+            await self._piece(digest)
+
+    def resumption(self, rank: int) -> Resumption:
+        state, inline = self.manifest.ranks[rank], self.manifest.inline
+        own = {digest: inline[digest] for digest in state.digests() if digest in inline}
+        return Resumption(self.saved, self.manifest.position, state, own)
+
+    async def _piece(self, digest: str) -> bytes:
+        if digest in self.manifest.inline:
+            return self.manifest.inline[digest]
+        return await read_part(self.session.pool, self.saved.holders, self.saved.artifact, digest)
+
+
+async def open_checkpoint(session: Session, saved: Saved) -> OpenCheckpoint:
+    if not saved.holders:
+        raise DataLostError("no live node holds it")
+    root = await read_part(session.pool, saved.holders, saved.artifact, saved.artifact.root)
+    return OpenCheckpoint(session, saved, decode_manifest(root))
+
+
+async def read_patiently(
+    session: Session, find: Callable[[], Awaitable[Saved]], read: Callable[[OpenCheckpoint], Awaitable[T]]
+) -> T:
+    """Read the checkpoint that `find` names, waiting a while for a holder to return."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        saved = await find()
+        try:
+            return await read(await open_checkpoint(session, saved))
+        except DataLostError as error:
+            if time.monotonic() > deadline:
+                raise DataLostError(
+                    f"no copy of the newest saved checkpoint (step {saved.artifact.step} of run "
+                    f"{saved.artifact.owner}) could be read in {PATIENCE_S:.0f} s: {error}. It can be "
+                    "resumed once a node that holds it is back"
+                ) from None
+        with session.waiting_for(f"a copy of the checkpoint of step {saved.artifact.step}"):
+            await asyncio.sleep(RETRY_INTERVAL_S)

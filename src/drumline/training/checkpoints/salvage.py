@@ -1,0 +1,37 @@
+"""Reading saved checkpoints straight from nodes' folders, which it leaves as they are."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from drumline.errors import Error
+from drumline.storage import artifact_files
+from drumline.storage.artifact_files import CHECKPOINT_FOLDER, Layout
+from drumline.training.checkpoints.format import decode_manifest
+from drumline.training.checkpoints.packing import unpack
+
+
+def saved_in(folders: Iterable[Path]) -> list[Layout]:
+    """The intact copies of checkpoints whose commit is noted. Each run's highest step comes first."""
+    copies = []
+    for folder in folders:
+        if not (vault := folder / CHECKPOINT_FOLDER).is_dir():
+            raise Error(f"{folder} is not a node's folder: it has no {CHECKPOINT_FOLDER}/")
+        found, _ = artifact_files.scan(vault)
+        copies += [copy for copy, revision in found if revision is not None and copy.artifact.owner[0] == "r"]
+    return sorted(
+        copies, key=lambda copy: (copy.artifact.owner, -copy.artifact.step, not copy.artifact.final)
+    )
+
+
+def state_of(copy: Layout) -> dict[str, Any]:
+    """Rank 0's tracked objects."""
+
+    def read(digest: str) -> bytes:
+        return artifact_files.read(copy.parts[digest], 0, copy.parts[digest].size)
+
+    manifest = decode_manifest(read(copy.artifact.root))
+    tracked = manifest.ranks[0].tracked
+    stored = {digest for packed in tracked.values() for digest in packed.digests()} - manifest.inline.keys()
+    pieces = manifest.inline | {digest: read(digest) for digest in stored}
+    return {name: unpack(packed, pieces) for name, packed in tracked.items()}

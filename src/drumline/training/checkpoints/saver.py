@@ -1,0 +1,155 @@
+"""The driver's side: having two nodes hold each snapshot, and the controller commit it."""
+
+import asyncio
+import time
+from collections.abc import Mapping, Sequence
+from typing import Protocol
+
+from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
+from drumline.protocol.control_messages import Commit
+from drumline.protocol.node_messages import Part
+from drumline.protocol.types import Artifact
+from drumline.rpc.frames import FencedError
+from drumline.runtime.session import Session
+from drumline.storage.artifact_client import store_artifact
+from drumline.training.checkpoints.collector import Collector, Snapshot
+from drumline.training.checkpoints.pace import CheckpointPace
+from drumline.training.failures import GenerationLostError
+from drumline.training.messages import SnapshotTaken
+from drumline.training.replays import Replays
+
+COMMIT_STALL_S = 1.0
+FINAL_PATIENCE_S = 120.0
+FIRST_RETRY_S, LONGEST_RETRY_S = 0.25, 30.0
+
+
+class SavingRun(Protocol):
+    """The run, which outlives each generation's saver."""
+
+    pace: CheckpointPace
+    replays: Replays
+
+    def records(self) -> Mapping[str, Sequence[bytes]]: ...
+    def on_saved(self, artifact: Artifact) -> None: ...
+    def warn_once(self, topic: str, text: str) -> None: ...
+
+
+class Saver:
+    """Saves one generation's snapshots, one at a time. A newer snapshot replaces one that is waiting."""
+
+    def __init__(self, session: Session, owner: SavingRun, member_nodes: list[str], group: str) -> None:
+        self.has_final = False
+        self._session, self._owner, self._member_nodes, self._group = session, owner, member_nodes, group
+        self._collector = Collector(len(member_nodes))
+        self._waiting: asyncio.Queue[Snapshot] = asyncio.Queue()
+        self._question: tuple[int, asyncio.Future[float]] | None = None
+        self._stalled = False
+        self._retry_at = self._retry_delay_s = 0.0
+        self._holders: list[str] = []
+
+    def add(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
+        """Returns the answer for the member. Raises `GangFailedError` if the ranks disagree."""
+        if snapshot := self._collector.add(taken):
+            if not self._waiting.empty():
+                self._delete(self._waiting.get_nowait())
+            self._waiting.put_nowait(snapshot)
+            self.has_final = snapshot.final
+        if taken.sender.rank or taken.state.value or self._stalled:
+            return self._owner.pace.interval_s
+        self._question = taken.serial, asyncio.get_running_loop().create_future()
+        return self._question[1]
+
+    async def run(self) -> Artifact:
+        """Return the final artifact once it is saved. Raises `GenerationLostError` if a commit is refused."""
+        try:
+            while True:
+                snapshot, began = await self._waiting.get(), time.monotonic()
+                self._warn_of_obstacle(snapshot)
+                if snapshot.final:
+                    return await self._save_final(snapshot)
+                if snapshot.resumable:
+                    await self._try_to_save(snapshot)
+                self._owner.pace.on_saved(snapshot, time.monotonic() - began)
+                self._answer(snapshot.serial)
+                self._delete(snapshot)
+        except FencedError as error:
+            raise GenerationLostError(str(error)) from None
+
+    def close(self) -> None:
+        self._answer()
+        for node in set(self._member_nodes):
+            self._session.collector.delete(node, [], [self._group])
+
+    async def _try_to_save(self, snapshot: Snapshot) -> None:
+        """Training goes on past a checkpoint that cannot be saved. The last saved one stays."""
+        if time.monotonic() < self._retry_at:
+            return
+        try:
+            await self._save(*snapshot.to_artifact(self._owner.records()))
+            self._retry_delay_s = 0
+        except FencedError:
+            raise
+        except Error as error:
+            if self._retry_delay_s:  # A single failure is usually a node's death, which is its own news.
+                step = snapshot.position.step
+                self._owner.warn_once("unsaved", f"could not save step {step}, and trains on: {error}")
+            self._retry_delay_s = min(2 * self._retry_delay_s or FIRST_RETRY_S, LONGEST_RETRY_S)
+            self._retry_at = time.monotonic() + self._retry_delay_s
+
+    async def _save_final(self, snapshot: Snapshot) -> Artifact:
+        deadline = time.monotonic() + FINAL_PATIENCE_S
+        made = snapshot.to_artifact(
+            self._owner.records()
+        )  # Once, since a refused commit may yet be accepted.
+        try:
+            while True:
+                try:
+                    return await self._save(*made)
+                except (ClusterUnavailableError, OutOfSpaceError) as error:
+                    if time.monotonic() > deadline:
+                        raise type(error)(f"the final checkpoint could not be saved: {error}") from None
+                    with self._session.waiting_for(f"two machines to hold the final checkpoint: {error}"):
+                        await asyncio.sleep(FIRST_RETRY_S)
+        except DataLostError as error:
+            raise GenerationLostError(
+                f"a member's final state was lost before it was saved: {error}"
+            ) from None
+
+    async def _save(self, artifact: Artifact, parts: list[Part]) -> Artifact:
+        session = self._session
+        nodes = list(session.nodes.values())
+        self._holders = await store_artifact(
+            session.pool, nodes, session.caller, artifact, parts, self._holders
+        )
+        timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)
+        try:
+            await session.leader.call(Commit(session.caller, artifact, self._holders))
+        finally:
+            timer.cancel()
+            self._stalled = False
+        self._owner.on_saved(artifact)
+        return artifact
+
+    def _stall(self) -> None:
+        """Training must go on while no controller leads, so stop holding rank 0 back."""
+        self._stalled = True
+        self._answer()
+
+    def _answer(self, serial: int | None = None) -> None:
+        if self._question and (serial is None or serial >= self._question[0]):
+            self._question[1].set_result(self._owner.pace.interval_s)
+            self._question = None
+
+    def _warn_of_obstacle(self, snapshot: Snapshot) -> None:
+        if snapshot.obstacle and not snapshot.final:
+            outcome = "No checkpoint is saved until that ends"
+            if snapshot.position.batch is not None:
+                outcome = "It will be saved at the epoch's end instead, if it can be"
+            self._owner.warn_once(
+                outcome, f"cannot be saved at step {snapshot.position.step}: {snapshot.obstacle}. {outcome}"
+            )
+
+    def _delete(self, snapshot: Snapshot) -> None:
+        for node, rank in zip(self._member_nodes, snapshot.ranks, strict=True):
+            if names := [name for part in rank.parts for _, name in part.objects]:
+                self._session.collector.delete(node, names)

@@ -1,0 +1,107 @@
+"""The member's side: when to ask for a snapshot, and handing over its share of one."""
+
+import math
+import time
+
+from drumline.errors import Error
+from drumline.protocol.node_messages import Part
+from drumline.protocol.store_messages import Keep
+from drumline.rpc.idle import is_readable
+from drumline.storage.object_client import Store
+from drumline.training.checkpoints.format import MAX_INLINE_BYTES, Position
+from drumline.training.checkpoints.sharing import Duty, duties_of
+from drumline.training.collectives.group import Group
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.tracking import NO_VALUE, Tracker
+from drumline.training.messages import Launch, SnapshotTaken
+
+POLL_INTERVAL_S = 0.02
+
+
+class Snapshots:
+    def __init__(
+        self, launch: Launch, link: DriverLink, group: Group, store: Store, tracker: Tracker
+    ) -> None:
+        self._link, self._group, self._store, self._tracker = link, group, store, tracker
+        self._store_group = launch.snapshot_group
+        self._paces = launch.sender.rank == 0
+        self._serial = 0
+        self._unanswered: int | None = None
+        self._taken_at, self._interval_s = time.monotonic(), launch.recipe.first_checkpoint_s
+        self.is_put_off = False  # Whether a rank could not be saved in mid-epoch, so that all try at its end.
+        self.every_steps = launch.recipe.checkpoint_steps
+        self.ask_at = math.inf  # Until then there is no need to call `is_due`.
+        self._schedule()
+
+    def is_due(self) -> bool:
+        """Never blocks. Once it says yes, it need not be asked again until the snapshot is taken."""
+        now = time.monotonic()
+        if self._unanswered is not None:
+            if not is_readable(self._link.channel.sock):
+                self.ask_at = now + POLL_INTERVAL_S
+                return False
+            self._await_answer()
+        if now < self.ask_at:
+            return False
+        self.ask_at = math.inf
+        return True
+
+    def take(self, position: Position) -> None:
+        self._await_answer()
+        snapshot = self._copy(position, NO_VALUE)
+        try:
+            if self._paces:
+                self._unanswered = self._link.channel.begin(snapshot)
+            else:
+                self._link.channel.notify(snapshot)
+        except Error as error:
+            self._link.halt_for(error)
+        self._taken_at = time.monotonic()
+        self._schedule()
+
+    def take_final(self, position: Position, value: object) -> SnapshotTaken:
+        return self._copy(position, value)
+
+    def _schedule(self) -> None:
+        if self._paces and not self.every_steps:
+            # The answer may shorten the interval, so look for it early.
+            self.ask_at = self._taken_at + (self._interval_s if self._unanswered is None else POLL_INTERVAL_S)
+
+    def _await_answer(self) -> None:
+        if self._unanswered is not None:
+            try:
+                self._interval_s = self._link.channel.finish(SnapshotTaken, self._unanswered)
+            except Error as error:
+                self._link.halt_for(error)
+            self._unanswered = None
+            self._schedule()
+
+    def _copy(self, position: Position, value: object) -> SnapshotTaken:
+        began, tracker = time.monotonic(), self._tracker
+        self._serial += 1
+        state, pieces = tracker.capture(value, in_epoch=position.batch is not None)
+        has_obstacle = bool(value is NO_VALUE and state.carried and state.carried.obstacle)
+        waited_s = self._group.waited_s
+        try:
+            duties = self._share_out(pieces, has_obstacle)
+            parts = [self._place(duty, pieces[duty.digest]) for duty in duties or ()]
+        except Error as error:
+            self._link.halt_for(error)
+        waited_s = self._group.waited_s - waited_s
+        times = time.monotonic() - began - waited_s, waited_s
+        self.is_put_off = duties is None and position.batch is not None
+        return SnapshotTaken(self._link.sender, self._serial, position, state, parts, *times)
+
+    def _share_out(self, pieces: dict[str, memoryview], has_obstacle: bool) -> list[Duty] | None:
+        """Agree on who hands over each large piece. Returns None if any rank cannot be saved."""
+        large = [digest for digest, piece in pieces.items() if len(piece) > MAX_INLINE_BYTES]
+        small = [Duty(digest, 1) for digest, piece in pieces.items() if len(piece) <= MAX_INLINE_BYTES]
+        offers = self._group.all_gather(None if has_obstacle else large, "snapshot")
+        return None if None in offers else small + duties_of(self._group.rank, offers)
+
+    def _place(self, duty: Duty, piece: memoryview) -> Part:
+        if duty.travels_inline(len(piece), self._group.size):
+            return Part(duty.digest, len(piece), inline=bytes(piece))
+        name = f"{self._store_group}/{self._serial}-{duty.digest}"
+        self._store.put(name, [piece], Keep.VALUE)
+        return Part(duty.digest, len(piece), objects=[(self._store.address, name)])

@@ -1,0 +1,80 @@
+"""The connection between two members: notices its loss and its silence."""
+
+import os
+import select
+import socket
+import struct
+from typing import NoReturn
+
+from drumline.errors import Error
+from drumline.rpc.tls import TlsSocket
+from drumline.training.collectives.stamp import mismatch
+
+SILENT_LINK_S = 2.5
+HEALTH_CHECK_MS = 250
+INSIDE_BUFFER_BYTES = 2**20
+# From `struct tcp_info`: retransmissions, unanswered probes, and milliseconds since the last ACK.
+TCP_HEALTH = struct.Struct("2xBB52xI")
+TCP_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
+
+
+class PeerLostError(Error):
+    def __init__(self, message: str, peer: int = -1, silent: bool = False) -> None:
+        super().__init__(message)
+        self.peer, self.silent = peer, silent
+
+
+def lost(rank: int, peer: int, error: OSError) -> PeerLostError:
+    silent = not isinstance(error, ConnectionError)
+    return PeerLostError(f"rank {rank} {'cannot reach' if silent else 'lost'} rank {peer}", peer, silent)
+
+
+class Link:
+    """`_loop` moves the frames. It calls back to encrypt, to wait for long, and to raise."""
+
+    def __init__(self, sock: socket.socket, rank: int, peer: int, spin_s: float) -> None:
+        self.fd, self.rank, self.peer, self.spin_s = sock.fileno(), rank, peer, spin_s
+        self.inside_node = sock.family == socket.AF_UNIX
+        if self.inside_node:
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, INSIDE_BUFFER_BYTES)
+        else:
+            # The peer's kernel answers probes, so a member that is only slow never looks silent.
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 30)
+        self.use(sock)
+        self._pollers = {}
+        for events in (select.POLLIN, select.POLLOUT, select.POLLIN | select.POLLOUT):
+            self._pollers[events] = poller = select.poll()
+            poller.register(sock, events)
+
+    def use(self, sock: socket.socket) -> None:
+        """Go on with the socket that a handshake has made of this link's."""
+        self.sock, self.move = sock, sock.cipher.move if isinstance(sock, TlsSocket) else None
+        sock.setblocking(False)
+
+    def close(self) -> None:
+        self.fd = -1
+        self.sock.close()
+
+    def fail(self, code: int) -> NoReturn:
+        raise lost(self.rank, self.peer, OSError(code, os.strerror(code)))
+
+    def refuse(self, ours: bytes, theirs: bytes) -> NoReturn:
+        raise mismatch(self.rank, ours, self.peer, theirs)
+
+    def wait(self, events: int) -> None:
+        while not self._pollers[events].poll(HEALTH_CHECK_MS):
+            if not self.inside_node:
+                self._check_health()
+
+    def round_trip_s(self) -> float:
+        """The shortest that the kernel has seen, so busy processes do not lengthen it."""
+        info = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_LEAST_ROUND_TRIP_US.size)
+        return float(TCP_LEAST_ROUND_TRIP_US.unpack(info)[0] / 1e6)
+
+    def _check_health(self) -> None:
+        info = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_HEALTH.size)
+        retransmissions, probes, quiet_ms = TCP_HEALTH.unpack(info)
+        if max(retransmissions, probes) >= 2 and quiet_ms > SILENT_LINK_S * 1000:
+            raise lost(self.rank, self.peer, TimeoutError())

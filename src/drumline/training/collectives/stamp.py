@@ -1,0 +1,76 @@
+"""What every frame between members carries. `_loop` refuses a frame whose stamp is not the receiver's own."""
+
+import struct
+from typing import NamedTuple
+
+from drumline.errors import Error, GangFailedError
+from drumline.rpc.frames import FencedError
+
+OPERATIONS = (
+    "all_reduce(op='sum')",
+    "all_reduce(op='mean')",
+    "all_reduce(op='min')",
+    "all_reduce(op='max')",
+    "broadcast",
+    "all_gather",
+    "barrier",
+    "step",
+    "epoch end",
+    "return",
+    "snapshot",
+)
+MARKS = {
+    "step": "finished a step with no collective call",
+    "epoch end": "left the epoch's batches",
+    "return": "returned from the training function",
+    "snapshot": "finished a step and began a checkpoint",
+}
+DTYPES = ("", "float32", "float64", "int64")
+SHOWN_DIMENSIONS = 3
+
+POSITION = struct.Struct("<Iqqq")  # Generation, epoch, batch, sequence number.
+CALL = struct.Struct(f"<BBBIqq{SHOWN_DIMENSIONS}q")
+
+
+class Call(NamedTuple):
+    operation: str
+    dtype: str = ""
+    shape: tuple[int, ...] = ()
+    root: int = 0
+
+    def pack(self, length: int = 0) -> bytes:
+        shown = (*self.shape, *[0] * SHOWN_DIMENSIONS)[:SHOWN_DIMENSIONS]
+        codes = OPERATIONS.index(self.operation), DTYPES.index(self.dtype), len(self.shape)
+        return CALL.pack(*codes, self.root, length, hash(self.shape), *shown)
+
+
+def _describe(stamp: bytes) -> str:
+    _, epoch, batch, sequence = POSITION.unpack_from(stamp)
+    code, dtype, dimensions, root, length, _, *shown = CALL.unpack_from(stamp, POSITION.size)
+    operation = OPERATIONS[code]
+    if operation in MARKS:
+        what = MARKS[operation]
+    elif operation == "broadcast":
+        what = f"called broadcast(root={root})"
+    elif dtype:
+        shape = (
+            tuple(shown[:dimensions])
+            if dimensions <= SHOWN_DIMENSIONS
+            else f"{(*shown, ...)} ({length} values)"
+        )
+        what = f"called {operation} on {DTYPES[dtype]} of shape {shape}"
+    else:
+        what = f"called {operation}"
+    return f"{what} (epoch {epoch}, batch {batch}, collective call {sequence})"
+
+
+def mismatch(rank: int, mine: bytes, peer: int, theirs: bytes) -> Error:
+    """The error for a frame whose stamp differs from this member's own."""
+    generation, other = POSITION.unpack_from(mine)[0], POSITION.unpack_from(theirs)[0]
+    if other != generation:
+        return FencedError(f"rank {peer} sent a frame of generation {other} to generation {generation}")
+    sides = sorted([(rank, mine), (peer, theirs)])
+    story = ", but ".join(f"rank {who} {_describe(stamp)}" for who, stamp in sides)
+    return GangFailedError(
+        f"the ranks made unmatched collective calls: {story}. All must make the same calls."
+    )

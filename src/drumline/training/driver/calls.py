@@ -1,0 +1,98 @@
+"""Finds the run that an earlier attempt of a submitted program began for the same `train` call."""
+
+import threading
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+
+import msgspec
+from msgspec import Struct
+
+from drumline.data import replay
+from drumline.data.logical.clock_readings import ClockDigester, Interval, Reading, follows_clock
+from drumline.data.logical.digests import Digester
+from drumline.protocol.call_messages import LoggedCall
+from drumline.runtime.call_log import CallLog, call_log_of
+from drumline.runtime.session import Session
+from drumline.training.driver.coordinator import TrainCall, TrainOrder
+
+
+class TrainNote(Struct, frozen=True, tag="train 1"):
+    """Stored by the controller while the job runs."""
+
+    digest: str  # Of all that decides the call's result, apart from the next two.
+    readings: list[Reading]
+    unstable: str
+    interval: Interval
+    on_main_thread: bool
+    kept: replay.Kept
+
+
+def identify(session: Session, fn: Callable[..., object], order: TrainOrder) -> tuple[TrainCall, TrainOrder]:
+    """The call's place in the job, and its order, which has the earlier attempt's data if it goes on."""
+    log = call_log_of(session)
+    if not log.is_kept:
+        return TrainCall(log.new_index()), order
+    note = _describe(fn, order)
+    if (found := log.claim(_candidates(log, order, note))) is None:
+        if any(call.state == "open" and call.name == order.name is not None for call in log.unclaimed):
+            session.print(
+                "stderr",
+                f"drumline: run {order.name} does not go on from before the program was restarted, because "
+                "its data, its options, or a value that its function uses is not the same",
+            )
+        log.has_trained_anew = True
+        log.note(index := log.new_index(), lambda: msgspec.msgpack.encode(note))
+        return TrainCall(index), order
+    call, earlier = found
+    if earlier is None:
+        return TrainCall(call.index), order
+    if call.state != "open":
+        return TrainCall(call.index, ended_run=call.run), order
+    if earlier.digest == note.digest:
+        if earlier.readings == note.readings:
+            earlier.kept.settings.clear()
+        order = replace(order, plans=replay.as_before(order.plans, earlier.kept))
+    return TrainCall(call.index), order
+
+
+def runs_ahead(session: Session) -> list[str]:
+    """The runs of calls that this attempt has not come to. They did not exist when the first one was here."""
+    return [call.run for call in call_log_of(session).unclaimed if call.run]
+
+
+def _describe(fn: Callable[..., object], order: TrainOrder) -> TrainNote:
+    plans = {name: replay.request_form(plan) for name, plan in order.plans.items()}
+    digester = ClockDigester()
+    digest = digester.digest([fn, plans, order.workers, str(order.seed), order.shuffle])
+    unstable = Digester().digest(digester.unstable)
+    on_main_thread = threading.current_thread() is threading.main_thread()
+    kept = replay.keep(order.plans.values())
+    return TrainNote(digest, digester.readings, unstable, Interval.until_now(), on_main_thread, kept)
+
+
+def _candidates(
+    log: CallLog, order: TrainOrder, note: TrainNote
+) -> Iterator[tuple[LoggedCall, TrainNote | None]]:
+    """The earlier calls that this one may be, surest first."""
+    named = [call for call in log.unclaimed if call.run and call.name == order.name]
+    noted = [(call, msgspec.msgpack.decode(call.note, type=TrainNote)) for call in named if call.note]
+    similar = [(call, old) for call, old in noted if old.digest == note.digest]
+    alike = [(call, old) for call, old in similar if old.unstable == note.unstable]
+    if len(similar) == 1:  # Otherwise the unstable values may be all that tells a sweep's trials apart.
+        call, old = similar[0]
+        if _are_in_order(old, note) and (call.name or call.state == "open"):
+            alike = similar
+    yield from ((call, old) for call, old in alike if old.readings == note.readings)
+    for call, old in alike:
+        may_be_rounded = call.state == "open" and _are_in_order(old, note)
+        pairs = zip(old.readings, note.readings, strict=True)
+        if all(follows_clock(*pair, old.interval, note.interval, may_be_rounded) for pair in pairs):
+            yield call, old
+    if order.resume:  # It asks for the run of that name, whatever its function.
+        yield from ((call, old) for call, old in noted if call.state == "open")
+    # Releases 0.1.0 and 0.2.0 kept no notes, and went by order.
+    yield from ((call, None) for call in named if call.note is None)
+
+
+def _are_in_order(old: TrainNote, new: TrainNote) -> bool:
+    return old.on_main_thread and new.on_main_thread

@@ -1,0 +1,274 @@
+"""One `train` call, from the driver: open the run, and start generations until one saves the end."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Awaitable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, TypeVar
+
+from drumline.data.logical.plan import Plan
+from drumline.errors import DataLostError, Error, GangFailedError, ResumeError
+from drumline.protocol.control_messages import (
+    AbortGeneration,
+    FailRun,
+    FinishUnchanged,
+    GetRun,
+    OldRunError,
+    OpenRun,
+    OtherDataError,
+    Run,
+    Saved,
+)
+from drumline.protocol.status_messages import GangProgress, ReportProgress
+from drumline.protocol.types import Artifact
+from drumline.runtime.groups import admit
+from drumline.runtime.session import Session
+from drumline.training.checkpoints.format import Packed, Position
+from drumline.training.checkpoints.pace import CheckpointPace
+from drumline.training.checkpoints.reader import OpenCheckpoint, open_checkpoint, read_patiently
+from drumline.training.driver.generation import Generation
+from drumline.training.driver.inputs import Inputs
+from drumline.training.driver.old_runs import check_rows, old_terms
+from drumline.training.failures import (
+    AlreadyFinishedError,
+    GenerationLostError,
+    Restarts,
+    describe_error,
+    rebuild_error,
+)
+from drumline.training.loader.plan import Rules
+from drumline.training.messages import Recipe
+from drumline.training.replays import Replays
+
+T = TypeVar("T")
+
+FAIL_RUN_TIMEOUT_S = 3.0
+
+
+@dataclass(frozen=True)
+class TrainOrder:
+    """The checked arguments of `train`."""
+
+    function: bytes
+    libraries: tuple[str, ...]
+    plans: dict[str, Plan]
+    workers: int
+    slots_per_worker: int
+    name: str | None
+    seed: int
+    shuffle: bool
+    checkpoint_steps: int | None
+    checkpoint_s: float | None
+    max_restarts: int
+    queue_timeout_s: float | None
+    step_timeout_s: float | None
+    resume: bool
+    deterministic: bool
+
+
+@dataclass(frozen=True)
+class TrainCall:
+    """A call's number in its job, and its run if that ended in an earlier attempt of the program."""
+
+    index: int
+    ended_run: str | None = None
+
+
+@dataclass(frozen=True)
+class Ending:
+    """A finished run, with its return values still packed."""
+
+    artifact: Artifact
+    values: list[Packed]
+    pieces: dict[str, bytes]
+
+
+class Coordinator:
+    def __init__(self, session: Session, call: TrainCall, order: TrainOrder) -> None:
+        self.pace = CheckpointPace(order.checkpoint_s)
+        self.replays = Replays()
+        self._session, self._order = session, order
+        self._restarts = Restarts(order.max_restarts)
+        self._progress = GangProgress("", order.name)
+        self._warned: set[str] = set()
+        self._call, self._is_old = call, False
+        self._inputs = Inputs(
+            session, f"train{call.index}", order.plans, order.workers, order.seed, order.shuffle
+        )
+
+    async def run(self) -> Ending:
+        try:
+            run = await self._find_run()
+            self._progress.run = run.id
+            if run.state == "failed":
+                raise rebuild_error(run.error or "the run has failed")
+            if run.state == "open":
+                await self._train_or_fail(run)
+            return await read_patiently(self._session, self._newest_saved, _read_ending)
+        finally:
+            await self._inputs.close()
+
+    def records(self) -> Mapping[str, Sequence[bytes]]:
+        return self._inputs.records()
+
+    def on_saved(self, artifact: Artifact) -> None:
+        self._restarts.on_saved()
+        self.replays.forget_up_to(artifact.step)
+        self._progress.saved_step = artifact.step
+        self._progress.step = max(self._progress.step, artifact.step)  # The members' reports may lag.
+
+    def warn_once(self, topic: str, text: str) -> None:
+        if topic not in self._warned:
+            self._warned.add(topic)
+            self._tell(text)
+
+    async def _find_run(self) -> Run:
+        if self._call.ended_run:  # Its inputs may be gone by now.
+            return await self._session.leader.call(GetRun(self._call.ended_run))
+        await self._inputs.open({})
+        try:
+            return await self._open_run()
+        except OtherDataError:
+            if not await self._inputs.rematerialize():
+                raise
+            return await self._open_run()
+
+    async def _open_run(self) -> Run:
+        order, session = self._order, self._session
+        options = {"seed": str(order.seed), "shuffle": str(order.shuffle)}
+        size, terms = (order.workers, order.slots_per_worker), await self._inputs.terms() | options
+        request = partial(OpenRun, session.caller, self._call.index, order.name, *size, terms, order.resume)
+        try:
+            return await session.leader.call(request())
+        except OldRunError:
+            self._is_old = True
+            return await session.leader.call(request(await old_terms(self._inputs.training_plan) | options))
+
+    async def _train_or_fail(self, run: Run) -> None:
+        session = self._session
+        session.progress.gangs.append(self._progress)
+        try:
+            await self._train(run)
+        except AlreadyFinishedError:
+            await session.leader.call(FinishUnchanged(session.caller, run.id))
+        except BaseException as error:
+            cause = error if isinstance(error, Error) else GangFailedError(f"train was ended by {error!r}")
+            with contextlib.suppress(Error, TimeoutError):
+                failing = session.leader.call(FailRun(session.caller, run.id, describe_error(cause)))
+                await asyncio.wait_for(failing, FAIL_RUN_TIMEOUT_S)
+            raise
+        finally:
+            session.leader.notify(ReportProgress(session.caller, session.progress))
+            session.progress.gangs.remove(self._progress)
+
+    async def _train(self, run: Run) -> None:
+        self._session.workers.warm_up(self._order.libraries)
+        await self._unless_input_fails(self._prepare(run))
+        number, loss = run.generations - 1, None
+        while True:
+            number, saved, generation = await self._unless_input_fails(self._admit(number))
+            try:
+                start = await self._open_start(number, saved)
+                self._begin_at(start, loss)
+                return await self._unless_input_fails(self._run_generation(generation, start))
+            except GenerationLostError as error:
+                loss = error
+            if loss.silent_pair:
+                self._session.health.note_broken_link(loss.silent_pair)
+            if loss.checkpoint_unreadable:
+                await read_patiently(self._session, self._newest_saved, OpenCheckpoint.verify)
+            await asyncio.sleep(self._restarts.on_lost(loss))
+
+    async def _prepare(self, run: Run) -> None:
+        """Leave the gang's slots to batch work until its first rows are near."""
+        position = Position()
+        if run.saved:
+            position, records = await read_patiently(self._session, self._newest_saved, self._read_beginning)
+            await self._inputs.close()
+            if self._is_old and (plan := self._inputs.training_plan):
+                rules = Rules(self._order.workers, self._order.seed, self._order.shuffle)
+                await check_rows(self._session, plan, f"check{self._call.index}", rules, records["data"])
+            await self._inputs.open(records)
+            self._progress.saved_step = position.step
+            self._tell(f"resumes from step {position.step}")
+        with self._session.waiting_for("the first rows to train on"):
+            await self._inputs.near(position)
+
+    async def _read_beginning(self, checkpoint: OpenCheckpoint) -> tuple[Position, dict[str, bytes]]:
+        if not checkpoint.manifest.resumable:
+            raise ResumeError(
+                f"run {self._order.name!r} cannot be continued: its checkpoint does not hold its model, "
+                "since the function tracked nothing that ever changed"
+            )
+        records = await checkpoint.records()
+        if checkpoint.saved.artifact.owner != self._progress.run:  # A resumed run may validate on other rows.
+            records.pop("validation", None)
+        return checkpoint.manifest.position, records
+
+    async def _admit(self, after: int) -> tuple[int, Saved | None, Generation]:
+        session, timeout_s = self._session, self._order.queue_timeout_s
+        lent = bool(self._order.plans)  # Its own rows are being made in those slots.
+        slots = self._order.workers * self._order.slots_per_worker
+        placement = await admit(session, self._progress.run, after, slots, timeout_s, lent)
+        generation = Generation(session, self, placement, self._progress, self._order.step_timeout_s)
+        return placement.generation, placement.saved, generation
+
+    async def _open_start(self, number: int, saved: Saved | None) -> OpenCheckpoint | None:
+        try:
+            return await open_checkpoint(self._session, saved) if saved else None
+        except DataLostError as error:
+            abort = AbortGeneration(self._session.caller, self._progress.run, number, str(error))
+            await self._session.leader.call(abort)
+            raise GenerationLostError(str(error), checkpoint_unreadable=True) from None
+
+    def _begin_at(self, start: OpenCheckpoint | None, loss: GenerationLostError | None) -> None:
+        position = start.manifest.position if start else Position()
+        self._progress.epoch, self._progress.step = position.epoch, position.step
+        self._progress.saved_step = position.step if start else None
+        self.replays.forget_up_to(position.step if start else math.inf)
+        if loss:
+            self._inputs.rewind(position)
+            self._tell(f"restarts from step {position.step}: {loss.reason}")
+
+    async def _run_generation(self, generation: Generation, start: OpenCheckpoint | None) -> None:
+        order = self._order
+        recipe = Recipe(
+            order.function,
+            order.libraries,
+            order.seed,
+            order.checkpoint_steps,
+            self.pace.interval_s,
+            self._inputs.tickets,
+            order.deterministic,
+        )
+        with self._inputs.lending(generation.lend):
+            await generation.run(recipe, start)
+
+    async def _unless_input_fails(self, work: Awaitable[T]) -> T:
+        task = asyncio.ensure_future(work)
+        either: list[asyncio.Future[Any]] = [task, self._inputs.failed]
+        try:
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+        if self._inputs.failed.done() and (task.cancelled() or task.exception()):
+            raise self._inputs.failed.result()
+        return task.result()
+
+    async def _newest_saved(self) -> Saved:
+        run = await self._session.leader.call(GetRun(self._progress.run))
+        if run.saved is None:
+            raise DataLostError(f"the checkpoint of run {run.name or run.id} has been deleted")
+        return run.saved
+
+    def _tell(self, text: str) -> None:
+        self._session.print("stderr", f"drumline: run {self._order.name or self._progress.run} {text}")
+
+
+async def _read_ending(checkpoint: OpenCheckpoint) -> Ending:
+    values = [rank.value for rank in checkpoint.manifest.ranks if rank.value]
+    pieces = await checkpoint.read(digest for value in values for digest in value.digests())
+    return Ending(checkpoint.saved.artifact, values, pieces)

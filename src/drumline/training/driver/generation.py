@@ -1,0 +1,200 @@
+"""Performs one generation's instructions: member actors, timers, the saver and the progress display."""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Coroutine
+from typing import Any
+
+from drumline.errors import ActorDiedError, GangFailedError
+from drumline.protocol.control_messages import AbortGeneration, GenerationAborted, Placement, generation_topic
+from drumline.protocol.status_messages import GangProgress, MemberStatus
+from drumline.protocol.types import Artifact
+from drumline.rpc.connection import Connection, spawn
+from drumline.runtime.api import ActorHandle, exit_of, kill, remote
+from drumline.runtime.session import Session
+from drumline.training.checkpoints.reader import OpenCheckpoint
+from drumline.training.checkpoints.saver import Saver, SavingRun
+from drumline.training.collectives.group import Peer
+from drumline.training.driver import generation_state as state
+from drumline.training.driver.stalls import TICK_S
+from drumline.training.failures import GenerationLostError
+from drumline.training.member.actor import Member
+from drumline.training.messages import (
+    FromMember,
+    Launch,
+    MemberProgress,
+    Recipe,
+    Sender,
+    SnapshotTaken,
+    StepSummary,
+)
+
+OUTPUT_WAIT_S = 1.0
+
+_NOTICES: tuple[type, ...] = (GenerationAborted, *FromMember.__subclasses__())
+_Member = remote(Member).options(inline=True)
+
+
+class Generation:
+    """Owns the members and the tasks of one generation, and leaves none running when `run` returns."""
+
+    def __init__(
+        self,
+        session: Session,
+        owner: SavingRun,
+        placement: Placement,
+        progress: GangProgress,
+        step_timeout_s: float | None,
+    ) -> None:
+        self._session, self._owner, self._progress = session, owner, progress
+        self._run, self._number, self._leases = progress.run, placement.generation, placement.leases
+        nodes = [lease.node for lease in self._leases]
+        self._state = state.GenerationState(nodes, step_timeout_s)
+        self._snapshot_group = f"{session.caller.job}/snapshots-{self._run}-{self._number}"
+        self._saver = Saver(session, owner, nodes, self._snapshot_group)
+        self._outcome: asyncio.Future[Artifact] = asyncio.get_running_loop().create_future()
+        self._members: list[ActorHandle] = []
+        self._tasks: list[asyncio.Task[None]] = []
+        self._stall_shown = contextlib.ExitStack()
+        self._metric_ranks: dict[str, int] = {}
+
+    async def run(self, recipe: Recipe, start: OpenCheckpoint | None) -> Artifact:
+        """Return the final artifact. Raises `GenerationLostError` if the gang should start again."""
+        self._recipe, self._start = recipe, start
+        self._show_members()
+        topic = generation_topic(self._run, self._number)
+        unsubscribe = self._session.routes.subscribe(topic, _NOTICES, self._on_message)
+        output_wait_s = OUTPUT_WAIT_S
+        try:
+            key = os.urandom(32)
+            for rank, lease in enumerate(self._leases):
+                placed = _Member.options(lease=lease, label=f"rank {rank}", preload=recipe.libraries)
+                self._members.append(placed.remote(key))
+                self._supervise(self._follow_member(rank))
+            return await self._outcome
+        except GenerationLostError:
+            output_wait_s = 0
+            raise
+        finally:
+            unsubscribe()
+            await self._stop(output_wait_s)
+
+    def lend(self, lent: bool) -> None:
+        self._session.lend([lease.id for lease in self._leases], self._snapshot_group, lent)
+
+    def _handle(self, event: state.Event) -> None:
+        if self._outcome.done():
+            return
+        for instruction in self._state.handle(event):
+            match instruction:
+                case state.LaunchMembers(peers):
+                    self._launch(peers)
+                case state.SetTimer(after_s, later):
+                    asyncio.get_running_loop().call_later(after_s, self._handle, later)
+                case state.ShowStall(description):
+                    self._show_stall(description)
+                case state.AbortAtController(reason):
+                    abort = AbortGeneration(self._session.caller, self._run, self._number, reason)
+                    self._session.leader.notify(abort)
+                case state.End(Artifact() as artifact):
+                    self._outcome.set_result(artifact)
+                case state.End(BaseException() as error):
+                    self._outcome.set_exception(error)
+
+    def _supervise(self, work: Coroutine[Any, Any, None]) -> None:
+        def on_done(task: asyncio.Task[None]) -> None:
+            if not task.cancelled() and (error := task.exception()):
+                self._handle(state.DriverFailed(error))
+
+        self._tasks.append(spawn(work))
+        self._tasks[-1].add_done_callback(on_done)
+
+    async def _follow_member(self, rank: int) -> None:
+        member = self._members[rank]
+        with contextlib.suppress(ActorDiedError):
+            peer, self._progress.members[rank].pid = await member.introduce.remote()
+            self._handle(state.MemberStarted(rank, peer))
+        self._handle(state.MemberExited(rank, await exit_of(member)))
+
+    def _launch(self, peers: list[Peer]) -> None:
+        for rank in range(len(self._members)):
+            self._supervise(self._run_member(rank, peers))
+        self._supervise(self._save())
+        self._supervise(self._tick())
+
+    async def _run_member(self, rank: int, peers: list[Peer]) -> None:
+        sender = Sender(self._run, self._number, rank)
+        resumption = self._start.resumption(rank) if self._start else None
+        launch = Launch(sender, self._recipe, self._session.address, peers, self._snapshot_group, resumption)
+        with contextlib.suppress(ActorDiedError):  # Its exit says more.
+            self._handle(await self._members[rank].run.remote(launch))
+
+    async def _save(self) -> None:
+        self._handle(state.FinalCheckpointSaved(await self._saver.run()))
+
+    async def _tick(self) -> None:
+        while True:
+            self._handle(state.Ticked())
+            await asyncio.sleep(TICK_S)
+
+    async def _stop(self, output_wait_s: float) -> None:
+        for task in self._tasks:
+            task.cancel()
+        for member in self._members:
+            kill(member)
+        self._saver.close()
+        self._stall_shown.close()
+        if output_wait_s and not self._session.thread.failure:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(output_wait_s):
+                    for ended in list(map(exit_of, self._members)):
+                        await ended
+
+    def _on_message(self, _: Connection, message: state.Event | SnapshotTaken | StepSummary) -> object:
+        if isinstance(message, SnapshotTaken):
+            return self._on_snapshot(message)
+        if isinstance(message, StepSummary):
+            if difference := self._owner.replays.difference(message):
+                self._handle(state.DriverFailed(GangFailedError(difference)))
+            return None
+        if isinstance(message, MemberProgress):
+            self._show_progress(message)
+        self._handle(message)
+        return None
+
+    def _on_snapshot(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
+        try:
+            answer = self._saver.add(taken)
+        except GangFailedError as error:
+            self._handle(state.DriverFailed(error))
+            raise
+        if self._saver.has_final:
+            self._handle(state.FinalSnapshotTaken())
+        return answer
+
+    def _show_stall(self, description: str | None) -> None:
+        self._stall_shown.close()
+        if description:
+            self._owner.warn_once(f"stall {self._number}", f"is waiting for {description}")
+            self._stall_shown.enter_context(self._session.waiting_for(description))
+
+    def _show_members(self) -> None:
+        progress, before = self._progress, self._progress.members
+        progress.generation = self._number
+        progress.members = [MemberStatus(rank, lease.node) for rank, lease in enumerate(self._leases)]
+        for old, new in zip(before, progress.members, strict=False):
+            new.data_s, new.compute_s, new.all_reduce_s = old.data_s, old.compute_s, old.all_reduce_s
+
+    def _show_progress(self, report: MemberProgress) -> None:
+        progress, rank = self._progress, report.sender.rank
+        member = progress.members[rank]
+        member.data_s += report.data_s
+        member.compute_s += report.compute_s
+        member.all_reduce_s += report.all_reduce_s
+        progress.rows += report.rows
+        if report.step >= progress.step:
+            progress.epoch, progress.epochs, progress.step = report.epoch, report.epochs, report.step
+        for name, number in report.metrics.items():
+            if rank <= self._metric_ranks.get(name, rank):  # Each comes from the lowest rank that has it.
+                self._metric_ranks[name], progress.metrics[name] = rank, number

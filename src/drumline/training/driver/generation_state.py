@@ -1,0 +1,221 @@
+"""A generation's decisions: when its members launch, and which sign of trouble is the cause. No I/O.
+
+Events enter through `GenerationState.handle`, which returns instructions for `generation.py` to perform.
+"""
+
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from drumline.protocol.control_messages import GenerationAborted
+from drumline.protocol.types import Artifact
+from drumline.runtime.api import ActorExit
+from drumline.training.collectives.group import Peer
+from drumline.training.driver.stalls import StallDetector
+from drumline.training.failures import AlreadyFinishedError, GenerationLostError, rebuild_error
+from drumline.training.messages import (
+    CheckpointUnreadable,
+    MemberCutOff,
+    MemberFailed,
+    MemberHeartbeat,
+    MemberProgress,
+    NoEpochsLeft,
+)
+
+# A member's own node says more about its end than the controller can, so the controller's notice waits.
+DETAIL_WAIT_S = 0.05
+# Some signs name a member but not the cause. The cause is on its way, unless a link was merely reset.
+CAUSE_WAIT_S = 2.0
+
+
+class Phase(Enum):
+    STARTING = auto()
+    RUNNING = auto()
+    FINISHING = auto()  # Every rank's final snapshot is in.
+    ENDED = auto()
+
+
+# Events, besides the members' and the controller's messages.
+
+
+@dataclass(frozen=True)
+class MemberStarted:
+    rank: int
+    peer: Peer
+
+
+@dataclass(frozen=True)
+class MemberExited:
+    rank: int
+    exit: ActorExit
+
+
+@dataclass(frozen=True)
+class FinalSnapshotTaken:
+    pass
+
+
+@dataclass(frozen=True)
+class FinalCheckpointSaved:
+    artifact: Artifact
+
+
+@dataclass(frozen=True)
+class DriverFailed:
+    """The saver gave up, or other work of the driver's raised."""
+
+    error: BaseException
+
+
+@dataclass(frozen=True)
+class NoBetterCause:
+    reason: str
+
+
+@dataclass(frozen=True)
+class Ticked:
+    """`stalls.TICK_S` has passed."""
+
+
+Event = (
+    MemberStarted
+    | MemberExited
+    | FinalSnapshotTaken
+    | FinalCheckpointSaved
+    | DriverFailed
+    | NoBetterCause
+    | Ticked
+    | CheckpointUnreadable
+    | GenerationAborted
+    | MemberCutOff
+    | MemberFailed
+    | MemberHeartbeat
+    | MemberProgress
+    | NoEpochsLeft
+)
+
+
+# Instructions.
+
+
+@dataclass(frozen=True)
+class LaunchMembers:
+    peers: list[Peer]
+
+
+@dataclass(frozen=True)
+class SetTimer:
+    after_s: float
+    event: Event
+
+
+@dataclass(frozen=True)
+class ShowStall:
+    description: str | None  # None once the stall is over.
+
+
+@dataclass(frozen=True)
+class AbortAtController:
+    reason: str
+
+
+@dataclass(frozen=True)
+class End:
+    """Stop the members. With a `GenerationLostError`, the gang may start again."""
+
+    outcome: Artifact | BaseException
+
+
+Instruction = LaunchMembers | SetTimer | ShowStall | AbortAtController | End
+
+
+class GenerationState:
+    """Members launch only once all have started. The last instruction is one `End`, with the first cause."""
+
+    def __init__(self, nodes: list[str], step_timeout_s: float | None) -> None:
+        self.phase = Phase.STARTING
+        self._nodes = nodes
+        self._peers: dict[int, Peer] = {}
+        self._stalls = StallDetector(nodes, step_timeout_s)
+        self._is_stalled = False
+
+    def handle(self, event: Event) -> list[Instruction]:
+        if self.phase is Phase.ENDED:
+            return []
+        match event:
+            case MemberStarted(rank, peer):
+                return self._on_started(rank, peer)
+            case MemberProgress():
+                self._stalls.on_step(event.sender.rank, event.step)
+            case MemberHeartbeat():
+                self._stalls.on_heartbeat(event.sender.rank, event.activity, event.line, event.has_advanced)
+            case Ticked() if self.phase is Phase.RUNNING:
+                return self._on_tick()
+            case FinalSnapshotTaken():
+                self.phase = Phase.FINISHING
+            case FinalCheckpointSaved(artifact):
+                return self._end(artifact)
+            case DriverFailed(error):
+                return self._end(error)
+            case MemberFailed():
+                return self._end(rebuild_error(event.error))
+            case NoEpochsLeft():
+                return self._end(AlreadyFinishedError())
+            case CheckpointUnreadable():
+                return self._end(GenerationLostError(event.detail, checkpoint_unreadable=True))
+            case MemberExited():
+                return self._on_exit(event.exit)
+            case MemberCutOff():
+                return self._on_cut_off(event)
+            case GenerationAborted():
+                return [SetTimer(DETAIL_WAIT_S, NoBetterCause(event.reason))]
+            case NoBetterCause(reason):
+                return self._lose(reason)
+        return []
+
+    def _on_started(self, rank: int, peer: Peer) -> list[Instruction]:
+        self._peers[rank] = peer
+        if len(self._peers) < len(self._nodes):
+            return []
+        self.phase = Phase.RUNNING
+        return [LaunchMembers([self._peers[rank] for rank in range(len(self._nodes))])]
+
+    def _on_tick(self) -> list[Instruction]:
+        stall, was_stalled = self._stalls.tick(), self._is_stalled
+        self._is_stalled = stall is not None
+        if stall is None:
+            return [ShowStall(None)] if was_stalled else []
+        if stall.is_overdue:
+            return self._lose(f"step_timeout passed waiting for {stall.description}")
+        return [ShowStall(stall.description)]
+
+    def _on_exit(self, exit: ActorExit) -> list[Instruction]:
+        # Restarting at once after a lost machine measured slower.
+        waits_s = {"aborted": DETAIL_WAIT_S, "machine lost": DETAIL_WAIT_S, "lease ended": CAUSE_WAIT_S}
+        if self.phase is not Phase.STARTING and exit.cause in waits_s:
+            return [SetTimer(waits_s[exit.cause], NoBetterCause(exit.message))]
+        return self._lose(exit.message)
+
+    def _on_cut_off(self, message: MemberCutOff) -> list[Instruction]:
+        rank, peer = message.sender.rank, message.peer
+        if peer is None:
+            return [
+                SetTimer(DETAIL_WAIT_S, NoBetterCause(f"{self._name(rank)} was cut off: {message.detail}"))
+            ]
+        if not message.silent:
+            return [SetTimer(CAUSE_WAIT_S, NoBetterCause(f"{self._name(peer)} was lost: {message.detail}"))]
+        one, other = sorted((self._nodes[rank], self._nodes[peer]))
+        reason = f"{self._name(rank)} could not talk to {self._name(peer)}"
+        return self._lose(reason, (one, other) if one != other else None)
+
+    def _lose(self, reason: str, silent_pair: tuple[str, str] | None = None) -> list[Instruction]:
+        # The final commit itself ends the members, so from then on only the saver can tell a loss.
+        return [] if self.phase is Phase.FINISHING else self._end(GenerationLostError(reason, silent_pair))
+
+    def _end(self, outcome: Artifact | BaseException) -> list[Instruction]:
+        self.phase = Phase.ENDED
+        if isinstance(outcome, GenerationLostError):
+            return [AbortAtController(outcome.reason), End(outcome)]
+        return [End(outcome)]
+
+    def _name(self, rank: int) -> str:
+        return f"rank {rank} on node {self._nodes[rank]}"

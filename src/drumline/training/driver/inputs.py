@@ -1,0 +1,125 @@
+"""A run's datasets, for training and for validation, as one."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
+
+from drumline.data.actions import rematerialized
+from drumline.data.logical.fingerprint import VERSION, fingerprint
+from drumline.data.logical.plan import Plan
+from drumline.errors import Error
+from drumline.protocol.control_messages import DATA_TERM, FILES_TERM, FINGERPRINT_TERM
+from drumline.rpc.connection import spawn
+from drumline.runtime.session import Session
+from drumline.training.checkpoints.format import Position
+from drumline.training.loader.messages import RowTicket
+from drumline.training.loader.service import RowService, open_rows
+
+_REWINDING = "rewinding"  # Starves like a dataset, before any rank has asked for rows.
+
+
+class Inputs:
+    """`failed` gets the first error of either pipeline as its result."""
+
+    def __init__(
+        self, session: Session, name: str, plans: Mapping[str, Plan], workers: int, seed: int, shuffle: bool
+    ) -> None:
+        self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
+        self._name, self._plans, self._shuffle = name, plans, shuffle
+        self._open_service = partial(open_rows, session, workers=workers, seed=seed)
+        self._services: dict[str, RowService] = {}
+        self._starved: set[str] = set()
+        self._session, self._shown_wait = session, contextlib.ExitStack()
+        self._rewinding: asyncio.Task[None] | None = None
+        self._lend: Callable[[bool], None] | None = None
+
+    async def terms(self) -> dict[str, str]:
+        """What a resumed run must share. Other validation rows change no step, so they are left out."""
+        if "data" not in self._plans:
+            return {FINGERPRINT_TERM: str(VERSION), DATA_TERM: "none"}
+        plan_alone = await asyncio.to_thread(fingerprint, self._plans["data"], ())
+        with_files = self._services["data"].fingerprint
+        return {FINGERPRINT_TERM: str(VERSION), DATA_TERM: plan_alone, FILES_TERM: with_files}
+
+    @property
+    def training_plan(self) -> Plan | None:
+        return self._plans.get("data")
+
+    async def rematerialize(self) -> bool:
+        """The terms name materialized rows by their blocks, which an earlier release may have cut otherwise.
+
+        Reopens the inputs with such blocks. False if there are no materialized rows.
+        """
+        plans = {name: await asyncio.to_thread(rematerialized, plan) for name, plan in self._plans.items()}
+        if plans == self._plans:
+            return False
+        self._plans = plans
+        await self.close()
+        await self.open({})
+        return True
+
+    @property
+    def tickets(self) -> dict[str, RowTicket]:
+        return {dataset: service.ticket for dataset, service in self._services.items()}
+
+    async def open(self, records: Mapping[str, bytes]) -> None:
+        """Pin the inputs, or take the pins from a checkpoint's records. No rows are made yet."""
+        for dataset, plan in self._plans.items():
+            service = self._services[dataset] = await self._open_service(
+                plan,
+                name=f"{self._name}-{dataset}",
+                shuffle=self._shuffle and dataset == "data",
+                saved=records.get(dataset),
+            )
+            service.on_starved = partial(self._on_starved, dataset)
+            service.failed.add_done_callback(self._on_failed)
+
+    def records(self) -> dict[str, list[bytes]]:
+        return {dataset: service.record() for dataset, service in self._services.items()}
+
+    async def near(self, position: Position) -> None:
+        if service := self._services.get("data"):
+            await service.near(position.epoch, position.batch or 0, position.batch_size)
+
+    def rewind(self, position: Position) -> None:
+        """For a restart, which does not wait: lost rows are remade while the members start."""
+
+        async def lend_until_near() -> None:
+            with contextlib.suppress(Error):  # It comes through `failed` too.
+                await self.near(position)
+            self._on_starved(_REWINDING, False)
+
+        if self._rewinding:
+            self._rewinding.cancel()
+        self._starved.add(_REWINDING)
+        self._rewinding = spawn(lend_until_near())
+
+    @contextlib.contextmanager
+    def lending(self, lend: Callable[[bool], None]) -> Iterator[None]:
+        """Call back whenever the ranks begin or cease to wait for rows that are not made yet."""
+        self._lend = lend
+        lend(bool(self._starved))
+        try:
+            yield
+        finally:
+            self._lend = None
+
+    async def close(self) -> None:
+        while self._services:
+            _, service = self._services.popitem()
+            service.failed.remove_done_callback(self._on_failed)
+            await service.close()
+        self._shown_wait.close()
+
+    def _on_starved(self, dataset: str, starved: bool) -> None:
+        (self._starved.add if starved else self._starved.discard)(dataset)
+        self._shown_wait.close()
+        if self._starved:
+            self._shown_wait.enter_context(self._session.waiting_for("rows that are not made yet"))
+        if self._lend:
+            self._lend(bool(self._starved))
+
+    def _on_failed(self, failed: asyncio.Future[BaseException]) -> None:
+        if not self.failed.done() and not failed.cancelled():
+            self.failed.set_result(failed.result())

@@ -1,0 +1,54 @@
+"""How a generation ends badly, and whether the gang starts again. No I/O."""
+
+from dataclasses import dataclass
+
+from drumline import errors
+from drumline.errors import Error, GangFailedError
+from drumline.runtime.failures import public_class_name
+
+PAUSE_STEP_S, LONGEST_PAUSE_S = 0.1, 1.0
+
+
+def describe_error(error: Error) -> str:
+    """Text that keeps the error's public class, for a message or a run's record."""
+    return f"{public_class_name(error)}: {error}"
+
+
+def rebuild_error(description: str) -> Error:
+    name, _, message = description.partition(": ")
+    return getattr(errors, name)(message) if name in errors.__all__ else GangFailedError(description)
+
+
+@dataclass
+class GenerationLostError(Exception):
+    """A machine, process or link failed. The next generation may do better."""
+
+    reason: str
+    silent_pair: tuple[str, str] | None = None  # Two nodes that could not talk.
+    checkpoint_unreadable: bool = False
+
+
+class AlreadyFinishedError(Exception):
+    """The finished run that was to be continued has nothing left to do."""
+
+
+@dataclass
+class Restarts:
+    """Allows `limit` restarts in a row without a new saved checkpoint."""
+
+    limit: int
+    in_a_row: int = 0
+
+    def on_saved(self) -> None:
+        self.in_a_row = 0
+
+    def on_lost(self, loss: GenerationLostError) -> float:
+        """Return the seconds to wait first. Raises `GangFailedError` if there is to be no restart."""
+        if self.in_a_row >= self.limit:
+            raise GangFailedError(
+                f"the gang used up its restarts (max_restarts={self.limit}, in a row without a new "
+                f"checkpoint). The last time, {loss.reason}"
+            ) from None
+        self.in_a_row += 1
+        # A generation can fail in milliseconds, so without pauses one brief outage could use up the limit.
+        return min(PAUSE_STEP_S * (self.in_a_row - 1), LONGEST_PAUSE_S)

@@ -1,0 +1,148 @@
+"""A member's batches. It blocks, and keeps no thread: the member's node does the reading ahead."""
+
+from collections import deque
+from collections.abc import Iterator
+from itertools import islice
+
+from drumline.runtime.context import current_worker
+from drumline.training.loader.arrays import join, no_rows
+from drumline.training.loader.blocks import Arrays, Columns
+from drumline.training.loader.messages import RowTicket
+from drumline.training.loader.plan import Rules
+from drumline.training.loader.stream import EpochEnd, Recipient, Rows, Stream
+
+HANDS_AHEAD = 6
+BATCHES_AHEAD = 2
+FEWEST_ROWS_COPIED = 256  # At a time: each copy has a fixed cost for every column.
+READ_AHEAD_SHARE = 1 / 4  # The most of a store that its members' reading ahead may fill.
+
+
+class Batches:
+    """One pass over the rest of an epoch. `rows` is the length of the batch that it yielded last."""
+
+    def __init__(
+        self, stream: Stream, rules: Rules, rank: int, size: int, start_step: int, most_ahead_bytes: int
+    ) -> None:
+        self.rows = 0
+        self._stream = stream
+        self._rules = rules
+        self._rank = rank
+        self._size = size
+        self._most_ahead_bytes = most_ahead_bytes
+        stream.piece_rows = size * -(-FEWEST_ROWS_COPIED // size)
+        self._read_ahead_of(0)
+        self._making = self._make(stream.row // size, start_step)
+        self._prepared: Rows | Exception | None = None
+        self._may_wait = True
+
+    def __iter__(self) -> Iterator[Arrays]:
+        while batch := self._prepared or next(self._making, None):
+            self._prepared = None
+            if isinstance(batch, Exception):
+                raise batch
+            self.rows = batch.length
+            yield batch.arrays
+
+    def prepare(self) -> None:
+        """Make the next batch now, if its rows are here. An error is kept until that batch is due."""
+        if self._prepared is None:
+            self._may_wait = False
+            try:
+                self._prepared = next(self._making, None)
+            except Exception as error:
+                self._prepared = error
+            self._may_wait = True
+
+    def _make(self, step: int, start_step: int) -> Iterator[Rows | None]:
+        """Yields None where it would have to wait and may not. Batches before `start_step` are dropped."""
+        rules, size, stream = self._rules, self._size, self._stream
+        # A batch is held back until enough rows are known to follow that it cannot be in a shared tail.
+        following = (rules.tail_steps(size) - 1) * size + rules.fewest_batch_rows
+        held: deque[Rows] = deque()
+        for cut in self._cut():
+            if cut is None:
+                yield None
+            elif isinstance(cut, Rows):
+                held.append(cut)
+                while held and held[0].length == size and step * size + following <= stream.known_rows:
+                    batch, step = held.popleft(), step + 1
+                    if step > start_step:
+                        yield batch
+            else:
+                lengths = rules.batch_lengths(cut.rows, self._rank, size, step)
+                yield from islice(_recut(held, lengths, cut.columns), max(0, start_step - step), None)
+
+    def _cut(self) -> Iterator[Rows | EpochEnd | None]:
+        """Full batches, then any rows that are left, then the epoch's end."""
+        size = self._size
+        begun: list[Arrays] = []  # The parts of a batch that spans hands.
+        begun_rows = 0
+        while not isinstance(taken := self._stream.take(self._may_wait), EpochEnd):
+            if taken is None or (taken.length == size and not begun):
+                yield taken
+                continue
+            length, arrays = taken
+            columns, at = list(arrays.items()), 0
+            self._read_ahead_of(sum(values.nbytes for values in arrays.values()) * size // length)
+            if begun:
+                at = min(length, size - begun_rows)
+                begun.append({name: values[:at] for name, values in columns})
+                begun_rows += at
+                if begun_rows < size:
+                    continue
+                batch, begun, begun_rows = join(begun), [], 0
+                yield Rows(size, batch)
+            while (end := at + size) <= length:
+                yield Rows(size, {name: values[at:end] for name, values in columns})
+                at = end
+            if at < length:
+                begun, begun_rows = [{name: values[at:] for name, values in columns}], length - at
+        if begun:
+            yield Rows(begun_rows, join([*begun, no_rows(taken.columns)]))
+        yield taken
+
+    def _read_ahead_of(self, batch_bytes: int) -> None:
+        wanted = max(HANDS_AHEAD * self._rules.hand_bytes, BATCHES_AHEAD * batch_bytes)
+        self._stream.ahead_bytes = min(wanted, self._most_ahead_bytes)
+
+
+def _recut(held: deque[Rows], lengths: list[int], columns: Columns) -> Iterator[Rows]:
+    """An epoch's last batches. Only those whose rows change are copied."""
+    kept = 0
+    while held and held[0].length == lengths[kept]:
+        yield held.popleft()
+        kept += 1
+    rest, at = join([*(batch.arrays for batch in held), no_rows(columns)]), 0
+    for length in lengths[kept:]:
+        yield Rows(length, join([{name: values[at : at + length] for name, values in rest.items()}]))
+        at += length
+
+
+class Loader:
+    def __init__(self, ticket: RowTicket, rank: int) -> None:
+        worker = current_worker()
+        self._recipient = Recipient(ticket, rank, worker.key, worker.store)
+        share_of_node = max(1, worker.lease.slots) / max(1, worker.node.slots)
+        self._most_ahead_bytes = int(worker.node.store_capacity * share_of_node * READ_AHEAD_SHARE)
+        self._stream: Stream | None = None
+        self._batches: Batches | None = None
+
+    def batches(self, epoch: int, epochs: int | None, size: int, start_step: int) -> Batches:
+        """Every rank gets the same number of batches. With `epochs=None`, rows are kept for another pass."""
+        rules = self._recipient.ticket.rules
+        stream, position = self._stream, (epoch, rules.first_step_read(start_step, size) * size, epochs)
+        if stream is None or (stream.epoch, stream.row, stream.epochs) != position or epochs is None:
+            self.close()
+            self._stream = stream = Stream(self._recipient, *position)
+        self._batches = Batches(stream, rules, self._recipient.rank, size, start_step, self._most_ahead_bytes)
+        return self._batches
+
+    def prepare(self) -> None:
+        """Only the newest pass may read on: an abandoned one can share its stream."""
+        if self._batches is not None:
+            self._batches.prepare()
+
+    def close(self) -> None:
+        if self._stream is not None:
+            self._stream.close()
+            self._stream = None

@@ -1,0 +1,68 @@
+"""What a member's loader and the driver's row service say to each other."""
+
+from msgspec import Struct
+
+from drumline.protocol.store_messages import Range
+from drumline.rpc.frames import Request
+from drumline.training.loader.blocks import Columns
+from drumline.training.loader.plan import Rules
+
+
+class RowTicket(Struct, frozen=True):
+    address: str
+    topic: str
+    rules: Rules
+
+
+class Segment(Struct, array_like=True):
+    """Runs of records that have one layout."""
+
+    layout: bytes
+    ranges: list[Range]
+
+
+class LocatedHand(Struct, array_like=True):
+    first_row: int
+    rows: int
+    size: int
+    segments: list[Segment]
+
+
+class Share(Struct):
+    """A rank's next hands, all from one window."""
+
+    hands: list[LocatedHand]
+    columns: Columns  # The types to deliver them in.
+    known_rows: int  # Every rank has at least this many rows in the epoch.
+    epoch_rows: int | None  # Over all ranks. Given only if this rank has no more hands in the epoch.
+
+
+class AskForRows(Request[Share]):
+    """Answered, from the hand that holds this row of the rank's stream, once those rows are made."""
+
+    topic: str
+    rank: int
+    epoch: int
+    row: int
+
+
+class RowsReached(Request[None]):
+    """The rank has copied, or skipped, all of its stream before this row."""
+
+    topic: str
+    rank: int
+    epoch: int
+    row: int
+    epochs: int | None  # None if this pass will be repeated.
+
+
+class RowsAwaited(Request[None]):
+    """The rank has nothing left to train on until its last question is answered."""
+
+    topic: str
+    rank: int
+
+
+class RowsUnreadable(Request[None]):
+    topic: str
+    source: str

@@ -1,0 +1,354 @@
+"""The epoch plan: which rank reads which rows, and in what order. It is computed, never recorded.
+
+An epoch takes the dataset's partitions in *windows*, which is what the cluster's stores must hold at
+once. A window's rows are dealt in *hands*, which is what a member holds at once. A hand is a few
+*runs* of consecutive rows, one from each part of the window, and the member shuffles it row by row.
+
+A rank's hands, end to end, are its stream, and batches are cut from the stream. Row `j` of rank `r`
+takes *seat* `j * workers + r`, and a window of `n` rows fills the next `n` seats. So no two ranks
+ever differ by more than one row, and the plan does not depend on the batch size.
+
+Checkpoints hold positions in this plan. A run's record keeps the sizes in `Rules`, so their defaults may
+change freely. Any other change to what the plan computes needs a new `VERSION`.
+"""
+
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import accumulate
+from typing import Any, Generic, NamedTuple, Protocol, TypeVar
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from drumline.training.loader.labels import Label
+
+VERSION = 2
+MB = 2**20
+
+_GROUPS, _STRIPS, _RUNS, _ROWS = range(4)  # Separate random streams.
+_GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Its consecutive multiples lie evenly among the 64-bit numbers.
+
+
+class Sized(Protocol):
+    @property
+    def rows(self) -> int: ...
+
+    @property
+    def size(self) -> int: ...
+
+
+B = TypeVar("B", bound=Sized)
+Numbers = NDArray[np.int64]
+
+
+def share_of(items: Any, taker: Any, takers: int) -> Any:
+    """How many items one taker gets when they are dealt in turn. For numbers or arrays."""
+    return (items - taker + takers - 1) // takers
+
+
+class Rules(Struct, frozen=True):
+    """All that decides the order of rows, apart from the dataset. journal/shuffle-window.md has the sizes."""
+
+    workers: int
+    seed: int
+    shuffle: bool
+    version: int = VERSION
+    narrowest: int = 8  # In partitions, as are the next three.
+    wide: int = 256
+    widest: int = 4096
+    first_window: int = 64  # Of a small dataset.
+    first_epoch_windows: int = 20
+    window_bytes: int = 16 * MB
+    small_dataset_bytes: int = 256 * MB
+    hand_bytes: int = 2 * MB
+    runs_per_hand: int = 32
+    partitions_per_label: int = 6  # In each window, if the rows are sorted by label.
+    most_runs_per_hand: int = 512  # Likewise: a hand needs about one run for each label.
+    fewest_batch_rows: int = 2  # Batch normalisation refuses one row.
+
+    def width(self, epoch: int, partitions: int) -> int:
+        """The fewest partitions in a window."""
+        if not self.shuffle:
+            return 1
+        if epoch:  # The rows were all kept, so width costs no memory.
+            return self.wide
+        # Rows of ten times the stores must pass without spilling. A large gang needs many sources.
+        return max(self.narrowest, min(partitions // self.first_epoch_windows, self.wide), self.workers // 2)
+
+    def is_full(self, window: "Window", epoch: int, partitions: int) -> bool:
+        count = window.stop - window.start
+        large = window.size >= max(self.window_bytes, 2 * self.workers * self.hand_bytes)
+        if large and window.size * partitions > self.small_dataset_bytes * count:
+            return True
+        # Few bytes may still be slow to make. So the first epoch begins early, and its windows double.
+        streams = epoch == 0 or not self.shuffle
+        return (
+            streams
+            and max(window.start, min(partitions // 3, self.first_window))
+            <= count
+            <= partitions - window.stop
+        )
+
+    def rows_below(self, seat: int, rank: int) -> int:
+        """How many of a rank's rows have seats before this one."""
+        return int(share_of(seat, rank, self.workers))
+
+    def steps(self, rows: int, batch_size: int) -> int:
+        return -(-rows // (self.workers * batch_size))
+
+    def tail_steps(self, batch_size: int) -> int:
+        """How many of an epoch's last batches must share their rows, if the last one would be too short."""
+        spare = batch_size - self.fewest_batch_rows
+        return 1 - (-self.fewest_batch_rows // spare) if spare > 0 else 1
+
+    def batch_lengths(self, rows: int, rank: int, batch_size: int, first_step: int) -> list[int]:
+        """The lengths of a rank's batches, from this step to the end of an epoch of so many rows."""
+        steps = self.steps(rows, batch_size)
+        is_short = rows // self.workers - (steps - 1) * batch_size < self.fewest_batch_rows
+        tail = min(steps, self.tail_steps(batch_size) if is_short else 1)
+        tail_rows = self.rows_below(rows, rank) - (steps - tail) * batch_size
+        return [
+            batch_size if (turn := step - (steps - tail)) < 0 else share_of(tail_rows, turn, tail)
+            for step in range(first_step, steps)
+        ]
+
+    def first_step_read(self, step: int, batch_size: int) -> int:
+        """Where reading begins for a pass from this step, which may share rows with those before it."""
+        return max(0, step + 1 - self.tail_steps(batch_size))
+
+    def hand_order(self, epoch: int, rank: int, rows: int) -> NDArray[np.intp]:
+        """The order in which a member takes the rows of any hand of this length."""
+        if not self.shuffle:
+            return np.arange(rows)
+        # Sorting keys that end in their own index is several times faster than `argsort`.
+        keys = self.draw((rows,), _ROWS, epoch, rank) << 32 | np.arange(rows, dtype=np.uint64)
+        keys.sort()
+        return (keys & 0xFFFFFFFF).astype(np.intp)
+
+    def draw(self, shape: tuple[int, ...], *stream: int) -> NDArray[np.uint64]:
+        # NumPy promises the same raw bits in every version, but not the same permutations.
+        return np.random.PCG64([self.seed % 2**64, *stream]).random_raw(shape)
+
+
+class Window(NamedTuple):
+    start: int  # Its partitions are `EpochPlan.order[start:stop]`.
+    stop: int
+    first_seat: int
+    rows: int
+    size: int
+
+    @property
+    def end_seat(self) -> int:
+        return self.first_seat + self.rows
+
+
+class Run(NamedTuple):
+    partition: int
+    block: int  # Within its partition.
+    start: int
+    stop: int
+
+
+class Hand(NamedTuple):
+    first_row: int  # In its rank's stream.
+    rows: int
+    size: int  # An estimate, if rows differ in length.
+    runs: list[Run]
+
+
+class _LabelCounts:
+    """For each label that the epoch has met, how many partitions of the forming window have it."""
+
+    def __init__(self) -> None:
+        self._by_column: defaultdict[str, Counter[int]] = defaultdict(Counter)
+
+    def add(self, labels: Iterable[Label]) -> None:
+        for column, label in {(each.column, each.middle) for each in labels}:
+            self._by_column[column][label] += 1
+
+    def rarest(self) -> int | None:
+        """None unless some column's label differs between partitions."""
+        return min((min(each.values()) for each in self._by_column.values() if len(each) > 1), default=None)
+
+    def begin_window(self) -> None:
+        for counts in self._by_column.values():
+            counts.subtract(counts.copy())
+
+
+class EpochPlan(Generic[B]):
+    """One epoch's windows. It grows as `blocks_of` learns the partitions, in whatever order it does."""
+
+    def __init__(
+        self,
+        rules: Rules,
+        epoch: int,
+        partitions: int,
+        blocks_of: Callable[[int], Sequence[B] | None],
+        labels_of: Callable[[B], Iterable[Label]] = lambda block: (),
+    ) -> None:
+        self.rules = rules
+        self.epoch = epoch
+        self.order, self._group_ends = _in_groups(rules, epoch, partitions)
+        self.windows: list[Window] = []
+        self.forming = Window(0, 0, 0, 0, 0)  # What is known so far of the window after those.
+        self._blocks_of, self._labels_of = blocks_of, labels_of
+        self._labels = _LabelCounts()
+
+    @property
+    def complete(self) -> bool:
+        return self.forming.start == len(self.order)
+
+    def extend(self) -> None:
+        """Form the windows whose partitions have all become known."""
+        partitions = len(self.order)
+        start, stop, seat, rows, size = self.forming
+        while stop < partitions and (blocks := self._blocks_of(self.order[stop])) is not None:
+            group_end = self.group_end(stop)
+            stop += 1
+            for block in blocks:
+                rows += block.rows
+                size += block.size
+            if self.rules.shuffle:
+                self._labels.add(label for block in blocks for label in self._labels_of(block))
+            if stop < group_end:
+                continue
+            window = Window(start, stop, seat, rows, size)
+            if stop == partitions or self._may_end(window):
+                self.windows.append(window)
+                self._labels.begin_window()
+                start, seat, rows, size = stop, seat + rows, 0, 0
+        self.forming = Window(start, stop, seat, rows, size)
+
+    def _may_end(self, window: Window) -> bool:
+        rules, count = self.rules, window.stop - window.start
+        if count >= rules.widest:
+            return True
+        # A model forgets a label that is missing from a window, above all from the last one.
+        rarest, left = self._labels.rarest(), len(self.order) - window.stop
+        if rarest is not None and (rarest < rules.partitions_per_label or left < count):
+            return False
+        return rules.is_full(window, self.epoch, len(self.order))
+
+    def labels_in(self, window: Window) -> int:
+        """Estimate how many sorted labels the window has, in the column that has most."""
+        labels = {label for _, _, block in self.blocks(window) for label in self._labels_of(block)}
+        counts: Counter[str] = Counter()
+        for label in labels:
+            counts[label.column] += label.values
+        return max(counts.values(), default=0)
+
+    def group_end(self, index: int) -> int:
+        """The first place after `order[index]` where a window could end."""
+        return self._group_ends[bisect_right(self._group_ends, index)]
+
+    def window_at(self, seat: int) -> int:
+        """The index of a seat's window: `len(windows)` if that is not formed yet, or the epoch is over."""
+        return bisect_right(self.windows, seat, key=lambda window: window.end_seat)
+
+    def blocks(self, window: Window) -> Iterator[tuple[int, int, B]]:
+        """Each block with rows, in the dataset's order, after its partition and its index there."""
+        for partition in sorted(self.order[window.start : window.stop]):
+            for index, block in enumerate(self._blocks_of(partition) or ()):
+                if block.rows:
+                    yield partition, index, block
+
+
+def _in_groups(rules: Rules, epoch: int, partitions: int) -> tuple[list[int], list[int]]:
+    """Order the partitions in groups that each span the whole dataset. Also return where the groups end."""
+    if not rules.shuffle:
+        return list(range(partitions)), list(range(1, partitions + 1))
+    groups = max(1, partitions // rules.width(epoch, partitions))
+    # Each stretch of `groups` neighbours gives one partition to each group, and consecutive groups get
+    # partitions that lie far apart.
+    spread = np.argsort(np.arange(groups, dtype=np.uint64) * _GOLDEN)
+    turns = (rules.draw((-(-partitions // groups), 1), _GROUPS, epoch) % groups).astype(np.intp)
+    group_of = spread[(np.arange(groups) + turns) % groups].reshape(-1)[:partitions]
+    return np.argsort(group_of, kind="stable").tolist(), np.bincount(group_of).cumsum().tolist()
+
+
+class Deal:
+    """The hands of one window that has rows.
+
+    The window's rows form a ring, in the dataset's order. The ring is cut into arcs, each arc into one
+    strip for each rank, and each strip into one run for each of that rank's hands. So every hand spans
+    the window, and the hands that the ranks hold at one time sample it evenly.
+    """
+
+    def __init__(self, plan: EpochPlan[B], index: int) -> None:
+        self._rules = rules = plan.rules
+        self._stream = plan.epoch, index
+        window = plan.windows[index]
+        blocks = [(partition, at, block.rows, block.size) for partition, at, block in plan.blocks(window)]
+        self._blocks = blocks * 2  # A run may pass the ring's end.
+        self._block_starts = [0, *accumulate(rows for _, _, rows, _ in self._blocks)]
+
+        ranks = np.arange(rules.workers)
+        self._first_rows = share_of(window.first_seat, ranks, rules.workers)
+        self._rows = share_of(window.end_seat, ranks, rules.workers) - self._first_rows
+        most_rows = int(self._rows.max())
+        size = max(window.size, 8 * window.rows)  # A member's order of the rows takes memory too.
+        self._rounds = min(-(-size // (rules.workers * rules.hand_bytes)), most_rows)
+        self._runs_by_rank: dict[int, tuple[Numbers, Numbers, Numbers]] = {}
+        if rules.shuffle:
+            runs = max(rules.runs_per_hand, min(plan.labels_in(window), rules.most_runs_per_hand))
+            self._arcs = min(runs, most_rows // self._rounds)
+            strips = share_of(self._rows, np.arange(self._arcs)[:, None], self._arcs)
+            bits = rules.draw(strips.shape, _STRIPS, *self._stream)
+            arc_rows = strips.sum(axis=1, keepdims=True)
+            arc_starts = int(bits.sum()) % window.rows + arc_rows.cumsum(axis=0) - arc_rows
+            self._strip_starts = arc_starts + _starts_in_turn(strips, bits)
+
+    def hands(self, rank: int, row: int) -> Iterator[Hand]:
+        """A rank's hands, from the one that holds this row of its stream to the end of the window."""
+        if rank not in self._runs_by_rank:
+            self._runs_by_rank[rank] = self._runs(rank)
+        first_rows, starts, ends = self._runs_by_rank[rank]
+        for round_ in range(int(first_rows.searchsorted(row, "right")) - 1, self._rounds):
+            for hand in self._cut(
+                int(first_rows[round_]), starts[:, round_].tolist(), ends[:, round_].tolist()
+            ):
+                if hand.first_row + hand.rows > row:
+                    yield hand
+
+    def _runs(self, rank: int) -> tuple[Numbers, Numbers, Numbers]:
+        """Where a rank's hands start in its stream, and by arc and hand, where runs start and end."""
+        rounds = np.arange(self._rounds + 1)
+        cuts = self._rows[rank] * rounds // self._rounds
+        if self._rules.shuffle:
+            lengths = np.diff(share_of(cuts, np.arange(self._arcs)[:, None], self._arcs))
+            bits = self._rules.draw(lengths.shape, _RUNS, *self._stream, rank)
+            starts = self._strip_starts[:, [rank]] + _starts_in_turn(lengths, bits)
+        else:  # The ranks take turns.
+            all_cuts = self._rows[:, None] * rounds // self._rounds
+            lengths = np.diff(cuts)[None]
+            starts = (all_cuts[:rank, 1:].sum(axis=0) + all_cuts[rank:, :-1].sum(axis=0))[None]
+        return self._first_rows[rank] + cuts, starts, starts + lengths
+
+    def _cut(self, first_row: int, starts: list[int], ends: list[int]) -> Iterator[Hand]:
+        """One hand as a rule, but several if it drew rows far longer than the window's average."""
+        limit, rows, size = 2 * self._rules.hand_bytes, 0, 0
+        runs: list[Run] = []
+        for at, end in zip(starts, ends, strict=True):
+            while at < end:
+                which = bisect_right(self._block_starts, at) - 1
+                partition, block, block_rows, block_size = self._blocks[which]
+                fitting = (limit - size) * block_rows // block_size
+                if fitting < 1 and runs:
+                    yield Hand(first_row, rows, size, runs)
+                    first_row, rows, size, runs = first_row + rows, 0, 0, []
+                    continue
+                start = at - self._block_starts[which]
+                count = min(end - at, block_rows - start, max(fitting, 1))
+                runs.append(Run(partition, block, start, start + count))
+                at, rows, size = at + count, rows + count, size + count * block_size // block_rows
+        if runs:
+            yield Hand(first_row, rows, size, runs)
+
+
+def _starts_in_turn(lengths: Numbers, bits: NDArray[np.uint64]) -> Numbers:
+    """Lay each row's pieces end to end, in the order of their bits, and return where each starts."""
+    turns, ends = np.argsort(bits), np.empty_like(lengths)
+    np.put_along_axis(ends, turns, np.take_along_axis(lengths, turns, axis=1).cumsum(axis=1), axis=1)
+    return ends - lengths

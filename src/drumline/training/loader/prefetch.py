@@ -1,0 +1,152 @@
+"""Which partitions to have ready and which to let go, given where the readers are. It does no I/O."""
+
+from collections.abc import Callable, Sequence
+from typing import Generic, NamedTuple
+
+from drumline.training.loader.blocks import Labels
+from drumline.training.loader.plan import MB, B, EpochPlan, Rules
+
+MOST_DEMANDED = 8192
+GUESSED_PARTITION_BYTES = 16 * MB  # Until one has been seen.
+
+
+class EpochSeat(NamedTuple):
+    epoch: int
+    seat: int
+
+
+class FeedOrders(NamedTuple):
+    demand: list[int] | None  # Most urgent first. None if the last demand still stands.
+    release: list[int]
+
+
+class Supply(Generic[B]):
+    """Rows that another pass will read are made as fast as possible, and spill if they must. Rows that
+    are read once are made only a budget of bytes ahead of the slowest rank, and released behind it."""
+
+    def __init__(
+        self, rules: Rules, blocks_of: Callable[[int], Sequence[B] | None], labels_of: Callable[[B], Labels]
+    ) -> None:
+        self._rules = rules
+        self.partitions: int | None = None  # Must be set before asking for a plan or for orders.
+        self._blocks_of, self._labels_of = blocks_of, labels_of
+        self._plans: dict[int, EpochPlan[B]] = {}
+        self._positions = [EpochSeat(0, 0)] * rules.workers
+        self._awaited: dict[int, EpochSeat] = {}  # By rank.
+        self._urgent: tuple[EpochSeat, EpochSeat] | None = None  # A cache of `_urgent_span`.
+        self._told_epochs = False
+        self._epochs: int | None = None
+        self._demanded = (-1, 0, 0)  # An epoch, and a stretch of its order that may run into the next one's.
+        self._released = 0  # A prefix of the last epoch's order.
+
+    def plan(self, epoch: int) -> EpochPlan[B]:
+        if epoch not in self._plans:
+            assert self.partitions is not None
+            self._plans[epoch] = EpochPlan(
+                self._rules, epoch, self.partitions, self._blocks_of, self._labels_of
+            )
+        self._plans[epoch].extend()
+        return self._plans[epoch]
+
+    def keeps(self, epoch: int) -> bool:
+        return epoch in self._plans
+
+    def restart(self, position: EpochSeat) -> None:
+        self._positions = [position] * self._rules.workers
+        self._awaited.clear()
+        self._urgent = None
+
+    def reached(self, rank: int, position: EpochSeat, epochs: int | None) -> None:
+        self._positions[rank] = position
+        self._urgent = None
+        self._told_epochs, self._epochs = True, epochs
+
+    def awaits(self, rank: int, position: EpochSeat | None) -> None:
+        """A rank cannot go on without the rows at this position, or with None, it can again."""
+        if position is not None:
+            self._awaited[rank] = position
+            self._urgent = None
+        elif self._awaited.pop(rank, None):
+            self._urgent = None
+
+    @property
+    def starved(self) -> bool:
+        return bool(self._awaited)
+
+    @property
+    def is_read_once(self) -> bool | None:
+        """None until a rank has said."""
+        return self._epochs == 1 if self._told_epochs else None
+
+    def orders(self, budget_bytes: int) -> FeedOrders:
+        """Whatever the budget, the demand covers the slowest rank's window and each awaited position's."""
+        self._urgent = slowest, furthest = self._urgent or self._urgent_span()
+        self._plans = {epoch: plan for epoch, plan in self._plans.items() if epoch >= slowest.epoch}
+        plan = self.plan(slowest.epoch)
+        window = plan.window_at(slowest.seat)
+        start = plan.windows[window].start if window < len(plan.windows) else plan.forming.start
+
+        read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
+        stop = 2 * len(plan.order) if read_again else self._within(budget_bytes, plan, window)
+        stop = min(stop, start + MOST_DEMANDED)
+        needed = self._needed(furthest, plan.epoch)
+        return FeedOrders(
+            self._demand(plan, start, max(stop, needed), needed),
+            self._release(plan, start, budget_bytes) if self._told_epochs and not read_again else [],
+        )
+
+    def _urgent_span(self) -> tuple[EpochSeat, EpochSeat]:
+        # A member of an old generation may have reported for a rank that is really further back.
+        urgent = [min(self._positions), *self._awaited.values()]
+        return min(urgent), max(urgent)
+
+    def _needed(self, position: EpochSeat, base_epoch: int) -> int:
+        """Where the partitions that a position needs end, counting on from the base epoch's order."""
+        plan = self.plan(position.epoch)
+        window = plan.window_at(position.seat)
+        if window < len(plan.windows):
+            stop = plan.windows[window].stop
+        else:
+            stop = len(plan.order) if plan.complete else plan.group_end(plan.forming.stop)
+        return stop if position.epoch == base_epoch else len(plan.order) + stop
+
+    def _within(self, budget_bytes: int, plan: EpochPlan[B], first_window: int) -> int:
+        """Where the partitions that fit in the budget end."""
+        for index in range(first_window, len(plan.windows)):
+            window = plan.windows[index]
+            if window.size > budget_bytes:
+                return window.start + (window.stop - window.start) * budget_bytes // window.size
+            budget_bytes -= window.size
+        unmade = max(0, budget_bytes - plan.forming.size) // _partition_bytes(plan)
+        return min(len(plan.order), plan.forming.stop + unmade)
+
+    def _demand(self, plan: EpochPlan[B], start: int, stop: int, needed: int) -> list[int] | None:
+        epoch, last_start, last_stop = self._demanded
+        # A demand costs its length, so a long one is not repeated for each partition that is made.
+        slack = max(0, last_stop - plan.forming.stop) // 4
+        if (
+            (epoch, last_start) == (plan.epoch, start)
+            and needed <= last_stop
+            and abs(stop - last_stop) <= slack
+        ):
+            return None
+        self._demanded = plan.epoch, start, stop
+        demand = plan.order[start:stop]
+        if stop > len(plan.order):
+            demand += self.plan(plan.epoch + 1).order[: stop - len(plan.order)]
+        return list(dict.fromkeys(demand))
+
+    def _release(self, plan: EpochPlan[B], start: int, budget_bytes: int) -> list[int]:
+        # A restart goes back a little, and would have to remake them, so rows that all fit stay.
+        if _partition_bytes(plan) * len(plan.order) <= budget_bytes:
+            return []
+        released, self._released = self._released, start
+        return plan.order[released:start]
+
+
+def _partition_bytes(plan: EpochPlan[B]) -> int:
+    """A guess at a partition's size, from the latest that have rows."""
+    for window in (*plan.windows[-1:], plan.forming):
+        if window.size:
+            return -(-window.size // (window.stop - window.start))
+    return GUESSED_PARTITION_BYTES

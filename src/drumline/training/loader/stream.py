@@ -1,0 +1,209 @@
+"""One rank's rows from a position onward, hand by hand, with the node reading ahead."""
+
+import select
+import time
+from bisect import bisect_right
+from collections import deque
+from collections.abc import Iterator
+from functools import lru_cache
+from itertools import accumulate
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from drumline.protocol.store_messages import UnreadableError
+from drumline.rpc.channel import Channel
+from drumline.rpc.frames import ConnectionLostError
+from drumline.rpc.idle import is_readable
+from drumline.storage.object_client import Gathering, Store
+from drumline.training.loader.arrays import Picker, arrange
+from drumline.training.loader.blocks import Arrays, Columns, Layout
+from drumline.training.loader.hand_read import Read
+from drumline.training.loader.messages import AskForRows, RowsAwaited, RowsReached, RowsUnreadable, RowTicket
+
+HANDS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
+# Places in the queue of hands. From the first, a hand is read at the pace that hands are used. From the
+# second, it waits for the next one: they mostly lie on the same stores, and a request is costly.
+UNHURRIED_FROM, PAIRED_FROM = 2, 4
+MOST_GATHERS = 16  # Each has a connection to the node.
+FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
+
+
+class Recipient(NamedTuple):
+    ticket: RowTicket
+    rank: int
+    key: bytes
+    store: Store
+
+
+class Rows(NamedTuple):
+    length: int
+    arrays: Arrays
+
+
+class EpochEnd(NamedTuple):
+    rows: int  # Over all ranks.
+    columns: Columns
+
+
+class Stream:
+    """`epoch` and `row` say what `take` returns next. After any failure, it reads again from there."""
+
+    def __init__(self, recipient: Recipient, epoch: int, row: int, epochs: int | None) -> None:
+        self.epoch, self.row, self.epochs = epoch, row, epochs
+        self.known_rows = 0  # Every rank has at least this many in the epoch of the rows taken last.
+        self.ahead_bytes = 0
+        self.piece_rows = 1
+        self._recipient = recipient
+        self._channel: Channel | None = None
+        self._unreadable: str | None = None
+        self._coming: deque[Read | EpochEnd] = deque()
+        self._to_ask: tuple[int, int] | None = None  # An epoch and a row, or None after the last epoch.
+        self._asked: int | None = None  # The id of the call for `_to_ask`.
+        self._pieces: Iterator[Rows] = iter(())  # The rest of the current hand.
+        self._picker = lru_cache(maxsize=4)(Picker)
+        # An epoch's hands have few lengths, and drawing an order costs more than applying it.
+        self._hand_order = lru_cache(maxsize=4)(recipient.ticket.rules.hand_order)
+
+    def take(self, may_wait: bool = True) -> Rows | EpochEnd | None:
+        """None if it would have to wait and may not. The driver ends the gang if rows cannot be had."""
+        pause_s = FIRST_RETRY_S
+        while not (rows := next(self._pieces, None)):
+            try:
+                if not may_wait and not self._is_ready():
+                    return None
+                if end := self._take_hand(self._channel or self._connect()):
+                    return end
+                continue
+            except UnreadableError as error:
+                self._unreadable = error.source
+            except ConnectionLostError:
+                pass
+            self.close()
+            if may_wait:
+                time.sleep(pause_s)
+            pause_s = min(2 * pause_s, LONGEST_RETRY_S)
+        self.row += rows.length
+        return rows
+
+    def close(self) -> None:
+        self._pieces = iter(())
+        while self._coming:
+            read = self._coming.pop()
+            if isinstance(read, Read) and read.gathering is not None:
+                read.gathering.cancel()
+        if self._channel is not None:
+            self._channel.close()
+            self._channel = None
+
+    def _is_ready(self) -> bool:
+        return bool(self._coming) and (isinstance(first := self._coming[0], EpochEnd) or first.done)
+
+    def _connect(self) -> Channel:
+        ticket = self._recipient.ticket
+        self._channel = channel = Channel.open(ticket.address, self._recipient.key)
+        self._to_ask, self._asked = (self.epoch, self.row), None
+        if self._unreadable is not None:
+            channel.notify(RowsUnreadable(ticket.topic, self._unreadable))
+            self._unreadable = None
+        self._report(channel, self.epoch, self.row)
+        return channel
+
+    def _take_hand(self, channel: Channel) -> EpochEnd | None:
+        while True:
+            if not self._coming:
+                self._read_ahead(channel)
+            if not self._coming:
+                channel.notify(RowsAwaited(self._recipient.ticket.topic, self._recipient.rank))
+                _wait_for_any(channel)
+            elif isinstance(first := self._coming[0], EpochEnd):
+                if self._reads_next(self.epoch):
+                    self._report(channel, self.epoch + 1, 0)
+                self.epoch, self.row = self.epoch + 1, 0
+                self._coming.popleft()
+                return first
+            elif first.done:
+                self._begin_hand(channel, first)
+                return None
+            else:
+                self._read_ahead(channel)
+                _wait_for_any(first.gathering, channel)
+
+    def _begin_hand(self, channel: Channel, read: Read) -> None:
+        hand, self.known_rows = read.hand, read.known_rows
+        order = self._hand_order(self.epoch, self._recipient.rank, hand.rows)
+        if plain := read.plain_records():
+            self._pieces = self._pick(*plain, order, hand.first_row)
+        else:
+            self._pieces = iter(
+                [self._unread(arrange(read.decode(), read.columns, order), hand.first_row, hand.rows)]
+            )
+        read.gathering = None  # The hand is unpinned once its last piece is copied.
+        if read.ends_share:
+            self._report(channel, self.epoch, hand.first_row + hand.rows)
+        self._coming.popleft()
+        self._read_ahead(channel)
+
+    def _pick(
+        self, layout: Layout, records: NDArray[np.void], order: NDArray[np.intp], first_row: int
+    ) -> Iterator[Rows]:
+        """A piece at a time, so that each is still in the cache when it is used, and no step is long."""
+        while (read := self.row - first_row) < len(order):
+            start = read - self.row % self.piece_rows
+            piece = order[max(0, start) : start + self.piece_rows]
+            arrays = self._picker(layout, len(piece)).pick(records, piece)
+            yield self._unread(arrays, first_row + max(0, start), len(piece))
+
+    def _unread(self, arrays: Arrays, first_row: int, rows: int) -> Rows:
+        """Sliced only after copying, so that a resumed run's batches are aligned like a clean one's."""
+        if skipped := self.row - first_row:
+            arrays = {name: values[skipped:] for name, values in arrays.items()}
+        return Rows(rows - skipped, arrays)
+
+    def _read_ahead(self, channel: Channel) -> None:
+        if is_readable(channel.sock):
+            if self._asked is None:
+                raise ConnectionLostError("the driver hung up")
+            self._receive(channel, self._asked)
+        if self._asked is None and self._to_ask is not None and len(self._coming) <= HANDS_KNOWN_AHEAD:
+            ticket = self._recipient.ticket
+            self._asked = channel.begin(AskForRows(ticket.topic, self._recipient.rank, *self._to_ask))
+        store, reads = self._recipient.store, [read for read in self._coming if isinstance(read, Read)]
+        sizes = accumulate(read.hand.size for read in reads[:MOST_GATHERS])
+        fitting = reads[: max(1, bisect_right(list(sizes), self.ahead_bytes))]
+        for place, read in enumerate(fitting):
+            read.advance(store)
+            if read.gathering is not None:
+                continue
+            if read.needs_heap or place < PAIRED_FROM:
+                Read.start(store, [read], is_ahead=place >= UNHURRIED_FROM and not read.needs_heap)
+            elif len(pair := fitting[place : place + 2]) == 2:
+                Read.start(store, pair, is_ahead=True)
+
+    def _receive(self, channel: Channel, call_id: int) -> None:
+        assert self._to_ask is not None
+        share, epoch = channel.finish(AskForRows, call_id), self._to_ask[0]
+        self._asked = None
+        self._coming += [Read(hand, share) for hand in share.hands]
+        if share.epoch_rows is None:
+            self._to_ask = epoch, share.hands[-1].first_row + share.hands[-1].rows
+        else:
+            self._coming.append(EpochEnd(share.epoch_rows, share.columns))
+            self._to_ask = (epoch + 1, 0) if self._reads_next(epoch) else None
+
+    def _reads_next(self, epoch: int) -> bool:
+        return self.epochs is not None and epoch + 1 < self.epochs
+
+    def _report(self, channel: Channel, epoch: int, row: int) -> None:
+        channel.notify(
+            RowsReached(self._recipient.ticket.topic, self._recipient.rank, epoch, row, self.epochs)
+        )
+
+
+def _wait_for_any(*sources: Channel | Gathering | None) -> None:
+    poll = select.poll()
+    for source in sources:
+        if source is not None:
+            poll.register(source, select.POLLIN)
+    poll.poll()

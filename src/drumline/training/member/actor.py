@@ -1,0 +1,76 @@
+"""The actor that runs the training function for one rank of one generation."""
+
+import os
+import sys
+
+from drumline.errors import DataLostError, Error
+from drumline.rpc.frames import ConnectionLostError
+from drumline.runtime.context import current_worker
+from drumline.runtime.failures import task_error
+from drumline.runtime.serialization import loads
+from drumline.storage.artifact_client import read_part_blocking
+from drumline.training.checkpoints.snapshots import Snapshots
+from drumline.training.collectives.group import Group, Listener, Peer
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.generators import seed_generators
+from drumline.training.member.handle import Gang
+from drumline.training.member.heartbeats import send_heartbeats
+from drumline.training.member.tracking import Tracker
+from drumline.training.messages import CheckpointUnreadable, Launch, MemberCutOff
+
+
+class Member:
+    def __init__(self, generation_key: bytes) -> None:
+        self._worker = current_worker()
+        self._listener = Listener(generation_key, self._worker.host, self._worker.advertise, self._worker.key)
+
+    def introduce(self) -> tuple[Peer, int]:
+        """Where the other members reach this one, and its process id."""
+        return Peer(self._listener.address, self._worker.node.id, self._worker.node.host), os.getpid()
+
+    def run(self, launch: Launch) -> MemberCutOff:
+        """Tell the driver how the function ended, and wait to be stopped. Returns only if it cannot."""
+        rank = launch.sender.rank
+        try:
+            link = DriverLink(launch.driver, self._worker.key, launch.sender)
+        except ConnectionLostError as error:
+            return MemberCutOff(launch.sender, str(error))
+        try:
+            group = Group(self._listener, rank, launch.peers, launch.sender.generation)
+            tracker = self._load_state(launch, link)
+            snapshots = Snapshots(launch, link, group, self._worker.store, tracker)
+            gang = Gang(launch, link, group, tracker, snapshots)
+        except Error as error:
+            link.halt_for(error)
+        send_heartbeats(
+            launch.driver,
+            self._worker.key,
+            launch.sender,
+            lambda: (group.calls, gang._reporter.data_s),
+            lambda: gang.batch_rows is not None,
+        )
+        try:
+            function = loads(launch.recipe.function)
+            seed_generators(launch.recipe.seed, rank, launch.recipe.tickets.get("data"))
+            tracker.call_from(sys._getframe())
+            value = function(gang)
+            final = snapshots.take_final(gang._finish(), value)
+        except BaseException as error:
+            link.halt_for(task_error(error, f"rank {rank} at step {gang.step}"))
+        link.halt(final)
+
+    def _load_state(self, launch: Launch, link: DriverLink) -> Tracker:
+        if not (resumption := launch.resumption):
+            return Tracker()
+        holders, pieces = resumption.saved.holders, dict(resumption.inline)
+        first = launch.sender.rank % len(holders)  # Spreads the reads over the holders.
+        holders = holders[first:] + holders[:first]
+        try:
+            for digest in set(resumption.state.digests()) - pieces.keys():
+                pieces[digest] = read_part_blocking(
+                    self._worker.key, holders, resumption.saved.artifact, digest
+                )
+        except DataLostError as error:
+            link.halt(CheckpointUnreadable(launch.sender, str(error)))
+        artifact = resumption.saved.artifact
+        return Tracker(resumption.state, pieces, artifact.final or artifact.owner != launch.sender.run)

@@ -1,0 +1,139 @@
+"""NumPy arrays and PyTorch tensors, handled alike."""
+
+import sys
+from collections.abc import Hashable, Iterator
+from typing import Any, NoReturn
+
+import numpy as np
+
+from drumline.training.checkpoints.packing import pack
+from drumline.training.member.carried.kinds import PLAIN, contents, kind_of
+
+Path = tuple[Hashable, ...]
+
+
+def arrays_in(obj: Any, path: Path = ()) -> Iterator[tuple[Path, Any]]:
+    """The arrays in nested dicts, lists and tuples, such as a `state_dict`."""
+    kind = kind_of(obj)
+    if kind == "array":
+        yield path, obj
+    elif isinstance(obj, dict | list | tuple) and len(path) < 6:
+        if PLAIN.issuperset(map(type, obj.values() if isinstance(obj, dict) else obj)):
+            return
+        for key, child in contents(obj, kind).items():
+            if type(key) in PLAIN and type(child) not in PLAIN:
+                yield from arrays_in(child, (*path, key))
+
+
+def is_dense(array: Any) -> bool:
+    return isinstance(array, np.ndarray) or array.layout is sys.modules["torch"].strided
+
+
+def memory_of(array: Any) -> Hashable:
+    """Equal for a parameter and its entry in a `state_dict`."""
+    if isinstance(array, np.ndarray) or not is_dense(array):
+        return id(array)
+    return array.data_ptr(), array.dtype, array.shape, array.stride()
+
+
+def data_of(array: Any) -> Any:
+    return np.asarray(array) if isinstance(array, np.ndarray) else array.detach()
+
+
+def copy_of(array: Any) -> Any:
+    return array.copy(order="K") if isinstance(array, np.ndarray) else array.detach().clone()
+
+
+def digest_of(array: Any) -> Hashable:
+    return tuple(pack(data_of(array), "an array", {}).digests())
+
+
+def unchanged_elements(array: Any, before: Any) -> bytes:
+    """A bit for each element of a NumPy array that is as it was, or nothing if none is."""
+    if not isinstance(before, np.ndarray) or (before.shape, before.dtype) != (array.shape, array.dtype):
+        return b""
+    bits = f"{'u' if array.itemsize in (1, 2, 4, 8) else 'V'}{array.itemsize}"
+    mask = np.asarray(array.view(bits) == before.view(bits))
+    return np.packbits(mask).tobytes() if mask.any() else b""
+
+
+def copy_elements(array: np.ndarray, source: np.ndarray, bits: bytes) -> None:
+    mask = np.unpackbits(np.frombuffer(bits, np.uint8), count=array.size)
+    np.copyto(array, source, where=mask.view(bool).reshape(array.shape))
+
+
+def is_read_only(array: Any) -> bool:
+    return isinstance(array, np.ndarray) and not array.flags.writeable
+
+
+def fill(array: Any, data: Any) -> bool:
+    """Overwrite the array in place. Returns False if the data does not fit."""
+    if isinstance(array, np.ndarray) != isinstance(data, np.ndarray):
+        return False
+    fits = (array.shape, array.dtype) == (data.shape, data.dtype)
+    if isinstance(array, np.ndarray):
+        if fits and array.flags.writeable:
+            array[...] = data
+        return bool(fits)
+    if fits and is_dense(array) and 0 not in array.stride():
+        array.data.copy_(data)
+    else:
+        array.data = data
+    return True
+
+
+def storage_of(array: Any) -> tuple[Hashable, bool]:
+    """Name the memory that the array lies in, and say whether the array is all of it, in order."""
+    if isinstance(array, np.ndarray):
+        base = array.base if isinstance(array.base, np.ndarray) else array
+        return id(base), array.nbytes == base.nbytes and array.flags.forc
+    if not is_dense(array) or not array.numel():
+        return id(array), False
+    storage = array.untyped_storage()
+    return (storage.data_ptr(), array.dtype), array.nbytes == storage.nbytes() and array.is_contiguous()
+
+
+def layout_in(owner: Any, view: Any) -> tuple[Any, ...]:
+    if isinstance(view, np.ndarray):
+        return view.shape, view.dtype, view.ctypes.data - owner.ctypes.data, view.strides
+    return tuple(view.shape), view.stride(), view.storage_offset()
+
+
+def view_of(owner: Any, layout: tuple[Any, ...]) -> Any:
+    if isinstance(owner, np.ndarray):
+        shape, dtype, offset, strides = layout
+        return np.ndarray(shape, dtype, owner.ravel(order="K"), offset, strides)
+    return owner.detach().as_strided(*layout)
+
+
+def autograd_of(array: Any) -> tuple[str, bool, Any] | None:
+    """A tensor's role, whether it requires a gradient, and its gradient."""
+    if isinstance(array, np.ndarray):
+        return None
+    if not array.is_leaf:
+        return "result", True, None
+    role = "parameter" if isinstance(array, sys.modules["torch"].nn.Parameter) else "leaf"
+    return role, array.requires_grad, array.grad
+
+
+def with_autograd(array: Any, autograd: tuple[str, bool, Any] | None) -> Any:
+    if autograd is None:
+        return array
+    role, requires_grad, gradient = autograd
+    if role == "result":
+        if array.is_leaf:
+            array.requires_grad_().register_hook(_refuse_backward)
+            return array.clone()
+        return array
+    parameter = sys.modules["torch"].nn.Parameter
+    if role == "parameter" and not isinstance(array, parameter):
+        array = parameter(array, requires_grad)
+    array.requires_grad_(requires_grad).grad = gradient
+    return array
+
+
+def _refuse_backward(_: object) -> NoReturn:
+    raise RuntimeError(
+        "backward() reached a tensor that was computed before the checkpoint, and an autograd graph cannot "
+        "be saved. Call backward() in the step that computes a loss: the gradients add up, and are saved"
+    )

@@ -1,0 +1,249 @@
+"""Follows the training function through its loops, and saves or restores its variables there."""
+
+import weakref
+from collections.abc import Callable, Hashable, Mapping
+from dataclasses import dataclass, field
+from inspect import CO_GENERATOR
+from itertools import islice
+from types import FrameType, GeneratorType
+from typing import Any
+
+import numpy as np
+
+from drumline.errors import ResumeError
+from drumline.training.checkpoints.format import Carried, CarriedValue
+from drumline.training.checkpoints.packing import pack, unpack
+from drumline.training.member.carried import arrays, frames
+from drumline.training.member.carried.arrays import Path
+from drumline.training.member.carried.baseline import Baseline, Node
+from drumline.training.member.carried.changes import ChangeReader, ChangeWriter
+from drumline.training.member.carried.frames import Call
+from drumline.training.member.carried.kinds import (
+    PLAIN,
+    Globals,
+    contents,
+    count_as_users,
+    is_users,
+    put_back,
+)
+
+# Numbers are noted at each epoch's start in this many objects, nearest the variables first, of this size.
+MOST_HOLDERS, MOST_NUMBERS = 32, 256
+TrackedArrays = Mapping[Path, Any]
+
+
+@dataclass
+class Capture:
+    """The carried state, with its arrays not yet copied."""
+
+    obstacle: str | None = None
+    streams: dict[str, bytes] = field(default_factory=dict)
+    arrays: dict[str, list[Any]] = field(default_factory=dict)
+    unsaved: list[str] = field(default_factory=list)
+    loop: dict[str, Any] = field(default_factory=dict)
+    functions: list[str] = field(default_factory=list)
+
+    def set_aside(self, tracked: TrackedArrays) -> None:
+        """Copy the arrays that are not tracked, for a checkpoint that is made later."""
+        memory = set(map(arrays.memory_of, tracked.values()))
+        for found in self.arrays.values():
+            found[:] = [each if arrays.memory_of(each) in memory else arrays.copy_of(each) for each in found]
+
+    def pack(self, tracked: TrackedArrays, rebound: list[str], pieces: dict[str, memoryview]) -> Carried:
+        paths = {arrays.memory_of(array): path for path, array in tracked.items()}
+        values = {}
+        for name, stream in self.streams.items():
+            data = [paths.get(arrays.memory_of(a)) or arrays.data_of(a) for a in self.arrays.get(name, ())]
+            values[name] = CarriedValue(
+                pack(stream, name, pieces), pack(data, name, pieces) if data else None
+            )
+        loop = pack(self.loop, "the loop's counters", pieces)
+        return Carried(values, loop, self.functions, rebound, self.unsaved, self.obstacle)
+
+
+@dataclass
+class _Loop:
+    """One of the gang's two iterators, and who asked it for its first item."""
+
+    source: Callable[[], object]  # A weak reference, so that `break` still closes it.
+    first: list[Call] | None
+
+
+class Carrier:
+    """Owns one rank's baseline, and knows the frames that wait for an epoch or a batch.
+
+    Its methods must be called from inside the gang's iterators. A capture either restores every live variable
+    of those frames, but for the objects that it lists as unsaved, or names the obstacle.
+    """
+
+    def __init__(self) -> None:
+        self.top: FrameType | None = None  # The frame that calls the training function.
+        self.baseline = Baseline()
+        self.epoch_index: Callable[[object], int | None] = lambda _: None
+        self.epoch_at: Callable[[int], object] = lambda _: None
+        self._epochs = self._batches = _Loop(lambda: None, None)
+        self._epoch_calls: list[Call] | None = None
+        self._saved_labels: list[str] = []
+        self._numbers: dict[Path, dict[Any, Any]] = {}
+        self._holding_numbers: list[Node] = []
+        self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
+
+    def enter_epochs(self, source: object, tracked: TrackedArrays, saved_labels: list[str]) -> None:
+        self._saved_labels = saved_labels
+        self._epoch_calls = calls = frames.calls_below(self.top)
+        self._epochs = _Loop(_weakly(source), calls)
+        functions = [call.frame for call in calls or () if not call.frame.f_code.co_flags & CO_GENERATOR]
+        if functions:
+            count_as_users(functions[-1].f_globals.get("__name__", "__main__"))
+        roots = self._variables(calls or [])
+        for label, frame in self._frames(calls or []).items():
+            if is_users(frame.f_globals.get("__name__")):
+                roots[f"{label}.<globals>"] = Globals(frame.f_globals, frame.f_code)
+        self.baseline.add(roots)
+        self._mark_copies(tracked)
+        self._holding_numbers = list(
+            islice(filter(_holds_numbers, self.baseline.nodes.values()), MOST_HOLDERS)
+        )
+
+    def begin_epoch(self) -> None:
+        """Code above the batch loop runs again after a restart, and must see the numbers that it saw now."""
+        self._epoch_calls = calls = frames.calls_below(self.top)
+        self._batches = _Loop(lambda: None, None)
+        self._numbers = {(): _numbers_in(self._variables(calls or []))}
+        for node in self._holding_numbers:
+            if node.kind != "mapping" or len(node.obj) <= MOST_NUMBERS:
+                self._numbers[node.path] = _numbers_in(contents(node.obj, node.kind))
+
+    def enter_batches(self, source: object) -> None:
+        self._batches = _Loop(_weakly(source), frames.calls_below(self.top))
+
+    def capture(self, tracked: TrackedArrays, in_epoch: bool, is_last: bool = False) -> Capture:
+        outer = self._epoch_calls
+        calls = outer if is_last else frames.calls_below(self.top)
+        first = (self._batches if in_epoch else self._epochs).first
+        if not (calls and first and outer and self._epochs.first):
+            return Capture("another thread reads the batches")
+        obstacle = frames.hidden_state(outer, self._epochs.first, outer)
+        if obstacle := obstacle or frames.hidden_state(calls, first, outer):
+            return Capture(obstacle)
+        wrappers = self._wrappers(calls, in_epoch)
+        if other := [each for each in wrappers if type(each) not in (enumerate, GeneratorType)]:
+            return Capture(f"the loop reads through {type(other[0]).__name__}(), whose progress is hidden")
+
+        def is_the_loops(obj: object) -> bool:
+            sources = [source for loop in (self._epochs, self._batches) if (source := loop.source())]
+            return obj in sources or any(obj in frames.wrappers_of(source) for source in sources)
+
+        memory = set(map(arrays.memory_of, tracked.values()))
+        writer = ChangeWriter(self.baseline, memory, self.epoch_index, is_the_loops)
+        try:
+            writer.write(self._variables(outer + calls))
+        except Exception as error:  # Any object's own pickling code may raise anything.
+            return Capture(f"its variables cannot be pickled: {error}")
+        counts = [frames.count_of(each) for each in self._counters(self._batches)] if wrappers else []
+        loop = {
+            "numbers": self._numbers if in_epoch else {},
+            "batch counts": counts if in_epoch else [],
+            "epoch counts": self._epoch_counts(in_epoch) if wrappers else [],
+        }
+        functions = list(self._frames(outer + calls))
+        return Capture(writer.obstacle, writer.streams, writer.arrays, list(writer.unsaved), loop, functions)
+
+    def restore(
+        self, saved: Carried, pieces: Mapping[str, bytes], tracked: TrackedArrays, in_epoch: bool
+    ) -> None:
+        if saved.obstacle:
+            raise ResumeError(f"the run cannot be continued, because {saved.obstacle}")
+        calls = (self._epoch_calls or []) + ((self._batches.first or []) if in_epoch else [])
+        streams = {name: unpack(value.changes, pieces) for name, value in saved.values.items()}
+        data = {
+            name: [tracked[a] if isinstance(a, tuple) else a for a in unpack(value.arrays, pieces)]
+            for name, value in saved.values.items()
+            if value.arrays
+        }
+        loop = unpack(saved.loop, pieces)
+        values = ChangeReader(self.baseline, streams, data, self.epoch_at).apply(self._variables(calls))
+        if not in_epoch:
+            values |= loop["numbers"].pop((), {})
+            for path, numbers in loop["numbers"].items():
+                if node := self.baseline.nodes.get(id(self.baseline.find(path))):
+                    put_back(node.obj, node.kind, contents(node.obj, node.kind) | numbers)
+        for label, frame in self._frames(calls).items():
+            named = ((name.rpartition("."), value) for name, value in values.items())
+            frames.write_variables(frame, {name: value for (at, _, name), value in named if at == label})
+        if counts := loop["batch counts" if in_epoch else "epoch counts"]:
+            counters = self._counters(self._batches if in_epoch else self._epochs)
+            for counter, count in zip(counters, counts, strict=False):
+                frames.set_count(counter, count)
+
+    def _wrappers(self, calls: list[Call], in_epoch: bool) -> list[Any]:
+        """The search takes a pass over the heap, so it is not repeated where it found nothing."""
+        path = tuple(call.site.place for call in calls)
+        if path in self._unwrapped:
+            return []
+        loops = (self._epochs, self._batches) if in_epoch else (self._epochs,)
+        found = [each for loop in loops if (source := loop.source()) for each in frames.wrappers_of(source)]
+        if not found:
+            self._unwrapped.add(path)
+        return found
+
+    def _counters(self, loop: _Loop) -> list[Any]:
+        source = loop.source()
+        return [each for each in frames.wrappers_of(source) if type(each) is enumerate] if source else []
+
+    def _epoch_counts(self, in_epoch: bool) -> list[int]:
+        """Inside an epoch, an `enumerate` of the epochs has already counted it."""
+        of_batches = self._counters(self._batches) if in_epoch else []
+        return [
+            frames.count_of(each) - in_epoch
+            for each in self._counters(self._epochs)
+            if each not in of_batches
+        ]
+
+    def _mark_copies(self, tracked: TrackedArrays) -> None:
+        """`track` restores at once, so set-up code that copies tracked state copies another in a restart."""
+        shapes = {tuple(array.shape) for array in tracked.values()}
+        nodes = [node for node in self.baseline.nodes.values() if node.kind == "array" and node.digest]
+        if alike := [node for node in nodes if tuple(node.obj.shape) in shapes]:
+            digests = set(map(arrays.digest_of, tracked.values()))
+            for node in alike:
+                if node.digest in digests:
+                    node.digest = node.copy = None
+
+    def _frames(self, calls: list[Call]) -> dict[str, FrameType]:
+        """By function name. A function that was renamed before a resume keeps the name it was saved by."""
+        distinct = list(dict.fromkeys(call.frame for call in calls))
+        names = [frame.f_code.co_name for frame in distinct]
+        labelled, saved = {}, self._saved_labels
+        for depth, (frame, name) in enumerate(zip(distinct, names, strict=True)):
+            label = name + "'" * names[:depth].count(name)
+            is_renamed = label not in saved and depth < len(saved) and saved[depth] not in names
+            labelled[saved[depth] if is_renamed else label] = frame
+        return labelled
+
+    def _variables(self, calls: list[Call]) -> dict[str, Any]:
+        """The live variables, as `function.variable`."""
+        variables: dict[str, Any] = {}
+        for label, frame in self._frames(calls).items():
+            live = frozenset().union(*(call.site.live for call in calls if call.frame is frame))
+            bound = frames.read_variables(frame)
+            variables |= {f"{label}.{name}": bound[name] for name in sorted(live & bound.keys())}
+        return variables
+
+
+def _weakly(source: object) -> Callable[[], object]:
+    return (lambda: None) if source is None else weakref.ref(source)
+
+
+def _holds_numbers(node: Node) -> bool:
+    """A tracked object is left out, since it has the checkpoint's values from `track` on."""
+    is_small = node.kind in ("mapping", "attributes") and len(node.held) <= MOST_NUMBERS
+    return is_small and "." in str(node.path[0]) and bool(_numbers_in(node.held))
+
+
+def _numbers_in(held: Mapping[Any, Any]) -> dict[Any, Any]:
+    return {
+        key: value
+        for key, value in held.items()
+        if type(value) in (bool, float, int, np.float64, np.int64, type(None)) and type(key) in PLAIN
+    }

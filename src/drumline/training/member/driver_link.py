@@ -1,0 +1,46 @@
+"""A member's connection to the driver."""
+
+import contextlib
+import os
+import sys
+from typing import NoReturn
+
+from drumline.errors import Error
+from drumline.protocol.store_messages import UnreadableError
+from drumline.rpc.channel import Channel
+from drumline.rpc.frames import ConnectionLostError, FencedError, Request
+from drumline.training.collectives.group import PeerLostError
+from drumline.training.failures import describe_error
+from drumline.training.messages import MemberCutOff, MemberFailed, Sender
+
+
+class DriverLink:
+    def __init__(self, address: str, key: bytes, sender: Sender) -> None:
+        self.sender = sender
+        self.channel = Channel.open(address, key)
+
+    def notify(self, message: Request[None]) -> None:
+        try:
+            self.channel.notify(message)
+        except ConnectionLostError:
+            self.halt()
+
+    def halt_for(self, error: Error) -> NoReturn:
+        """Report Drumline's own error without raising it: user code could catch it and train on."""
+        if isinstance(error, PeerLostError):
+            self.halt(MemberCutOff(self.sender, str(error), error.peer, error.silent))
+        if isinstance(error, ConnectionLostError | FencedError | UnreadableError):
+            self.halt(MemberCutOff(self.sender, str(error)))
+        self.halt(MemberFailed(self.sender, describe_error(error)))
+
+    def halt(self, last_word: Request[None] | Request[float] | None = None) -> NoReturn:
+        """Wait to be ended. The links to peers stay open, so that they report no second cause."""
+        for stream in (sys.stdout, sys.stderr):
+            with contextlib.suppress(OSError, ValueError):
+                stream.flush()
+        with contextlib.suppress(OSError):
+            if last_word:
+                self.channel.notify(last_word)
+            while self.channel.sock.recv(4096):
+                pass
+        os._exit(1)

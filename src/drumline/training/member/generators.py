@@ -1,0 +1,36 @@
+"""The global random generators of Python, NumPy and PyTorch."""
+
+import importlib
+import random
+import sys
+from typing import Any
+
+import numpy as np
+import numpy.random  # NumPy would load it on first use, which is in each member and not in the warm parent.
+
+from drumline.training.loader.messages import RowTicket
+from drumline.training.member.torch_seeds import Sharing, seed_torch
+
+
+def seed_generators(seed: int, rank: int, data: RowTicket | None) -> None:
+    for_python, for_numpy, for_torch = map(int, np.random.SeedSequence([seed, rank]).generate_state(3))
+    random.seed(for_python)
+    np.random.seed(for_numpy)
+    sharing: Sharing = "from the first parameter"
+    if data is not None:  # A run of version 1 must draw the set-up that it began with.
+        sharing = "never" if data.rules.version == 1 else "from the start"
+    seed_torch(int(np.random.SeedSequence(seed).generate_state(4)[3]), for_torch, sharing)
+
+
+def generator_states() -> dict[str, Any]:
+    states = {"python": random.getstate(), "numpy": np.random.get_state(legacy=False)}
+    if torch := sys.modules.get("torch"):
+        states["torch"] = torch.get_rng_state()
+    return states
+
+
+def restore_generators(states: dict[str, Any]) -> None:
+    random.setstate(states["python"])
+    np.random.set_state(states["numpy"])
+    if "torch" in states:
+        importlib.import_module("torch").set_rng_state(states["torch"])

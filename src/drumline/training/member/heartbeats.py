@@ -1,0 +1,51 @@
+"""A member's thread that tells the driver what the training function is doing, at no cost to a step."""
+
+import contextlib
+import os
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from itertools import dropwhile
+
+import drumline
+from drumline.errors import Error
+from drumline.rpc.channel import Channel
+from drumline.training import collectives
+from drumline.training.driver.stalls import HEARTBEAT_S, Activity
+from drumline.training.messages import MemberHeartbeat, Sender
+
+_OURS, _COLLECTIVES = (os.path.join(package.__path__[0], "") for package in (drumline, collectives))
+
+
+def send_heartbeats(
+    driver: str, key: bytes, sender: Sender, progress: Callable[[], object], is_in_step: Callable[[], bool]
+) -> None:
+    """Watch the calling thread until the process ends. `progress` must change whenever it advances."""
+    watched, last = threading.get_ident(), progress()
+    outer_frames = len(traceback.extract_stack()) - 1
+
+    def beat() -> None:
+        nonlocal last
+        time.sleep(HEARTBEAT_S)
+        with contextlib.suppress(Error):  # The member's own connection to the driver reports a loss.
+            channel = Channel.open(driver, key, timeout_s=None)
+            while True:
+                activity, line = _look_at(watched, outer_frames, is_in_step())
+                channel.notify(MemberHeartbeat(sender, activity, line, last != (last := progress())))
+                time.sleep(HEARTBEAT_S)
+
+    threading.Thread(target=beat, name="drumline-heartbeats", daemon=True).start()
+
+
+def _look_at(thread: int, outer_frames: int, is_in_step: bool) -> tuple[Activity, str]:
+    """The thread's activity, and if it is in the user's code, the line of the training function."""
+    frames = traceback.walk_stack(sys._current_frames()[thread])
+    places = [(frame.f_code.co_filename, line) for frame, line in frames][::-1][outer_frames:]
+    if any(path.startswith(_COLLECTIVES) for path, _ in places):
+        return "peers", ""
+    places = list(dropwhile(lambda place: place[0].startswith(_OURS), places))  # Those that call `fn`.
+    if not places or any(path.startswith(_OURS) for path, _ in places):
+        return "drumline", ""
+    return "step" if is_in_step else "outside steps", f"{os.path.basename(places[0][0])}:{places[0][1]}"

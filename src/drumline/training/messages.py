@@ -1,0 +1,123 @@
+"""What passes between the driver and the members of one generation."""
+
+from msgspec import Struct
+
+from drumline.protocol.control_messages import Saved, generation_topic
+from drumline.protocol.node_messages import Part
+from drumline.rpc.frames import R, Request
+from drumline.training.checkpoints.format import Position, RankState
+from drumline.training.collectives.group import Peer
+from drumline.training.driver.stalls import Activity
+from drumline.training.loader.messages import RowTicket
+
+
+class Recipe(Struct, frozen=True):
+    """What every member of every generation is told."""
+
+    function: bytes
+    libraries: tuple[str, ...]  # Imported before a member is forked.
+    seed: int
+    checkpoint_steps: int | None  # None if checkpoints go by the clock.
+    first_checkpoint_s: float
+    tickets: dict[str, RowTicket]  # By dataset: "data" and "validation", where they were given.
+    deterministic: bool = True
+
+
+class Sender(Struct, frozen=True):
+    run: str
+    generation: int
+    rank: int
+
+
+class Resumption(Struct, frozen=True):
+    """One rank's share of the checkpoint that its generation starts from."""
+
+    saved: Saved
+    position: Position
+    state: RankState
+    inline: dict[str, bytes]
+
+
+class Launch(Struct, frozen=True):
+    sender: Sender
+    recipe: Recipe
+    driver: str
+    peers: list[Peer]
+    snapshot_group: str  # Where in its node's store the member puts its snapshots.
+    resumption: Resumption | None
+
+
+class FromMember(Request[R]):
+    """From a member to the driver. Those of any but the current generation are refused at the entrance."""
+
+    sender: Sender
+
+    @property
+    def topic(self) -> str:
+        return generation_topic(self.sender.run, self.sender.generation)
+
+
+class MemberProgress(FromMember[None]):
+    epoch: int
+    epochs: int
+    step: int
+    rows: int  # This and the times are since the member's last report.
+    data_s: float
+    compute_s: float
+    all_reduce_s: float
+    metrics: dict[str, float]
+
+
+class MemberHeartbeat(FromMember[None]):
+    activity: Activity
+    line: str
+    has_advanced: bool  # Since the last heartbeat.
+
+
+class SnapshotTaken(FromMember[float]):
+    """Only rank 0 asks for the answer: the seconds to leave between this snapshot and the next.
+
+    It comes once this one has been dealt with, so snapshots never pile up.
+    """
+
+    serial: int
+    position: Position
+    state: RankState
+    parts: list[Part]  # Of a large piece that several ranks have, only one of them sends a part.
+    cost_s: float
+    waited_s: float  # For the other ranks and the network, apart from that cost.
+
+
+class Sample(Struct, frozen=True):
+    values: list[float]
+    margin: float  # The sum of differences that rounding could explain.
+
+
+class StepSummary(FromMember[None]):
+    """Of one of the first steps after a checkpoint."""
+
+    position: Position  # After the step.
+    samples: dict[str, Sample]  # By what was sampled.
+    unsaved: list[str]
+
+
+class MemberFailed(FromMember[None]):
+    """Something that a restart would not cure."""
+
+    error: str  # From `describe_error`.
+
+
+class NoEpochsLeft(FromMember[None]):
+    """The run resumed a finished one, and the function asks for no more epochs than that had."""
+
+
+class MemberCutOff(FromMember[None]):
+    """The member cannot go on, through no fault of the user's code."""
+
+    detail: str
+    peer: int | None = None
+    silent: bool = False
+
+
+class CheckpointUnreadable(FromMember[None]):
+    detail: str

@@ -1,1 +1,0 @@
-"""Framing, authentication and calls, and the messages that daemons exchange."""

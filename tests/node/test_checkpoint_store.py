@@ -1,0 +1,243 @@
+import asyncio
+import random
+import resource
+import signal
+
+import msgspec
+import pytest
+
+from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
+from drumline.node import checkpoint_store as vault
+from drumline.protocol.control_messages import Copy, CopyLost
+from drumline.protocol.node_messages import (
+    CopyArtifact,
+    HoldArtifact,
+    NoteCommit,
+    Part,
+    PruneArtifacts,
+    UnnotedCopies,
+)
+from drumline.protocol.store_messages import Keep
+from drumline.rpc.frames import FencedError
+from drumline.storage import artifact_files
+from drumline.storage.artifact_client import (
+    CHUNK_BYTES,
+    digest_of,
+    read_part,
+    read_part_blocking,
+    store_artifact,
+)
+from drumline.storage.object_client import Store
+from tests.node.harness import CALLER, KEY, artifact_of, until, with_rig
+
+LARGE = random.Random(0).randbytes(2 * CHUNK_BYTES)
+
+
+def files_of(node, pattern="*"):
+    return sorted((node.dir / "vault").glob(pattern))
+
+
+def flip(path, offset):
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.write_bytes(data)
+
+
+async def hold(node, *contents, **place):
+    artifact, parts = artifact_of(*contents, **place)
+    await node.call(HoldArtifact(CALLER, artifact, parts))
+    return artifact
+
+
+async def read(node, artifact, content):
+    return await read_part(node.rig.pool, [node.info], artifact, digest_of(content))
+
+
+@with_rig
+async def test_artifacts_and_commit_notes_survive_a_crash(rig):
+    node = await rig.start()
+    saved, unnoted = await hold(node, b"root", b"", LARGE), await hold(node, b"next", step=2)
+    for revision in (7, 9, 8):
+        await node.link.call(NoteCommit(1, saved, revision))
+    with pytest.raises(DataLostError):
+        await node.link.call(NoteCommit(1, artifact_of(b"never held")[0], 10))
+    (node.dir / "vault" / "0.draft").write_bytes(b"torn")
+    assert await node.restart() == {saved: 9, unnoted: None}
+    assert not files_of(node, "*.draft")
+    for content in (b"root", b"", LARGE):
+        assert await read(node, saved, content) == content
+        assert read_part_blocking(KEY, [node.info], saved, digest_of(content)) == content
+
+
+@with_rig
+async def test_a_repeated_part_is_stored_once_and_lasts_as_long_as_its_last_artifact(rig):
+    node = await rig.start()
+    first = await hold(node, b"one", b"small", LARGE, LARGE)
+    await node.link.call(NoteCommit(1, first, 1))
+    second, parts = artifact_of(b"two", step=2)
+    parts += [Part(digest_of(content), len(content)) for content in (b"small", LARGE)]
+    await asyncio.gather(*(node.call(HoldArtifact(CALLER, second, parts)) for _ in range(3)))
+    assert sum(path.stat().st_size for path in files_of(node)) < len(LARGE) + 2000
+    await node.link.call(PruneArtifacts(1, "r1", second))
+    assert len(files_of(node)) == 2
+    assert [await read(node, second, content) for content in (b"small", LARGE)] == [b"small", LARGE]
+    await node.link.call(PruneArtifacts(1, "r1", None))
+    assert files_of(node) == []
+
+
+@with_rig
+async def test_pruning_spares_what_might_yet_be_committed_until_its_run_ends(rig):
+    node = await rig.start()
+    _, kept, newer = [await hold(node, b"%d" % step, step=step) for step in (1, 2, 3)]
+    other = await hold(node, b"other", owner="../r2")
+    await node.link.call(PruneArtifacts(1, "r1", kept))
+    assert set(await node.restart()) == {kept, newer, other}
+    await node.link.call(PruneArtifacts(1, "r1", kept, ended=True))
+    assert set(await node.restart()) == {kept, other}
+
+
+@with_rig
+async def test_a_copy_that_stays_unnoted_is_reported(rig):
+    node = await rig.start()
+    await node.link.call(NoteCommit(1, await hold(node, b"saved"), 1))
+    await node.hears(UnnotedCopies([await hold(node, b"abandoned", step=2)]))
+
+
+@with_rig
+async def test_parts_come_from_any_store_that_has_the_right_bytes(rig):
+    source, holder = await rig.start("n0"), await rig.start("n1")
+    store = Store(source.info, KEY, CALLER)
+    store.put("j1/parts/wrong", [LARGE[::-1]], Keep.VALUE)
+    store.put("j1/parts/right", [LARGE], Keep.VALUE)
+    places = [(store.address, f"j1/parts/{key}") for key in ("missing", "wrong", "right")]
+    artifact, root = artifact_of(b"root")
+    with pytest.raises(DataLostError, match="do not match"):
+        await holder.call(
+            HoldArtifact(CALLER, artifact, [*root, Part(digest_of(LARGE), len(LARGE), None, places[:2])])
+        )
+    assert files_of(holder) == []
+    await holder.call(
+        HoldArtifact(CALLER, artifact, [*root, Part(digest_of(LARGE), len(LARGE), None, places)])
+    )
+    store.close()
+    assert await read(holder, artifact, LARGE) == LARGE
+
+
+@pytest.mark.parametrize(
+    ("pattern", "offset"),
+    [("*.bundle", 0), ("*.bundle", 8), ("*.bundle", 15), ("*.bundle", 70), ("*.bundle", -1), ("*.part", 5)],
+)
+@with_rig
+async def test_a_damaged_copy_is_not_offered_at_start(rig, pattern, offset):
+    node = await rig.start()
+    await node.link.call(NoteCommit(1, await hold(node, b"root", LARGE), 1))
+    flip(files_of(node, pattern)[0], offset)
+    assert await node.restart() == {}
+    assert files_of(node) == []
+
+
+@with_rig
+async def test_damage_found_by_a_copy_is_reported_and_another_holder_is_used(rig):
+    damaged, intact, third = [await rig.start(f"n{i}") for i in range(3)]
+    for node in (damaged, intact):
+        artifact = await hold(node, b"root", LARGE)
+    flip(files_of(damaged, "*.part")[0], 0)
+    await third.link.call(CopyArtifact(1, artifact, 4, [damaged.info, intact.info]))
+    await damaged.hears(CopyLost(artifact))
+    with pytest.raises(DataLostError, match="n0"):
+        await read(damaged, artifact, LARGE)
+    assert await third.restart() == {artifact: 4}
+    assert await read(third, artifact, LARGE) == LARGE
+
+
+@with_rig
+async def test_a_damaged_part_is_not_reused_by_the_next_checkpoint(rig):
+    node = await rig.start()
+    await hold(node, b"one", b"small", LARGE)
+    flip(files_of(node, "*.part")[0], 0)
+    flip(files_of(node, "*.bundle")[0], -1)
+    second = await hold(node, b"two", b"small", LARGE, step=2)
+    assert second in await node.restart()
+
+
+@with_rig
+async def test_a_failed_write_is_refused_and_leaves_the_saved_copy(rig):
+    node = await rig.start()
+    saved = await hold(node, b"one")
+    resource.prlimit(node.process.pid, resource.RLIMIT_FSIZE, (2**20, 2**20))
+    with pytest.raises(OutOfSpaceError):
+        await hold(node, b"two", LARGE, step=2)
+    assert len(files_of(node)) == 1
+    assert await read(node, saved, b"one") == b"one"
+
+
+@with_rig
+async def test_storing_passes_over_dead_and_paused_nodes(rig):
+    dead, paused, *healthy = nodes = [await rig.start(f"n{i}") for i in range(4)]
+    dead.kill()
+    paused.signal_all(signal.SIGSTOP)
+    infos, (artifact, parts) = [node.info for node in nodes], artifact_of(b"root")
+    assert sorted(await store_artifact(rig.pool, infos, CALLER, artifact, parts, ["n0", "n1"])) == [
+        "n2",
+        "n3",
+    ]
+    assert await read_part(rig.pool, infos, artifact, artifact.root) == b"root"
+    assert infos[0] not in (dead.info, paused.info)  # The next part is not asked of them first.
+    with pytest.raises(ClusterUnavailableError):
+        await store_artifact(rig.pool, [dead.info, healthy[0].info], CALLER, artifact, parts)
+    await healthy[0].assign(attempts={CALLER.job: 2})
+    with pytest.raises(FencedError):
+        await store_artifact(rig.pool, [node.info for node in healthy], CALLER, artifact, parts)
+
+
+@with_rig
+async def test_copies_go_to_two_hosts_where_there_are_two(rig):
+    *near, far = [await rig.start(f"n{i}") for i in range(3)]
+    infos = [*(node.info for node in near), msgspec.structs.replace(far.info, host="far")]
+    artifact, parts = artifact_of(b"root")
+    assert "n2" in await store_artifact(rig.pool, infos, CALLER, artifact, parts, ["n0", "n1"])
+    far.kill()
+    with pytest.raises(ClusterUnavailableError):
+        await store_artifact(rig.pool, infos, CALLER, artifact, parts)
+
+
+def open_vault(rig, lost):
+    opened = vault.CheckpointStore(rig.folder / "vault", None, rig.pool, lost.append)
+    opened.load()
+    return opened
+
+
+@with_rig
+async def test_the_scrub_finds_damage_that_nobody_reads(rig, monkeypatch):
+    monkeypatch.setattr(vault, "SCRUB_INTERVAL_S", 0.01)
+    held = open_vault(rig, lost := [])
+    (damaged, parts), (intact, others) = artifact_of(b"one"), artifact_of(b"two", step=2)
+    await held.hold(damaged, parts)
+    flip(next((rig.folder / "vault").iterdir()), -1)
+    await held.hold(intact, others)
+    scrub = asyncio.create_task(held.scrub_forever())
+    assert await until(lambda: lost) == [damaged]
+    assert held.copies == [Copy(intact, None)]
+    scrub.cancel()
+
+
+@with_rig
+async def test_files_are_synced_before_they_are_named_and_the_folder_after(rig, monkeypatch):
+    held, folder, synced = open_vault(rig, []), rig.folder / "vault", []
+    monkeypatch.setattr(
+        artifact_files,
+        "sync",
+        lambda path: synced.append((path.suffix, {p.suffix for p in folder.iterdir()})),
+    )
+    await held.hold(*artifact_of(b"root", *(b"rank %d" % rank for rank in range(64)), LARGE))
+    assert synced == [(".draft", {".draft"}), (".draft", {".draft"}), ("", {".bundle", ".part"})]
+
+
+@with_rig
+async def test_an_unknown_format_is_refused_and_left_alone(rig, monkeypatch):
+    with monkeypatch.context() as newer:
+        newer.setattr(artifact_files, "FORMAT", 2)
+        await open_vault(rig, []).hold(*artifact_of(b"root"))
+    with pytest.raises(Error, match="has format 2"):
+        open_vault(rig, [])
+    assert len(list((rig.folder / "vault").iterdir())) == 1

@@ -1,0 +1,258 @@
+"""Groups of threads on real sockets."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import drumline as dl
+from drumline.rpc import handshake
+from drumline.rpc.auth import WrongKeyError, dial
+from drumline.rpc.frames import FencedError
+from drumline.training.collectives import group as group_module
+from drumline.training.collectives.group import (
+    BRIEF_SPIN_S,
+    LONG_SPIN_S,
+    Group,
+    Listener,
+    Peer,
+    PeerLostError,
+)
+from drumline.training.collectives.link import Link
+
+
+def run(size, fn, nodes=None, spans_hosts=False):
+    """Return each rank's value or error. A rank's links close when it ends."""
+    key = os.urandom(16)
+    listeners = [Listener(key, "127.0.0.1", None, b"token") for _ in range(size)]
+    peers = [
+        Peer(each.address, (node := f"n{nodes[rank] if nodes else rank}"), node if spans_hosts else "host")
+        for rank, each in enumerate(listeners)
+    ]
+
+    def member(rank):
+        group = Group(listeners[rank], rank, peers, 3)
+        try:
+            return fn(group)
+        except dl.Error as error:
+            return error
+        finally:
+            group.close()
+
+    with ThreadPoolExecutor(size) as pool:
+        return list(pool.map(member, range(size)))
+
+
+def vector(rank, count, dtype):
+    return (np.random.default_rng([rank, count]).normal(size=count) * 1000).astype(dtype)
+
+
+@pytest.mark.parametrize("size", [1, 2, 3, 4, 7, 11, 16])
+@pytest.mark.parametrize("is_far", [False, True], ids=["plain", "encrypted"])
+def test_all_reduce_gives_every_rank_the_same_right_bits(size, is_far, monkeypatch):
+    monkeypatch.setattr(handshake, "_needs_tls", lambda *_: is_far)
+    cases = [
+        (0, "f4", "sum"),
+        (1, "i8", "max"),
+        (10_499, "f4", "mean"),
+        (70_001, "f8", "min"),
+        (700_001, "f4", "sum"),
+    ]
+
+    def member(group):
+        inputs = [vector(group.rank, count, dtype) for count, dtype, _ in cases]
+        results = [group.all_reduce(mine, op) for mine, (_, _, op) in zip(inputs, cases, strict=True)]
+        assert all(np.array_equal(mine, vector(group.rank, len(mine), mine.dtype)) for mine in inputs)
+        return results
+
+    for (count, dtype, op), *results in zip(cases, *run(size, member), strict=True):
+        expected = getattr(np, op)([vector(rank, count, dtype).astype("f8") for rank in range(size)], axis=0)
+        assert {(result.dtype, result.tobytes()) for result in results} == {
+            (np.dtype(dtype), results[0].tobytes())
+        }
+        np.testing.assert_allclose(results[0], expected, atol=0.01)
+
+
+@pytest.mark.parametrize("size", [6, 8])
+def test_bits_do_not_depend_on_the_schedule_or_the_placement(size, monkeypatch):
+    seen = set()
+    for threshold in (1, 10_000, 10**9):
+        monkeypatch.setattr(group_module, "HALVE_ABOVE_BYTES", threshold)
+        for per_node in (1, 2, 3, size):
+            nodes = [rank // per_node for rank in range(size)]
+            seen |= set(run(size, lambda g: g.all_reduce(vector(g.rank, 9_999, "f4")).tobytes(), nodes=nodes))
+    assert len(seen) == 1
+
+
+def test_out_may_be_the_input_or_a_strided_view():
+    def member(group):
+        mine, wide = np.full((3, 2), group.rank + 1.0), np.zeros((3, 4))
+        assert group.all_reduce(mine.T, out=wide[:, ::2].T).shape == (2, 3)
+        assert group.all_reduce(mine, out=mine) is mine
+        return mine.tolist(), wide[:, ::2].tolist(), float(group.all_reduce(2.0))
+
+    assert run(3, member) == [([[6, 6]] * 3, [[6, 6]] * 3, 6)] * 3
+
+
+@pytest.mark.parametrize("size", [1, 5, 8])
+def test_objects_and_flags_reach_every_rank(size):
+    def member(group):
+        shared = [group.broadcast(bytes([group.rank]) * 3_000_000, root)[-1] for root in range(size)]
+        group.flags = 1 << group.rank
+        group.barrier()
+        return shared, group.agreed_flags, group.all_gather({"rank": group.rank})
+
+    assert run(size, member) == [(list(range(size)), 2**size - 1, [{"rank": r} for r in range(size)])] * size
+
+
+@pytest.mark.parametrize("odd_rank", range(5))
+@pytest.mark.parametrize(
+    ("odd_call", "words"),
+    [
+        (lambda g: g.mark("return"), "returned"),
+        (lambda g: g.all_reduce(np.zeros((3, 2))), "shape (3, 2)"),
+        (lambda g: g.all_reduce(np.zeros(3_000_000)), "shape (3000000,)"),
+        (lambda g: g.all_reduce(np.zeros((2, 3), "f4")), "float32"),
+    ],
+)
+def test_an_unmatched_call_names_the_rank(odd_rank, odd_call, words):
+    outcomes = run(5, lambda g: odd_call(g) if g.rank == odd_rank else g.all_reduce(np.zeros((2, 3))))
+    assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
+    named = [str(outcome) for outcome in outcomes if isinstance(outcome, dl.GangFailedError)]
+    assert named and all(f"rank {odd_rank} " in text and words in text for text in named)
+
+
+def test_a_frame_or_a_connection_of_another_generation_is_refused():
+    def member(group):
+        group.generation -= group.rank
+        return group.all_reduce(np.ones(4))
+
+    outcomes = run(2, member)
+    assert any(isinstance(outcome, FencedError) for outcome in outcomes)
+    assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
+
+    def join(listener, rank):
+        return Group(listener, rank, peers, 3)
+
+    # The zombie has the token, and even the generation's number, as a member of another run may.
+    ours, late, zombie = (Listener(key, "127.0.0.1", None, b"token") for key in (b"now", b"now", b"earlier"))
+    peers = [Peer(ours.address, "n0", "host"), Peer(late.address, "n1", "host")]
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(join, ours, 0)
+        with pytest.raises(WrongKeyError):
+            dial(ours.address, b"another token")
+        with pytest.raises(PeerLostError):
+            join(zombie, 1).barrier()
+        assert not waiting.done()
+        assert join(late, 1).size == waiting.result().size
+
+
+def test_a_wait_ends_on_a_lost_peer():
+    error = run(2, lambda group: group.rank and group.barrier())[1]
+    assert isinstance(error, PeerLostError) and (error.peer, error.silent) == (0, False)
+
+
+def test_a_slow_peer_is_waited_for_even_with_full_socket_buffers():
+    def member(group):
+        time.sleep(4 * group.rank)
+        return len(group.broadcast(bytes(50_000_000)))
+
+    assert run(2, member) == [50_000_000] * 2
+
+
+@pytest.fixture
+def slow_network(monkeypatch):
+    monkeypatch.setattr(Link, "round_trip_s", lambda _: 0.01)
+
+
+@pytest.mark.parametrize(("size", "per_node"), [(8, 1), (11, 1), (16, 2), (23, 3), (32, 4)])
+def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node, slow_network):
+    def member(group):
+        results = []
+        for count in 0, 1, 3_000, 10_499, 32_768, 32_769, 300_000:
+            group.flags = 1 << group.rank % 8 if count % 2 else 0
+            mine = vector(group.rank, count, "f4")
+            results += group.all_reduce(mine, "max").tobytes(), group.all_reduce(mine, out=mine).tobytes()
+            results.append(group.agreed_flags)
+        group.flags = group.rank == size - 1
+        group.barrier()
+        return group._hubs is not None, (*results, group.agreed_flags, *group.all_gather(group.rank))
+
+    nodes = [rank // per_node for rank in range(size)]
+    [(with_hubs, slow)] = set(run(size, member, nodes=nodes, spans_hosts=True))
+    assert with_hubs
+    assert set(run(size, member)) == {(False, slow)}
+
+
+@pytest.mark.parametrize(("size", "per_node"), [(8, 1), (23, 3)])
+def test_hubs_share_small_objects_and_leave_large_ones_to_pairs(size, per_node, slow_network):
+    def offers(length):
+        return [bytes([rank]) * (length if rank == 5 else rank) for rank in range(size)]
+
+    def member(group):
+        for length in 0, 1_000, 50_000, 3_000_000:
+            group.flags = 2 * (group.rank == 7)
+            assert group.all_gather(offers(length)[group.rank]) == offers(length)
+            assert group.agreed_flags == 2
+            assert group.broadcast(offers(length)[group.rank], root=5) == offers(length)[5]
+        group._meeting = None  # Small objects need no pairwise round.
+        return group.all_gather(group.rank), group.broadcast(group.rank, root=size - 1)
+
+    outcomes = run(size, member, nodes=[rank // per_node for rank in range(size)], spans_hosts=True)
+    assert outcomes == [(list(range(size)), size - 1)] * size
+
+
+@pytest.mark.parametrize(("cores", "light_s"), [(1, BRIEF_SPIN_S), (2, LONG_SPIN_S)])
+def test_members_poll_for_long_only_if_cores_are_spare(cores, light_s, slow_network, monkeypatch):
+    def member(group):
+        polls = []
+        for size in 40_000, 600_000, 40_000:
+            group.expect_batches(size)
+            polls += {link.spin_s for link in group._links.values()}
+        return polls
+
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: range(cores))
+    assert run(8, member, spans_hosts=True) == [[light_s, BRIEF_SPIN_S, light_s]] * 8
+
+
+def test_a_fast_network_gets_no_hubs():
+    assert run(32, lambda group: group._hubs, spans_hosts=True) == [None] * 32
+
+
+@pytest.mark.parametrize("odd_rank", [0, 1, 2, 9, 14])
+@pytest.mark.parametrize(
+    "odd_call",
+    [
+        lambda g: g.mark("return"),
+        lambda g: g.broadcast(1),
+        lambda g: g.all_reduce(np.zeros(1)),
+        lambda g: g.all_reduce(np.zeros(3_000_000)),
+    ],
+)
+def test_hubs_name_an_unmatched_call(odd_rank, odd_call, slow_network):
+    def member(group):
+        return odd_call(group) if group.rank == odd_rank else group.all_reduce(np.zeros(5_000))
+
+    outcomes = run(16, member, nodes=[rank // 2 for rank in range(16)], spans_hosts=True)
+    assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
+    named = [str(outcome) for outcome in outcomes if isinstance(outcome, dl.GangFailedError)]
+    assert named and all(f"rank {odd_rank} " in text for text in named)
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8", "i8"])
+@pytest.mark.parametrize(("op", "ufunc"), [("sum", np.add), ("min", np.minimum), ("max", np.maximum)])
+def test_odd_values_combine_as_in_numpy_at_any_alignment(dtype, op, ufunc):
+    limits = np.iinfo(dtype) if dtype == "i8" else np.finfo(dtype)
+    odd = [limits.min, limits.max, 0, -1] + ([] if dtype == "i8" else [np.nan, np.inf, -np.inf, -0.0, 1e-42])
+    pairs = [np.array(values, dtype) for values in (np.repeat(odd, len(odd)), np.tile(odd, len(odd)))]
+
+    def member(group):
+        unaligned = np.frombuffer(bytearray(b"." + pairs[group.rank].tobytes()), dtype, offset=1)
+        return group.all_reduce(unaligned, op, out=unaligned)
+
+    first, second = run(2, member)
+    assert first.tobytes() == second.tobytes()
+    with np.errstate(all="ignore"):
+        np.testing.assert_array_equal(first, ufunc(*pairs))

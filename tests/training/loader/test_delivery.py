@@ -1,0 +1,412 @@
+"""The real service and loaders, over a socket, between a feed and a store that live in memory."""
+
+import asyncio
+import random
+import socket
+import threading
+from collections import Counter
+from contextlib import ExitStack
+from itertools import islice
+from types import SimpleNamespace
+
+import numpy as np
+import polars as pl
+import pytest
+
+from drumline.data.block_stream import Block
+from drumline.errors import InputError, PlanError, ResumeError
+from drumline.protocol.store_messages import UnreadableError
+from drumline.rpc.auth import Gate
+from drumline.rpc.connection import Routes, serve
+from drumline.training.loader import batches as loader
+from drumline.training.loader import version1
+from drumline.training.loader.plan import Rules
+from drumline.training.loader.service import RowService, open_rows
+from drumline.training.loader.stream import Stream
+from drumline.training.loader.versions import BLOCK_FORMATS, header_of, read_header
+
+KEY = b"k" * 32
+
+
+class MemoryFeed:
+    """Makes demanded partitions one at a time, and notices a loss only when a reader complains."""
+
+    def __init__(self, frames, encode, loop):
+        self.encode = encode
+        self.frames, self.loop, self.failed = frames, loop, loop.create_future()
+        self.blocks, self.objects, self.live, self.wanted = {}, {}, set(), []
+        self.made, self.peak_bytes, self.stalled = Counter(), 0, False
+
+    async def start(self):
+        return len(self.frames)
+
+    async def close(self):
+        self.wanted = []
+
+    def known(self, partition):
+        return self.blocks.get(partition)
+
+    def ready(self, partition):
+        return partition in self.live
+
+    def on_change(self, callback):
+        self.changed = callback
+        return lambda: None
+
+    def demand(self, partitions):
+        self.wanted = partitions
+        self.loop.call_soon(self.make)
+
+    def confine(self, limits, is_awaited):
+        pass
+
+    def even_out(self, evenly):
+        pass
+
+    def release(self, partitions):
+        self.live -= set(partitions)
+        self.lose(partitions)
+
+    def unreadable(self, source):
+        lost = [p for p in self.live if any((b.source, b.name) not in self.objects for b in self.blocks[p])]
+        self.live -= set(lost)
+        self.changed(lost)
+        self.loop.call_soon(self.make)
+
+    def lose(self, partitions):
+        for partition in partitions:
+            for block in self.blocks.get(partition, []):
+                self.objects.pop((block.source, block.name), None)
+
+    def make(self):
+        partition = next((p for p in self.wanted if p not in self.live), None)
+        if partition is None or self.stalled:
+            return
+        self.made[partition] += 1
+        blocks = []
+        for index, frame in enumerate(self.frames[partition]):
+            buffers, layout = self.encode(frame)
+            source, name = f"store{self.made[partition]}", f"{partition}.{index}"
+            self.objects[source, name] = data = b"".join(buffers)
+            blocks.append(
+                Block(name=name, source=source, rows=frame.height, size=len(data), digest=0, layout=layout)
+            )
+        self.blocks[partition] = blocks
+        self.live.add(partition)
+        self.peak_bytes = max(self.peak_bytes, sum(map(len, list(self.objects.values()))))
+        self.changed([partition])
+        self.loop.call_soon(self.make)
+
+
+class InstantGathering:
+    def __init__(self, objects, ranges, readable):
+        self.fileno, self.ranges = readable.fileno, ranges
+        self.stored = [objects.get((r.source, r.name)) for r in ranges]
+
+    def done(self):
+        return True
+
+    def cancel(self):
+        self.stored = None
+
+    def result(self):
+        if None in self.stored:
+            raise UnreadableError(f"{self.ranges[self.stored.index(None)].source} lacks it")
+        pairs = zip(self.ranges, self.stored, strict=True)
+        return memoryview(b"".join(data[r.offset : r.offset + r.length] for r, data in pairs))
+
+
+class Rig:
+    def __init__(self, frames, rules, capacity, stack, monkeypatch):
+        self.rules, self.stack, self.loop = rules, stack, asyncio.new_event_loop()
+        thread = threading.Thread(target=self.loop.run_forever)
+        thread.start()
+        stack.callback(lambda: (self.loop.call_soon_threadsafe(self.loop.stop), thread.join()))
+        self.readable, writer = map(stack.enter_context, socket.socketpair())
+        writer.send(b"x")
+        self.feed = MemoryFeed(frames, BLOCK_FORMATS[rules.version].encode, self.loop)
+        node = SimpleNamespace(store_capacity=capacity, slots=1)
+
+        async def start():
+            routes = Routes()
+            server = serve(Gate(KEY, "127.0.0.1"), routes)
+            stack.callback(self.loop.call_soon_threadsafe, server.close)
+            session = SimpleNamespace(
+                address=server.address, routes=routes, nodes={"n": node}, on_nodes=lambda _: lambda: None
+            )
+            return RowService(session, self.feed, rules)
+
+        self.service = self.run(start())
+        stack.callback(lambda: self.run(self.service.close()))
+        store = SimpleNamespace(
+            gather=lambda runs, is_ahead=False: InstantGathering(self.feed.objects, runs, self.readable)
+        )
+        worker = SimpleNamespace(key=KEY, store=store, node=node, lease=SimpleNamespace(slots=1))
+        monkeypatch.setattr(loader, "current_worker", lambda: worker)
+
+    def run(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result(60)
+
+    def steps(self, epochs, size, epoch=0, step=0):
+        """One generation. Yields each step's epoch, and every rank's batch."""
+        self.run(self.service.near(epoch, step, size))
+        loaders = [loader.Loader(self.service.ticket, rank) for rank in range(self.rules.workers)]
+        for each in loaders:
+            self.stack.callback(each.close)
+        for index in range(epoch, epochs):
+            passes = [each.batches(index, epochs, size, step if index == epoch else 0) for each in loaders]
+            for batches in zip(*passes, strict=True):
+                assert [each.rows for each in passes] == [len(batch["id"]) for batch in batches]
+                yield index, batches
+
+
+@pytest.fixture
+def rig(monkeypatch):
+    with ExitStack() as stack:
+        yield lambda frames, rules, capacity=10**9: Rig(frames, rules, capacity, stack, monkeypatch)
+
+
+def frames_of(counts, text=False):
+    frames, first = [], 0
+    for partition in counts:
+        frames.append([])
+        for rows in partition:
+            ids = np.arange(first, first := first + rows)
+            frame = pl.DataFrame({"id": ids, "x": np.stack([ids, -ids], axis=1).astype("f4")})
+            frames[-1].append(frame.with_columns(text=pl.col("id").cast(pl.String)) if text else frame)
+    return frames
+
+
+def small_rules(workers, shuffle=True):
+    return Rules(
+        workers,
+        1,
+        shuffle,
+        narrowest=2,
+        wide=5,
+        window_bytes=1,
+        small_dataset_bytes=0,
+        hand_bytes=600,
+        runs_per_hand=4,
+    )
+
+
+def ids_of(steps):
+    return [(epoch, [batch["id"].tolist() for batch in batches]) for epoch, batches in steps]
+
+
+def random_case(seed):
+    rng = random.Random(seed)
+    counts = [
+        [rng.choice([1, 5, rng.randrange(1, 200)]) for _ in range(rng.choice([0, 1, 1, 2]))]
+        for _ in range(rng.choice([0, 1, 2, 12, 30, 30]))
+    ]
+    rules = small_rules(rng.choice([1, 2, 3, 8]), rng.random() < 0.8)
+    return (
+        frames_of(counts, text=rng.random() < 0.4),
+        rules,
+        rng.choice([1, 7, 32, 1000]),
+        sum(map(sum, counts)),
+    )
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_each_epoch_delivers_every_row_once_in_the_fewest_steps(rig, seed):
+    frames, rules, size, total = random_case(seed)
+    steps = list(rig(frames, rules).steps(2, size))
+    for epoch in range(2):
+        mine = [batches for index, batches in steps if index == epoch]
+        assert len(mine) == -(-total // (rules.workers * size))
+        assert sorted(row for batches in mine for batch in batches for row in batch["id"]) == list(
+            range(total)
+        )
+    for _, batches in steps:
+        for batch in batches:
+            assert len(batch["id"]) <= size
+            assert (batch["id"].dtype, batch["x"].dtype, batch["x"].shape[1:]) == (np.int64, np.float32, (2,))
+            assert (batch["x"][:, 1] == -batch["id"]).all()
+            assert "text" not in batch or batch["text"].tolist() == list(map(str, batch["id"]))
+            assert all(values.flags.writeable and values.flags.c_contiguous for values in batch.values())
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_losses_restarts_and_small_stores_leave_the_batches_unchanged(rig, seed):
+    frames, rules, size, _ = random_case(seed)
+    expected, rng = ids_of(rig(frames, rules).steps(2, size)), random.Random(seed)
+    rough, got = rig(frames, rules, capacity=rng.choice([1, 5000])), []
+    while len(got) < len(expected):
+        epoch = got[-1][0] if got else 0
+        step = sum(index == epoch for index, _ in got)
+        for done in islice(rough.steps(2, size, epoch, step), len(expected) // 3 + 2):
+            got += ids_of([done])
+            if rng.random() < 6 / len(expected):
+                rough.feed.lose([partition for partition in range(len(frames)) if rng.random() < 0.3])
+        if len(got) < len(expected):
+            got.pop()  # The checkpoint was one step behind.
+    assert got == expected
+
+
+def test_a_single_epoch_holds_producers_back_and_makes_each_partition_once(rig):
+    tight = rig(frames_of([[100]] * 200), small_rules(2), capacity=32_000)
+    # A nap after each step, or one rank's plea could overtake the other's word that it has moved on.
+    assert sum(tight.run(asyncio.sleep(0.001, 1)) for _ in tight.steps(1, 50)) == 200
+    assert tight.feed.peak_bytes <= 16_000
+    assert set(tight.feed.made.values()) == {1}
+
+
+def test_a_single_epoch_stays_within_the_store_when_pleas_overtake_other_news(rig):
+    tight = rig(frames_of([[100]] * 200), small_rules(2), capacity=32_000)
+    assert sum(1 for _ in tight.steps(1, 50)) == 200
+    assert tight.feed.peak_bytes <= 24_000  # What a store keeps for objects.
+    assert set(tight.feed.made.values()) == {1}
+
+
+def test_rows_stay_for_later_epochs_whatever_the_stores_hold(rig):
+    tight = rig(frames_of([[100]] * 50), small_rules(2), capacity=1000)
+    assert sum(1 for _ in tight.steps(3, 50)) == 150
+    assert set(tight.feed.made.values()) == {1}
+
+
+def test_resuming_does_not_remake_the_skipped_part(rig):
+    first = rig(frames_of([[100]] * 100), small_rules(2))
+    expected = ids_of(first.steps(1, 50))
+    second = rig(first.feed.frames, first.rules)
+    second.feed.blocks.update(first.feed.blocks)
+    assert ids_of(second.steps(1, 50, step=91)) == expected[91:]
+    assert len(second.feed.made) == 10
+
+
+def test_in_version_1_nulls_in_one_block_widen_the_column_in_every_batch(rig):
+    frames = [[pl.DataFrame({"id": [1, 2]})], [pl.DataFrame({"id": [None, 4, 5]})]]
+    old = rig(frames, Rules(2, 0, True, 1, **version1.SIZES))
+    batches = [batch["id"] for _, step in old.steps(1, 1) for batch in step]
+    assert {batch.dtype for batch in batches} == {np.dtype("f8")}
+    np.testing.assert_array_equal(np.sort(np.concatenate(batches)), [1, 2, 4, 5, np.nan])
+
+
+def test_a_column_whose_type_changes_between_blocks_is_refused(rig):
+    frames = [[pl.DataFrame({"id": [2**60 + 1]})], [pl.DataFrame({"id": [0.5]})]]
+    with pytest.raises(PlanError, match="'id' is int64 in one block of rows and float64"):
+        list(rig(frames, Rules(2, 0, True)).steps(1, 1))
+
+
+@pytest.mark.parametrize("size", [3, 4, 16])
+@pytest.mark.parametrize("beyond", range(8))
+def test_the_tail_leaves_no_batch_under_two_rows_and_resumes_from_any_step(rig, size, beyond):
+    total = 3 * size * 4 + beyond
+    made = rig(frames_of([[size]] * 12 + [[1]] * beyond), small_rules(3))
+    expected = ids_of(made.steps(1, size))
+    batches = [batch for _, step in expected for batch in step]
+    assert sorted(row for batch in batches for row in batch) == list(range(total))
+    assert len(expected) == 4 + (beyond > 0)
+    assert all(2 <= len(batch) <= size for batch in batches)
+    for step in range(1, len(expected) + 1):
+        assert ids_of(made.steps(1, size, step=step)) == expected[step:]
+
+
+@pytest.mark.parametrize(
+    ("rules", "total", "last_lengths"),
+    [
+        (Rules(2, 0, True), 43, [[6, 6], [6, 5]]),
+        (Rules(2, 0, True), 44, [[10, 10], [2, 2]]),
+        (Rules(2, 0, True, 1, **version1.SIZES), 41, [[10, 10], [1, 0]]),
+    ],
+)
+def test_only_a_short_tail_of_the_current_version_is_spread(rig, rules, total, last_lengths):
+    steps = ids_of(rig(frames_of([[total]]), rules).steps(1, 10))
+    assert [list(map(len, batches)) for _, batches in steps] == [[10, 10], *last_lengths]
+
+
+def test_a_record_keeps_its_version_and_sizes_whatever_the_defaults_become():
+    for rules in (small_rules(2), Rules(2, 1, True, 1, **version1.SIZES)):
+        today = Rules(2, 1, True, hand_bytes=1, partitions_per_label=1)
+        assert read_header(header_of(rules) + b"the\nrest", today) == (rules, b"the\nrest")
+    assert header_of(rules) == b"epoch plan 1\n"
+
+
+def test_a_repeated_pass_is_the_same_and_keeps_its_rows(rig):
+    tight = rig(frames_of([[100]] * 20), small_rules(1, shuffle=False), capacity=1000)
+    reader = loader.Loader(tight.service.ticket, 0)
+    for size in (30, 70):
+        assert np.concatenate([b["id"] for b in reader.batches(0, None, size, 0)]).tolist() == list(
+            range(2000)
+        )
+    reader.close()
+    assert set(tight.feed.made.values()) == {1}
+
+
+def test_the_gang_is_starved_only_while_a_rank_waits_for_unmade_rows(rig):
+    slow, changes = rig(frames_of([[10]] * 4), small_rules(1)), []
+
+    def lend(starved):
+        changes.append(starved)
+        slow.feed.stalled = False
+        slow.feed.make()
+
+    slow.feed.stalled, slow.service.on_starved = True, lend
+    reader = loader.Loader(slow.service.ticket, 0)
+    assert len(list(reader.batches(0, 1, 10, 0))) == 4
+    reader.close()
+    assert changes[:2] == [True, False] and not changes[-1]
+
+
+def test_a_waiting_member_gets_the_error_of_the_pipeline(rig):
+    broken, error = rig(frames_of([[10]]), small_rules(1)), InputError("logs.csv is truncated")
+    broken.feed.stalled = True
+    broken.service.on_starved = lambda starved: starved and broken.feed.failed.set_result(error)
+    reader = loader.Loader(broken.service.ticket, 0)
+    with pytest.raises(InputError, match="truncated"):
+        list(reader.batches(0, 1, 10, 0))
+    reader.close()
+    assert broken.service.failed.result() is error
+
+
+@pytest.mark.parametrize("text", [False, True])
+@pytest.mark.parametrize("size", [1, 37, 400])
+def test_preparing_changes_no_batch_whenever_it_is_called_and_whatever_is_lost(rig, size, text):
+    def read(disturb):
+        made = rig(frames_of([[100, 31]] * 12, text), small_rules(1))
+        reader, ids = loader.Loader(made.service.ticket, 0), []
+        for epoch in range(3):
+            for batch in (batches := reader.batches(epoch, 3, size, 0)):
+                disturb(made, reader)
+                assert batches.rows == len(batch["id"])
+                ids.append(batch["id"].tolist())
+                if epoch == 1 and len(ids) % 3 == 0:
+                    break
+            disturb(made, reader)
+        reader.close()
+        return ids
+
+    def prepare_and_lose(made, reader):
+        if rng.random() < size / 500:
+            made.feed.lose([rng.randrange(12)])
+        for _ in range(rng.randrange(3)):
+            reader.prepare()
+
+    rng = random.Random(size)
+    assert read(prepare_and_lose) == read(lambda *_: None)
+
+
+def test_preparing_neither_waits_nor_raises(rig, monkeypatch):
+    slow = rig(frames_of([[10]] * 4), small_rules(1))
+    slow.feed.stalled = True
+    reader = loader.Loader(slow.service.ticket, 0)
+    batches = iter(reader.batches(0, 1, 1, 0))
+    reader.prepare()
+    slow.feed.stalled = False
+    next(batches)
+    monkeypatch.setattr(Stream, "take", lambda *_: 1 / 0)
+    with pytest.raises(ZeroDivisionError):
+        for _ in batches:
+            try:
+                reader.prepare()
+            except ZeroDivisionError:
+                pytest.fail("an error came out in the middle of a collective")
+    reader.close()
+
+
+def test_a_record_of_another_plan_version_is_refused():
+    opening = open_rows(None, None, name="r", workers=1, seed=0, shuffle=True, saved=b"epoch plan 0\n")
+    with pytest.raises(ResumeError, match="version"):
+        asyncio.run(opening)

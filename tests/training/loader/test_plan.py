@@ -1,0 +1,184 @@
+"""Seeded properties of the epoch plan."""
+
+import random
+from collections import namedtuple
+
+import numpy as np
+import pytest
+import xxhash
+
+from drumline.training.loader import version1
+from drumline.training.loader.labels import Label
+from drumline.training.loader.plan import MB, VERSION, Deal, EpochPlan, Rules
+
+Block = namedtuple("Block", "rows size labels", defaults=[()])
+
+
+def random_case(seed):
+    rng = random.Random(seed)
+
+    def block():
+        rows = rng.choice([0, 1, rng.randrange(10), rng.randrange(400)])
+        return Block(rows, rows * rng.choice([8, 8, 8, 76, 3000]))
+
+    count = rng.choice([0, 1, 3, 20, 90])
+    dataset = [[block() for _ in range(rng.choice([0, 1, 1, 3]))] for _ in range(count)]
+    rules = Rules(
+        workers=rng.choice([1, 2, 3, 7, 16, 50]),
+        seed=rng.randrange(-5, 2**70),
+        shuffle=rng.random() < 0.7,
+        narrowest=rng.choice([1, 4]),
+        wide=rng.choice([4, 16]),
+        window_bytes=rng.choice([1, 5000, MB]),
+        small_dataset_bytes=rng.choice([0, MB]),
+        widest=rng.choice([5, 4096]),
+        hand_bytes=rng.choice([500, 4000, MB]),
+        runs_per_hand=rng.choice([1, 5, 32]),
+    )
+    return rules, dataset, rng.randrange(3)
+
+
+def whole_plan(rules, dataset, epoch):
+    plan = EpochPlan(rules, epoch, len(dataset), dataset.__getitem__, lambda block: block.labels)
+    plan.extend()
+    assert plan.complete
+    return plan
+
+
+def streams(plan, dataset):
+    """Each rank's rows in order, as their numbers in the dataset."""
+    rules, first_ids, total = plan.rules, {}, 0
+    for partition, blocks in enumerate(dataset):
+        for index, block in enumerate(blocks):
+            first_ids[partition, index], total = total, total + block.rows
+    result = [[] for _ in range(rules.workers)]
+    for index, window in enumerate(plan.windows):
+        deal = window.rows and Deal(plan, index)
+        for rank, stream in enumerate(result if deal else []):
+            for hand in deal.hands(rank, len(stream)):
+                assert hand.first_row == len(stream)
+                assert all(0 <= r.start < r.stop <= dataset[r.partition][r.block].rows for r in hand.runs)
+                ids = [first_ids[r.partition, r.block] + np.arange(r.start, r.stop) for r in hand.runs]
+                stream += np.concatenate(ids)[rules.hand_order(plan.epoch, rank, hand.rows)].tolist()
+    return result
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_every_row_is_dealt_once_and_ranks_stay_level(seed):
+    rules, dataset, epoch = random_case(seed)
+    total = sum(block.rows for blocks in dataset for block in blocks)
+    dealt = streams(whole_plan(rules, dataset, epoch), dataset)
+    assert sorted(row for stream in dealt for row in stream) == list(range(total))
+    assert list(map(len, dealt)) == [len(range(rank, total, rules.workers)) for rank in range(rules.workers)]
+    if not rules.shuffle:
+        assert all(stream == sorted(stream) for stream in dealt)
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_the_order_in_which_partitions_are_made_does_not_matter(seed):
+    rules, dataset, epoch = random_case(seed)
+    made = {}
+    plan = EpochPlan(rules, epoch, len(dataset), made.get)
+    for partition in random.Random(seed).sample(range(len(dataset)), len(dataset)):
+        made[partition] = dataset[partition]
+        plan.extend()
+    assert streams(plan, dataset) == streams(whole_plan(rules, dataset, epoch), dataset)
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_any_row_is_found_in_its_hand_and_hands_are_bounded(seed):
+    rules, dataset, epoch = random_case(seed)
+    plan = whole_plan(rules, dataset, epoch)
+    total = plan.forming.first_seat
+    for seat in random.Random(seed).sample(range(total), min(total, 20)):
+        row, rank = divmod(seat, rules.workers)
+        deal = Deal(plan, index := plan.window_at(seat))
+        hands = list(deal.hands(rank, row))
+        assert hands[0].first_row <= row < hands[0].first_row + hands[0].rows
+        first_row = rules.rows_below(plan.windows[index].first_seat, rank)
+        assert hands == list(deal.hands(rank, first_row))[-len(hands) :]
+        assert all(hand.size <= 2 * rules.hand_bytes or hand.rows == 1 for hand in hands)
+    assert plan.window_at(total) == len(plan.windows)
+
+
+@pytest.mark.parametrize(
+    ("partitions", "size", "epoch", "widths"),
+    [
+        (160, 4 * MB, 0, [8] * 20),
+        (1000, 4 * MB, 0, [50] * 20),
+        (64, 100, 0, [24, 40]),
+        (1024, 100, 0, [102, 103, 256, 563]),
+        (16, 100, 0, [8, 8]),
+        (64, 100, 1, [64]),
+        (1024, 4 * MB, 1, [256] * 4),
+    ],
+)
+def test_the_first_epoch_streams_and_later_ones_mix_widely(partitions, size, epoch, widths):
+    plan = whole_plan(Rules(4, 0, True), [[Block(10, size)]] * partitions, epoch)
+    assert [window.stop - window.start for window in plan.windows] == widths
+
+
+def test_without_shuffling_every_epoch_is_the_same():
+    dataset = [[Block(100, MB)]] * 50
+    first, later = (streams(whole_plan(Rules(3, 0, False), dataset, epoch), dataset) for epoch in (0, 1))
+    assert first == later
+
+
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_each_batch_of_each_rank_spans_sorted_input(epoch):
+    dataset = [[Block(4000, 4 * MB)]] * 200
+    for stream in streams(whole_plan(Rules(4, 0, True), dataset, epoch), dataset):
+        batches = np.reshape(stream[: len(stream) // 256 * 256], (-1, 256))
+        assert min(len(set(quarters)) for quarters in (batches // 200_000).tolist()) == 4
+
+
+def test_ranks_get_other_rows_in_each_epoch_and_for_each_seed():
+    dataset = [[Block(1000, 8000)]] * 40
+    first, later, reseeded = (
+        set(streams(whole_plan(Rules(4, seed, True), dataset, epoch), dataset)[0])
+        for seed, epoch in [(0, 0), (0, 1), (1, 0)]
+    )
+    assert len(first & later) < len(first) / 2
+    assert len(first & reseeded) < len(first) / 2
+
+
+@pytest.mark.parametrize(
+    ("labels", "widths"),
+    [(1, [8] * 20), (2, [16] * 10), (10, [64, 96]), (160, [160])],
+)
+def test_windows_are_as_wide_as_sorted_labels_need(labels, widths):
+    dataset = [[Block(10, 4 * MB, [Label("y", partition * labels // 160, 1)])] for partition in range(160)]
+    plan = whole_plan(Rules(4, 0, True), dataset, 0)
+    assert [window.stop - window.start for window in plan.windows] == widths
+
+
+@pytest.mark.parametrize(("per_block", "runs"), [(1, 32), (10, 200), (60, 512)])
+def test_a_hand_has_a_run_for_each_sorted_label_up_to_a_limit(per_block, runs):
+    dataset = [[Block(12_000, 4 * MB, [Label("y", at, per_block)])] for at in range(20)]
+    hand = next(Deal(whole_plan(Rules(2, 0, True), dataset, 0), 0).hands(0, 0))
+    assert runs <= len(hand.runs) <= runs + len(dataset)  # A run is cut where a block ends.
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_last_window_has_every_label_in_proportion(seed):
+    rng = np.random.default_rng(seed)
+    labels = np.repeat(np.arange(count := rng.integers(2, 40)), rng.integers(8, 60, count))
+    plan = whole_plan(Rules(4, seed, True), [[Block(10, 4 * MB, [Label("y", y, 1)])] for y in labels], 0)
+    last = labels[plan.order[plan.windows[-1].start :]]
+    shares = np.bincount(last, minlength=count) / len(last) / (np.bincount(labels) / len(labels))
+    assert shares.min() > 0.6 and shares.max() < 1.4
+
+
+@pytest.mark.parametrize(
+    ("rules", "labels", "digest"),
+    [
+        (Rules(3, 5, True, 1, **version1.SIZES), 1, "c184c434318e2889"),
+        (Rules(3, 5, True, VERSION, **(version1.SIZES | {"partitions_per_label": 6})), 4, "18e21c412ab977bf"),
+    ],
+)
+def test_the_plan_changes_only_with_its_version_or_sizes(rules, labels, digest):
+    dataset = [
+        [Block(100 + 7 * at, (1 + at % 5) * MB, [Label("y", at * labels // 150, 1)])] for at in range(150)
+    ]
+    dealt = [streams(whole_plan(rules, dataset, epoch), dataset) for epoch in (0, 1)]
+    assert xxhash.xxh3_64_hexdigest(repr(dealt).encode()) == digest

@@ -1,0 +1,200 @@
+"""What a loop carries: its limits, the check of repeated steps, and resuming. `loops/` has the variety."""
+
+import itertools
+import os
+import sys
+import sysconfig
+import threading
+import types
+
+import numpy as np
+import pytest
+
+import drumline as dl
+from drumline.training.member.carried.bytecode import site_at
+from drumline.training.member.carried.frames import calls_below
+from drumline.training.replays import differ, sample_of
+from tests.training.programs import crash_once_saved
+
+TRAINER = """
+class Trainer:
+    def __init__(self, gang):
+        self.gang, self.steps = gang, 0
+
+    def fit(self, at_step):
+        for epoch in self.gang.epochs(1):
+            for _ in epoch.batches(5):
+                at_step()
+                self.steps += 1
+        return self.steps
+"""
+
+
+def train(fit, name, **options):
+    return dl.train(fit, dl.range(100), **{"workers": 2, "name": name, "checkpoint_every": 4} | options)
+
+
+def test_only_variables_that_will_be_read_are_live():
+    def items():
+        yield calls_below(None)[-2]
+
+    def loop(in_handler, overwritten, below, each_time):
+        for call in items():
+            try:
+                overwritten = call.site.live
+                each_time += len(overwritten)
+            except ValueError:
+                print(in_handler)
+        return call, below
+
+    call, _ = loop(1, 2, 3, 4)
+    assert call.site.live - {"items", "call"} == {"in_handler", "below", "each_time"}
+    assert call.site.takes_one_item and not site_at(loop.__code__, 0).loops
+
+
+def test_rounding_is_no_difference_but_a_slightly_other_step_is():
+    weights = np.random.default_rng(0).normal(size=5000).astype(np.float32)
+    before, step = sample_of(weights), np.float32(1e-4)
+    first = sample_of(weights + step, before)
+    assert not differ(first, sample_of(np.nextafter(weights + step, 9), before))
+    assert differ(first, sample_of(weights + step * np.float32(1.05), before))
+    assert differ(first, sample_of(weights * np.nan, before))
+
+
+def with_hidden_state(name, tracks):
+    def fit(gang):
+        weights = np.zeros(2)
+        if tracks:
+            gang.track(weights=weights)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, name, 4, at=7)
+                os.environ["CALLS"] = os.environ.get("CALLS", "") + "."
+                weights += gang.all_reduce(np.ones(2) * len(os.environ["CALLS"]))
+
+    return fit
+
+
+@pytest.mark.parametrize(("tracks", "what"), [(True, "tracked 'weights'"), (False, "an all_reduce")])
+def test_state_that_cannot_be_seen_stops_the_run_and_keeps_the_checkpoint(connected, tracks, what):
+    with pytest.raises(dl.GangFailedError, match=f"step 4 ran again.*{what}.*deterministic=False"):
+        train(with_hidden_state(what, tracks), what)
+    assert dl.load_checkpoint(what).step == 4
+
+
+def test_the_check_can_be_turned_off(connected):
+    assert train(with_hidden_state("unchecked", True), "unchecked", deterministic=False).generations == 2
+
+
+def test_constants_and_writers_are_not_stored(connected):
+    def fit(gang):
+        total, lock, table = 0, threading.Lock(), np.random.default_rng(0).random(2**21)
+        words = {str(number): [number] for number in range(100_000)}
+        with open(os.devnull, "w") as log:
+            for epoch in gang.epochs(1):
+                for _ in epoch.batches(5):
+                    crash_once_saved(gang, "constants", 4)
+                    with lock:
+                        total += (table[gang.step] < 1) * words["2"][0]
+                    print(total, file=log)
+        state, pieces = gang._tracker.capture(None)
+        return total, sum(map(len, pieces.values())), state.carried.unsaved
+
+    result = train(fit, "constants")
+    total, stored_bytes, unsaved = result.values[0]
+    assert (total, result.generations, unsaved) == (20, 2, ["fit.lock (lock)"])
+    assert stored_bytes < 50_000
+
+
+def test_a_loop_with_hidden_progress_is_saved_between_epochs(connected, capsys):
+    def fit(gang):
+        began_at, seen = gang.step, []
+        for epoch in gang.epochs(2):
+            for number, _ in zip(itertools.count(), epoch.batches(5)):
+                crash_once_saved(gang, "zipped", 10, at=17)
+                seen.append(number)
+        return began_at, seen
+
+    assert train(fit, "zipped").values[0] == (10, [*range(10), *range(10)])
+    assert "reads through zip()" in capsys.readouterr().err
+
+
+def test_a_copy_of_tracked_state_is_that_of_the_first_generation(connected):
+    def fit(gang):
+        weights = np.ones(2)
+        gang.track(weights=weights)
+        initial = weights.copy()
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "copied", 4)
+                weights += initial
+        return weights.tolist()
+
+    assert train(fit, "copied").values[0] == [11, 11]
+
+
+def test_more_epochs_go_on_from_the_loops_end_with_edited_constants(connected):
+    def first(gang):
+        rate, history = 1, []
+        for epoch in gang.epochs(2):
+            history.append(rate * sum(1 for _ in epoch.batches(50)))
+        history = np.array(history)
+        return history.tolist()
+
+    def renamed(gang):
+        rate, history = 5, []
+        for epoch in gang.epochs(3):
+            history.append(rate * sum(1 for _ in epoch.batches(50)))
+        return history
+
+    train(first, "edited")
+    assert train(renamed, "edited", resume=True).values[0] == [1, 1, 5]
+
+
+def test_passing_over_the_saved_epoch_is_an_error(connected):
+    def fit(gang):
+        for epoch in gang.epochs(2):
+            if gang.step > 2:
+                break
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "passed", 4)
+
+    with pytest.raises(dl.ResumeError, match="passed over"):
+        train(fit, "passed")
+
+
+def test_a_gradient_through_an_earlier_steps_graph_is_refused(connected):
+    def fit(gang):
+        import torch
+
+        weight, total = torch.ones(1, requires_grad=True), 0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "graph", 4)
+                total = total + weight * 2
+        total.backward()
+
+    with pytest.raises(dl.TaskError, match="autograd graph cannot be saved"):
+        train(fit, "graph")
+
+
+def test_a_batch_that_was_left_is_not_in_the_next_summary(connected):
+    def fit(gang):
+        total = 0
+        for epoch in gang.epochs(4):
+            for batch in itertools.islice(epoch.batches(5), 3):
+                crash_once_saved(gang, "left", 4, at=5)
+                total += gang.all_reduce(np.array([batch["id"].sum()]))[0]
+        return total
+
+    assert train(fit, "left", checkpoint_every=1).generations == 2
+
+
+def test_a_trainer_from_an_installed_package_is_looked_into(connected):
+    def fit(gang):
+        module = sys.modules["installed"] = types.ModuleType("installed")
+        module.__file__ = f"{sysconfig.get_path('purelib')}/installed.py"
+        exec(TRAINER, vars(module))
+        return module.Trainer(gang).fit(lambda: crash_once_saved(gang, "installed", 4))
+
+    assert train(fit, "installed").values[0] == 10
