@@ -18,7 +18,7 @@ import numpy as np
 import polars as pl
 
 import drumline as dl
-from drumline.data.scheduler.locations import Places
+from drumline.data.scheduler.locations import ShuffleLocations
 
 ROWS, KEYS, EPOCHS, BATCH, WORKERS = 1999, 37, 3, 8, 6
 WIDE = 100_003  # Long vectors may take another algorithm than short ones.
@@ -47,14 +47,14 @@ def connect():
 
 def note_merges(record, load):
     """Nothing public tells of a merge. This shows that the load causes some, and judges no answer."""
-    encode = Places._encode
+    encode = ShuffleLocations._encode
 
     def noting(places, stage):
         if objects := sum(map(len, stage.merged.values())):
             note(record, "merged", load=load(), shuffle=stage.group, objects=objects)
         return encode(places, stage)
 
-    Places._encode = noting
+    ShuffleLocations._encode = noting
 
 
 def slowly(frame):

@@ -56,7 +56,7 @@ class Engine:
     def decide(self):
         for effect in self.scheduler.decide(self.world.now):
             match effect:
-                case decisions.Run(executor, stage, task):
+                case decisions.RunTask(executor, stage, task):
                     self.begin(executor, stage, task)
                 case decisions.Stop(executor):
                     self.running.pop(executor, None)

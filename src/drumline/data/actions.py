@@ -84,7 +84,7 @@ def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
 
 
 @dataclass(eq=False)
-class _Keeper:
+class _StoredResult:
     query: Query
     stored: StoredBlocks
     whole_keys: WholeKeys
@@ -99,7 +99,7 @@ def rematerialized(plan: Plan) -> Plan:
 
     @cache  # Results that build on each other have many paths back to the first.
     def again(node: Materialized) -> Plan:
-        query: Query = node.keeper.query
+        query: Query = node.result.query
         pinned = replace(query.pinned, plan=rebuild(query.pinned.plan, change))
         return _materialize(query.runtime.session, pinned, QueryRecord(version=1))
 
@@ -123,12 +123,12 @@ def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = N
         return StoredBlocks(stage, schema_of(stage) or pinned.plan.schema, flow.keep_frames)
 
     try:
-        keeper = _Keeper(query, session.run(work()), whole_keys(pinned.plan, is_kept=True)[pinned.plan])
+        result = _StoredResult(query, session.run(work()), whole_keys(pinned.plan, is_kept=True)[pinned.plan])
     except BaseException:
         _close(session, query)
         raise
-    weakref.finalize(keeper, _close, session, query).atexit = False
-    return Materialized((), keeper.stored.schema or pl.Schema(), version_of(keeper.stored.stage), keeper)
+    weakref.finalize(result, _close, session, query).atexit = False
+    return Materialized((), result.stored.schema or pl.Schema(), version_of(result.stored.stage), result)
 
 
 def write_parquet(plan: Plan, folder: str, overwrite: bool, storage_options: Mapping[str, Any]) -> None:

@@ -102,5 +102,5 @@ def as_before(plans: dict[str, Plan], kept: Kept) -> dict[str, Plan]:
 
 
 def _origin(node: Materialized) -> Pinned:
-    pinned: Pinned = node.keeper.query.pinned
+    pinned: Pinned = node.result.query.pinned
     return pinned

@@ -71,7 +71,7 @@ def test_a_reducer_takes_each_piece_once_in_map_order():
 
 
 def test_no_table_is_left_behind_by_a_query_that_ends_during_its_merge(monkeypatch):
-    stage, tables, calls = Stage("g", "shuffle", []), places.Places(None, 0), []
+    stage, tables, calls = Stage("g", "shuffle", []), places.ShuffleLocations(None, 0), []
 
     async def end_query(*_):
         tables.forget_stage(stage)
@@ -83,7 +83,7 @@ def test_no_table_is_left_behind_by_a_query_that_ends_during_its_merge(monkeypat
         return await tables.of_table(stage, SimpleNamespace(store_table=SimpleNamespace(remote=call)), "a", 1)
 
     monkeypatch.setattr(places, "merge", end_query)
-    monkeypatch.setattr(places.Places, "_encode", lambda *_: b"")
+    monkeypatch.setattr(places.ShuffleLocations, "_encode", lambda *_: b"")
     assert (asyncio.run(publish()), calls) == (None, [])
 
 

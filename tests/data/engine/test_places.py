@@ -4,7 +4,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 from drumline.data.operators.work import Output, Part
-from drumline.data.scheduler.locations import FAN_OUT, Places
+from drumline.data.scheduler.locations import FAN_OUT, ShuffleLocations
 from drumline.data.scheduler.stage import Needs, Stage
 
 NODES = [f"n{i:02}" for i in range(32)]
@@ -14,7 +14,7 @@ def broadcast(lost=()):
     side = Stage("g", "side", [Needs()], is_broadcast=True)
     side.record(0, Output((Part(1, 8, "digest", b""),), 0))
     side.move(0, NODES[0])
-    places = Places(SimpleNamespace(address=str, is_in_use=lambda node: node not in lost), 0)
+    places = ShuffleLocations(SimpleNamespace(address=str, is_in_use=lambda node: node not in lost), 0)
     return side, lambda: {node: places.of_broadcast(side, node).sources for node in NODES if node not in lost}
 
 

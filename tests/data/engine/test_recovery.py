@@ -113,7 +113,7 @@ def test_a_broadcast_side_outlives_its_maker(make_cluster):
 
         side = dl.range(1000, 1).map_batches(scanned)
         rows = dl.range(1000, 30).map_batches(slowly).join(side, on="id").materialize()
-        [side_stage] = [stage for stage in rows.plan.keeper.query.stages.values() if stage.is_broadcast]
+        [side_stage] = [stage for stage in rows.plan.result.query.stages.values() if stage.is_broadcast]
         (HERE / "maker").write_text(side_stage.holders[0])
         time.sleep(6)  # Longer than a node caches what it fetched.
         wait_for_fault()

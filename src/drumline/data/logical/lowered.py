@@ -59,11 +59,11 @@ class Draw(Plan):
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Materialized(Plan):
-    """Rows that are already in the cluster. They stay, with their lineage, as long as `keeper` does."""
+    """Rows that are already in the cluster. They stay, with their lineage, as long as `result` does."""
 
     columns: pl.Schema
     version: str
-    keeper: Any = field(compare=False)
+    result: Any = field(compare=False)
 
     def output_schema(self, *schemas: pl.Schema) -> pl.Schema:
         return self.columns

@@ -7,7 +7,7 @@ from typing import Any, Protocol, TypeVar, cast
 import polars as pl
 
 from drumline.data.io.source import Tally
-from drumline.data.operators.work import Part, Place, Task, part_key
+from drumline.data.operators.work import Part, SharedObject, Task, part_key
 from drumline.protocol.store_messages import Keep, UnreadableError
 from drumline.storage.object_client import Buffer, Store
 
@@ -26,9 +26,9 @@ class Context:
 
     def shared(self, group: str, load: Callable[[memoryview], T]) -> T:
         """A location table or a broadcast side, loaded once for each version."""
-        place = self.task.places[group]
-        if group not in self.cache or self.cache[group][0] != place.name:
-            self.cache[group] = place.name, load(self._fetch(place))
+        location = self.task.shared[group]
+        if group not in self.cache or self.cache[group][0] != location.name:
+            self.cache[group] = location.name, load(self._fetch(location))
         return cast(T, self.cache[group][1])
 
     def read(
@@ -48,13 +48,13 @@ class Context:
         self.parts.append(part)
         return f"{self.task.group}/{part_key(self.task.index, len(self.parts) - 1, part)}"
 
-    def _fetch(self, place: Place) -> memoryview:
+    def _fetch(self, location: SharedObject) -> memoryview:
         try:
             # The node keeps its own, which stands in if the maker is lost.
             # This is a copy, because a pin that outlives the task could block a small store for good.
-            return memoryview(bytes(self.store.get(place.name, place.sources, Keep.RECOVERY)))
+            return memoryview(bytes(self.store.get(location.name, location.sources, Keep.RECOVERY)))
         except UnreadableError:
-            raise UnreadableError(f"{place.sources[-1]} cannot give {place.name}") from None
+            raise UnreadableError(f"{location.sources[-1]} cannot give {location.name}") from None
 
 
 def by_source(sources: Mapping[str, str]) -> dict[str, list[str]]:

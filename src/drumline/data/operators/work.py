@@ -53,7 +53,7 @@ class Receipt(Struct, frozen=True, array_like=True):
     output: Output
 
 
-class Place(Struct, frozen=True, array_like=True, gc=False):
+class SharedObject(Struct, frozen=True, array_like=True, gc=False):
     """An object that each node fetches once. The last source is the one that must have it."""
 
     name: str
@@ -84,7 +84,7 @@ class Task(Struct, frozen=True, array_like=True):
     index: int
     partitions: list[Partition]
     holders: dict[tuple[str, int], str]  # The store of each task whose blocks it reads.
-    places: dict[str, Place]  # By group: location tables and broadcast sides.
+    shared: dict[str, SharedObject]  # By group: location tables and broadcast sides.
 
 
 class MissingInputError(Error):

@@ -90,8 +90,8 @@ class _NodePlanner:
             case Read():
                 return await self._read(node)
             case Materialized():
-                stored: StoredBlocks = node.keeper.stored
-                if node.keeper.query.runtime is not self.query.runtime:
+                stored: StoredBlocks = node.result.stored
+                if node.result.query.runtime is not self.query.runtime:
                     raise PlanError(
                         "this dataset was materialized in a session that has ended, or in another"
                     )

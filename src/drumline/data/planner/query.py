@@ -13,7 +13,7 @@ from drumline.data.operators.work import Part, Partition
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Flow
 from drumline.data.planner.record import QueryRecord
-from drumline.data.scheduler.executors import Work, runtime_of
+from drumline.data.scheduler.executors import Work, engine_of
 from drumline.data.scheduler.stage import NOWHERE, Needs, Stage
 from drumline.data.scheduler.stores import GROUP_PREFIX
 from drumline.errors import Error, ResumeError
@@ -33,7 +33,7 @@ class Query:
     def __init__(
         self, session: Session, pinned: Pinned, name: str | None = None, saved: QueryRecord | None = None
     ) -> None:
-        self.runtime = runtime_of(session)
+        self.runtime = engine_of(session)
         self.pinned = pinned
         # The same in a successor of the driver, and unique in the job, whose tasks may run queries too.
         process = current_worker().lease.id if in_worker() else "driver"

@@ -57,7 +57,7 @@ def _keys_after(node: Plan, before: list[WholeKeys]) -> WholeKeys:
         case nodes.Repartition():
             return node.by
         case Materialized():  # Its rows have an order that the user has seen.
-            return () if node.keeper.whole_keys == () else None
+            return () if node.result.whole_keys == () else None
         case nodes.Sort() | nodes.Join() | nodes.Aggregate() | nodes.Unique():
             return ()
     if all(keys == () for keys in before):

@@ -10,10 +10,10 @@ from typing import Protocol, cast
 from weakref import WeakKeyDictionary
 
 from drumline.data.operators.executor import Executor
-from drumline.data.operators.work import MissingInputError, Output, Partition, Place, Task
+from drumline.data.operators.work import MissingInputError, Output, Partition, SharedObject, Task
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.capacity import useful_slots
-from drumline.data.scheduler.locations import Places
+from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Stage
 from drumline.data.scheduler.stores import Stores, object_names
 from drumline.errors import ActorDiedError, ClusterUnavailableError, Error
@@ -53,25 +53,25 @@ class Work:
 
 
 @dataclass
-class _Hired:
+class _Worker:
     actor: ActorHandle
     lease: Lease
     node: NodeInfo
     programs: set[str] = field(default_factory=set)
 
 
-_runtimes: "WeakKeyDictionary[Session, Runtime]" = WeakKeyDictionary()
+_engines: "WeakKeyDictionary[Session, Engine]" = WeakKeyDictionary()
 
 
-def runtime_of(session: Session) -> "Runtime":
+def engine_of(session: Session) -> "Engine":
     """Call on the session's loop."""
-    if session not in _runtimes:
-        _runtimes[session] = Runtime(session)
-        session.at_close.callback(_runtimes.pop, session)
-    return _runtimes[session]
+    if session not in _engines:
+        _engines[session] = Engine(session)
+        session.at_close.callback(_engines.pop, session)
+    return _engines[session]
 
 
-class Runtime:
+class Engine:
     def __init__(self, session: Session) -> None:
         self.session = session
         self.scheduler = decisions.Scheduler()
@@ -83,10 +83,10 @@ class Runtime:
         self.stores = Stores(session, self.scheduler, self._stages, self.wake)
         self._loop = asyncio.get_running_loop()
         self._leases = lease_pool(self._on_grant, self._on_revoke)
-        self._hired: dict[str, _Hired] = {}
+        self._workers: dict[str, _Worker] = {}
         self._starting: dict[str, Lease] = {}
         self._failed_starts = 0
-        self._places = Places(self.stores, session.caller.attempt)
+        self._locations = ShuffleLocations(self.stores, session.caller.attempt)
         self._woken = self._ticking = False
         session.on_nodes(self._on_nodes)
         self._on_nodes([], [])
@@ -102,7 +102,7 @@ class Runtime:
     def close(self, stages: Sequence[Stage]) -> None:
         for stage in stages:
             self.scheduler.close(stage)
-            self._places.forget_stage(stage)
+            self._locations.forget_stage(stage)
             self._work.pop(stage.group).progress.ended = True
             del self._stages[stage.group]
         self._delete_groups(set().union(*(stage.visited for stage in stages)), stages)
@@ -120,10 +120,10 @@ class Runtime:
         self._leases.want(self.scheduler.executors_wanted)
         for effect in effects:
             match effect:
-                case decisions.Run(executor, stage, task):
+                case decisions.RunTask(executor, stage, task):
                     self._run(executor, self._work[stage.group], task)
                 case decisions.Stop(executor):
-                    self._leases.release(self._hired.pop(executor).lease)
+                    self._leases.release(self._workers.pop(executor).lease)
                 case decisions.Discard(node, stage, task, output):
                     self.session.collector.delete(node, object_names(stage.group, task, output))
                 case decisions.Changed(stage, tasks) if stage.group in self._work:
@@ -145,19 +145,19 @@ class Runtime:
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         self.scheduler.slots = useful_slots(self.session.nodes.values())
         for node in died:
-            self._places.forget_source(node.store_address)
+            self._locations.forget_source(node.store_address)
         self.stores.on_nodes(joined, died)
 
     def _on_grant(self, lease: Lease) -> None:
         self._starting[lease.id] = lease
-        spawn(self._hire(lease))
+        spawn(self._start_executor(lease))
 
     def _on_revoke(self, lease: Lease) -> None:
         self._starting.pop(lease.id, None)
         self.scheduler.executor_revoked(lease.id)
         self.wake()
 
-    async def _hire(self, lease: Lease) -> None:
+    async def _start_executor(self, lease: Lease) -> None:
         """Runs an executor on the lease, until it ends."""
         started_on = await self.session.live_node(lease.node)
         try:
@@ -175,7 +175,7 @@ class Runtime:
         is_wanted = self._starting.pop(lease.id, None) is not None
         if not (is_wanted and node and node == started_on) or not self.stores.is_in_use(node.id):
             return self._leases.release(lease)
-        self._hired[lease.id] = _Hired(actor, lease, node)
+        self._workers[lease.id] = _Worker(actor, lease, node)
         self.scheduler.executor_started(lease.id, lease.node, time.monotonic())
         self.wake()
         with contextlib.suppress(ClusterUnavailableError):  # The job has ended.
@@ -187,52 +187,52 @@ class Runtime:
 
     def _run(self, executor: str, work: Work, index: int) -> None:
         """Locations are looked up now, while the scheduler's view of them holds."""
-        needs, hired = work.stage.needs[index], self._hired[executor]
+        needs, worker = work.stage.needs[index], self._workers[executor]
         holders = {
             (source.group, task): self.stores.address(source.holders[task] or "")
             for source, task in needs.tasks
         }
-        places = {
-            side.group: self._places.of_broadcast(side, hired.node.id)
+        shared = {
+            side.group: self._locations.of_broadcast(side, worker.node.id)
             for side in needs.whole
             if side.is_broadcast
         }
         tables = {
-            side.group: self._places.of_table(
-                side, hired.actor, hired.node.store_address, len(work.stage.needs)
+            side.group: self._locations.of_table(
+                side, worker.actor, worker.node.store_address, len(work.stage.needs)
             )
             for side in needs.whole
             if not side.is_broadcast
         }
-        task = Task(work.stage.group, index, work.partitions[index], holders, places)
+        task = Task(work.stage.group, index, work.partitions[index], holders, shared)
         work.first_run_at = work.first_run_at or time.monotonic()
-        spawn(self._attempt(executor, hired, work, task, tables))
+        spawn(self._attempt(executor, worker, work, task, tables))
 
     async def _attempt(
         self,
         executor: str,
-        hired: _Hired,
+        worker: _Worker,
         work: Work,
         task: Task,
-        tables: dict[str, asyncio.Task[Place | None]],
+        tables: dict[str, asyncio.Task[SharedObject | None]],
     ) -> None:
-        node = hired.node.id
+        node = worker.node.id
         try:
             for group, table in tables.items():
-                if (place := await asyncio.shield(table)) is None:
+                if (location := await asyncio.shield(table)) is None:
                     raise ConnectionLostError("a location table was lost or outdated before it was stored")
-                task.places[group] = place
-            forget = [group for group in hired.programs if group not in self._work]
-            program = None if task.group in hired.programs else work.program
-            output = await hired.actor.run.remote(task, program, forget)
+                task.shared[group] = location
+            forget = [group for group in worker.programs if group not in self._work]
+            program = None if task.group in worker.programs else work.program
+            output = await worker.actor.run.remote(task, program, forget)
             if isinstance(output, Error):
                 raise output
-            hired.programs.difference_update(forget)
-            hired.programs.add(task.group)
+            worker.programs.difference_update(forget)
+            worker.programs.add(task.group)
         except ActorDiedError:
             pass  # How it ended decides whether the task is to blame.
         except MissingInputError as error:
-            self._places.forget_source(str(error))
+            self._locations.forget_source(str(error))
             await self.stores.unreadable(str(error), node)
             self.scheduler.failed(executor, None, time.monotonic())
         except ConnectionLostError:  # A node is going, and the news will follow.

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from drumline.data.operators.work import Place, Table
+from drumline.data.operators.work import SharedObject, Table
 from drumline.data.scheduler.merges import merge
 from drumline.data.scheduler.stage import Stage
 from drumline.data.scheduler.stores import Stores
@@ -22,10 +22,10 @@ FAN_OUT = 3
 class _Published(NamedTuple):
     version: int  # Of the stage.
     source: str
-    place: asyncio.Task[Place | None]
+    location: asyncio.Task[SharedObject | None]
 
 
-class Places:
+class ShuffleLocations:
     def __init__(self, stores: Stores, attempt: int) -> None:
         self._stores, self._attempt = stores, attempt
         self._tables: dict[Stage, _Published] = {}
@@ -33,7 +33,7 @@ class Places:
         self._told: dict[Stage, list[str]] = {}  # To fetch a broadcast side. They may not have it.
         self._serials = itertools.count()
 
-    def of_broadcast(self, side: Stage, reader: str) -> Place:
+    def of_broadcast(self, side: Stage, reader: str) -> SharedObject:
         """Readers form a tree below the holder, so that it does not serve the whole cluster.
 
         A node's parent was told before it, and the order never changes, so no waits form a cycle.
@@ -51,20 +51,24 @@ class Places:
                 at = at // FAN_OUT - 1
             if at >= 0 and told[at] != holder:
                 nodes.insert(0, told[at])
-        return Place(f"{side.group}/{key}", tuple(map(self._stores.address, nodes)))
+        return SharedObject(f"{side.group}/{key}", tuple(map(self._stores.address, nodes)))
 
     def of_table(
         self, stage: Stage, reader: ActorHandle, source: str, readers: int
-    ) -> asyncio.Task[Place | None]:
+    ) -> asyncio.Task[SharedObject | None]:
         """The first executor to need a version stores it on its own node. None means to ask again."""
         table = self._tables.get(stage)
-        if table is None or table.version != stage.version or (table.place.done() and not _is_stored(table)):
+        if (
+            table is None
+            or table.version != stage.version
+            or (table.location.done() and not _is_stored(table))
+        ):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
-            place = Place(name, (source,))
+            location = SharedObject(name, (source,))
             turn = self._merging.setdefault(stage, asyncio.Lock())
-            storing = spawn(self._publish(stage, stage.version, turn, readers, reader, place))
+            storing = spawn(self._publish(stage, stage.version, turn, readers, reader, location))
             table = self._tables[stage] = _Published(stage.version, source, storing)
-        return table.place
+        return table.location
 
     def forget_source(self, source: str) -> None:
         self._tables = {stage: table for stage, table in self._tables.items() if table.source != source}
@@ -81,19 +85,19 @@ class Places:
         turn: asyncio.Lock,
         readers: int,
         executor: ActorHandle,
-        place: Place,
-    ) -> Place | None:
+        location: SharedObject,
+    ) -> SharedObject | None:
         async with turn:
             if stage.version == version:
                 await merge(self._stores, stage, readers)
         if stage.version != version or stage not in self._merging:  # Closed, so nobody would delete it.
             return None
         try:
-            if error := await executor.store_table.remote(place.name, self._encode(stage)):
+            if error := await executor.store_table.remote(location.name, self._encode(stage)):
                 raise error
         except (ActorDiedError, ConnectionLostError):
             return None
-        return place
+        return location
 
     def _encode(self, stage: Stage) -> bytes:
         sources: dict[str, int] = {}
@@ -116,4 +120,4 @@ class Places:
 
 
 def _is_stored(table: _Published) -> bool:
-    return not table.place.exception() and table.place.result() is not None
+    return not table.location.exception() and table.location.result() is not None

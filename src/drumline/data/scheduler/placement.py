@@ -13,7 +13,7 @@ PATIENCE_S = 3.0
 MOST_OF_EVEN_SHARE = 1.1
 
 
-class Room:
+class PlacementPolicy:
     def __init__(self, stage: Stage) -> None:
         self.stage = stage
         self.limits: Mapping[str, int] = {}  # The most bytes of its outputs for each live node.

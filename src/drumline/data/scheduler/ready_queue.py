@@ -17,7 +17,7 @@ class _Entry:
     taken: bool = field(default=False, compare=False)
 
 
-class Agenda:
+class ReadyQueue:
     """Valid until a demand changes, or an output or an attempt is lost. Then the scheduler makes another.
 
     It looks only `window` ready tasks ahead, so making one is cheap however much is demanded.

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from drumline.data.operators.work import Output
-from drumline.data.scheduler.placement import Room
-from drumline.data.scheduler.ready_queue import Agenda, blockers_of
+from drumline.data.scheduler.placement import PlacementPolicy
+from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of
 from drumline.data.scheduler.stage import NOWHERE, Stage, TaskId
 from drumline.data.scheduler.stragglers import Stragglers, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
@@ -19,7 +19,7 @@ RACING_SHARE = 8  # Second attempts go before first ones on one slot in this man
 MAX_COPIES = 8
 
 
-class Run(NamedTuple):
+class RunTask(NamedTuple):
     executor: str
     stage: Stage
     task: int
@@ -48,7 +48,7 @@ class Failed(NamedTuple):
     error: BaseException
 
 
-Effect = Run | Stop | Discard | Changed | Failed
+Effect = RunTask | Stop | Discard | Changed | Failed
 
 
 @dataclass(slots=True)
@@ -64,14 +64,14 @@ class Scheduler:
     def __init__(self) -> None:
         self.slots = 1  # In the whole cluster. It bounds the look-ahead, and never changes a result.
         self._demands: dict[Hashable, tuple[Stage, Sequence[int]]] = {}
-        self._agenda: Agenda | None = None
+        self._queue: ReadyQueue | None = None
         self._executors: dict[str, _Executor] = {}
         self._idle: dict[str, None] = {}
         self._attempts: dict[TaskId, list[str]] = {}
         self._held: dict[str, set[TaskId]] = defaultdict(set)
         self._stages: set[Stage] = set()
         self._stragglers = Stragglers()
-        self._rooms: dict[Stage, Room] = {}
+        self._policies: dict[Stage, PlacementPolicy] = {}
         self._running: Counter[str] = Counter()  # Attempts, by node.
         self._held_back = 0  # Idle executors whose nodes have no room.
         self._overdue: list[TaskId] = []
@@ -86,7 +86,7 @@ class Scheduler:
     def close(self, stage: Stage) -> None:
         """Its demands must be withdrawn, and the caller deletes its objects."""
         self._stages.discard(stage)
-        self._rooms.pop(stage, None)
+        self._policies.pop(stage, None)
         for task, holder in enumerate(stage.holders):
             if holder:
                 self._held[holder].discard((stage, task))
@@ -94,22 +94,22 @@ class Scheduler:
     def demand(self, owner: Hashable, stage: Stage, tasks: Sequence[int]) -> None:
         """Keep these outputs in being, the first most urgently, until the owner's next demand."""
         self._demands[owner] = stage, tasks
-        self._agenda = None
+        self._queue = None
 
     def confine(self, stage: Stage, limits: Mapping[str, int], is_awaited: bool) -> None:
         """Let tasks wait for an executor on another node, rather than put more bytes than this on one."""
         if stage in self._stages:
-            room = self._rooms.setdefault(stage, Room(stage))
-            room.limits, room.is_awaited = limits, is_awaited
+            policy = self._policies.setdefault(stage, PlacementPolicy(stage))
+            policy.limits, policy.is_awaited = limits, is_awaited
 
     def even_out(self, stage: Stage, evenly: bool) -> None:
         """Let tasks wait for an executor on a node that has less than its share of the stage's outputs."""
         if stage in self._stages:
-            self._rooms.setdefault(stage, Room(stage)).evenly = evenly
+            self._policies.setdefault(stage, PlacementPolicy(stage)).evenly = evenly
 
     def withdraw(self, owner: Hashable) -> None:
         if self._demands.pop(owner, None):
-            self._agenda = None
+            self._queue = None
 
     def release(self, stage: Stage, task: int) -> None:
         """Delete an output that no task needs. Its record stays, and a demand makes it again."""
@@ -117,13 +117,13 @@ class Scheduler:
         if holder and output:
             self._move(stage, task, None)
             self._effects.append(Discard(holder, stage, task, output))
-            self._agenda = None
+            self._queue = None
 
     def retire(self, stage: Stage, task: int) -> None:
         """Delete an output that has been used for good. No demand makes it again."""
         holder, output = stage.holders[task], stage.outputs[task]
         if task in stage.missing:
-            self._agenda = None
+            self._queue = None
         self._move(stage, task, NOWHERE)
         if holder and output:
             self._effects.append(Discard(holder, stage, task, output))
@@ -168,8 +168,8 @@ class Scheduler:
             self._effects.append(Discard(state.node, stage, task, output))
         elif stage.record(task, output):
             self._move(stage, task, state.node if output.size else NOWHERE)
-            if self._agenda:
-                self._agenda.made(stage, task)
+            if self._queue:
+                self._queue.made(stage, task)
         else:
             self.fail(stage, _came_back_different(stage, task, output))
 
@@ -179,13 +179,13 @@ class Scheduler:
             return
         stage, task = state.task
         self._end_attempt(executor, now)
-        self._agenda = None
+        self._queue = None
         if error is not None and task in stage.missing:
             self.fail(stage, error)
 
     def fail(self, stage: Stage, error: BaseException) -> None:
         stage.failure = stage.failure or error
-        self._agenda = None
+        self._queue = None
 
     def fail_demands(self, error: BaseException) -> None:
         for owner in list(self._demands):
@@ -205,27 +205,27 @@ class Scheduler:
         self.outputs_lost(node, self.held_by(node))
         for executor in [name for name, state in self._executors.items() if state.node == node]:
             self._stop(executor)
-        self._agenda = None
+        self._queue = None
 
     def outputs_lost(self, node: str, tasks: Iterable[TaskId]) -> None:
         for stage, task in tasks:
             if stage.holders[task] == node and stage in self._stages:
                 stage.copies = [other for other in stage.copies if other != node]
                 self._move(stage, task, stage.copies[0] if stage.copies else None)
-                self._agenda = None
+                self._queue = None
 
     def found(self, node: str, stage: Stage, task: int, output: Output) -> None:
         """An output that an earlier driver left, or that a node brought back."""
         if stage in self._stages and task in stage.missing and stage.record(task, output):
             self._move(stage, task, node)
-            self._agenda = None
+            self._queue = None
 
     # Decisions.
 
     @property
     def executors_wanted(self) -> int:
         busy = len(self._executors) - len(self._idle) + self._held_back
-        waiting = self._agenda.waiting if self._agenda else 0
+        waiting = self._queue.waiting if self._queue else 0
         return max(min(busy + waiting + len(self._overdue), self.slots), len(self._executors))
 
     @property
@@ -243,8 +243,8 @@ class Scheduler:
                 if now - state.needless_since > NEEDLESS_S:
                     self._stragglers.observe(state.task[0], state.node, now - state.since)
                     self._stop(executor)
-        for room in self._rooms.values():
-            room.tick(self._held_back > 0 and not self._attempts, now)
+        for policy in self._policies.values():
+            policy.tick(self._held_back > 0 and not self._attempts, now)
         patience = {stage: patience_s(stage) for stage in {stage for stage, _ in self._attempts}}
         self._overdue = [
             task
@@ -253,61 +253,61 @@ class Scheduler:
         ]
 
     def decide(self, now: float) -> list[Effect]:
-        agenda = self._current_agenda()
+        queue = self._current_queue()
         if self._overdue and self._idle:  # A gang may be waiting for one, however much else there is to do.
             racing = len(self._executors) - len(self._idle) - len(self._attempts)
             more = max(self.slots // RACING_SHARE + 1 - racing, 0)
             self._overdue[:more] = self._race(self._overdue[:more], now)
-        room = self._room_in_force() if agenda.has_ready and self._idle else None
-        at_work = self._nodes_at_work() if room and room.evenly else set()
+        policy = self._policy_in_force() if queue.has_ready and self._idle else None
+        at_work = self._nodes_at_work() if policy and policy.evenly else set()
         for may_steal in (False, True):
             self._held_back = 0
-            for executor in self._idle_by_pace() if agenda.has_ready else ():
+            for executor in self._idle_by_pace() if queue.has_ready else ():
                 node = self._executors[executor].node
-                if room and (
-                    self._lacks_room(executor, room) or room.has_its_share(node, self._running, at_work)
+                if policy and (
+                    self._lacks_room(executor, policy) or policy.has_its_share(node, self._running, at_work)
                 ):
                     self._held_back += 1
-                elif task := agenda.take(node, may_steal):
+                elif task := queue.take(node, may_steal):
                     self._start(executor, task, now)
-                    agenda.fill()
-                if not agenda.has_ready:
+                    queue.fill()
+                if not queue.has_ready:
                     break
         self._overdue = self._race(self._overdue, now)
         if self._stragglers.slow and self._idle:
             slow = (state.task for state in self._executors.values() if state.node in self._stragglers.slow)
             self._race([task for task in slow if task], now)
-        self._current_agenda()
+        self._current_queue()
         effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
         self._changed, self._effects = defaultdict(list), []
         return effects
 
-    def _current_agenda(self) -> Agenda:
+    def _current_queue(self) -> ReadyQueue:
         while True:
-            self._agenda = agenda = self._agenda or Agenda(self._demands, self._attempts, 2 * self.slots)
-            agenda.fill()
-            if not agenda.failed:
-                return agenda
-            for owner, error in agenda.failed.items():
+            self._queue = queue = self._queue or ReadyQueue(self._demands, self._attempts, 2 * self.slots)
+            queue.fill()
+            if not queue.failed:
+                return queue
+            for owner, error in queue.failed.items():
                 self._effects.append(Failed(owner, error))
                 self.withdraw(owner)
 
-    def _room_in_force(self) -> Room | None:
+    def _policy_in_force(self) -> PlacementPolicy | None:
         """An executor that is held back does nothing at all, so none is while other demands are unmet."""
-        for room in self._rooms.values():
-            others = [demand for demand in self._demands.values() if demand[0] is not room.stage]
-            if (room.limits or room.evenly) and all(
+        for policy in self._policies.values():
+            others = [demand for demand in self._demands.values() if demand[0] is not policy.stage]
+            if (policy.limits or policy.evenly) and all(
                 stage.missing.isdisjoint(tasks) for stage, tasks in others
             ):
-                return room
+                return policy
         return None
 
     def _nodes_at_work(self) -> set[str]:
         return {state.node for state in self._executors.values() if not state.revoked} - self._stragglers.slow
 
-    def _lacks_room(self, executor: str, room: Room) -> bool:
+    def _lacks_room(self, executor: str, policy: PlacementPolicy) -> bool:
         node = self._executors[executor].node
-        return room.is_better_elsewhere(node, self._running[node])
+        return policy.is_better_elsewhere(node, self._running[node])
 
     def _idle_by_pace(self) -> list[str]:
         return sorted(
@@ -328,8 +328,8 @@ class Scheduler:
                 rivals = (
                     rival for rival in rivals if self._executors[rival].node not in self._stragglers.slow
                 )
-            if room := self._rooms.get(stage):
-                rivals = (rival for rival in rivals if not self._lacks_room(rival, room))
+            if policy := self._policies.get(stage):
+                rivals = (rival for rival in rivals if not self._lacks_room(rival, policy))
             if (rival := next(rivals, None)) is None:
                 waiting.append(task)
             elif not blockers_of(task):
@@ -344,7 +344,7 @@ class Scheduler:
         self._running[state.node] += 1
         for stage in (task[0], *task[0].needs[task[1]].whole):
             stage.visited.add(state.node)
-        self._effects.append(Run(executor, *task))
+        self._effects.append(RunTask(executor, *task))
 
     def _end_attempt(self, executor: str, now: float) -> None:
         state = self._executors[executor]
@@ -367,7 +367,7 @@ class Scheduler:
         self._effects.append(Stop(executor))
         if self._executors[executor].task is not None:
             self._drop_attempt(executor)
-            self._agenda = None
+            self._queue = None
         del self._executors[executor]
         self._idle.pop(executor, None)
 
