@@ -1,13 +1,12 @@
 """Gives gangs all of their slots or none. One gang reserves at a time, and a queued one holds nothing."""
 
-import itertools
 from collections import Counter
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from drumline.control.effects import Call
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
+from drumline.control.placement import Candidate, place
 from drumline.control.pools import TURN_S, Pools
 from drumline.control.slots import Machine, SlotTable
 from drumline.protocol.control_messages import AdmitGang
@@ -155,8 +154,7 @@ class GangQueue:
                 continue
             if self._places_kept and not ticket.restarting:
                 return
-            responsive = itertools.filterfalse(self._is_unresponsive, table.machines.values())
-            if ticket.slots <= table.firm and (machines := _spread(ticket, responsive)):
+            if ticket.slots <= table.firm and (machines := self._place(ticket)):
                 if ticket.restarting or not self._is_batch_turn():
                     self._reserve(ticket, machines)
                 return
@@ -164,6 +162,15 @@ class GangQueue:
             has_waited = ticket.restarting or self._outbox.now - ticket.since > OVERTAKING_S
             if has_waited and table.gang_slots and ticket.slots <= table.firm + table.gang_slots:
                 return
+
+    def _place(self, ticket: Ticket) -> list[Machine]:
+        machines, request = self._table.machines, ticket.request
+        candidates = [
+            Candidate(machine.info.id, machine.info.host, machine.firm // ticket.slots_per_worker)
+            for machine in sorted(machines.values(), key=lambda m: (-m.firm, -m.free))
+            if machine.firm >= ticket.slots_per_worker and not self._is_unresponsive(machine)
+        ]
+        return [machines[id] for id in place(ticket.workers, candidates, request.avoid, request.avoid_pairs)]
 
     def _is_batch_turn(self) -> bool:
         """Batch work that gangs have shut out gets the slots for half as long as it waited."""
@@ -204,29 +211,3 @@ def misfit(workers: int, slots_per_worker: int, nodes: list[NodeInfo]) -> str | 
         f"a gang of {workers} workers{each} can never fit: it needs {workers * slots_per_worker} slots, "
         f"and the cluster has {sum(node.slots for node in nodes)} on {len(nodes)} nodes"
     )
-
-
-def _spread(ticket: Ticket, machines: Iterable[Machine]) -> list[Machine]:
-    """A machine for each rank, dealt evenly, or none at all. Nodes to avoid are a last resort."""
-    roomy = sorted(
-        (m for m in machines if m.firm >= ticket.slots_per_worker), key=lambda m: (-m.firm, -m.free)
-    )
-    # Members may find a machine silent before the controller does. That says nothing against their own.
-    usable = {machine.info.id for machine in roomy}
-    pairs = [pair for pair in ticket.request.avoid_pairs if usable.issuperset(pair)]
-    # A node with a broken link tends to appear in many pairs, so it is the one to leave out.
-    blame = Counter(node for pair in pairs for node in pair)
-    shunned = set(ticket.request.avoid)
-    for pair in pairs:
-        if pair[0] != pair[1] and shunned.isdisjoint(pair):
-            shunned.add(max(pair, key=lambda node: blame[node]))
-    for candidates in [machine for machine in roomy if machine.info.id not in shunned], roomy:
-        chosen: list[Machine] = []
-        rounds = 0
-        while candidates and len(chosen) < ticket.workers:
-            rounds += 1
-            chosen += candidates[: ticket.workers - len(chosen)]
-            candidates = [m for m in candidates if m.firm // ticket.slots_per_worker > rounds]
-        if len(chosen) == ticket.workers:
-            return sorted(chosen, key=lambda machine: (machine.info.host, machine.info.id))
-    return []
