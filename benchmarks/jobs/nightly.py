@@ -63,7 +63,8 @@ def run_job(arguments: list[str], fault: str | None = None, at_step: int = 0, jo
     figures, marks, recovery = follow_job(
         [*job, *arguments], partial(strike, fault) if fault else None, at_step
     )
-    del figures["started_at"]
+    for key in ("started_at", "first_step_at", "first_step_s", "total_s"):  # Here they count from the launch.
+        figures.pop(key, None)
     figures = {"total_s": figures.pop("ended_at") - started} | figures
     ready = figures.pop("rows_ready_at", None)
     if marks:

@@ -15,7 +15,10 @@ from pathlib import Path
 STARTED = time.time()
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "examples" / "nightly"))
 
+import features as f
 import numpy as np
+import polars as pl
+from link_copies import TRIPS_APART
 from model import Model
 from nightly import feature_rows
 
@@ -55,9 +58,12 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int) -> dict:
     model, audit, clock = Model(), Audit(batch_size), time.perf_counter
     gang.track(weights=model.weights, velocity=model.velocity)
     gang.track(epochs=audit.epochs, now=audit.now, mixed_ids=audit.mixed_ids, x_sums=audit.x_sums)
-    times, first_epoch_steps = [], 0
+    times, first_epoch_steps, generation, first_step_at = [], 0, None, None
     for epoch in gang.epochs(epochs):
         for batch in epoch.batches(batch_size):
+            if generation != gang.generation:  # Another process has another clock.
+                times, first_epoch_steps, generation = [], 0, gang.generation
+                first_step_at = first_step_at or time.time()
             given = clock()
             sums = model.backward(batch["x"], batch["y"])
             computed = clock()
@@ -71,7 +77,14 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int) -> dict:
         audit.end_epoch()
         first_epoch_steps = first_epoch_steps or len(times) // 4
     weights = hashlib.sha256(model.weights.tobytes()).hexdigest()[:16]
-    return {"weights": weights, "epochs": audit.epochs, "times": step_figures(times, first_epoch_steps)}
+    figures = step_figures(times, first_epoch_steps) | {"first_step_at": first_step_at or time.time()}
+    return {"weights": weights, "epochs": audit.epochs, "times": figures}
+
+
+def rows_of_copies(data: str, copies: int) -> dl.Dataset:
+    """The example's `feature_rows`, over the copies that `link_copies.py` made."""
+    logs = dl.read_csv(f"{data}/copies-{copies}", schema=f.LOG_SCHEMA, hive_partitioning=True)
+    return feature_rows(data, logs.with_columns(pl.col("trip_id") + pl.col("copy") * TRIPS_APART))
 
 
 def step_figures(times: list[float], first_epoch_steps: int) -> dict:
@@ -114,22 +127,31 @@ def main() -> None:
     parser.add_argument("--epochs", type=int, default=20, help="0 only preprocesses")
     parser.add_argument("--batch", type=int, default=512)
     parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
+    parser.add_argument("--slots", type=int, default=1, help="for each worker")
+    parser.add_argument("--copies", type=int, help="read this many copies, from link_copies.py")
     args = parser.parse_args()
-    expected, figures, found = json.loads(Path(args.data, "reference.json").read_text()), {}, []
+    answer = Path(args.data, f"reference-{args.copies}.json" if args.copies else "reference.json")
+    expected, figures, found = json.loads(answer.read_text()), {}, []
 
     dl.connect()
     connected = time.time()
-    rows = feature_rows(args.data)
+    rows = rows_of_copies(args.data, args.copies) if args.copies else feature_rows(args.data)
     if args.materialize or not args.epochs:
         rows = rows.materialize()
         figures |= {"rows_ready_at": time.time(), "prep_s": time.time() - connected}
     if args.epochs:
-        result = dl.train(partial(fit, epochs=args.epochs, batch_size=args.batch), rows, workers=args.workers)
+        function = partial(fit, epochs=args.epochs, batch_size=args.batch)
+        result = dl.train(function, rows, workers=args.workers, slots_per_worker=args.slots)
     figures |= {"started_at": STARTED, "ended_at": time.time()}
     if args.epochs:
         ranks, last = result.values, result.values[0]["epochs"][-1]
         figures |= {key: np.mean([rank["times"][key] for rank in ranks]) for key in ranks[0]["times"]}
         figures |= {"steps": result.steps, "generations": result.generations, "weights": ranks[0]["weights"]}
+        figures |= {
+            "total_s": figures["ended_at"] - STARTED,
+            "first_step_s": figures["first_step_at"] - STARTED,
+        }
+        figures["overall_step_ms"] = (figures["ended_at"] - figures["first_step_at"]) / result.steps * 1e3
         figures["loss"] = last["loss"] / last["steps"]
         found = problems(ranks, expected, args.epochs, figures["loss"])
     elif (count := rows.count()) != expected["rows"]:

@@ -9,8 +9,9 @@ from model import Model
 import drumline as dl
 
 
-def feature_rows(data: str) -> dl.Dataset:
-    logs = dl.read_csv(f"{data}/logs/*.csv", schema=f.LOG_SCHEMA)
+def feature_rows(data: str, logs: dl.Dataset | None = None) -> dl.Dataset:
+    if logs is None:
+        logs = dl.read_csv(f"{data}/logs/*.csv", schema=f.LOG_SCHEMA)
     arrivals = logs.filter(f.IS_ARRIVAL).select(f.ARRIVAL_COLUMNS)
     segments = arrivals.repartition(by="trip_id").map_batches(f.segments)
     history = segments.group_by(f.HISTORY_KEYS).agg(f.HISTORY)
