@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 STARTED = time.time()
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "examples" / "nightly"))
+sys.path[:0] = [str(Path(__file__).resolve().parents[2] / "examples" / "nightly"), str(Path(__file__).parent)]
 
 import features as f
 import numpy as np
