@@ -15,6 +15,7 @@ from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import seed_generators
 from drumline.training.member.handle import Gang
 from drumline.training.member.heartbeats import send_heartbeats
+from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import CheckpointUnreadable, Launch, MemberCutOff
 
@@ -39,24 +40,24 @@ class Member:
             group = Group(self._listener, rank, launch.peers, launch.sender.generation)
             tracker = self._load_state(launch, link)
             snapshots = Snapshots(launch, link, group, self._worker.store, tracker)
-            gang = Gang(launch, link, group, tracker, snapshots)
+            steps = StepController(launch, link, group, tracker, snapshots)
         except Error as error:
             link.halt_for(error)
         send_heartbeats(
             launch.driver,
             self._worker.key,
             launch.sender,
-            lambda: (group.calls, gang._reporter.data_s),
-            lambda: gang.batch_rows is not None,
+            lambda: (group.calls, steps.reporter.data_s),
+            lambda: steps.batch_rows is not None,
         )
         try:
             function = loads(launch.recipe.function)
             seed_generators(launch.recipe.seed, rank, launch.recipe.tickets.get("data"))
             tracker.call_from(sys._getframe())
-            value = function(gang)
-            final = snapshots.take_final(gang._finish(), value)
+            value = function(Gang(launch, group, tracker, steps))
+            final = snapshots.take_final(steps.finish(), value)
         except BaseException as error:
-            link.halt_for(task_error(error, f"rank {rank} at step {gang.step}"))
+            link.halt_for(task_error(error, f"rank {rank} at step {steps.step}"))
         link.halt(final)
 
     def _load_state(self, launch: Launch, link: DriverLink) -> Tracker:

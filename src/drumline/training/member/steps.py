@@ -1,0 +1,222 @@
+"""A member's step controller: where its loop stands, and what happens between two steps."""
+
+import weakref
+from collections.abc import Callable, Generator, Iterator
+from time import monotonic
+from typing import Any, TypeVar
+
+import numpy as np
+
+from drumline.errors import Error, ResumeError
+from drumline.runtime.arguments import whole_number
+from drumline.training.checkpoints.format import Position
+from drumline.training.checkpoints.snapshots import Snapshots
+from drumline.training.collectives.group import Group
+from drumline.training.loader.batches import Loader
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.reporter import Reporter
+from drumline.training.member.torch_seeds import end_set_up
+from drumline.training.member.tracking import Tracker
+from drumline.training.messages import Launch, NoEpochsLeft
+from drumline.training.replays import Summariser
+
+T = TypeVar("T")
+Batch = dict[str, np.ndarray]
+
+SNAPSHOT_FLAG = 1
+
+
+class Epoch:
+    """One pass over the rows. `index` counts from 0."""
+
+    def __init__(self, steps: "StepController", index: int) -> None:
+        self.index = index
+        self._steps = steps
+        self._batches: Iterator[Batch] | None = None
+
+    def batches(self, size: int) -> Iterator[Batch]:
+        """Yield this rank's remaining batches, as dicts of arrays by column that are the caller's to keep.
+
+        Every rank gets the same number of batches. Each has at most `size` rows, and may have none.
+        """
+        if "data" not in self._steps.loaders:
+            raise RuntimeError("there are no batches, because dl.train was given no data")
+        if self._batches is not None:
+            raise RuntimeError("batches() may be called once in each epoch: a second pass is another epoch")
+        self._batches = self._steps.batches(self, whole_number(size, "the batch size", 1))
+        return self._batches
+
+
+class StepController:
+    """Owns a member's position in its epochs and batches, its loaders and its reports.
+
+    It keeps the ranks in lockstep: every step and every epoch ends with a collective call behind it. A
+    snapshot is taken only between two steps, and in the same place on all ranks. Drumline's own errors
+    halt the member instead of reaching the training function.
+    """
+
+    def __init__(
+        self, launch: Launch, link: DriverLink, group: Group, tracker: Tracker, snapshots: Snapshots
+    ) -> None:
+        start = launch.resumption.position if launch.resumption else Position()
+        self.step = start.step
+        self.batch_rows: int | None = None
+        self.is_validating = False
+        self.reporter = Reporter(link, group)
+        self.loaders = {name: Loader(ticket, group.rank) for name, ticket in launch.recipe.tickets.items()}
+        self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
+        self._start, self._batch_size = start, start.batch_size
+        self._next_epoch, self._next_batch = start.epoch, start.batch
+        self._epoch: Epoch | None = None
+        self._epochs_called = self._batches_begun = False
+        self._had_finished = bool(launch.resumption and launch.resumption.saved.artifact.final)
+        self._summariser = Summariser(link, tracker, launch.recipe.deterministic)
+        if launch.resumption:
+            self._summariser.begin_at(start.step)
+        tracker.carrier.epoch_index = lambda obj: obj.index if isinstance(obj, Epoch) else None
+        tracker.carrier.epoch_at = self._epoch_at
+        group.epoch = start.epoch
+
+    def collective(self, call: Callable[..., T], *arguments: Any) -> T:
+        """Make a collective call. Its flags tell all ranks whether a snapshot follows this step."""
+        if monotonic() >= self._snapshots.ask_at and self._snapshots.is_due():
+            self._group.flags = SNAPSHOT_FLAG
+        return self.guarded(call, *arguments)
+
+    def guarded(self, work: Callable[..., T], *arguments: Any) -> T:
+        try:
+            return work(*arguments)
+        except Error as error:
+            self._link.halt_for(error)
+
+    def on_reduced(self, result: np.ndarray) -> None:
+        if self.step < self._summariser.until and self.batch_rows is not None and not self.is_validating:
+            self._summariser.on_reduced(result)
+
+    def epochs(self, count: int) -> Iterator[Epoch]:
+        if self._epochs_called:
+            raise RuntimeError("epochs() may be called once: a checkpoint could not say which loop it is in")
+        self.reporter.epochs = whole_number(count, "the number of epochs", 0)
+        self._epochs_called = True
+        if self._had_finished and self.reporter.epochs <= (self._start.epochs or self._start.epoch):
+            self._link.halt(NoEpochsLeft(self._link.sender))
+        epochs = self._epochs(self.reporter.epochs)
+        self._epochs_iterator = weakref.ref(epochs)  # Weakly, so that `break` closes it.
+        return epochs
+
+    def batches(self, epoch: Epoch, size: int) -> Iterator[Batch]:
+        group = self._group
+        self._check_current(epoch)
+        if not self._batches_begun and self._batch_size not in (None, size):
+            self._link.halt_for(
+                ResumeError(f"the batch size is {size}, but the saved run's was {self._batch_size}")
+            )
+        self._batches_begun, self._batch_size = True, size
+        self.guarded(self._tracker.enter, "batches", True, epoch._batches)
+        group.batch = self._next_batch = self._next_batch or 0
+        for batch, rows in self._read("data", epoch.index, self.reporter.epochs, size, group.batch):
+            calls = group.calls
+            if self.step < self._summariser.until:
+                self._summariser.before_step()
+            self.batch_rows = rows
+            self._tracker.gradient_weights.add_batch(rows)
+            yield batch
+            self._check_current(epoch)
+            if group.calls == calls:
+                self.collective(group.mark, "step")
+            self._end_step(rows)
+        self.batch_rows = None
+        # Should the function return now, a longer run would go on with the next epoch.
+        self._next_epoch, self._next_batch = epoch.index + 1, None
+
+    def validation(self, size: int) -> Iterator[Batch]:
+        outer = self.batch_rows, self.is_validating
+        self.is_validating = True
+        try:
+            for batch, self.batch_rows in self._read("validation", 0, None, size, 0):  # noqa: B020
+                yield batch
+        finally:
+            self.batch_rows, self.is_validating = outer
+
+    def finish(self) -> Position:
+        """Wait until the function has returned on every rank."""
+        self._check_restored()
+        self.collective(self._group.mark, "return")
+        self.reporter.send(self.step)
+        return self._position()
+
+    def _epoch_at(self, index: int) -> Epoch:
+        return self._epoch if self._epoch and self._epoch.index == index else Epoch(self, index)
+
+    def _epochs(self, count: int) -> Generator[Epoch, None, None]:
+        end_set_up()
+        tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
+        self.guarded(tracker.enter, "epochs", was_saved_here, self._epochs_iterator())
+        for index in range(self._start.epoch, count):
+            self._group.epoch, self._group.batch = index, 0
+            self._epoch = Epoch(self, index)
+            tracker.carrier.begin_epoch()
+            try:
+                yield self._epoch
+            except GeneratorExit:
+                tracker.leave_epochs()
+                raise
+            self._check_restored()
+            self._epoch = self.batch_rows = None
+            self.collective(self._group.mark, "epoch end")
+            self._next_epoch, self._next_batch = index + 1, None
+            if self._snapshots.is_put_off:
+                self._take_snapshot()
+        tracker.leave_epochs()
+
+    def _end_step(self, rows: int) -> None:
+        group, reporter, every_steps = self._group, self.reporter, self._snapshots.every_steps
+        self.step += 1
+        group.batch = self._next_batch = group.batch + 1
+        if self.step <= self._summariser.until:
+            self._summariser.on_step(self._position())
+        reporter.rows += rows
+        if monotonic() >= reporter.send_at:
+            reporter.send(self.step)
+        if group.agreed_flags or (every_steps and self.step % every_steps == 0):
+            group.flags = 0
+            self._take_snapshot()
+
+    def _take_snapshot(self) -> None:
+        self._snapshots.take(self._position())
+        self._summariser.begin_at(self.step)
+
+    def _check_restored(self) -> None:
+        if self._tracker.awaits_its_loop and not self._had_finished:
+            self._link.halt_for(
+                ResumeError(
+                    f"the checkpoint is from the middle of epoch {self._start.epoch}, but the function "
+                    "passed over that epoch's batches. Above the batch loop, gang.step and tracked objects "
+                    "already have the checkpoint's values: test them below that loop instead"
+                )
+            )
+
+    def _read(
+        self, dataset: str, epoch: int, epochs: int | None, size: int, first: int
+    ) -> Iterator[tuple[Batch, int]]:
+        reporter, loader = self.reporter, self.loaders[dataset]
+        try:
+            began = monotonic()
+            batches = loader.batches(epoch, epochs, size, first)
+            for index, batch in enumerate(batches):
+                if not index:
+                    self._group.expect_batches(sum(column.nbytes for column in batch.values()))
+                self._group.meanwhile = loader.prepare
+                reporter.data_s += monotonic() - began
+                yield batch, batches.rows
+                began = monotonic()
+        except Error as error:
+            self._link.halt_for(error)
+
+    def _check_current(self, epoch: Epoch) -> None:
+        if self._epoch is not epoch:
+            raise RuntimeError(f"epoch {epoch.index} is over: read its batches inside the loop over epochs()")
+
+    def _position(self) -> Position:
+        epochs = self.reporter.epochs if self._epochs_called else None
+        return Position(self._next_epoch, self._next_batch, self.step, self._batch_size, epochs)
