@@ -101,7 +101,7 @@ def rematerialized(plan: Plan) -> Plan:
     def again(node: Materialized) -> Plan:
         query: Query = node.result.query
         pinned = replace(query.pinned, plan=rebuild(query.pinned.plan, change))
-        return _materialize(query.runtime.session, pinned, QueryRecord(version=1))
+        return _materialize(query.engine.session, pinned, QueryRecord(version=1))
 
     def change(old: Plan, node: Plan) -> Plan:
         return again(node) if isinstance(node, Materialized) else node

@@ -91,14 +91,14 @@ class Feed:
     def confine(self, limits: Mapping[str, int], is_awaited: bool) -> None:
         """Keep to these bytes on each node, as long as another has room and a slot can be had there."""
         if self._stage is not None:
-            self._query.runtime.scheduler.confine(self._stage, limits, is_awaited)
+            self._query.engine.scheduler.confine(self._stage, limits, is_awaited)
 
     def even_out(self, evenly: bool) -> None:
         """Give each node about the same bytes, even if faster nodes then stand idle."""
         if self._stage is not None and evenly != self._evenly:
             self._evenly = evenly
-            self._query.runtime.scheduler.even_out(self._stage, evenly)
-            self._query.runtime.wake()
+            self._query.engine.scheduler.even_out(self._stage, evenly)
+            self._query.engine.wake()
 
     def ready(self, partition: int) -> bool:
         return self._stage is not None and partition not in self._stage.missing
@@ -107,7 +107,7 @@ class Feed:
         """The partition's blocks, if it was ever made."""
         if (stage := self._stage) is None or (output := stage.outputs[partition]) is None:
             return None
-        source = self._query.runtime.stores.address(holder) if (holder := stage.holders[partition]) else ""
+        source = self._query.engine.stores.address(holder) if (holder := stage.holders[partition]) else ""
         return [
             Block(f"{stage.group}/{key}", source, part.rows, part.size, part.digest, part.layout)
             for key, part in output.objects(partition)
@@ -119,7 +119,7 @@ class Feed:
         return lambda: self._callbacks.remove(callback)
 
     def unreadable(self, source: str) -> None:
-        spawn(self._query.runtime.stores.unreadable(source))
+        spawn(self._query.engine.stores.unreadable(source))
 
     def release(self, partitions: Sequence[int]) -> None:
         """Deletes their objects and takes them out of the demand. A later demand makes them again."""
@@ -127,7 +127,7 @@ class Feed:
             released = set(partitions)
             self.demand([partition for partition in self._demanded if partition not in released])
             for partition in released:
-                self._query.runtime.scheduler.release(self._stage, partition)
+                self._query.engine.scheduler.release(self._stage, partition)
 
     def record(self) -> list[bytes]:
         """Joined, these are `saved`. A piece changes only when its own tasks have run."""

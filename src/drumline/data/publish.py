@@ -68,7 +68,7 @@ class Folder:
 
 async def write_parquet(query: Query, folder: Folder, tag: str, overwrite: bool) -> None:
     """`tag` is the same for a successor of this driver, which may so replace what its predecessor began."""
-    session = query.runtime.session
+    session = query.engine.session
     with folder.naming_errors():
         target = await asyncio.to_thread(_Attempt, folder, tag, session.caller.attempt, overwrite)
         abandoned = await asyncio.to_thread(target.abandoned_staging)

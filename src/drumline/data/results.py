@@ -52,7 +52,7 @@ class Results:
         """Looks further ahead the more has been taken, so that a reader who stops early wastes little."""
         count = len(self._stage.needs)
         for task in range(count):
-            ahead = min(2 * task + 1, self._query.runtime.scheduler.slots + 1, MAX_AHEAD)
+            ahead = min(2 * task + 1, self._query.engine.scheduler.slots + 1, MAX_AHEAD)
             self._query.demand(self._stage, range(task, min(task + ahead, count)))
             async for frame in self._read(task, keep_frames=True):
                 yield frame
@@ -64,19 +64,19 @@ class Results:
         for key, part in output.objects(task):
             for frame in await self._read_part(task, key, part, keep_frames):
                 yield frame
-        self._query.runtime.scheduler.retire(self._stage, task)
-        self._query.runtime.wake()
+        self._query.engine.scheduler.retire(self._stage, task)
+        self._query.engine.wake()
 
     async def _read_part(self, task: int, key: str, part: Part, keep_frames: bool) -> list[pl.DataFrame]:
-        runtime, coder = self._query.runtime, codec.codec_of(part.schema)
+        engine, coder = self._query.engine, codec.codec_of(part.schema)
 
         def read(source: str) -> list[pl.DataFrame]:
-            pieces = runtime.reader.read(self._stage.group, {source: [key]}, 0, part.blocks)[key].pieces
+            pieces = engine.reader.read(self._stage.group, {source: [key]}, 0, part.blocks)[key].pieces
             return [coder.decode([piece]) for piece in pieces] if keep_frames else [coder.decode(pieces)]
 
         while True:
             await self._query.until(lambda: task not in self._stage.missing)
             try:
-                return await asyncio.to_thread(read, runtime.stores.address(self._stage.holders[task] or ""))
+                return await asyncio.to_thread(read, engine.stores.address(self._stage.holders[task] or ""))
             except UnreadableError as error:
-                await runtime.stores.unreadable(error.source)
+                await engine.stores.unreadable(error.source)

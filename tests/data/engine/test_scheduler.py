@@ -45,7 +45,7 @@ class World:
     def decide(self):
         for effect in self.scheduler.decide(self.now):
             match effect:
-                case s.Run(executor, stage, task):
+                case s.RunTask(executor, stage, task):
                     needs = stage.needs[task]
                     assert executor not in self.running
                     assert not any(whole.missing for whole in needs.whole)

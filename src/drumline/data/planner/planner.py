@@ -91,7 +91,7 @@ class _NodePlanner:
                 return await self._read(node)
             case Materialized():
                 stored: StoredBlocks = node.result.stored
-                if node.result.query.runtime is not self.query.runtime:
+                if node.result.query.engine is not self.query.engine:
                     raise PlanError(
                         "this dataset was materialized in a session that has ended, or in another"
                     )

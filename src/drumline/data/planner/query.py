@@ -33,11 +33,11 @@ class Query:
     def __init__(
         self, session: Session, pinned: Pinned, name: str | None = None, saved: QueryRecord | None = None
     ) -> None:
-        self.runtime = engine_of(session)
+        self.engine = engine_of(session)
         self.pinned = pinned
         # The same in a successor of the driver, and unique in the job, whose tasks may run queries too.
         process = current_worker().lease.id if in_worker() else "driver"
-        self.name = f"{process} {next(self.runtime.query_numbers)}" if name is None else f"named {name}"
+        self.name = f"{process} {next(self.engine.query_numbers)}" if name is None else f"named {name}"
         self.saved = saved or QueryRecord()
         self.stages: dict[str, Stage] = {}  # By a key that depends on the plan alone.
         self.bucket_sizes = dict(self.saved.bucket_sizes)
@@ -58,7 +58,7 @@ class Query:
         if not self._closed:
             self._closed = True
             self._withdraw_all()
-            self.runtime.close(list(self.stages.values()))
+            self.engine.close(list(self.stages.values()))
             self._notify()
 
     async def add_stage(self, key: str, flow: Flow, sink: Sink, label: str, pack: bool = True) -> Stage:
@@ -71,7 +71,7 @@ class Query:
         stage = Stage(self._group(key, needs), name, needs, is_broadcast=sink is write_whole)
         progress = StageProgress(name, len(needs))
         pickled = dumps(program, f"the stage {name}")
-        self.runtime.open(Work(stage, pickled, partitions, input_bytes, progress, self._on_change))
+        self.engine.open(Work(stage, pickled, partitions, input_bytes, progress, self._on_change))
         self.stages[key] = stage
         for task, output in self.saved.outputs.pop(key, {}).items():
             if task >= len(needs):
@@ -80,19 +80,19 @@ class Query:
             progress.done, progress.rows = progress.done + 1, progress.rows + output.rows
             if not output.size:
                 stage.move(task, NOWHERE)
-        if self.runtime.session.caller.attempt > FIRST_ATTEMPT:
-            await self.runtime.stores.adopt(stage.group)
+        if self.engine.session.caller.attempt > FIRST_ATTEMPT:
+            await self.engine.stores.adopt(stage.group)
         return stage
 
     def demand(self, stage: Stage, tasks: Sequence[int]) -> None:
         if not self._closed and not self.failed.done():
-            self.runtime.scheduler.demand(self._owners.setdefault(stage, _Owner(self)), stage, tasks)
-            self.runtime.wake()
+            self.engine.scheduler.demand(self._owners.setdefault(stage, _Owner(self)), stage, tasks)
+            self.engine.wake()
 
     def withdraw(self, stage: Stage) -> None:
         if owner := self._owners.pop(stage, None):
-            self.runtime.scheduler.withdraw(owner)
-            self.runtime.wake()
+            self.engine.scheduler.withdraw(owner)
+            self.engine.wake()
 
     async def until(self, is_done: Callable[[], bool]) -> None:
         """`is_done` is asked after each change to an output. Raises the query's first error."""
@@ -111,7 +111,7 @@ class Query:
         await self.until(lambda: not stage.unknown)
         self.withdraw(stage)
         for shuffle in {s for needs in stage.needs for s in needs.whole if not s.is_broadcast}:
-            self.runtime.stores.tell(shuffle.visited, DemoteGroup(shuffle.group))
+            self.engine.stores.tell(shuffle.visited, DemoteGroup(shuffle.group))
 
     async def sum_buckets(self, key: str, stage: Stage, count: int) -> list[int]:
         """The bytes in each bucket of a map stage. The nodes add up their own objects' indexes."""
@@ -131,13 +131,13 @@ class Query:
     async def _add_up(
         self, stage: Stage, node: str, held: list[tuple[str, Part]], totals: np.ndarray
     ) -> bool:
-        stores = self.runtime.stores
+        stores = self.engine.stores
         try:
             for run in sizes.runs([part.most_pieces for _, part in held], PIECES_PER_SUM):
                 keys = [key for key, _ in held[run.start : run.stop]]
                 totals += await stores.ask(node, SumBuckets(stage.group, keys, len(totals)))
         except Error:
-            if node in self.runtime.session.nodes:
+            if node in self.engine.session.nodes:
                 await stores.unreadable(stores.address(node))
             return False
         return True
@@ -145,7 +145,7 @@ class Query:
     def warn_of_bad_records(self) -> None:
         for stage in self.stages.values():
             if count := sum(output.bad_records for output in stage.outputs if output):
-                self.runtime.session.print(
+                self.engine.session.print(
                     "stderr",
                     f"{stage.name.partition(' > ')[0]}: {count:,} bad records were skipped or nulled",
                 )
@@ -158,7 +158,7 @@ class Query:
             state.update(
                 self._versions.get(stage) or self._versions.setdefault(stage, version_of(stage).encode())
             )
-        return f"{self.runtime.session.caller.job}/{GROUP_PREFIX}{state.hexdigest()}"
+        return f"{self.engine.session.caller.job}/{GROUP_PREFIX}{state.hexdigest()}"
 
     def _on_change(self, stage: Stage, tasks: list[int]) -> None:
         for watcher in self.watchers:
