@@ -4,7 +4,7 @@ python -m benchmarks.training.shuffle_window MODE
 
 mixing    Trains on the real epoch plan; needs no cluster.
 labels    The same, by what the plan does about sorted labels.
-reading   Times the loader on a local cluster, by the shape of a hand.
+reading   Times the loader on a local cluster, by the shape of a buffer.
 dealing   The driver's cost of dealing 100,000 blocks; needs no cluster.
 """
 
@@ -30,8 +30,8 @@ from benchmarks.harness import local_cluster, status
 from drumline.data import block_stream as feed
 from drumline.training.loader import service
 from drumline.training.loader.blocks import encode, read_note
-from drumline.training.loader.plan import MB, Deal, EpochPlan, Rules
-from drumline.training.loader.shares import Dealer
+from drumline.training.loader.locator import Locator
+from drumline.training.loader.plan import MB, EpochPlan, Rules, WindowAssignment
 
 # The plan is told that the rows take 1 GB, in partitions of 4 MB. The model sees 16 features of each.
 ROWS, PARTITIONS, FEATURES = 2**20, 256, 16
@@ -62,7 +62,7 @@ DESIGNS = [
     Design("dataset order, 8", narrow(8), "dataset"),
     *(Design(f"random order, {width}", narrow(width), "random") for width in (8, 16, 64)),
     *(Design(f"spread, {width}", narrow(width)) for width in (4, 8, 16, 32, 64, 256)),
-    *(Design(f"spread, 256; {runs} runs a hand", narrow(256, runs_per_hand=runs)) for runs in (1, 8, 128)),
+    *(Design(f"spread, 256; {runs} runs a buffer", narrow(256, runs_per_hand=runs)) for runs in (1, 8, 128)),
     Design("labels unseen", {}),
     Design("labels unseen, if the rows take 128 MB", {}, partition_bytes=MB // 2),
 ]
@@ -74,7 +74,7 @@ LABEL_DESIGNS = [
         for count in (1, 3)
     ),
     *(
-        Design(f"at most {runs} runs a hand", {"most_runs_per_hand": runs}, sees_labels=True)
+        Design(f"at most {runs} runs a buffer", {"most_runs_per_hand": runs}, sees_labels=True)
         for runs in (32, 128)
     ),
     Design("default", {}, sees_labels=True),
@@ -102,11 +102,11 @@ def epoch_order(
     plan.extend()
     streams, ranges = [[] for _ in range(workers)], 0
     for index, window in enumerate(plan.windows):
-        deal = Deal(plan, index)
+        assignment = WindowAssignment(plan, index)
         for rank, stream in enumerate(streams):
-            for hand in deal.hands(rank, rules.rows_below(window.first_seat, rank)):
-                runs = [run.partition * block.rows + np.arange(run.start, run.stop) for run in hand.runs]
-                stream.append(np.concatenate(runs)[rules.hand_order(epoch, rank, hand.rows)])
+            for buffer in assignment.buffers(rank, rules.rows_below(window.first_index, rank)):
+                runs = [run.partition * block.rows + np.arange(run.start, run.stop) for run in buffer.ranges]
+                stream.append(np.concatenate(runs)[rules.buffer_order(epoch, rank, buffer.rows)])
                 ranges += len(runs)
     steps = np.hstack([np.concatenate(stream).reshape(-1, BATCH) for stream in streams])
     return steps, max(window.size for window in plan.windows), ranges
@@ -192,7 +192,7 @@ def read_only(gang: dl.Gang, size: int, work_s: float) -> tuple[float, float, in
 def reading(workers: int) -> None:
     """Each member has a node to itself, so nearly all rows cross a socket."""
     print(
-        "| Hand, MB | Runs | Between steps, µs | Nodes' CPU, s a GB | Flat out, MB/s a rank |\n"
+        "| ShuffleBuffer, MB | Runs | Between steps, µs | Nodes' CPU, s a GB | Flat out, MB/s a rank |\n"
         + "|---" * 5
         + "|"
     )
@@ -200,9 +200,9 @@ def reading(workers: int) -> None:
         nodes = [psutil.Process(node["pid"]) for node in status()["nodes"]]
         data = dl.range(workers * 10**6, blocks=64).map_batches(widen)
         shapes = [(2, runs) for runs in (1, 8, 32, 128, 512)] + [(size, 32) for size in (0.5, 1, 4, 8)]
-        for hand_mb, runs in shapes:
+        for buffer_mb, runs in shapes:
             with mock.patch.object(
-                service, "Rules", partial(Rules, hand_bytes=int(hand_mb * MB), runs_per_hand=runs)
+                service, "Rules", partial(Rules, hand_bytes=int(buffer_mb * MB), runs_per_hand=runs)
             ):
                 cpu_s = -sum(sum(node.cpu_times()[:2]) for node in nodes)
                 paced = dl.train(partial(read_only, size=512, work_s=300e-6), data, workers=workers).values
@@ -210,25 +210,25 @@ def reading(workers: int) -> None:
                 flat_out = dl.train(partial(read_only, size=8192, work_s=0), data, workers=workers).values
             between_us = np.mean([between_s / steps for _, between_s, steps in paced]) * 1e6
             cpu_per_gb, rate = cpu_s / (4 * workers * 0.076), 3 * 76 / flat_out[0][0]
-            print(f"| {hand_mb} | {runs} | {between_us:.1f} | {cpu_per_gb:.2f} | {rate:.0f} |", flush=True)
+            print(f"| {buffer_mb} | {runs} | {between_us:.1f} | {cpu_per_gb:.2f} | {rate:.0f} |", flush=True)
 
 
 def dealing(workers: int) -> None:
     """Tiny blocks for a whole epoch, and blocks of 60 MB for its first three windows."""
     _, layout = encode(widen(pl.DataFrame({"id": [0]})))
-    print("| Blocks | Rows each | GB dealt | Requests | Ranges | CPU, s |\n" + "|---" * 6 + "|")
+    print("| Blocks | Rows each | GB assigned | Requests | Ranges | CPU, s |\n" + "|---" * 6 + "|")
     for count, rows, windows in [(10_000, 100, None), (100_000, 100, None), (100_000, 790_000, 3)]:
         blocks = [[feed.Block(f"j1/rows/{at}", "store", rows, 76 * rows, "", layout)] for at in range(count)]
         began, next_rows, requests, ranges = time.process_time(), [0] * workers, 0, 0
         plan = EpochPlan(Rules(workers, 0, True), 1, count, blocks.__getitem__)
         plan.extend()
-        dealer = Dealer(plan, blocks.__getitem__)
+        locator = Locator(plan, blocks.__getitem__)
         for window, rank in product(plan.windows[:windows], range(workers)):
-            while next_rows[rank] * workers + rank < window.end_seat:
-                msgspec.msgpack.encode(share := dealer.share(rank, next_rows[rank]))
-                next_rows[rank] = share.hands[-1].first_row + share.hands[-1].rows
+            while next_rows[rank] * workers + rank < window.end_index:
+                msgspec.msgpack.encode(share := locator.next_rows(rank, next_rows[rank]))
+                next_rows[rank] = share.buffers[-1].first_row + share.buffers[-1].rows
                 requests += 1
-                ranges += sum(len(segment.ranges) for hand in share.hands for segment in hand.segments)
+                ranges += sum(len(segment.ranges) for buffer in share.buffers for segment in buffer.segments)
         gb, cpu_s = 76 * sum(next_rows) / 1e9, time.process_time() - began
         print(f"| {count:,} | {rows:,} | {gb:.2f} | {requests:,} | {ranges:,} | {cpu_s:.2f} |")
 

@@ -10,7 +10,7 @@ import polars as pl
 import xxhash
 
 import drumline as dl
-from drumline.data.block_stream import open_feed
+from drumline.data.block_stream import open_block_stream
 from drumline.data.planner import record
 
 c = pl.col
@@ -56,14 +56,14 @@ def encode(frame):
 
 
 async def saved(session, rows, name):
-    feed = open_feed(session, rows.plan, encode, name, None)
-    feed.demand(wanted := range(await feed.start()))
-    while not all(map(feed.ready, wanted)):
-        if feed.failed.done():
-            raise feed.failed.result()
+    stream = await open_block_stream(session, rows.plan, encode, name, None)
+    stream.want(wanted := range(await stream.start()))
+    while not all(map(stream.ready, wanted)):
+        if stream.failed.done():
+            raise stream.failed.result()
         await asyncio.sleep(0.05)
-    pieces = b"".join(feed.record())
-    await feed.close()
+    pieces = b"".join(stream.record())
+    stream.close()
     return record.decode(pieces)
 
 

@@ -16,7 +16,7 @@ import pytest
 
 import drumline as dl
 from drumline.data.actions import rematerialized
-from drumline.data.block_stream import open_feed
+from drumline.data.block_stream import open_block_stream
 from drumline.data.planner import query, record
 from tests.training.programs import order_sensitive
 
@@ -61,18 +61,20 @@ def uneven_rows():
 
 def record_of(plan, saved=None):
     session = dl.connect()
-    feed = open_feed(session, plan, lambda frame: ([frame["id"].to_numpy()], b""), "rows", saved)
+    stream = await open_block_stream(
+        session, plan, lambda frame: ([frame["id"].to_numpy()], b""), "rows", saved
+    )
 
     async def make_all():
         try:
-            feed.demand(partitions := range(await feed.start()))
-            while not all(map(feed.ready, partitions)):
-                if feed.failed.done():
-                    raise feed.failed.result()
+            stream.want(partitions := range(await stream.start()))
+            while not all(map(stream.ready, partitions)):
+                if stream.failed.done():
+                    raise stream.failed.result()
                 await asyncio.sleep(0.01)
-            return b"".join(feed.record())
+            return b"".join(stream.record())
         finally:
-            await feed.close()
+            stream.close()
 
     return session.run(make_all())
 

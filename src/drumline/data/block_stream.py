@@ -1,11 +1,18 @@
-"""A plan's rows as stored blocks, made on demand for a consumer that reads them straight from the nodes."""
+"""A plan's rows as stored blocks, made on demand for a consumer that reads them straight from the nodes.
+
+It also exports what such a consumer needs to recognise the same data in a later run.
+"""
 
 import asyncio
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from functools import cached_property, partial
+from functools import partial
 
 from msgspec import Struct
 
+from drumline.data import old_fingerprint, replay
+from drumline.data.actions import rematerialized
+from drumline.data.logical import clock_readings, fingerprint
+from drumline.data.logical.digests import Digester
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan
 from drumline.data.operators.blocks import Encoder, WriteEncoded
@@ -17,7 +24,8 @@ from drumline.data.scheduler.stage import Stage
 from drumline.rpc.connection import spawn
 from drumline.runtime.session import Session
 
-__all__ = ["Block", "Encoder", "Feed", "open_feed"]
+__all__ = ["Block", "BlockStream", "Encoder", "Plan", "open_block_stream"]
+__all__ += ["Digester", "clock_readings", "fingerprint", "old_fingerprint", "rematerialized", "replay"]
 
 LAST = "last"
 PARTITIONS_PER_PIECE = 8192
@@ -33,41 +41,32 @@ class Block(Struct, frozen=True, gc=False):
     layout: bytes
 
 
-def open_feed(session: Session, plan: Plan, encode: Encoder, name: str, saved: bytes | None) -> "Feed":
-    """Blocks while it lists the input, and is safe on any thread. `name` is unique in the job.
+async def open_block_stream(
+    session: Session, plan: Plan, encode: Encoder, name: str, saved: bytes | None
+) -> "BlockStream":
+    """Lists the input. `name` is unique in the job.
 
     With `saved`, the saved inputs and choices are used, and each block must match its saved digest.
     """
-    known = None if saved is None else record.decode(saved)
-    return Feed(session, pin(plan, None if known is None else known.pins), encode, name, known)
+    known = None if saved is None else await asyncio.to_thread(record.decode, saved)
+    pinned = await asyncio.to_thread(pin, plan, None if known is None else known.pins)
+    return BlockStream(session, pinned, encode, name, known)
 
 
-class Feed:
-    """Use on the session's loop."""
+class BlockStream(Query):
+    """A query that keeps the wanted partitions of its last stage stored, and makes lost ones again."""
 
     def __init__(
         self, session: Session, pinned: Pinned, encode: Encoder, name: str, saved: record.QueryRecord | None
     ) -> None:
+        super().__init__(session, pinned, name, saved)
         self.fingerprint = pinned.fingerprint
-        self._make_query = partial(Query, session, pinned, name, saved)
         self._encode = encode
         self._starting: asyncio.Task[Stage] | None = None
         self._stage: Stage | None = None
-        self._demanded: Sequence[int] = ()
+        self._wanted: Sequence[int] = ()
         self._evenly = False
-        self._callbacks: list[Callable[[list[int]], None]] = []
         self._pieces: dict[int, tuple[object, bytes]] = {}
-
-    @cached_property
-    def _query(self) -> Query:
-        query = self._make_query()
-        query.watchers.append(self._on_change)
-        return query
-
-    @property
-    def failed(self) -> asyncio.Future[BaseException]:
-        """Its result is the first error."""
-        return self._query.failed
 
     async def start(self) -> int:
         """Runs what must come before the last stage, and returns the number of partitions."""
@@ -78,27 +77,27 @@ class Feed:
         """Makes each saved partition again, and drops it. Raises `DataLostError` if one has other rows."""
         saved = [partition for partition in range(await self.start()) if self.known(partition)]
         for start in range(0, len(saved), PARTITIONS_PER_CHECK):
-            self.demand(partitions := saved[start : start + PARTITIONS_PER_CHECK])
-            await self._query.until(lambda: all(map(self.ready, self._demanded)))
+            self.want(partitions := saved[start : start + PARTITIONS_PER_CHECK])
+            await self.until(lambda: all(map(self.ready, self._wanted)))
             self.release(partitions)
 
-    def demand(self, partitions: Sequence[int]) -> None:
+    def want(self, partitions: Sequence[int]) -> None:
         """What to have ready, most urgent first. Nothing else is made, and lost ones are made again."""
-        self._demanded = partitions = list(partitions)
+        self._wanted = partitions = list(partitions)
         if self._stage is not None:
-            self._query.demand(self._stage, partitions)
+            self.demand(self._stage, partitions)
 
     def confine(self, limits: Mapping[str, int], is_awaited: bool) -> None:
         """Keep to these bytes on each node, as long as another has room and a slot can be had there."""
         if self._stage is not None:
-            self._query.engine.scheduler.confine(self._stage, limits, is_awaited)
+            self.engine.scheduler.confine(self._stage, limits, is_awaited)
 
     def even_out(self, evenly: bool) -> None:
         """Give each node about the same bytes, even if faster nodes then stand idle."""
         if self._stage is not None and evenly != self._evenly:
             self._evenly = evenly
-            self._query.engine.scheduler.even_out(self._stage, evenly)
-            self._query.engine.wake()
+            self.engine.scheduler.even_out(self._stage, evenly)
+            self.engine.wake()
 
     def ready(self, partition: int) -> bool:
         return self._stage is not None and partition not in self._stage.missing
@@ -107,40 +106,39 @@ class Feed:
         """The partition's blocks, if it was ever made."""
         if (stage := self._stage) is None or (output := stage.outputs[partition]) is None:
             return None
-        source = self._query.engine.stores.address(holder) if (holder := stage.holders[partition]) else ""
+        source = self.engine.stores.address(holder) if (holder := stage.holders[partition]) else ""
         return [
             Block(f"{stage.group}/{key}", source, part.rows, part.size, part.digest, part.layout)
             for key, part in output.objects(partition)
         ]
 
-    def on_change(self, callback: Callable[[list[int]], None]) -> Callable[[], None]:
-        """Calls back with the partitions that were made, moved or lost. Returns what unsubscribes."""
-        self._callbacks.append(callback)
-        return lambda: self._callbacks.remove(callback)
+    def on_change(self, callback: Callable[[list[int]], None]) -> None:
+        """Calls back with the partitions that were made, moved or lost, until the stream is closed."""
+        self.watchers.append(lambda stage, made: callback(made) if stage is self._stage else None)
 
     def unreadable(self, source: str) -> None:
-        spawn(self._query.engine.stores.unreadable(source))
+        spawn(self.engine.stores.unreadable(source))
 
     def release(self, partitions: Sequence[int]) -> None:
         """Deletes their objects and takes them out of the demand. A later demand makes them again."""
         if self._stage is not None and partitions:
             released = set(partitions)
-            self.demand([partition for partition in self._demanded if partition not in released])
+            self.want([partition for partition in self._wanted if partition not in released])
             for partition in released:
-                self._query.engine.scheduler.release(self._stage, partition)
+                self.engine.scheduler.release(self._stage, partition)
 
     def record(self) -> list[bytes]:
         """Joined, these are `saved`. A piece changes only when its own tasks have run."""
-        query, last = self._query, self._stage
-        encode = partial(record.encode_piece, query.saved.version)
-        earlier = {key: stage for key, stage in query.stages.items() if stage is not last}
+        last = self._stage
+        encode = partial(record.encode_piece, self.saved.version)
+        earlier = {key: stage for key, stage in self.stages.items() if stage is not last}
 
         def before_last() -> bytes:
             outputs = [entry for key, stage in earlier.items() for entry in _made(key, stage, 0, None)]
-            outputs += [(key, *made) for key, each in query.saved.outputs.items() for made in each.items()]
-            return encode(outputs, list(query.pinned.pins.values()), query.bucket_sizes)
+            outputs += [(key, *made) for key, each in self.saved.outputs.items() for made in each.items()]
+            return encode(outputs, list(self.pinned.pins.values()), self.bucket_sizes)
 
-        state = [stage.unknown for stage in earlier.values()], len(query.bucket_sizes), last is None
+        state = [stage.unknown for stage in earlier.values()], len(self.bucket_sizes), last is None
         pieces = [self._piece(-1, state, before_last)]
         for start in range(0, len(last.needs), PARTITIONS_PER_PIECE) if last is not None else ():
             assert last is not None
@@ -150,33 +148,29 @@ class Feed:
             pieces.append(self._piece(start, unknown, partial(encode, made)))
         return pieces
 
-    async def close(self) -> None:
+    def close(self) -> None:
         """Frees its executors and objects."""
         if self._starting:
             self._starting.cancel()
-        self._query.warn_of_bad_records()
-        self._query.close()
+        self.warn_of_bad_records()
+        self.watchers.clear()
+        super().close()
 
     async def _plan(self) -> Stage:
         try:
-            flow = await plan_last_stage(self._query)
+            flow = await plan_last_stage(self)
             sink = WriteEncoded(self._encode, flow.keep_frames)
-            self._stage = await self._query.add_stage(LAST, flow, sink, "rows", pack=False)
+            self._stage = await self.add_stage(LAST, flow, sink, "rows", pack=False)
         except Exception as error:
-            self._query.fail(error)
+            self.fail(error)
             raise
-        self.demand(self._demanded)
+        self.want(self._wanted)
         return self._stage
 
     def _piece(self, number: int, state: object, encode: Callable[[], bytes]) -> bytes:
         if number not in self._pieces or self._pieces[number][0] != state:
             self._pieces[number] = state, encode()
         return self._pieces[number][1]
-
-    def _on_change(self, stage: Stage, partitions: list[int]) -> None:
-        if stage is self._stage:
-            for callback in list(self._callbacks):
-                callback(partitions)
 
 
 def _made(key: str, stage: Stage, start: int, stop: int | None) -> Iterator[tuple[str, int, Output]]:

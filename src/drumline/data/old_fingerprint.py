@@ -14,11 +14,18 @@ import polars as pl
 import xxhash
 
 from drumline.data.io.files import FileSource
+from drumline.data.io.listing import decode_pins
 from drumline.data.io.source import Source
 from drumline.data.logical.fingerprint import NODE_FORMS, settings_of
+from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan, Reshape, Scan, walk
 from drumline.data.logical.trees import NOT_FINITE
 from drumline.data.operators import codec
+
+
+def old_fingerprints(plan: Plan) -> tuple[str, str]:
+    """Of the plan alone, and of the plan with its input files."""
+    return old_fingerprint(plan, ()), old_fingerprint(plan, list(pin(plan).pins.values()))
 
 
 def old_fingerprint(plan: Plan, pins: Sequence[bytes]) -> str:
@@ -143,3 +150,19 @@ def _names(code: types.CodeType) -> Iterator[str]:
     for constant in code.co_consts:
         if isinstance(constant, types.CodeType):
             yield from _names(constant)
+
+
+def misread_file(plan: Plan) -> str | None:
+    """Which Parquet file those releases misread, and how."""
+    from drumline.data.io.parquet_misread import misreading  # It loads Arrow.
+
+    for source in file_sources(plan):
+        for file in decode_pins(source.pin()) if source.operator == "read_parquet" else ():
+            if how := misreading(source.storage, file, source.schema.names()):
+                return how
+    return None
+
+
+def file_sources(plan: Plan) -> list[FileSource]:
+    sources = (node.source for node in walk(plan) if isinstance(node, Scan))
+    return [source for source in sources if isinstance(source, FileSource)]

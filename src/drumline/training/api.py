@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any, Generic, Literal, TypeVar
 
-from drumline.data.dataset import Dataset
-from drumline.data.logical.plan import Plan
+from drumline.data.api import Dataset
+from drumline.data.block_stream import Plan
 from drumline.errors import ResumeError
 from drumline.protocol.control_messages import FindCheckpoint, GetRun, Run, Saved, has_raised
 from drumline.runtime.arguments import seconds, whole_number

@@ -12,7 +12,7 @@ PRELUDE = """
 import asyncio, os, pathlib, random, signal, sys, time
 import polars as pl
 import drumline as dl
-from drumline.data.block_stream import open_feed
+from drumline.data.block_stream import open_block_stream
 
 session, c = dl.connect(), pl.col
 HERE = pathlib.Path(sys.argv[1])
@@ -185,43 +185,45 @@ def test_a_stuck_attempt_does_not_set_the_pace_or_write_twice(cluster):
     ).wait()
 
 
-FEED = """
+STREAM = """
 def encode(frame):
     return [frame["total"].to_numpy()], b"total"
 
 async def make(saved, wanted):
-    feed = open_feed(session, rows.plan, encode, "rows", saved)
-    await feed.start()
-    feed.demand(wanted)
-    while not all(map(feed.ready, wanted)):
-        if feed.failed.done():
-            raise feed.failed.result()
+    stream = await open_block_stream(session, rows.plan, encode, "rows", saved)
+    await stream.start()
+    stream.want(wanted)
+    while not all(map(stream.ready, wanted)):
+        if stream.failed.done():
+            raise stream.failed.result()
         await asyncio.sleep(0.01)
-    return feed
+    return stream
 """
 
 
-def test_a_new_job_rebuilds_a_feed_against_its_record(cluster):
+def test_a_new_job_rebuilds_a_stream_against_its_record(cluster):
     start(
         cluster,
-        FEED
+        STREAM
         + """
 rows = pipeline()
-feed = session.run(make(None, [3, 1]))
-assert not feed.ready(0) and feed.known(0) is None
-(HERE / "saved").write_bytes(b"".join(feed.record()))
-(HERE / "seen").write_text(f"{feed.fingerprint} {feed.known(3)[0].digest}")
+stream = session.run(make(None, [3, 1]))
+assert not stream.ready(0) and stream.known(0) is None
+(HERE / "saved").write_bytes(b"".join(stream.record()))
+(HERE / "seen").write_text(f"{stream.fingerprint} {stream.known(3)[0].digest}")
 """,
     ).wait()
     start(
         cluster,
-        FEED
+        STREAM
         + """
 rows, saved = pipeline(), (HERE / "saved").read_bytes()
-feed = session.run(make(saved, [3, 0]))
-assert (HERE / "seen").read_text() == f"{feed.fingerprint} {feed.known(3)[0].digest}"
-assert feed.known(1) and not feed.ready(1)
-session.run(feed.close())
+stream = session.run(make(saved, [3, 0]))
+assert (HERE / "seen").read_text() == f"{stream.fingerprint} {stream.known(3)[0].digest}"
+assert stream.known(1) and not stream.ready(1)
+async def close():
+    stream.close()
+session.run(close())
 
 rows = pipeline(lambda frame: scanned(frame).reverse())
 try:

@@ -1,4 +1,4 @@
-"""The real service and loaders, over a socket, between a feed and a store that live in memory."""
+"""The real service and loaders, over a socket, between a block stream and a store that live in memory."""
 
 import asyncio
 import random
@@ -21,14 +21,14 @@ from drumline.rpc.connection import Routes, serve
 from drumline.training.loader import batches as loader
 from drumline.training.loader import version1
 from drumline.training.loader.plan import Rules
+from drumline.training.loader.reader import RowReader
 from drumline.training.loader.service import RowService, open_rows
-from drumline.training.loader.stream import Stream
 from drumline.training.loader.versions import BLOCK_FORMATS, header_of, read_header
 
 KEY = b"k" * 32
 
 
-class MemoryFeed:
+class MemoryBlockStream:
     """Makes demanded partitions one at a time, and notices a loss only when a reader complains."""
 
     def __init__(self, frames, encode, loop):
@@ -40,7 +40,7 @@ class MemoryFeed:
     async def start(self):
         return len(self.frames)
 
-    async def close(self):
+    def close(self):
         self.wanted = []
 
     def known(self, partition):
@@ -51,9 +51,8 @@ class MemoryFeed:
 
     def on_change(self, callback):
         self.changed = callback
-        return lambda: None
 
-    def demand(self, partitions):
+    def want(self, partitions):
         self.wanted = partitions
         self.loop.call_soon(self.make)
 
@@ -124,7 +123,7 @@ class Rig:
         stack.callback(lambda: (self.loop.call_soon_threadsafe(self.loop.stop), thread.join()))
         self.readable, writer = map(stack.enter_context, socket.socketpair())
         writer.send(b"x")
-        self.feed = MemoryFeed(frames, BLOCK_FORMATS[rules.version].encode, self.loop)
+        self.stream = MemoryBlockStream(frames, BLOCK_FORMATS[rules.version].encode, self.loop)
         node = SimpleNamespace(store_capacity=capacity, slots=1)
 
         async def start():
@@ -134,12 +133,12 @@ class Rig:
             session = SimpleNamespace(
                 address=server.address, routes=routes, nodes={"n": node}, on_nodes=lambda _: lambda: None
             )
-            return RowService(session, self.feed, rules)
+            return RowService(session, self.stream, rules)
 
         self.service = self.run(start())
         stack.callback(lambda: self.run(self.service.close()))
         store = SimpleNamespace(
-            gather=lambda runs, is_ahead=False: InstantGathering(self.feed.objects, runs, self.readable)
+            gather=lambda runs, is_ahead=False: InstantGathering(self.stream.objects, runs, self.readable)
         )
         worker = SimpleNamespace(key=KEY, store=store, node=node, lease=SimpleNamespace(slots=1))
         monkeypatch.setattr(loader, "current_worker", lambda: worker)
@@ -240,7 +239,7 @@ def test_losses_restarts_and_small_stores_leave_the_batches_unchanged(rig, seed)
         for done in islice(rough.steps(2, size, epoch, step), len(expected) // 3 + 2):
             got += ids_of([done])
             if rng.random() < 6 / len(expected):
-                rough.feed.lose([partition for partition in range(len(frames)) if rng.random() < 0.3])
+                rough.stream.lose([partition for partition in range(len(frames)) if rng.random() < 0.3])
         if len(got) < len(expected):
             got.pop()  # The checkpoint was one step behind.
     assert got == expected
@@ -250,30 +249,30 @@ def test_a_single_epoch_holds_producers_back_and_makes_each_partition_once(rig):
     tight = rig(frames_of([[100]] * 200), small_rules(2), capacity=32_000)
     # A nap after each step, or one rank's plea could overtake the other's word that it has moved on.
     assert sum(tight.run(asyncio.sleep(0.001, 1)) for _ in tight.steps(1, 50)) == 200
-    assert tight.feed.peak_bytes <= 16_000
-    assert set(tight.feed.made.values()) == {1}
+    assert tight.stream.peak_bytes <= 16_000
+    assert set(tight.stream.made.values()) == {1}
 
 
 def test_a_single_epoch_stays_within_the_store_when_pleas_overtake_other_news(rig):
     tight = rig(frames_of([[100]] * 200), small_rules(2), capacity=32_000)
     assert sum(1 for _ in tight.steps(1, 50)) == 200
-    assert tight.feed.peak_bytes <= 24_000  # What a store keeps for objects.
-    assert set(tight.feed.made.values()) == {1}
+    assert tight.stream.peak_bytes <= 24_000  # What a store keeps for objects.
+    assert set(tight.stream.made.values()) == {1}
 
 
 def test_rows_stay_for_later_epochs_whatever_the_stores_hold(rig):
     tight = rig(frames_of([[100]] * 50), small_rules(2), capacity=1000)
     assert sum(1 for _ in tight.steps(3, 50)) == 150
-    assert set(tight.feed.made.values()) == {1}
+    assert set(tight.stream.made.values()) == {1}
 
 
 def test_resuming_does_not_remake_the_skipped_part(rig):
     first = rig(frames_of([[100]] * 100), small_rules(2))
     expected = ids_of(first.steps(1, 50))
-    second = rig(first.feed.frames, first.rules)
-    second.feed.blocks.update(first.feed.blocks)
+    second = rig(first.stream.frames, first.rules)
+    second.stream.blocks.update(first.stream.blocks)
     assert ids_of(second.steps(1, 50, step=91)) == expected[91:]
-    assert len(second.feed.made) == 10
+    assert len(second.stream.made) == 10
 
 
 def test_in_version_1_nulls_in_one_block_widen_the_column_in_every_batch(rig):
@@ -332,7 +331,7 @@ def test_a_repeated_pass_is_the_same_and_keeps_its_rows(rig):
             range(2000)
         )
     reader.close()
-    assert set(tight.feed.made.values()) == {1}
+    assert set(tight.stream.made.values()) == {1}
 
 
 def test_the_gang_is_starved_only_while_a_rank_waits_for_unmade_rows(rig):
@@ -340,10 +339,10 @@ def test_the_gang_is_starved_only_while_a_rank_waits_for_unmade_rows(rig):
 
     def lend(starved):
         changes.append(starved)
-        slow.feed.stalled = False
-        slow.feed.make()
+        slow.stream.stalled = False
+        slow.stream.make()
 
-    slow.feed.stalled, slow.service.on_starved = True, lend
+    slow.stream.stalled, slow.service.on_starved = True, lend
     reader = loader.Loader(slow.service.ticket, 0)
     assert len(list(reader.batches(0, 1, 10, 0))) == 4
     reader.close()
@@ -352,8 +351,8 @@ def test_the_gang_is_starved_only_while_a_rank_waits_for_unmade_rows(rig):
 
 def test_a_waiting_member_gets_the_error_of_the_pipeline(rig):
     broken, error = rig(frames_of([[10]]), small_rules(1)), InputError("logs.csv is truncated")
-    broken.feed.stalled = True
-    broken.service.on_starved = lambda starved: starved and broken.feed.failed.set_result(error)
+    broken.stream.stalled = True
+    broken.service.on_starved = lambda starved: starved and broken.stream.failed.set_result(error)
     reader = loader.Loader(broken.service.ticket, 0)
     with pytest.raises(InputError, match="truncated"):
         list(reader.batches(0, 1, 10, 0))
@@ -380,7 +379,7 @@ def test_preparing_changes_no_batch_whenever_it_is_called_and_whatever_is_lost(r
 
     def prepare_and_lose(made, reader):
         if rng.random() < size / 500:
-            made.feed.lose([rng.randrange(12)])
+            made.stream.lose([rng.randrange(12)])
         for _ in range(rng.randrange(3)):
             reader.prepare()
 
@@ -390,13 +389,13 @@ def test_preparing_changes_no_batch_whenever_it_is_called_and_whatever_is_lost(r
 
 def test_preparing_neither_waits_nor_raises(rig, monkeypatch):
     slow = rig(frames_of([[10]] * 4), small_rules(1))
-    slow.feed.stalled = True
+    slow.stream.stalled = True
     reader = loader.Loader(slow.service.ticket, 0)
     batches = iter(reader.batches(0, 1, 1, 0))
     reader.prepare()
-    slow.feed.stalled = False
+    slow.stream.stalled = False
     next(batches)
-    monkeypatch.setattr(Stream, "take", lambda *_: 1 / 0)
+    monkeypatch.setattr(RowReader, "take", lambda *_: 1 / 0)
     with pytest.raises(ZeroDivisionError):
         for _ in batches:
             try:

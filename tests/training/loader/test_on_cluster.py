@@ -38,7 +38,7 @@ def test_one_rank_without_shuffling_reads_in_order(connected):
     assert np.concatenate([batch["id"] for batch in batches]).tolist() == list(range(3000))
 
 
-def test_rows_larger_than_a_hand_arrive_whole(connected):
+def test_rows_larger_than_a_buffer_arrive_whole(connected):
     def fit(gang):
         batches = (batch for epoch in gang.epochs(1) for batch in epoch.batches(2))
         return [

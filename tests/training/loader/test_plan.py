@@ -9,7 +9,7 @@ import xxhash
 
 from drumline.training.loader import version1
 from drumline.training.loader.labels import Label
-from drumline.training.loader.plan import MB, VERSION, Deal, EpochPlan, Rules
+from drumline.training.loader.plan import MB, VERSION, EpochPlan, Rules, WindowAssignment
 
 Block = namedtuple("Block", "rows size labels", defaults=[()])
 
@@ -53,13 +53,13 @@ def streams(plan, dataset):
             first_ids[partition, index], total = total, total + block.rows
     result = [[] for _ in range(rules.workers)]
     for index, window in enumerate(plan.windows):
-        deal = window.rows and Deal(plan, index)
-        for rank, stream in enumerate(result if deal else []):
-            for hand in deal.hands(rank, len(stream)):
-                assert hand.first_row == len(stream)
-                assert all(0 <= r.start < r.stop <= dataset[r.partition][r.block].rows for r in hand.runs)
-                ids = [first_ids[r.partition, r.block] + np.arange(r.start, r.stop) for r in hand.runs]
-                stream += np.concatenate(ids)[rules.hand_order(plan.epoch, rank, hand.rows)].tolist()
+        assignment = window.rows and WindowAssignment(plan, index)
+        for rank, stream in enumerate(result if assignment else []):
+            for buffer in assignment.buffers(rank, len(stream)):
+                assert buffer.first_row == len(stream)
+                assert all(0 <= r.start < r.stop <= dataset[r.partition][r.block].rows for r in buffer.ranges)
+                ids = [first_ids[r.partition, r.block] + np.arange(r.start, r.stop) for r in buffer.ranges]
+                stream += np.concatenate(ids)[rules.buffer_order(plan.epoch, rank, buffer.rows)].tolist()
     return result
 
 
@@ -67,11 +67,13 @@ def streams(plan, dataset):
 def test_every_row_is_dealt_once_and_ranks_stay_level(seed):
     rules, dataset, epoch = random_case(seed)
     total = sum(block.rows for blocks in dataset for block in blocks)
-    dealt = streams(whole_plan(rules, dataset, epoch), dataset)
-    assert sorted(row for stream in dealt for row in stream) == list(range(total))
-    assert list(map(len, dealt)) == [len(range(rank, total, rules.workers)) for rank in range(rules.workers)]
+    assigned = streams(whole_plan(rules, dataset, epoch), dataset)
+    assert sorted(row for stream in assigned for row in stream) == list(range(total))
+    assert list(map(len, assigned)) == [
+        len(range(rank, total, rules.workers)) for rank in range(rules.workers)
+    ]
     if not rules.shuffle:
-        assert all(stream == sorted(stream) for stream in dealt)
+        assert all(stream == sorted(stream) for stream in assigned)
 
 
 @pytest.mark.parametrize("seed", range(50))
@@ -86,18 +88,18 @@ def test_the_order_in_which_partitions_are_made_does_not_matter(seed):
 
 
 @pytest.mark.parametrize("seed", range(50))
-def test_any_row_is_found_in_its_hand_and_hands_are_bounded(seed):
+def test_any_row_is_found_in_its_buffer_and_buffers_are_bounded(seed):
     rules, dataset, epoch = random_case(seed)
     plan = whole_plan(rules, dataset, epoch)
-    total = plan.forming.first_seat
-    for seat in random.Random(seed).sample(range(total), min(total, 20)):
-        row, rank = divmod(seat, rules.workers)
-        deal = Deal(plan, index := plan.window_at(seat))
-        hands = list(deal.hands(rank, row))
-        assert hands[0].first_row <= row < hands[0].first_row + hands[0].rows
-        first_row = rules.rows_below(plan.windows[index].first_seat, rank)
-        assert hands == list(deal.hands(rank, first_row))[-len(hands) :]
-        assert all(hand.size <= 2 * rules.hand_bytes or hand.rows == 1 for hand in hands)
+    total = plan.forming.first_index
+    for row_index in random.Random(seed).sample(range(total), min(total, 20)):
+        row, rank = divmod(row_index, rules.workers)
+        assignment = WindowAssignment(plan, index := plan.window_at(row_index))
+        buffers = list(assignment.buffers(rank, row))
+        assert buffers[0].first_row <= row < buffers[0].first_row + buffers[0].rows
+        first_row = rules.rows_below(plan.windows[index].first_index, rank)
+        assert buffers == list(assignment.buffers(rank, first_row))[-len(buffers) :]
+        assert all(buffer.size <= 2 * rules.hand_bytes or buffer.rows == 1 for buffer in buffers)
     assert plan.window_at(total) == len(plan.windows)
 
 
@@ -153,10 +155,10 @@ def test_windows_are_as_wide_as_sorted_labels_need(labels, widths):
 
 
 @pytest.mark.parametrize(("per_block", "runs"), [(1, 32), (10, 200), (60, 512)])
-def test_a_hand_has_a_run_for_each_sorted_label_up_to_a_limit(per_block, runs):
+def test_a_buffer_has_a_range_for_each_sorted_label_up_to_a_limit(per_block, runs):
     dataset = [[Block(12_000, 4 * MB, [Label("y", at, per_block)])] for at in range(20)]
-    hand = next(Deal(whole_plan(Rules(2, 0, True), dataset, 0), 0).hands(0, 0))
-    assert runs <= len(hand.runs) <= runs + len(dataset)  # A run is cut where a block ends.
+    buffer = next(WindowAssignment(whole_plan(Rules(2, 0, True), dataset, 0), 0).buffers(0, 0))
+    assert runs <= len(buffer.ranges) <= runs + len(dataset)  # A run is cut where a block ends.
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -180,5 +182,5 @@ def test_the_plan_changes_only_with_its_version_or_sizes(rules, labels, digest):
     dataset = [
         [Block(100 + 7 * at, (1 + at % 5) * MB, [Label("y", at * labels // 150, 1)])] for at in range(150)
     ]
-    dealt = [streams(whole_plan(rules, dataset, epoch), dataset) for epoch in (0, 1)]
-    assert xxhash.xxh3_64_hexdigest(repr(dealt).encode()) == digest
+    assigned = [streams(whole_plan(rules, dataset, epoch), dataset) for epoch in (0, 1)]
+    assert xxhash.xxh3_64_hexdigest(repr(assigned).encode()) == digest

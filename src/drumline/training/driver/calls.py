@@ -7,9 +7,8 @@ from dataclasses import replace
 import msgspec
 from msgspec import Struct
 
-from drumline.data import replay
-from drumline.data.logical.clock_readings import ClockDigester, Interval, Reading, follows_clock
-from drumline.data.logical.digests import Digester
+from drumline.data.block_stream import Digester, replay
+from drumline.data.block_stream import clock_readings as clock
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.call_log import CallLog, call_log_of
 from drumline.runtime.session import Session
@@ -20,9 +19,9 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     """Stored by the controller while the job runs."""
 
     digest: str  # Of all that decides the call's result, apart from the next two.
-    readings: list[Reading]
+    readings: list[clock.Reading]
     unstable: str
-    interval: Interval
+    interval: clock.Interval
     on_main_thread: bool
     kept: replay.Kept
 
@@ -62,12 +61,12 @@ def runs_ahead(session: Session) -> list[str]:
 
 def _describe(fn: Callable[..., object], order: TrainOrder) -> TrainNote:
     plans = {name: replay.request_form(plan) for name, plan in order.plans.items()}
-    digester = ClockDigester()
+    digester = clock.ClockDigester()
     digest = digester.digest([fn, plans, order.workers, str(order.seed), order.shuffle])
     unstable = Digester().digest(digester.unstable)
     on_main_thread = threading.current_thread() is threading.main_thread()
     kept = replay.keep(order.plans.values())
-    return TrainNote(digest, digester.readings, unstable, Interval.until_now(), on_main_thread, kept)
+    return TrainNote(digest, digester.readings, unstable, clock.Interval.until_now(), on_main_thread, kept)
 
 
 def _candidates(
@@ -86,7 +85,7 @@ def _candidates(
     for call, old in alike:
         may_be_rounded = call.state == "open" and _are_in_order(old, note)
         pairs = zip(old.readings, note.readings, strict=True)
-        if all(follows_clock(*pair, old.interval, note.interval, may_be_rounded) for pair in pairs):
+        if all(clock.follows_clock(*pair, old.interval, note.interval, may_be_rounded) for pair in pairs):
             yield call, old
     if order.resume:  # It asks for the run of that name, whatever its function.
         yield from ((call, old) for call, old in noted if call.state == "open")

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
-from drumline.data.logical.plan import Plan
+from drumline.data.block_stream import Plan
 from drumline.errors import DataLostError, Error, GangFailedError, ResumeError
 from drumline.protocol.control_messages import (
     AbortGeneration,

@@ -5,9 +5,7 @@ import contextlib
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 
-from drumline.data.actions import rematerialized
-from drumline.data.logical.fingerprint import VERSION, fingerprint
-from drumline.data.logical.plan import Plan
+from drumline.data.block_stream import Plan, fingerprint, rematerialized
 from drumline.errors import Error
 from drumline.protocol.control_messages import DATA_TERM, FILES_TERM, FINGERPRINT_TERM
 from drumline.rpc.connection import spawn
@@ -37,10 +35,10 @@ class Inputs:
     async def terms(self) -> dict[str, str]:
         """What a resumed run must share. Other validation rows change no step, so they are left out."""
         if "data" not in self._plans:
-            return {FINGERPRINT_TERM: str(VERSION), DATA_TERM: "none"}
-        plan_alone = await asyncio.to_thread(fingerprint, self._plans["data"], ())
+            return {FINGERPRINT_TERM: str(fingerprint.VERSION), DATA_TERM: "none"}
+        plan_alone = await asyncio.to_thread(fingerprint.fingerprint, self._plans["data"], ())
         with_files = self._services["data"].fingerprint
-        return {FINGERPRINT_TERM: str(VERSION), DATA_TERM: plan_alone, FILES_TERM: with_files}
+        return {FINGERPRINT_TERM: str(fingerprint.VERSION), DATA_TERM: plan_alone, FILES_TERM: with_files}
 
     @property
     def training_plan(self) -> Plan | None:

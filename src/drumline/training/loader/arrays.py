@@ -1,4 +1,4 @@
-"""Copies stored rows, in a hand's order, into the arrays that a member may keep."""
+"""Copies stored rows, in a buffer's order, into the arrays that a member may keep."""
 
 import ctypes
 import math

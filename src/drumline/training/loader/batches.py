@@ -9,9 +9,9 @@ from drumline.training.loader.arrays import join, no_rows
 from drumline.training.loader.blocks import Arrays, Columns
 from drumline.training.loader.messages import RowTicket
 from drumline.training.loader.plan import Rules
-from drumline.training.loader.stream import EpochEnd, Recipient, Rows, Stream
+from drumline.training.loader.reader import EpochEnd, Recipient, RowReader, Rows
 
-HANDS_AHEAD = 6
+BUFFERS_AHEAD = 6
 BATCHES_AHEAD = 2
 FEWEST_ROWS_COPIED = 256  # At a time: each copy has a fixed cost for every column.
 READ_AHEAD_SHARE = 1 / 4  # The most of a store that its members' reading ahead may fill.
@@ -21,17 +21,17 @@ class Batches:
     """One pass over the rest of an epoch. `rows` is the length of the batch that it yielded last."""
 
     def __init__(
-        self, stream: Stream, rules: Rules, rank: int, size: int, start_step: int, most_ahead_bytes: int
+        self, reader: RowReader, rules: Rules, rank: int, size: int, start_step: int, most_ahead_bytes: int
     ) -> None:
         self.rows = 0
-        self._stream = stream
+        self._reader = reader
         self._rules = rules
         self._rank = rank
         self._size = size
         self._most_ahead_bytes = most_ahead_bytes
-        stream.piece_rows = size * -(-FEWEST_ROWS_COPIED // size)
+        reader.piece_rows = size * -(-FEWEST_ROWS_COPIED // size)
         self._read_ahead_of(0)
-        self._making = self._make(stream.row // size, start_step)
+        self._making = self._make(reader.row // size, start_step)
         self._prepared: Rows | Exception | None = None
         self._may_wait = True
 
@@ -55,7 +55,7 @@ class Batches:
 
     def _make(self, step: int, start_step: int) -> Iterator[Rows | None]:
         """Yields None where it would have to wait and may not. Batches before `start_step` are dropped."""
-        rules, size, stream = self._rules, self._size, self._stream
+        rules, size, reader = self._rules, self._size, self._reader
         # A batch is held back until enough rows are known to follow that it cannot be in a shared tail.
         following = (rules.tail_steps(size) - 1) * size + rules.fewest_batch_rows
         held: deque[Rows] = deque()
@@ -64,7 +64,7 @@ class Batches:
                 yield None
             elif isinstance(cut, Rows):
                 held.append(cut)
-                while held and held[0].length == size and step * size + following <= stream.known_rows:
+                while held and held[0].length == size and step * size + following <= reader.known_rows:
                     batch, step = held.popleft(), step + 1
                     if step > start_step:
                         yield batch
@@ -75,9 +75,9 @@ class Batches:
     def _cut(self) -> Iterator[Rows | EpochEnd | None]:
         """Full batches, then any rows that are left, then the epoch's end."""
         size = self._size
-        begun: list[Arrays] = []  # The parts of a batch that spans hands.
+        begun: list[Arrays] = []  # The parts of a batch that spans buffers.
         begun_rows = 0
-        while not isinstance(taken := self._stream.take(self._may_wait), EpochEnd):
+        while not isinstance(taken := self._reader.take(self._may_wait), EpochEnd):
             if taken is None or (taken.length == size and not begun):
                 yield taken
                 continue
@@ -102,8 +102,8 @@ class Batches:
         yield taken
 
     def _read_ahead_of(self, batch_bytes: int) -> None:
-        wanted = max(HANDS_AHEAD * self._rules.hand_bytes, BATCHES_AHEAD * batch_bytes)
-        self._stream.ahead_bytes = min(wanted, self._most_ahead_bytes)
+        wanted = max(BUFFERS_AHEAD * self._rules.hand_bytes, BATCHES_AHEAD * batch_bytes)
+        self._reader.ahead_bytes = min(wanted, self._most_ahead_bytes)
 
 
 def _recut(held: deque[Rows], lengths: list[int], columns: Columns) -> Iterator[Rows]:
@@ -124,25 +124,25 @@ class Loader:
         self._recipient = Recipient(ticket, rank, worker.key, worker.store)
         share_of_node = max(1, worker.lease.slots) / max(1, worker.node.slots)
         self._most_ahead_bytes = int(worker.node.store_capacity * share_of_node * READ_AHEAD_SHARE)
-        self._stream: Stream | None = None
+        self._reader: RowReader | None = None
         self._batches: Batches | None = None
 
     def batches(self, epoch: int, epochs: int | None, size: int, start_step: int) -> Batches:
         """Every rank gets the same number of batches. With `epochs=None`, rows are kept for another pass."""
         rules = self._recipient.ticket.rules
-        stream, position = self._stream, (epoch, rules.first_step_read(start_step, size) * size, epochs)
-        if stream is None or (stream.epoch, stream.row, stream.epochs) != position or epochs is None:
+        reader, position = self._reader, (epoch, rules.first_step_read(start_step, size) * size, epochs)
+        if reader is None or (reader.epoch, reader.row, reader.epochs) != position or epochs is None:
             self.close()
-            self._stream = stream = Stream(self._recipient, *position)
-        self._batches = Batches(stream, rules, self._recipient.rank, size, start_step, self._most_ahead_bytes)
+            self._reader = reader = RowReader(self._recipient, *position)
+        self._batches = Batches(reader, rules, self._recipient.rank, size, start_step, self._most_ahead_bytes)
         return self._batches
 
     def prepare(self) -> None:
-        """Only the newest pass may read on: an abandoned one can share its stream."""
+        """Only the newest pass may read on: an abandoned one can share its reader."""
         if self._batches is not None:
             self._batches.prepare()
 
     def close(self) -> None:
-        if self._stream is not None:
-            self._stream.close()
-            self._stream = None
+        if self._reader is not None:
+            self._reader.close()
+            self._reader = None

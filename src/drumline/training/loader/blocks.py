@@ -2,7 +2,7 @@
 
 A block is one fixed-width record for each row, then a heap. Columns that NumPy holds as plain numbers
 are fields of the record. The values of the others lie in the heap, row after row, and the record has
-their place and lengths. So any run of rows is one byte range of records, and at most one of the heap.
+their place and lengths. So any range of rows is one byte range of records, and at most one of the heap.
 """
 
 import math

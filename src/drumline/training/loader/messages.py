@@ -15,30 +15,30 @@ class RowTicket(Struct, frozen=True):
 
 
 class Segment(Struct, array_like=True):
-    """Runs of records that have one layout."""
+    """Ranges of records that have one layout."""
 
     layout: bytes
     ranges: list[Range]
 
 
-class LocatedHand(Struct, array_like=True):
+class LocatedBuffer(Struct, array_like=True):
     first_row: int
     rows: int
     size: int
     segments: list[Segment]
 
 
-class Share(Struct):
-    """A rank's next hands, all from one window."""
+class NextRows(Struct):
+    """A rank's next buffers, all from one window."""
 
-    hands: list[LocatedHand]
+    buffers: list[LocatedBuffer]
     columns: Columns  # The types to deliver them in.
     known_rows: int  # Every rank has at least this many rows in the epoch.
-    epoch_rows: int | None  # Over all ranks. Given only if this rank has no more hands in the epoch.
+    epoch_rows: int | None  # Over all ranks. Given only if this rank has no more buffers in the epoch.
 
 
-class AskForRows(Request[Share]):
-    """Answered, from the hand that holds this row of the rank's stream, once those rows are made."""
+class AskForRows(Request[NextRows]):
+    """Answered, from the buffer that holds this row of the rank's stream, once those rows are made."""
 
     topic: str
     rank: int

@@ -1,12 +1,12 @@
 """The epoch plan: which rank reads which rows, and in what order. It is computed, never recorded.
 
-An epoch takes the dataset's partitions in *windows*, which is what the cluster's stores must hold at
-once. A window's rows are dealt in *hands*, which is what a member holds at once. A hand is a few
-*runs* of consecutive rows, one from each part of the window, and the member shuffles it row by row.
+An epoch takes the dataset's partitions in *windows*, which the cluster's stores must hold at once.
+A window's rows are assigned to *shuffle buffers*, which a member holds one at a time. A buffer has a few
+*row ranges*, one from each part of the window, and the member shuffles it row by row.
 
-A rank's hands, end to end, are its stream, and batches are cut from the stream. Row `j` of rank `r`
-takes *seat* `j * workers + r`, and a window of `n` rows fills the next `n` seats. So no two ranks
-ever differ by more than one row, and the plan does not depend on the batch size.
+A rank's buffers, end to end, are its stream, and batches are cut from the stream. Row `j` of rank `r`
+has the *global row index* `j * workers + r`, and a window of `n` rows takes the next `n` indexes. So no two
+ranks ever differ by more than one row, and the plan does not depend on the batch size.
 
 Checkpoints hold positions in this plan. A run's record keeps the sizes in `Rules`, so their defaults may
 change freely. Any other change to what the plan computes needs a new `VERSION`.
@@ -27,7 +27,7 @@ from drumline.training.loader.labels import Label
 VERSION = 2
 MB = 2**20
 
-_GROUPS, _STRIPS, _RUNS, _ROWS = range(4)  # Separate random streams.
+_GROUPS, _STRIPS, _RANGES, _ROWS = range(4)  # Separate random streams.
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Its consecutive multiples lie evenly among the 64-bit numbers.
 
 
@@ -44,7 +44,7 @@ Numbers = NDArray[np.int64]
 
 
 def share_of(items: Any, taker: Any, takers: int) -> Any:
-    """How many items one taker gets when they are dealt in turn. For numbers or arrays."""
+    """How many items one taker gets when they are given out in turn. For numbers or arrays."""
     return (items - taker + takers - 1) // takers
 
 
@@ -65,7 +65,7 @@ class Rules(Struct, frozen=True):
     hand_bytes: int = 2 * MB
     runs_per_hand: int = 32
     partitions_per_label: int = 6  # In each window, if the rows are sorted by label.
-    most_runs_per_hand: int = 512  # Likewise: a hand needs about one run for each label.
+    most_runs_per_hand: int = 512  # Likewise: a buffer needs about one range for each label.
     fewest_batch_rows: int = 2  # Batch normalisation refuses one row.
 
     def width(self, epoch: int, partitions: int) -> int:
@@ -91,9 +91,9 @@ class Rules(Struct, frozen=True):
             <= partitions - window.stop
         )
 
-    def rows_below(self, seat: int, rank: int) -> int:
-        """How many of a rank's rows have seats before this one."""
-        return int(share_of(seat, rank, self.workers))
+    def rows_below(self, row_index: int, rank: int) -> int:
+        """How many of a rank's rows come before this global row index."""
+        return int(share_of(row_index, rank, self.workers))
 
     def steps(self, rows: int, batch_size: int) -> int:
         return -(-rows // (self.workers * batch_size))
@@ -118,8 +118,8 @@ class Rules(Struct, frozen=True):
         """Where reading begins for a pass from this step, which may share rows with those before it."""
         return max(0, step + 1 - self.tail_steps(batch_size))
 
-    def hand_order(self, epoch: int, rank: int, rows: int) -> NDArray[np.intp]:
-        """The order in which a member takes the rows of any hand of this length."""
+    def buffer_order(self, epoch: int, rank: int, rows: int) -> NDArray[np.intp]:
+        """The order in which a member takes the rows of any buffer of this length."""
         if not self.shuffle:
             return np.arange(rows)
         # Sorting keys that end in their own index is several times faster than `argsort`.
@@ -135,27 +135,27 @@ class Rules(Struct, frozen=True):
 class Window(NamedTuple):
     start: int  # Its partitions are `EpochPlan.order[start:stop]`.
     stop: int
-    first_seat: int
+    first_index: int
     rows: int
     size: int
 
     @property
-    def end_seat(self) -> int:
-        return self.first_seat + self.rows
+    def end_index(self) -> int:
+        return self.first_index + self.rows
 
 
-class Run(NamedTuple):
+class RowRange(NamedTuple):
     partition: int
     block: int  # Within its partition.
     start: int
     stop: int
 
 
-class Hand(NamedTuple):
+class ShuffleBuffer(NamedTuple):
     first_row: int  # In its rank's stream.
     rows: int
     size: int  # An estimate, if rows differ in length.
-    runs: list[Run]
+    ranges: list[RowRange]
 
 
 class _LabelCounts:
@@ -203,7 +203,7 @@ class EpochPlan(Generic[B]):
     def extend(self) -> None:
         """Form the windows whose partitions have all become known."""
         partitions = len(self.order)
-        start, stop, seat, rows, size = self.forming
+        start, stop, row_index, rows, size = self.forming
         while stop < partitions and (blocks := self._blocks_of(self.order[stop])) is not None:
             group_end = self.group_end(stop)
             stop += 1
@@ -214,12 +214,12 @@ class EpochPlan(Generic[B]):
                 self._labels.add(label for block in blocks for label in self._labels_of(block))
             if stop < group_end:
                 continue
-            window = Window(start, stop, seat, rows, size)
+            window = Window(start, stop, row_index, rows, size)
             if stop == partitions or self._may_end(window):
                 self.windows.append(window)
                 self._labels.begin_window()
-                start, seat, rows, size = stop, seat + rows, 0, 0
-        self.forming = Window(start, stop, seat, rows, size)
+                start, row_index, rows, size = stop, row_index + rows, 0, 0
+        self.forming = Window(start, stop, row_index, rows, size)
 
     def _may_end(self, window: Window) -> bool:
         rules, count = self.rules, window.stop - window.start
@@ -243,9 +243,9 @@ class EpochPlan(Generic[B]):
         """The first place after `order[index]` where a window could end."""
         return self._group_ends[bisect_right(self._group_ends, index)]
 
-    def window_at(self, seat: int) -> int:
-        """The index of a seat's window: `len(windows)` if that is not formed yet, or the epoch is over."""
-        return bisect_right(self.windows, seat, key=lambda window: window.end_seat)
+    def window_at(self, row_index: int) -> int:
+        """The window of a row, or `len(windows)` if that is not formed yet or the epoch is over."""
+        return bisect_right(self.windows, row_index, key=lambda window: window.end_index)
 
     def blocks(self, window: Window) -> Iterator[tuple[int, int, B]]:
         """Each block with rows, in the dataset's order, after its partition and its index there."""
@@ -268,12 +268,12 @@ def _in_groups(rules: Rules, epoch: int, partitions: int) -> tuple[list[int], li
     return np.argsort(group_of, kind="stable").tolist(), np.bincount(group_of).cumsum().tolist()
 
 
-class Deal:
-    """The hands of one window that has rows.
+class WindowAssignment:
+    """The buffers of one window that has rows.
 
     The window's rows form a ring, in the dataset's order. The ring is cut into arcs, each arc into one
-    strip for each rank, and each strip into one run for each of that rank's hands. So every hand spans
-    the window, and the hands that the ranks hold at one time sample it evenly.
+    strip for each rank, and each strip into one range for each of that rank's buffers. So every buffer
+    spans the window, and the buffers that the ranks hold at one time sample it evenly.
     """
 
     def __init__(self, plan: EpochPlan[B], index: int) -> None:
@@ -281,44 +281,44 @@ class Deal:
         self._stream = plan.epoch, index
         window = plan.windows[index]
         blocks = [(partition, at, block.rows, block.size) for partition, at, block in plan.blocks(window)]
-        self._blocks = blocks * 2  # A run may pass the ring's end.
+        self._blocks = blocks * 2  # A range may pass the ring's end.
         self._block_starts = [0, *accumulate(rows for _, _, rows, _ in self._blocks)]
 
         ranks = np.arange(rules.workers)
-        self._first_rows = share_of(window.first_seat, ranks, rules.workers)
-        self._rows = share_of(window.end_seat, ranks, rules.workers) - self._first_rows
+        self._first_rows = share_of(window.first_index, ranks, rules.workers)
+        self._rows = share_of(window.end_index, ranks, rules.workers) - self._first_rows
         most_rows = int(self._rows.max())
         size = max(window.size, 8 * window.rows)  # A member's order of the rows takes memory too.
         self._rounds = min(-(-size // (rules.workers * rules.hand_bytes)), most_rows)
-        self._runs_by_rank: dict[int, tuple[Numbers, Numbers, Numbers]] = {}
+        self._ranges_by_rank: dict[int, tuple[Numbers, Numbers, Numbers]] = {}
         if rules.shuffle:
-            runs = max(rules.runs_per_hand, min(plan.labels_in(window), rules.most_runs_per_hand))
-            self._arcs = min(runs, most_rows // self._rounds)
+            ranges = max(rules.runs_per_hand, min(plan.labels_in(window), rules.most_runs_per_hand))
+            self._arcs = min(ranges, most_rows // self._rounds)
             strips = share_of(self._rows, np.arange(self._arcs)[:, None], self._arcs)
             bits = rules.draw(strips.shape, _STRIPS, *self._stream)
             arc_rows = strips.sum(axis=1, keepdims=True)
             arc_starts = int(bits.sum()) % window.rows + arc_rows.cumsum(axis=0) - arc_rows
             self._strip_starts = arc_starts + _starts_in_turn(strips, bits)
 
-    def hands(self, rank: int, row: int) -> Iterator[Hand]:
-        """A rank's hands, from the one that holds this row of its stream to the end of the window."""
-        if rank not in self._runs_by_rank:
-            self._runs_by_rank[rank] = self._runs(rank)
-        first_rows, starts, ends = self._runs_by_rank[rank]
+    def buffers(self, rank: int, row: int) -> Iterator[ShuffleBuffer]:
+        """A rank's buffers, from the one that holds this row of its stream to the end of the window."""
+        if rank not in self._ranges_by_rank:
+            self._ranges_by_rank[rank] = self._ranges(rank)
+        first_rows, starts, ends = self._ranges_by_rank[rank]
         for round_ in range(int(first_rows.searchsorted(row, "right")) - 1, self._rounds):
-            for hand in self._cut(
+            for buffer in self._cut(
                 int(first_rows[round_]), starts[:, round_].tolist(), ends[:, round_].tolist()
             ):
-                if hand.first_row + hand.rows > row:
-                    yield hand
+                if buffer.first_row + buffer.rows > row:
+                    yield buffer
 
-    def _runs(self, rank: int) -> tuple[Numbers, Numbers, Numbers]:
-        """Where a rank's hands start in its stream, and by arc and hand, where runs start and end."""
+    def _ranges(self, rank: int) -> tuple[Numbers, Numbers, Numbers]:
+        """Where a rank's buffers start in its stream, and by arc and buffer, where ranges start and end."""
         rounds = np.arange(self._rounds + 1)
         cuts = self._rows[rank] * rounds // self._rounds
         if self._rules.shuffle:
             lengths = np.diff(share_of(cuts, np.arange(self._arcs)[:, None], self._arcs))
-            bits = self._rules.draw(lengths.shape, _RUNS, *self._stream, rank)
+            bits = self._rules.draw(lengths.shape, _RANGES, *self._stream, rank)
             starts = self._strip_starts[:, [rank]] + _starts_in_turn(lengths, bits)
         else:  # The ranks take turns.
             all_cuts = self._rows[:, None] * rounds // self._rounds
@@ -326,25 +326,25 @@ class Deal:
             starts = (all_cuts[:rank, 1:].sum(axis=0) + all_cuts[rank:, :-1].sum(axis=0))[None]
         return self._first_rows[rank] + cuts, starts, starts + lengths
 
-    def _cut(self, first_row: int, starts: list[int], ends: list[int]) -> Iterator[Hand]:
-        """One hand as a rule, but several if it drew rows far longer than the window's average."""
+    def _cut(self, first_row: int, starts: list[int], ends: list[int]) -> Iterator[ShuffleBuffer]:
+        """One buffer, or several if its rows are far longer than the window's average."""
         limit, rows, size = 2 * self._rules.hand_bytes, 0, 0
-        runs: list[Run] = []
+        ranges: list[RowRange] = []
         for at, end in zip(starts, ends, strict=True):
             while at < end:
                 which = bisect_right(self._block_starts, at) - 1
                 partition, block, block_rows, block_size = self._blocks[which]
                 fitting = (limit - size) * block_rows // block_size
-                if fitting < 1 and runs:
-                    yield Hand(first_row, rows, size, runs)
-                    first_row, rows, size, runs = first_row + rows, 0, 0, []
+                if fitting < 1 and ranges:
+                    yield ShuffleBuffer(first_row, rows, size, ranges)
+                    first_row, rows, size, ranges = first_row + rows, 0, 0, []
                     continue
                 start = at - self._block_starts[which]
                 count = min(end - at, block_rows - start, max(fitting, 1))
-                runs.append(Run(partition, block, start, start + count))
+                ranges.append(RowRange(partition, block, start, start + count))
                 at, rows, size = at + count, rows + count, size + count * block_size // block_rows
-        if runs:
-            yield Hand(first_row, rows, size, runs)
+        if ranges:
+            yield ShuffleBuffer(first_row, rows, size, ranges)
 
 
 def _starts_in_turn(lengths: Numbers, bits: NDArray[np.uint64]) -> Numbers:

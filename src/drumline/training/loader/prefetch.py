@@ -10,17 +10,17 @@ MOST_DEMANDED = 8192
 GUESSED_PARTITION_BYTES = 16 * MB  # Until one has been seen.
 
 
-class EpochSeat(NamedTuple):
+class EpochRow(NamedTuple):
     epoch: int
-    seat: int
+    row_index: int
 
 
-class FeedOrders(NamedTuple):
+class Orders(NamedTuple):
     demand: list[int] | None  # Most urgent first. None if the last demand still stands.
     release: list[int]
 
 
-class Supply(Generic[B]):
+class PrefetchPolicy(Generic[B]):
     """Rows that another pass will read are made as fast as possible, and spill if they must. Rows that
     are read once are made only a budget of bytes ahead of the slowest rank, and released behind it."""
 
@@ -31,9 +31,9 @@ class Supply(Generic[B]):
         self.partitions: int | None = None  # Must be set before asking for a plan or for orders.
         self._blocks_of, self._labels_of = blocks_of, labels_of
         self._plans: dict[int, EpochPlan[B]] = {}
-        self._positions = [EpochSeat(0, 0)] * rules.workers
-        self._awaited: dict[int, EpochSeat] = {}  # By rank.
-        self._urgent: tuple[EpochSeat, EpochSeat] | None = None  # A cache of `_urgent_span`.
+        self._positions = [EpochRow(0, 0)] * rules.workers
+        self._awaited: dict[int, EpochRow] = {}  # By rank.
+        self._urgent: tuple[EpochRow, EpochRow] | None = None  # A cache of `_urgent_span`.
         self._told_epochs = False
         self._epochs: int | None = None
         self._demanded = (-1, 0, 0)  # An epoch, and a stretch of its order that may run into the next one's.
@@ -51,17 +51,17 @@ class Supply(Generic[B]):
     def keeps(self, epoch: int) -> bool:
         return epoch in self._plans
 
-    def restart(self, position: EpochSeat) -> None:
+    def restart(self, position: EpochRow) -> None:
         self._positions = [position] * self._rules.workers
         self._awaited.clear()
         self._urgent = None
 
-    def reached(self, rank: int, position: EpochSeat, epochs: int | None) -> None:
+    def reached(self, rank: int, position: EpochRow, epochs: int | None) -> None:
         self._positions[rank] = position
         self._urgent = None
         self._told_epochs, self._epochs = True, epochs
 
-    def awaits(self, rank: int, position: EpochSeat | None) -> None:
+    def awaits(self, rank: int, position: EpochRow | None) -> None:
         """A rank cannot go on without the rows at this position, or with None, it can again."""
         if position is not None:
             self._awaited[rank] = position
@@ -78,32 +78,32 @@ class Supply(Generic[B]):
         """None until a rank has said."""
         return self._epochs == 1 if self._told_epochs else None
 
-    def orders(self, budget_bytes: int) -> FeedOrders:
+    def orders(self, budget_bytes: int) -> Orders:
         """Whatever the budget, the demand covers the slowest rank's window and each awaited position's."""
         self._urgent = slowest, furthest = self._urgent or self._urgent_span()
         self._plans = {epoch: plan for epoch, plan in self._plans.items() if epoch >= slowest.epoch}
         plan = self.plan(slowest.epoch)
-        window = plan.window_at(slowest.seat)
+        window = plan.window_at(slowest.row_index)
         start = plan.windows[window].start if window < len(plan.windows) else plan.forming.start
 
         read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
         stop = 2 * len(plan.order) if read_again else self._within(budget_bytes, plan, window)
         stop = min(stop, start + MOST_DEMANDED)
         needed = self._needed(furthest, plan.epoch)
-        return FeedOrders(
+        return Orders(
             self._demand(plan, start, max(stop, needed), needed),
             self._release(plan, start, budget_bytes) if self._told_epochs and not read_again else [],
         )
 
-    def _urgent_span(self) -> tuple[EpochSeat, EpochSeat]:
+    def _urgent_span(self) -> tuple[EpochRow, EpochRow]:
         # A member of an old generation may have reported for a rank that is really further back.
         urgent = [min(self._positions), *self._awaited.values()]
         return min(urgent), max(urgent)
 
-    def _needed(self, position: EpochSeat, base_epoch: int) -> int:
+    def _needed(self, position: EpochRow, base_epoch: int) -> int:
         """Where the partitions that a position needs end, counting on from the base epoch's order."""
         plan = self.plan(position.epoch)
-        window = plan.window_at(position.seat)
+        window = plan.window_at(position.row_index)
         if window < len(plan.windows):
             stop = plan.windows[window].stop
         else:

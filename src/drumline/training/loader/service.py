@@ -5,23 +5,22 @@ import secrets
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from drumline.data.block_stream import Block, Feed, open_feed
-from drumline.data.logical.plan import Plan
+from drumline.data.block_stream import Block, BlockStream, Plan, open_block_stream
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection, spawn
 from drumline.runtime.session import Session
+from drumline.training.loader.locator import Locator
 from drumline.training.loader.messages import (
     AskForRows,
+    NextRows,
     RowsAwaited,
     RowsReached,
     RowsUnreadable,
     RowTicket,
-    Share,
 )
 from drumline.training.loader.plan import Rules
-from drumline.training.loader.prefetch import EpochSeat, Supply
-from drumline.training.loader.shares import Dealer
+from drumline.training.loader.prefetch import EpochRow, PrefetchPolicy
 from drumline.training.loader.versions import BLOCK_FORMATS, header_of, read_header
 from drumline.training.loader.waiting import WaitingRoom
 
@@ -46,20 +45,23 @@ async def open_rows(
 
 async def open_blocks(
     session: Session, plan: Plan, name: str, rules: Rules, saved: bytes | None
-) -> tuple[Feed, Rules]:
+) -> tuple[BlockStream, Rules]:
     """With `saved`, the rules are of the version that its run began with."""
     if saved is not None:
         rules, saved = read_header(saved, rules)
     encode = BLOCK_FORMATS[rules.version].encode
-    return await asyncio.to_thread(open_feed, session, plan, encode, name, saved), rules
+    return await open_block_stream(session, plan, encode, name, saved), rules
 
 
 class RowService:
-    """Lives on the session's loop. `failed` gets the pipeline's first error as its result."""
+    """Owns a dataset's block stream, and answers a rank only when the window that it asks for is stored.
 
-    def __init__(self, session: Session, feed: Feed, rules: Rules) -> None:
+    It lives on the session's loop. `failed` gets the pipeline's first error as its result.
+    """
+
+    def __init__(self, session: Session, stream: BlockStream, rules: Rules) -> None:
         self._session = session
-        self._feed = feed
+        self._stream = stream
         self._rules = rules
         self._loop = asyncio.get_running_loop()
         self.ticket = RowTicket(session.address, f"the training call {secrets.token_hex(8)}", self._rules)
@@ -68,35 +70,38 @@ class RowService:
 
         self._starting: asyncio.Task[None] | None = None
         read_note = BLOCK_FORMATS[rules.version].read_note
-        self._supply: Supply[Block] = Supply(rules, feed.known, lambda block: read_note(block.layout)[1])
-        self._dealers: dict[int, Dealer] = {}
-        self._located: dict[int, list[Block]] = {}  # The partitions that are being dealt.
+        self._prefetch: PrefetchPolicy[Block] = PrefetchPolicy(
+            rules, stream.known, lambda block: read_note(block.layout)[1]
+        )
+        self._locators: dict[int, Locator] = {}
+        self._located: dict[int, list[Block]] = {}  # The partitions that ranks are being told of.
         self._readers: dict[int, Connection] = {}  # By rank.
-        self._waiting: WaitingRoom[_Question] = WaitingRoom(self._supply.plan, feed.ready)
-        self._asked: dict[int, tuple[EpochSeat, _Question]] = {}  # Each rank's open question.
+        self._waiting: WaitingRoom[_Question] = WaitingRoom(self._prefetch.plan, stream.ready)
+        self._asked: dict[int, tuple[EpochRow, _Question]] = {}  # Each rank's open question.
         self._starved = False
         self._stopped_by: BaseException | None = None
         self._review: asyncio.Handle | None = None
         self._measure_stores()
 
-        feed.failed.add_done_callback(lambda done: None if done.cancelled() else self._fail(done.result()))
-        self._subscriptions = [self._feed.on_change(self._on_change), session.on_nodes(self._on_nodes)]
+        stream.failed.add_done_callback(lambda done: None if done.cancelled() else self._fail(done.result()))
+        stream.on_change(self._on_change)
+        self._subscriptions = [session.on_nodes(self._on_nodes)]
         requests = AskForRows, RowsAwaited, RowsReached, RowsUnreadable
         self._subscriptions.append(session.routes.subscribe(self.ticket.topic, requests, self.handle))
 
     @property
     def fingerprint(self) -> str:
-        return self._feed.fingerprint
+        return self._stream.fingerprint
 
     def record(self) -> list[bytes]:
         """What a checkpoint must hold. The pieces, joined, are a successor's `saved`."""
-        return [header_of(self._rules), *self._feed.record()]
+        return [header_of(self._rules), *self._stream.record()]
 
     async def near(self, epoch: int, step: int, batch_size: int | None) -> None:
         """Put every rank at this position, and return once its rows are ready."""
         row = self._rules.first_step_read(step, batch_size) * batch_size if batch_size else 0
-        position = EpochSeat(epoch, row * self._rules.workers)
-        self._supply.restart(position)
+        position = EpochRow(epoch, row * self._rules.workers)
+        self._prefetch.restart(position)
         for rank in list(self._asked):
             self._dismiss(rank)
         self._waiting.add(_Question(ready := self._loop.create_future(), None), position)
@@ -109,24 +114,24 @@ class RowService:
         if self._starting is not None:
             self._starting.cancel()
         self._stop(Error(_ENDED))
-        await self._feed.close()
+        self._stream.close()
 
-    def handle(self, connection: Connection, request: Any) -> asyncio.Future[Share] | None:
+    def handle(self, connection: Connection, request: Any) -> asyncio.Future[NextRows] | None:
         self._review_soon()
         match request:
             case AskForRows(rank=rank):
                 self._readers[rank] = connection
-                return self._ask(rank, EpochSeat(request.epoch, request.row * self._rules.workers + rank))
+                return self._ask(rank, EpochRow(request.epoch, request.row * self._rules.workers + rank))
             case RowsReached(rank=rank):
-                seat = request.row * self._rules.workers + rank
-                self._supply.reached(rank, EpochSeat(request.epoch, seat), request.epochs)
+                row_index = request.row * self._rules.workers + rank
+                self._prefetch.reached(rank, EpochRow(request.epoch, row_index), request.epochs)
             case RowsAwaited(rank=rank) if rank in self._asked:
-                self._supply.awaits(rank, self._asked[rank][0])
+                self._prefetch.awaits(rank, self._asked[rank][0])
             case RowsUnreadable():
-                self._feed.unreadable(request.source)
+                self._stream.unreadable(request.source)
         return None
 
-    def _ask(self, rank: int, position: EpochSeat) -> asyncio.Future[Share]:
+    def _ask(self, rank: int, position: EpochRow) -> asyncio.Future[NextRows]:
         if rank in self._asked:
             self._dismiss(rank)
         question = _Question(self._loop.create_future(), rank)
@@ -143,12 +148,12 @@ class RowService:
     def _on_change(self, partitions: list[int]) -> None:
         for partition in partitions:
             self._located.pop(partition, None)
-            if not self._feed.ready(partition):
+            if not self._stream.ready(partition):
                 self._waiting.look_again()
         self._review_soon()
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
-        # A reader that is hung up on asks again, sooner than its read from a silent node would time out.
+        # Disconnect the readers, so that they ask again and do not wait for a dead node's reads to time out.
         while died and self._readers:
             self._readers.popitem()[1].close()
         self._measure_stores()
@@ -168,7 +173,7 @@ class RowService:
 
     async def _start(self) -> None:
         try:
-            self._supply.partitions = await self._feed.start()
+            self._prefetch.partitions = await self._stream.start()
         except Exception as error:
             self._fail(error)
         self._review_soon()
@@ -179,47 +184,49 @@ class RowService:
             self._stop(self._stopped_by)
             return
         try:
-            if self._supply.partitions is not None:
+            if self._prefetch.partitions is not None:
                 self._answer()
                 self._order()
         except Exception as error:
             self._fail(error)
-        once = self._supply.is_read_once  # Until that is known, the gang waits for its first rows.
-        self._feed.confine({} if once is False else self._node_limits, self._supply.starved or once is None)
-        self._feed.even_out(not (once or self._supply.starved))
-        if self._supply.starved != self._starved:
-            self._starved = self._supply.starved
+        once = self._prefetch.is_read_once  # Until that is known, the gang waits for its first rows.
+        self._stream.confine(
+            {} if once is False else self._node_limits, self._prefetch.starved or once is None
+        )
+        self._stream.even_out(not (once or self._prefetch.starved))
+        if self._prefetch.starved != self._starved:
+            self._starved = self._prefetch.starved
             self.on_starved(self._starved)
 
     def _answer(self) -> None:
-        for (answer, rank), (epoch, seat) in self._waiting.take_ready():
+        for (answer, rank), (epoch, row_index) in self._waiting.take_ready():
             if answer.done():
                 continue
             if rank is None:
                 answer.set_result(None)
                 continue
-            if epoch not in self._dealers:
-                self._dealers[epoch] = Dealer(self._supply.plan(epoch), self._located_blocks)
-            answer.set_result(self._dealers[epoch].share(rank, seat // self._rules.workers))
+            if epoch not in self._locators:
+                self._locators[epoch] = Locator(self._prefetch.plan(epoch), self._located_blocks)
+            answer.set_result(self._locators[epoch].next_rows(rank, row_index // self._rules.workers))
             del self._asked[rank]
-            self._supply.awaits(rank, None)
+            self._prefetch.awaits(rank, None)
 
     def _located_blocks(self, partition: int) -> list[Block]:
         if partition not in self._located:
-            self._located[partition] = self._feed.known(partition) or []
+            self._located[partition] = self._stream.known(partition) or []
         return self._located[partition]
 
     def _order(self) -> None:
-        demand, release = self._supply.orders(self._budget_bytes)
+        demand, release = self._prefetch.orders(self._budget_bytes)
         if demand is not None or release:
             self._waiting.look_again()
             self._located.clear()
         if demand is not None:
-            self._feed.demand(demand)
+            self._stream.want(demand)
         if release:
-            self._feed.release(release)
-        for epoch in [epoch for epoch in self._dealers if not self._supply.keeps(epoch)]:
-            del self._dealers[epoch]
+            self._stream.release(release)
+        for epoch in [epoch for epoch in self._locators if not self._prefetch.keeps(epoch)]:
+            del self._locators[epoch]
 
     def _fail(self, error: BaseException) -> None:
         if not self.failed.done():

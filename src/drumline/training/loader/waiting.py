@@ -4,12 +4,12 @@ from collections.abc import Callable, Iterator
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from drumline.training.loader.plan import EpochPlan
-from drumline.training.loader.prefetch import EpochSeat
+from drumline.training.loader.prefetch import EpochRow
 
 W = TypeVar("W")
 
 
-class _Place(NamedTuple):
+class _WindowKey(NamedTuple):
     epoch: int
     window: int
     formed: bool  # If not, the position may yet turn out to lie in a later window.
@@ -21,11 +21,11 @@ class WaitingRoom(Generic[W]):
     def __init__(self, plan_of: Callable[[int], EpochPlan[Any]], is_made: Callable[[int], bool]) -> None:
         self._plan_of = plan_of
         self._is_made = is_made
-        self._unplaced: dict[W, EpochSeat] = {}
-        self._groups: dict[_Place, dict[W, EpochSeat]] = {}
-        self._made_until: dict[_Place, int] = {}  # How far into the epoch's order each was found made.
+        self._unplaced: dict[W, EpochRow] = {}
+        self._groups: dict[_WindowKey, dict[W, EpochRow]] = {}
+        self._made_until: dict[_WindowKey, int] = {}  # How far into the epoch's order each was found made.
 
-    def add(self, waiter: W, position: EpochSeat) -> None:
+    def add(self, waiter: W, position: EpochRow) -> None:
         self._unplaced[waiter] = position
 
     def discard(self, waiter: W) -> None:
@@ -36,15 +36,15 @@ class WaitingRoom(Generic[W]):
         """Some partitions that were made are gone."""
         self._made_until.clear()
 
-    def take_ready(self) -> Iterator[tuple[W, EpochSeat]]:
+    def take_ready(self) -> Iterator[tuple[W, EpochRow]]:
         """Those whose window is all made, or whose position is past the end of its epoch."""
         for place in list(self._groups):
             if not place.formed and place.window < len(self._plan_of(place.epoch).windows):
                 self._unplaced |= self._groups.pop(place)
         for waiter, position in self._unplaced.items():
             plan = self._plan_of(position.epoch)
-            window = plan.window_at(position.seat)
-            place = _Place(position.epoch, window, window < len(plan.windows))
+            window = plan.window_at(position.row_index)
+            place = _WindowKey(position.epoch, window, window < len(plan.windows))
             self._groups.setdefault(place, {})[waiter] = position
         self._unplaced = {}
         for place, group in list(self._groups.items()):
@@ -57,7 +57,7 @@ class WaitingRoom(Generic[W]):
         self._unplaced, self._groups = {}, {}
         return waiters
 
-    def _is_ready(self, place: _Place) -> bool:
+    def _is_ready(self, place: _WindowKey) -> bool:
         plan = self._plan_of(place.epoch)
         if not place.formed:
             return plan.complete

@@ -1,4 +1,4 @@
-"""One rank's rows from a position onward, hand by hand, with the node reading ahead."""
+"""One rank's rows from a position onward, buffer by buffer, with the node reading ahead."""
 
 import select
 import time
@@ -19,13 +19,12 @@ from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Gathering, Store
 from drumline.training.loader.arrays import Picker, arrange
 from drumline.training.loader.blocks import Arrays, Columns, Layout
-from drumline.training.loader.hand_read import Read
+from drumline.training.loader.buffer_read import BufferRead
 from drumline.training.loader.messages import AskForRows, RowsAwaited, RowsReached, RowsUnreadable, RowTicket
 
-HANDS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
-# Places in the queue of hands. From the first, a hand is read at the pace that hands are used. From the
-# second, it waits for the next one: they mostly lie on the same stores, and a request is costly.
-UNHURRIED_FROM, PAIRED_FROM = 2, 4
+BUFFERS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
+UNHURRIED_FROM = 2  # Buffers this far down the queue are read only as fast as buffers are used.
+PAIRED_FROM = 4  # Those this far down are read two at a time, which halves the requests.
 MOST_GATHERS = 16  # Each has a connection to the node.
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
 
@@ -47,8 +46,11 @@ class EpochEnd(NamedTuple):
     columns: Columns
 
 
-class Stream:
-    """`epoch` and `row` say what `take` returns next. After any failure, it reads again from there."""
+class RowReader:
+    """Owns one rank's connection to the row service, and its reads from the node.
+
+    `epoch` and `row` say what `take` returns next. After any failure, it reads again from there.
+    """
 
     def __init__(self, recipient: Recipient, epoch: int, row: int, epochs: int | None) -> None:
         self.epoch, self.row, self.epochs = epoch, row, epochs
@@ -58,13 +60,13 @@ class Stream:
         self._recipient = recipient
         self._channel: Channel | None = None
         self._unreadable: str | None = None
-        self._coming: deque[Read | EpochEnd] = deque()
+        self._coming: deque[BufferRead | EpochEnd] = deque()
         self._to_ask: tuple[int, int] | None = None  # An epoch and a row, or None after the last epoch.
         self._asked: int | None = None  # The id of the call for `_to_ask`.
-        self._pieces: Iterator[Rows] = iter(())  # The rest of the current hand.
+        self._pieces: Iterator[Rows] = iter(())  # The rest of the current buffer.
         self._picker = lru_cache(maxsize=4)(Picker)
-        # An epoch's hands have few lengths, and drawing an order costs more than applying it.
-        self._hand_order = lru_cache(maxsize=4)(recipient.ticket.rules.hand_order)
+        # An epoch's buffers have few lengths, and drawing an order costs more than applying it.
+        self._buffer_order = lru_cache(maxsize=4)(recipient.ticket.rules.buffer_order)
 
     def take(self, may_wait: bool = True) -> Rows | EpochEnd | None:
         """None if it would have to wait and may not. The driver ends the gang if rows cannot be had."""
@@ -73,7 +75,7 @@ class Stream:
             try:
                 if not may_wait and not self._is_ready():
                     return None
-                if end := self._take_hand(self._channel or self._connect()):
+                if end := self._take_buffer(self._channel or self._connect()):
                     return end
                 continue
             except UnreadableError as error:
@@ -91,7 +93,7 @@ class Stream:
         self._pieces = iter(())
         while self._coming:
             read = self._coming.pop()
-            if isinstance(read, Read) and read.gathering is not None:
+            if isinstance(read, BufferRead) and read.gathering is not None:
                 read.gathering.cancel()
         if self._channel is not None:
             self._channel.close()
@@ -110,7 +112,7 @@ class Stream:
         self._report(channel, self.epoch, self.row)
         return channel
 
-    def _take_hand(self, channel: Channel) -> EpochEnd | None:
+    def _take_buffer(self, channel: Channel) -> EpochEnd | None:
         while True:
             if not self._coming:
                 self._read_ahead(channel)
@@ -124,24 +126,24 @@ class Stream:
                 self._coming.popleft()
                 return first
             elif first.done:
-                self._begin_hand(channel, first)
+                self._begin_buffer(channel, first)
                 return None
             else:
                 self._read_ahead(channel)
                 _wait_for_any(first.gathering, channel)
 
-    def _begin_hand(self, channel: Channel, read: Read) -> None:
-        hand, self.known_rows = read.hand, read.known_rows
-        order = self._hand_order(self.epoch, self._recipient.rank, hand.rows)
+    def _begin_buffer(self, channel: Channel, read: BufferRead) -> None:
+        buffer, self.known_rows = read.buffer, read.known_rows
+        order = self._buffer_order(self.epoch, self._recipient.rank, buffer.rows)
         if plain := read.plain_records():
-            self._pieces = self._pick(*plain, order, hand.first_row)
+            self._pieces = self._pick(*plain, order, buffer.first_row)
         else:
             self._pieces = iter(
-                [self._unread(arrange(read.decode(), read.columns, order), hand.first_row, hand.rows)]
+                [self._unread(arrange(read.decode(), read.columns, order), buffer.first_row, buffer.rows)]
             )
-        read.gathering = None  # The hand is unpinned once its last piece is copied.
-        if read.ends_share:
-            self._report(channel, self.epoch, hand.first_row + hand.rows)
+        read.gathering = None  # The buffer is unpinned once its last piece is copied.
+        if read.ends_answer:
+            self._report(channel, self.epoch, buffer.first_row + buffer.rows)
         self._coming.popleft()
         self._read_ahead(channel)
 
@@ -166,30 +168,30 @@ class Stream:
             if self._asked is None:
                 raise ConnectionLostError("the driver hung up")
             self._receive(channel, self._asked)
-        if self._asked is None and self._to_ask is not None and len(self._coming) <= HANDS_KNOWN_AHEAD:
+        if self._asked is None and self._to_ask is not None and len(self._coming) <= BUFFERS_KNOWN_AHEAD:
             ticket = self._recipient.ticket
             self._asked = channel.begin(AskForRows(ticket.topic, self._recipient.rank, *self._to_ask))
-        store, reads = self._recipient.store, [read for read in self._coming if isinstance(read, Read)]
-        sizes = accumulate(read.hand.size for read in reads[:MOST_GATHERS])
+        store, reads = self._recipient.store, [read for read in self._coming if isinstance(read, BufferRead)]
+        sizes = accumulate(read.buffer.size for read in reads[:MOST_GATHERS])
         fitting = reads[: max(1, bisect_right(list(sizes), self.ahead_bytes))]
         for place, read in enumerate(fitting):
             read.advance(store)
             if read.gathering is not None:
                 continue
             if read.needs_heap or place < PAIRED_FROM:
-                Read.start(store, [read], is_ahead=place >= UNHURRIED_FROM and not read.needs_heap)
+                BufferRead.start(store, [read], is_ahead=place >= UNHURRIED_FROM and not read.needs_heap)
             elif len(pair := fitting[place : place + 2]) == 2:
-                Read.start(store, pair, is_ahead=True)
+                BufferRead.start(store, pair, is_ahead=True)
 
     def _receive(self, channel: Channel, call_id: int) -> None:
         assert self._to_ask is not None
-        share, epoch = channel.finish(AskForRows, call_id), self._to_ask[0]
+        answer, epoch = channel.finish(AskForRows, call_id), self._to_ask[0]
         self._asked = None
-        self._coming += [Read(hand, share) for hand in share.hands]
-        if share.epoch_rows is None:
-            self._to_ask = epoch, share.hands[-1].first_row + share.hands[-1].rows
+        self._coming += [BufferRead(buffer, answer) for buffer in answer.buffers]
+        if answer.epoch_rows is None:
+            self._to_ask = epoch, answer.buffers[-1].first_row + answer.buffers[-1].rows
         else:
-            self._coming.append(EpochEnd(share.epoch_rows, share.columns))
+            self._coming.append(EpochEnd(answer.epoch_rows, answer.columns))
             self._to_ask = (epoch + 1, 0) if self._reads_next(epoch) else None
 
     def _reads_next(self, epoch: int) -> bool:

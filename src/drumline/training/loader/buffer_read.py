@@ -1,4 +1,4 @@
-"""The bytes of one hand, from asking the node for them to their columns."""
+"""The bytes of one buffer, from asking the node for them to their columns."""
 
 from collections.abc import Sequence
 
@@ -8,29 +8,29 @@ from numpy.typing import NDArray
 from drumline.protocol.store_messages import Range
 from drumline.storage.object_client import Gathering, Store
 from drumline.training.loader.blocks import Arrays, Layout, layout_of
-from drumline.training.loader.messages import LocatedHand, Share
+from drumline.training.loader.messages import LocatedBuffer, NextRows
 
 
-class Read:
-    """One hand on its way here: first its records, then the heap ranges that they name."""
+class BufferRead:
+    """One buffer on its way here: first its records, then the heap ranges that they name."""
 
-    def __init__(self, hand: LocatedHand, share: Share) -> None:
-        self.hand = hand
-        self.columns, self.known_rows = share.columns, share.known_rows
-        self.ends_share = hand is share.hands[-1]
+    def __init__(self, buffer: LocatedBuffer, answer: NextRows) -> None:
+        self.buffer = buffer
+        self.columns, self.known_rows = answer.columns, answer.known_rows
+        self.ends_answer = buffer is answer.buffers[-1]
         self.gathering: Gathering | None = None
-        self._layouts = [layout_of(segment.layout) for segment in hand.segments]
+        self._layouts = [layout_of(segment.layout) for segment in buffer.segments]
         self.needs_heap = any(layout.heap_columns for layout in self._layouts)
         self._span = slice(None)  # Of what was gathered.
         self._records: list[NDArray[np.void]] = []
 
     @staticmethod
-    def start(store: Store, reads: Sequence["Read"], is_ahead: bool) -> None:
+    def start(store: Store, reads: Sequence["BufferRead"], is_ahead: bool) -> None:
         """In one gather, which asks each store once for all of them."""
         ranges, end = list[Range](), 0
         for read in reads:
-            ranges += (own := [run for segment in read.hand.segments for run in segment.ranges])
-            read._span = slice(end, end := end + sum(run.length for run in own))
+            ranges += (own := [each for segment in read.buffer.segments for each in segment.ranges])
+            read._span = slice(end, end := end + sum(each.length for each in own))
         gathering = store.gather(ranges, is_ahead)
         for read in reads:
             read.gathering = gathering
@@ -68,20 +68,20 @@ class Read:
 
     def _split(self, data: memoryview) -> list[NDArray[np.void]]:
         records, at = [], 0
-        for layout, segment in zip(self._layouts, self.hand.segments, strict=True):
-            size = sum(run.length for run in segment.ranges)
+        for layout, segment in zip(self._layouts, self.buffer.segments, strict=True):
+            size = sum(each.length for each in segment.ranges)
             records.append(np.frombuffer(data[at : at + size], layout.record))
             at += size
         return records
 
     def _heap_ranges(self) -> list[Range]:
         ranges = []
-        for layout, segment, records in zip(self._layouts, self.hand.segments, self._records, strict=True):
+        for layout, segment, records in zip(self._layouts, self.buffer.segments, self._records, strict=True):
             at = 0
-            for run in segment.ranges if layout.heap_columns else ():
-                rows = run.length // layout.record.itemsize
+            for each in segment.ranges if layout.heap_columns else ():
+                rows = each.length // layout.record.itemsize
                 offset, length = layout.heap_range(records[at : at + rows])
                 if length:
-                    ranges.append(Range(run.source, run.name, offset, length))
+                    ranges.append(Range(each.source, each.name, offset, length))
                 at += rows
         return ranges

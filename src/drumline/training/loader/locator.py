@@ -6,55 +6,56 @@ from itertools import islice
 from drumline.data.block_stream import Block
 from drumline.protocol.store_messages import Range
 from drumline.training.loader.blocks import Columns, layout_of
-from drumline.training.loader.messages import LocatedHand, Segment, Share
-from drumline.training.loader.plan import Deal, EpochPlan, Hand
+from drumline.training.loader.messages import LocatedBuffer, NextRows, Segment
+from drumline.training.loader.plan import EpochPlan, ShuffleBuffer, WindowAssignment
 from drumline.training.loader.versions import BLOCK_FORMATS
 
-HANDS_PER_SHARE = 16
-DEALS_KEPT = 4
+BUFFERS_PER_ANSWER = 16
+ASSIGNMENTS_KEPT = 4
 
 
-class Dealer:
+class Locator:
     def __init__(self, plan: EpochPlan[Block], blocks_of: Callable[[int], list[Block]]) -> None:
         self._plan = plan
         self._blocks_of = blocks_of
         self._format = BLOCK_FORMATS[plan.rules.version]
-        self._deals: dict[int, Deal] = {}
+        self._assignments: dict[int, WindowAssignment] = {}
         self._layouts: set[bytes] = set()
         self._columns: list[Columns | None] = [None]  # Before each window, the types so far.
 
-    def share(self, rank: int, row: int) -> Share:
+    def next_rows(self, rank: int, row: int) -> NextRows:
         """The row's window must be ready, or the row must lie past the end of a complete plan."""
         plan, rules = self._plan, self._plan.rules
         index = plan.window_at(row * rules.workers + rank)
-        hands = []
+        buffers = []
         if index < len(plan.windows):
-            hands = [
-                self._locate(hand) for hand in islice(self._deal(index).hands(rank, row), HANDS_PER_SHARE)
+            buffers = [
+                self._locate(buffer)
+                for buffer in islice(self._assignment(index).buffers(rank, row), BUFFERS_PER_ANSWER)
             ]
-            row = hands[-1].first_row + hands[-1].rows
-        known_rows = plan.forming.first_seat
+            row = buffers[-1].first_row + buffers[-1].rows
+        known_rows = plan.forming.first_index
         ended = plan.complete and row >= rules.rows_below(known_rows, rank)
         columns = self._columns_through(min(index, len(plan.windows) - 1))
-        return Share(hands, columns, known_rows // rules.workers, known_rows if ended else None)
+        return NextRows(buffers, columns, known_rows // rules.workers, known_rows if ended else None)
 
-    def _deal(self, index: int) -> Deal:
-        if index not in self._deals:
-            if len(self._deals) == DEALS_KEPT:
-                del self._deals[next(iter(self._deals))]
-            self._deals[index] = Deal(self._plan, index)
-        return self._deals[index]
+    def _assignment(self, index: int) -> WindowAssignment:
+        if index not in self._assignments:
+            if len(self._assignments) == ASSIGNMENTS_KEPT:
+                del self._assignments[next(iter(self._assignments))]
+            self._assignments[index] = WindowAssignment(self._plan, index)
+        return self._assignments[index]
 
-    def _locate(self, hand: Hand) -> LocatedHand:
+    def _locate(self, buffer: ShuffleBuffer) -> LocatedBuffer:
         segments: list[Segment] = []
-        for partition, index, start, stop in hand.runs:
+        for partition, index, start, stop in buffer.ranges:
             block = self._blocks_of(partition)[index]
             layout, _ = self._format.read_note(block.layout)
             if not segments or segments[-1].layout != layout:
                 segments.append(Segment(layout, []))
             width = layout_of(layout).record.itemsize
             segments[-1].ranges.append(Range(block.source, block.name, start * width, (stop - start) * width))
-        return LocatedHand(hand.first_row, hand.rows, hand.size, segments)
+        return LocatedBuffer(buffer.first_row, buffer.rows, buffer.size, segments)
 
     def _columns_through(self, index: int) -> Columns:
         """Types depend on the plan alone, so that a resumed run gets the same ones."""
