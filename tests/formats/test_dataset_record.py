@@ -61,11 +61,11 @@ def uneven_rows():
 
 def record_of(plan, saved=None):
     session = dl.connect()
-    stream = await open_block_stream(
-        session, plan, lambda frame: ([frame["id"].to_numpy()], b""), "rows", saved
-    )
 
     async def make_all():
+        stream = await open_block_stream(
+            session, plan, lambda frame: ([frame["id"].to_numpy()], b""), "rows", saved
+        )
         try:
             stream.want(partitions := range(await stream.start()))
             while not all(map(stream.ready, partitions)):

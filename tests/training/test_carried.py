@@ -13,7 +13,8 @@ import pytest
 import drumline as dl
 from drumline.training.member.carried.bytecode import site_at
 from drumline.training.member.carried.frames import calls_below
-from drumline.training.replays import differ, sample_of
+from drumline.training.member.summaries import sample_of
+from drumline.training.replays import differ
 from tests.training.programs import crash_once_saved
 
 TRAINER = """

@@ -18,6 +18,7 @@ from drumline.training.checkpoints.reader import OpenCheckpoint, read_patiently
 from drumline.training.driver.calls import identify, runs_ahead
 from drumline.training.driver.coordinator import Coordinator, Ending, TrainCall, TrainOrder
 from drumline.training.driver.old_runs import naming_misread_file
+from drumline.training.member.actor import Member
 from drumline.training.member.handle import Epoch, Gang
 
 __all__ = ["Checkpoint", "Epoch", "Gang", "Result", "load_checkpoint", "train"]
@@ -93,6 +94,7 @@ def train(
         raise ResumeError("resume=True needs the name of the run to continue")
     every_steps, every_s = _checkpoint_interval(checkpoint_every)
     order = TrainOrder(
+        member_class=Member,
         function=dumps(fn, "the training function"),
         # Settled once, so that every generation's members begin alike.
         libraries=TORCH_MODULES if "torch" in sys.modules else (),

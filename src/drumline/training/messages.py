@@ -1,5 +1,7 @@
 """What passes between the driver and the members of one generation."""
 
+from typing import Literal
+
 from msgspec import Struct
 
 from drumline.protocol.control_messages import Saved, generation_topic
@@ -7,8 +9,11 @@ from drumline.protocol.node_messages import Part
 from drumline.rpc.frames import R, Request
 from drumline.training.checkpoints.format import Position, RankState
 from drumline.training.collectives.group import Peer
-from drumline.training.driver.stalls import Activity
 from drumline.training.loader.messages import RowTicket
+
+HEARTBEAT_S = 2.0
+# A member waits for the other ranks, or for Drumline (rows, a ref, a checkpoint), or runs the user's code.
+Activity = Literal["peers", "drumline", "step", "outside steps"]
 
 
 class Recipe(Struct, frozen=True):

@@ -51,6 +51,7 @@ FAIL_RUN_TIMEOUT_S = 3.0
 class TrainOrder:
     """The checked arguments of `train`."""
 
+    member_class: type  # The actor that runs `function`.
     function: bytes
     libraries: tuple[str, ...]
     plans: dict[str, Plan]
@@ -244,7 +245,7 @@ class Coordinator:
             order.deterministic,
         )
         with self._inputs.lending(generation.lend):
-            await generation.run(recipe, start)
+            await generation.run(recipe, start, self._order.member_class)
 
     async def _unless_input_fails(self, work: Awaitable[T]) -> T:
         task = asyncio.ensure_future(work)

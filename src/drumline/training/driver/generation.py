@@ -19,7 +19,6 @@ from drumline.training.collectives.group import Peer
 from drumline.training.driver import generation_state as state
 from drumline.training.driver.stalls import TICK_S
 from drumline.training.failures import GenerationLostError
-from drumline.training.member.actor import Member
 from drumline.training.messages import (
     FromMember,
     Launch,
@@ -33,7 +32,6 @@ from drumline.training.messages import (
 OUTPUT_WAIT_S = 1.0
 
 _NOTICES: tuple[type, ...] = (GenerationAborted, *FromMember.__subclasses__())
-_Member = remote(Member).options(inline=True)
 
 
 class Generation:
@@ -59,7 +57,7 @@ class Generation:
         self._stall_shown = contextlib.ExitStack()
         self._metric_ranks: dict[str, int] = {}
 
-    async def run(self, recipe: Recipe, start: OpenCheckpoint | None) -> Artifact:
+    async def run(self, recipe: Recipe, start: OpenCheckpoint | None, member_class: type) -> Artifact:
         """Return the final artifact. Raises `GenerationLostError` if the gang should start again."""
         self._recipe, self._start = recipe, start
         self._show_members()
@@ -67,9 +65,9 @@ class Generation:
         unsubscribe = self._session.routes.subscribe(topic, _NOTICES, self._on_message)
         output_wait_s = OUTPUT_WAIT_S
         try:
-            key = os.urandom(32)
+            key, member = os.urandom(32), remote(member_class).options(inline=True)
             for rank, lease in enumerate(self._leases):
-                placed = _Member.options(lease=lease, label=f"rank {rank}", preload=recipe.libraries)
+                placed = member.options(lease=lease, label=f"rank {rank}", preload=recipe.libraries)
                 self._members.append(placed.remote(key))
                 self._supervise(self._follow_member(rank))
             return await self._outcome

@@ -1,18 +1,16 @@
 """Decides from the members' heartbeats whether a gang is stalled, and on which ranks. No I/O."""
 
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import NamedTuple
+
+from drumline.training.messages import HEARTBEAT_S, Activity
 
 TICK_S = 1.0
-HEARTBEAT_S = 2.0
 SILENT_S = 3 * HEARTBEAT_S  # A member that holds the interpreter's lock, or is stopped, sends no heartbeat.
 # A stall is reported after this many usual steps, within these bounds on the time beyond one.
 USUAL_STEPS = 20
 LEAST_DELAY_S, GREATEST_DELAY_S = 10.0, 45.0
 RANKS_NAMED = 4
-
-# A member waits for the other ranks, or for Drumline (rows, a ref, a checkpoint), or runs the user's code.
-Activity = Literal["peers", "drumline", "step", "outside steps"]
 
 
 class Stall(NamedTuple):

@@ -15,7 +15,7 @@ ASSIGNMENTS_KEPT = 4
 
 
 class Locator:
-    def __init__(self, plan: EpochPlan[Block], blocks_of: Callable[[int], list[Block]]) -> None:
+    def __init__(self, plan: EpochPlan, blocks_of: Callable[[int], list[Block]]) -> None:
         self._plan = plan
         self._blocks_of = blocks_of
         self._format = BLOCK_FORMATS[plan.rules.version]

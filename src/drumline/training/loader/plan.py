@@ -16,12 +16,13 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import accumulate
-from typing import Any, Generic, NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from drumline.data.block_stream import Block
 from drumline.training.loader.labels import Label
 
 VERSION = 2
@@ -31,15 +32,6 @@ _GROUPS, _STRIPS, _RANGES, _ROWS = range(4)  # Separate random streams.
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Its consecutive multiples lie evenly among the 64-bit numbers.
 
 
-class Sized(Protocol):
-    @property
-    def rows(self) -> int: ...
-
-    @property
-    def size(self) -> int: ...
-
-
-B = TypeVar("B", bound=Sized)
 Numbers = NDArray[np.int64]
 
 
@@ -177,7 +169,7 @@ class _LabelCounts:
             counts.subtract(counts.copy())
 
 
-class EpochPlan(Generic[B]):
+class EpochPlan:
     """One epoch's windows. It grows as `blocks_of` learns the partitions, in whatever order it does."""
 
     def __init__(
@@ -185,8 +177,8 @@ class EpochPlan(Generic[B]):
         rules: Rules,
         epoch: int,
         partitions: int,
-        blocks_of: Callable[[int], Sequence[B] | None],
-        labels_of: Callable[[B], Iterable[Label]] = lambda block: (),
+        blocks_of: Callable[[int], Sequence[Block] | None],
+        labels_of: Callable[[Block], Iterable[Label]] = lambda block: (),
     ) -> None:
         self.rules = rules
         self.epoch = epoch
@@ -247,7 +239,7 @@ class EpochPlan(Generic[B]):
         """The window of a row, or `len(windows)` if that is not formed yet or the epoch is over."""
         return bisect_right(self.windows, row_index, key=lambda window: window.end_index)
 
-    def blocks(self, window: Window) -> Iterator[tuple[int, int, B]]:
+    def blocks(self, window: Window) -> Iterator[tuple[int, int, Block]]:
         """Each block with rows, in the dataset's order, after its partition and its index there."""
         for partition in sorted(self.order[window.start : window.stop]):
             for index, block in enumerate(self._blocks_of(partition) or ()):
@@ -276,7 +268,7 @@ class WindowAssignment:
     spans the window, and the buffers that the ranks hold at one time sample it evenly.
     """
 
-    def __init__(self, plan: EpochPlan[B], index: int) -> None:
+    def __init__(self, plan: EpochPlan, index: int) -> None:
         self._rules = rules = plan.rules
         self._stream = plan.epoch, index
         window = plan.windows[index]

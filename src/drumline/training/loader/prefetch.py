@@ -1,10 +1,11 @@
 """Which partitions to have ready and which to let go, given where the readers are. It does no I/O."""
 
 from collections.abc import Callable, Sequence
-from typing import Generic, NamedTuple
+from typing import NamedTuple
 
+from drumline.data.block_stream import Block
 from drumline.training.loader.blocks import Labels
-from drumline.training.loader.plan import MB, B, EpochPlan, Rules
+from drumline.training.loader.plan import MB, EpochPlan, Rules
 
 MOST_DEMANDED = 8192
 GUESSED_PARTITION_BYTES = 16 * MB  # Until one has been seen.
@@ -15,22 +16,20 @@ class EpochRow(NamedTuple):
     row_index: int
 
 
-class Orders(NamedTuple):
-    demand: list[int] | None  # Most urgent first. None if the last demand still stands.
-    release: list[int]
-
-
-class PrefetchPolicy(Generic[B]):
+class PrefetchPolicy:
     """Rows that another pass will read are made as fast as possible, and spill if they must. Rows that
     are read once are made only a budget of bytes ahead of the slowest rank, and released behind it."""
 
     def __init__(
-        self, rules: Rules, blocks_of: Callable[[int], Sequence[B] | None], labels_of: Callable[[B], Labels]
+        self,
+        rules: Rules,
+        blocks_of: Callable[[int], Sequence[Block] | None],
+        labels_of: Callable[[Block], Labels],
     ) -> None:
         self._rules = rules
         self.partitions: int | None = None  # Must be set before asking for a plan or for orders.
         self._blocks_of, self._labels_of = blocks_of, labels_of
-        self._plans: dict[int, EpochPlan[B]] = {}
+        self._plans: dict[int, EpochPlan] = {}
         self._positions = [EpochRow(0, 0)] * rules.workers
         self._awaited: dict[int, EpochRow] = {}  # By rank.
         self._urgent: tuple[EpochRow, EpochRow] | None = None  # A cache of `_urgent_span`.
@@ -39,7 +38,7 @@ class PrefetchPolicy(Generic[B]):
         self._demanded = (-1, 0, 0)  # An epoch, and a stretch of its order that may run into the next one's.
         self._released = 0  # A prefix of the last epoch's order.
 
-    def plan(self, epoch: int) -> EpochPlan[B]:
+    def plan(self, epoch: int) -> EpochPlan:
         if epoch not in self._plans:
             assert self.partitions is not None
             self._plans[epoch] = EpochPlan(
@@ -78,8 +77,11 @@ class PrefetchPolicy(Generic[B]):
         """None until a rank has said."""
         return self._epochs == 1 if self._told_epochs else None
 
-    def orders(self, budget_bytes: int) -> Orders:
-        """Whatever the budget, the demand covers the slowest rank's window and each awaited position's."""
+    def orders(self, budget_bytes: int) -> tuple[list[int] | None, list[int]]:
+        """The partitions to demand, most urgent first, or None if as before. Then those to release.
+
+        Whatever the budget, the demand covers the slowest rank's window and each awaited position's.
+        """
         self._urgent = slowest, furthest = self._urgent or self._urgent_span()
         self._plans = {epoch: plan for epoch, plan in self._plans.items() if epoch >= slowest.epoch}
         plan = self.plan(slowest.epoch)
@@ -90,7 +92,7 @@ class PrefetchPolicy(Generic[B]):
         stop = 2 * len(plan.order) if read_again else self._within(budget_bytes, plan, window)
         stop = min(stop, start + MOST_DEMANDED)
         needed = self._needed(furthest, plan.epoch)
-        return Orders(
+        return (
             self._demand(plan, start, max(stop, needed), needed),
             self._release(plan, start, budget_bytes) if self._told_epochs and not read_again else [],
         )
@@ -110,7 +112,7 @@ class PrefetchPolicy(Generic[B]):
             stop = len(plan.order) if plan.complete else plan.group_end(plan.forming.stop)
         return stop if position.epoch == base_epoch else len(plan.order) + stop
 
-    def _within(self, budget_bytes: int, plan: EpochPlan[B], first_window: int) -> int:
+    def _within(self, budget_bytes: int, plan: EpochPlan, first_window: int) -> int:
         """Where the partitions that fit in the budget end."""
         for index in range(first_window, len(plan.windows)):
             window = plan.windows[index]
@@ -120,7 +122,7 @@ class PrefetchPolicy(Generic[B]):
         unmade = max(0, budget_bytes - plan.forming.size) // _partition_bytes(plan)
         return min(len(plan.order), plan.forming.stop + unmade)
 
-    def _demand(self, plan: EpochPlan[B], start: int, stop: int, needed: int) -> list[int] | None:
+    def _demand(self, plan: EpochPlan, start: int, stop: int, needed: int) -> list[int] | None:
         epoch, last_start, last_stop = self._demanded
         # A demand costs its length, so a long one is not repeated for each partition that is made.
         slack = max(0, last_stop - plan.forming.stop) // 4
@@ -136,7 +138,7 @@ class PrefetchPolicy(Generic[B]):
             demand += self.plan(plan.epoch + 1).order[: stop - len(plan.order)]
         return list(dict.fromkeys(demand))
 
-    def _release(self, plan: EpochPlan[B], start: int, budget_bytes: int) -> list[int]:
+    def _release(self, plan: EpochPlan, start: int, budget_bytes: int) -> list[int]:
         # A restart goes back a little, and would have to remake them, so rows that all fit stay.
         if _partition_bytes(plan) * len(plan.order) <= budget_bytes:
             return []
@@ -144,7 +146,7 @@ class PrefetchPolicy(Generic[B]):
         return plan.order[released:start]
 
 
-def _partition_bytes(plan: EpochPlan[B]) -> int:
+def _partition_bytes(plan: EpochPlan) -> int:
     """A guess at a partition's size, from the latest that have rows."""
     for window in (*plan.windows[-1:], plan.forming):
         if window.size:

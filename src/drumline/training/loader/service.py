@@ -60,9 +60,7 @@ class RowService:
     """
 
     def __init__(self, session: Session, stream: BlockStream, rules: Rules) -> None:
-        self._session = session
-        self._stream = stream
-        self._rules = rules
+        self._session, self._stream, self._rules = session, stream, rules
         self._loop = asyncio.get_running_loop()
         self.ticket = RowTicket(session.address, f"the training call {secrets.token_hex(8)}", self._rules)
         self.failed: asyncio.Future[BaseException] = self._loop.create_future()
@@ -70,9 +68,7 @@ class RowService:
 
         self._starting: asyncio.Task[None] | None = None
         read_note = BLOCK_FORMATS[rules.version].read_note
-        self._prefetch: PrefetchPolicy[Block] = PrefetchPolicy(
-            rules, stream.known, lambda block: read_note(block.layout)[1]
-        )
+        self._prefetch = PrefetchPolicy(rules, stream.known, lambda block: read_note(block.layout)[1])
         self._locators: dict[int, Locator] = {}
         self._located: dict[int, list[Block]] = {}  # The partitions that ranks are being told of.
         self._readers: dict[int, Connection] = {}  # By rank.

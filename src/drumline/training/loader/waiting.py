@@ -1,7 +1,7 @@
 """Who waits for which window to be ready. It does no I/O."""
 
 from collections.abc import Callable, Iterator
-from typing import Any, Generic, NamedTuple, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from drumline.training.loader.plan import EpochPlan
 from drumline.training.loader.prefetch import EpochRow
@@ -18,7 +18,7 @@ class _WindowKey(NamedTuple):
 class WaitingRoom(Generic[W]):
     """Waiters are grouped by window, so a partition being made costs the same for a gang of any size."""
 
-    def __init__(self, plan_of: Callable[[int], EpochPlan[Any]], is_made: Callable[[int], bool]) -> None:
+    def __init__(self, plan_of: Callable[[int], EpochPlan], is_made: Callable[[int], bool]) -> None:
         self._plan_of = plan_of
         self._is_made = is_made
         self._unplaced: dict[W, EpochRow] = {}

@@ -9,12 +9,12 @@ from drumline.runtime.context import current_worker
 from drumline.runtime.failures import task_error
 from drumline.runtime.serialization import loads
 from drumline.storage.artifact_client import read_part_blocking
-from drumline.training.checkpoints.snapshots import Snapshots
 from drumline.training.collectives.group import Group, Listener, Peer
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import seed_generators
 from drumline.training.member.handle import Gang
 from drumline.training.member.heartbeats import send_heartbeats
+from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import CheckpointUnreadable, Launch, MemberCutOff

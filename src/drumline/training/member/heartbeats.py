@@ -13,8 +13,7 @@ import drumline
 from drumline.errors import Error
 from drumline.rpc.channel import Channel
 from drumline.training import collectives
-from drumline.training.driver.stalls import HEARTBEAT_S, Activity
-from drumline.training.messages import MemberHeartbeat, Sender
+from drumline.training.messages import HEARTBEAT_S, Activity, MemberHeartbeat, Sender
 
 _OURS, _COLLECTIVES = (os.path.join(package.__path__[0], "") for package in (drumline, collectives))
 

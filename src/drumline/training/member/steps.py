@@ -10,15 +10,15 @@ import numpy as np
 from drumline.errors import Error, ResumeError
 from drumline.runtime.arguments import whole_number
 from drumline.training.checkpoints.format import Position
-from drumline.training.checkpoints.snapshots import Snapshots
 from drumline.training.collectives.group import Group
 from drumline.training.loader.batches import Loader
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.reporter import Reporter
+from drumline.training.member.snapshots import Snapshots
+from drumline.training.member.summaries import Summariser
 from drumline.training.member.torch_seeds import end_set_up
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Launch, NoEpochsLeft
-from drumline.training.replays import Summariser
 
 T = TypeVar("T")
 Batch = dict[str, np.ndarray]
