@@ -3,7 +3,6 @@
 import contextlib
 import os
 import signal
-import time
 from collections.abc import Collection
 from functools import cache
 from pathlib import Path
@@ -13,9 +12,10 @@ import msgspec
 from msgspec import Struct
 
 from drumline.launch.failures import LaunchError
+from drumline.rpc.retry import attempts
 
 GRACE_S = 5.0
-KILL_PATIENCE_S = 60.0
+KILL_TIMEOUT_S = 60.0
 POLL_INTERVAL_S = 0.01
 
 
@@ -98,10 +98,10 @@ def _signal_groups(groups: Collection[int], number: int) -> None:
             os.killpg(group, number)
 
 
-def _wait_until_empty(groups: set[int], patience_s: float) -> set[int]:
-    deadline = time.monotonic() + patience_s
-    while groups and (groups := occupied_groups(groups)) and time.monotonic() < deadline:
-        time.sleep(POLL_INTERVAL_S)
+def _wait_until_empty(groups: set[int], timeout_s: float) -> set[int]:
+    for _ in attempts(timeout_s, POLL_INTERVAL_S):
+        if not (groups := groups and occupied_groups(groups)):
+            break
     return groups
 
 
@@ -112,5 +112,5 @@ def stop(daemons: Collection[Daemon]) -> None:
     _signal_groups(groups, signal.SIGCONT)
     groups = _wait_until_empty(groups, GRACE_S)
     _signal_groups(groups, signal.SIGKILL)
-    if groups := _wait_until_empty(groups, KILL_PATIENCE_S):
+    if groups := _wait_until_empty(groups, KILL_TIMEOUT_S):
         raise LaunchError(f"the process groups {sorted(groups)} were killed, but have not ended")

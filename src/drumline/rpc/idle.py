@@ -4,6 +4,8 @@ import select
 import socket
 from collections import deque
 
+from drumline.rpc.channel import Channel
+
 MAX_IDLE_SOCKETS = 128
 
 
@@ -14,13 +16,18 @@ class IdleSockets:
         self._idle: deque[tuple[str, socket.socket]] = deque()
 
     def take(self, address: str) -> socket.socket | None:
-        for entry in [entry for entry in self._idle.copy() if entry[0] == address]:
+        """The newest first, so that a thread's next request follows its last notice on one socket."""
+        for entry in [entry for entry in reversed(self._idle.copy()) if entry[0] == address]:
             if self._withdraw(entry):
                 if not is_readable(entry[1]):
                     return entry[1]
                 entry[1].close()  # With no request out, only a hang-up makes it readable.
         self._close_hung_up()
         return None
+
+    def channel(self, address: str, key: bytes, timeout_s: float | None) -> Channel:
+        """Dial if no socket is idle. Give the socket back after a whole exchange, or else close it."""
+        return Channel(sock) if (sock := self.take(address)) else Channel.open(address, key, timeout_s)
 
     def give(self, address: str, sock: socket.socket) -> None:
         self._idle.append((address, sock))

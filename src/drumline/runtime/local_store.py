@@ -2,19 +2,23 @@
 
 import os
 import threading
-import time
 import zlib
+from collections.abc import Callable
+from typing import TypeVar
 
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError
+from drumline.rpc.retry import attempts
 from drumline.rpc.sockets import LOOPBACK, split_address
 from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.node_health import NodeHealth
 from drumline.runtime.node_links import NodeLinks
 from drumline.storage.object_client import Store
 
-PATIENCE_S = 30.0
+T = TypeVar("T")
+
+STORE_TIMEOUT_S = 30.0
 RETRY_INTERVAL_S = 0.1
 
 
@@ -38,24 +42,28 @@ class LocalStore:
         return near[zlib.crc32(self._cluster.caller.job.encode()) % len(near)] if near else None
 
     def open(self) -> tuple[NodeInfo, Store]:
-        """Blocks while no node's store can be opened."""
-        cluster, deadline = self._cluster, time.monotonic() + PATIENCE_S
-        problem = "the cluster has no live node"
+        return self.use(lambda node, store: (node, store))
+
+    def use(self, action: Callable[[NodeInfo, Store], T]) -> T:
+        """Blocks while no store is in reach. If the node goes, the action is repeated on another."""
+        for _ in attempts(STORE_TIMEOUT_S, RETRY_INTERVAL_S):
+            try:
+                return action(*self._connect())
+            except ConnectionLostError as error:
+                problem = str(error)
+        raise ClusterUnavailableError(f"no node's store is in reach: {problem}")
+
+    def _connect(self) -> tuple[NodeInfo, Store]:
+        cluster = self._cluster
         with self._opening:
             while (opened := self._open) is None:
                 if cluster.thread.failure:
                     raise cluster.thread.fresh_failure()
-                if time.monotonic() > deadline:
-                    raise ClusterUnavailableError(f"no node's store is in reach: {problem}")
-                try:
-                    if node := self.node():
-                        cluster.thread.loop.call_soon_threadsafe(self._links.watch, node.id)
-                        self._open = node, Store(node, cluster.key, cluster.caller)
-                        self.leave_if_lost()
-                        continue
-                except ConnectionLostError as error:
-                    problem = str(error)
-                time.sleep(RETRY_INTERVAL_S)
+                if (node := self.node()) is None:
+                    raise ConnectionLostError("the cluster has no live node")
+                cluster.thread.loop.call_soon_threadsafe(self._links.watch, node.id)
+                self._open = node, Store(node, cluster.key, cluster.caller)
+                self.leave_if_lost()
         return opened
 
     def leave_if_lost(self) -> None:

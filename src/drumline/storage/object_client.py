@@ -4,7 +4,6 @@ import contextlib
 import mmap
 import os
 import socket
-import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
@@ -18,7 +17,8 @@ from drumline.protocol.store_messages import Keep, ObjectInfo, Range
 from drumline.protocol.types import Caller, NodeInfo
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError, R, Request
-from drumline.rpc.idle import is_readable
+from drumline.rpc.idle import IdleSockets, is_readable
+from drumline.rpc.retry import attempts
 from drumline.storage import buckets as layout
 from drumline.storage import spill_files
 from drumline.storage.bucket_reader import BucketReader, Found, buckets_of
@@ -27,7 +27,7 @@ from drumline.storage.bucket_reader import BucketReader, Found, buckets_of
 Buffer: TypeAlias = Any
 
 OPEN_TIMEOUT_S = 15.0  # `close` cannot interrupt a connection that is still being made.
-FULL_DISK_PATIENCE_S = 20.0
+FULL_DISK_TIMEOUT_S = 20.0
 FULL_DISK_RETRY_S = 0.25
 REMOTE_CHUNK_BYTES = 4 * 2**20
 MAX_READS_IN_PLACE = 4  # Each costs a call to the node, so many small pieces are cheaper as one copy.
@@ -95,8 +95,9 @@ class Gathering:
 
 
 class Store:
-    """Blocking and thread-safe, with no thread of its own. Shares the arena if the node is on this host.
+    """A process's one way to write and read objects. It owns the process's pins and its sockets to stores.
 
+    It is blocking and thread-safe, and shares the arena if the node is on this host.
     Calls raise `ConnectionLostError` once the node has gone or the store is closed.
     """
 
@@ -104,7 +105,7 @@ class Store:
         self.address = node.store_address
         self._node, self._key, self._caller = node, key, caller
         self._open_pins: _Pins | None = _Pins(node, key, caller)
-        self._idle: list[Channel] = []
+        self._idle = IdleSockets()
         self._busy: set[Channel] = set()
         self._cancelled: list[Gathering] = []
         self._buckets = BucketReader(key)
@@ -115,8 +116,8 @@ class Store:
 
     def _put(self, name: str, parts: Iterable[memoryview], keep: Keep) -> ObjectInfo:
         views, pins = list(filter(None, parts)), self._pins
-        size, deadline = sum(map(len, views)), time.monotonic() + FULL_DISK_PATIENCE_S
-        while True:
+        size = sum(map(len, views))
+        for _ in attempts(FULL_DISK_TIMEOUT_S, FULL_DISK_RETRY_S):
             for memory_only in (False, True):
                 if (place := self._call(m.Reserve(pins.client, size, keep, memory_only))) is None:
                     continue
@@ -127,13 +128,10 @@ class Store:
                     pins.release(place.handle)
                     raise
                 pins.release(place.handle)
-            if time.monotonic() > deadline:
-                raise OutOfSpaceError(
-                    f"node {self._node.id} has no room for {size:,} bytes: its store is full, and its "
-                    f"disk has refused writes for {FULL_DISK_PATIENCE_S:.0f} s. "
-                    "Free some disk space, or add nodes."
-                )
-            time.sleep(FULL_DISK_RETRY_S)
+        raise OutOfSpaceError(
+            f"node {self._node.id} has no room for {size:,} bytes: its store is full, and its "
+            f"disk has refused writes for {FULL_DISK_TIMEOUT_S:.0f} s. Free some disk space, or add nodes."
+        )
 
     def put_buckets(self, name: str, buckets: Mapping[int, Buffer], keep: Keep) -> ObjectInfo:
         """Store an indexed object, which `read_buckets` can read by range. Give the buckets in order."""
@@ -175,7 +173,7 @@ class Store:
         return self._buckets.find(group, keys_by_source, start, stop)
 
     def read_ranges(self, ranges: Sequence[Range]) -> list[memoryview]:
-        """With one request to each source."""
+        """Read the ranges into this process, with one request to each source."""
         local = [wanted for wanted in ranges if wanted.source == self.address]
         found = {}
         for wanted in local if self._reads_in_place(len(local)) else ():
@@ -209,8 +207,7 @@ class Store:
         for channel in list(self._busy):
             with contextlib.suppress(OSError):
                 channel.sock.shutdown(socket.SHUT_RDWR)
-        while self._idle:
-            self._idle.pop().close()
+        self._idle.close()
 
     @property
     def _pins(self) -> _Pins:
@@ -219,10 +216,7 @@ class Store:
         return pins
 
     def _channel(self) -> Channel:
-        try:
-            channel = self._idle.pop()
-        except IndexError:
-            channel = Channel.open(self._node.address, self._key, OPEN_TIMEOUT_S)
+        channel = self._idle.channel(self._node.address, self._key, OPEN_TIMEOUT_S)
         self._busy.add(channel)
         return channel
 
@@ -234,7 +228,7 @@ class Store:
             channel.close()  # It may have been interrupted in the middle of a frame.
             raise
         else:
-            self._idle.append(channel)
+            self._idle.give(self._node.address, channel.sock)
         finally:
             self._busy.discard(channel)
 
@@ -292,9 +286,8 @@ class Store:
     def _copy(self, place: m.Place, offset: int, length: int) -> memoryview:
         data, pins = np.empty(length, np.uint8).data, self._pins
         if pins.arena_fd is not None and place.file is not None:
-            with contextlib.suppress(
-                OSError
-            ):  # Then the node tries, and discards the object if it fails too.
+            # If this read fails, the node tries, and discards the object if it fails too.
+            with contextlib.suppress(OSError):
                 spill_files.read_into(place.file, place.size, offset, data)
                 return data.toreadonly()
         for at in range(0, length, REMOTE_CHUNK_BYTES):

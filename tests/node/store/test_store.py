@@ -289,7 +289,7 @@ def test_a_gather_that_lost_its_connection_can_be_tried_again(start_node, is_not
 
 
 def test_a_full_store_and_an_unwritable_disk_lose_nothing(start_node, monkeypatch):
-    monkeypatch.setattr(client_module, "FULL_DISK_PATIENCE_S", 0.3)
+    monkeypatch.setattr(client_module, "FULL_DISK_TIMEOUT_S", 0.3)
     node = start_node("a")
     shutil.rmtree(node.dir / "spill")
     node.store.put("j1/g/0", [b"x" * 2 * MB], Keep.INTERMEDIATE)

@@ -15,7 +15,7 @@ from drumline import errors
 from drumline.errors import DataLostError, Error, GetTimeoutError, TaskError
 from drumline.protocol.store_messages import Keep, UnreadableError
 from drumline.protocol.types import NodeInfo
-from drumline.rpc.frames import MAX_BODY_BYTES, ConnectionLostError
+from drumline.rpc.frames import MAX_BODY_BYTES
 from drumline.runtime.context import current_worker
 from drumline.runtime.failures import passed_through_user_code, public_class_name, task_error
 from drumline.runtime.serialization import dumps, loads, unpack
@@ -30,22 +30,13 @@ INLINE_BYTES = 100_000
 MAX_INLINE_BYTES = MAX_BODY_BYTES - 8 * 2**20  # Other calls may share its frame.
 REFS_FOR_EACH_ANSWER = 2000  # With `INLINE_BYTES`, this keeps an answer within a frame.
 READS_BEFORE_LOST = 5  # A dead node refuses each at once, and a paused one is given seconds for each.
-STORE_PATIENCE_S = 30.0
-STORE_RETRY_S = 0.1
 
 
 def _with_store(client: Client | None, use: Callable[[NodeInfo, Store], T]) -> T:
     """A worker ends with its node. A driver whose node goes moves to another."""
     if client is None or client.local_store is None:
         return use(current_worker().node, current_worker().store)
-    deadline = time.monotonic() + STORE_PATIENCE_S
-    while True:
-        try:
-            return use(*client.local_store.open())
-        except ConnectionLostError as error:
-            if time.monotonic() > deadline:
-                raise errors.ClusterUnavailableError(f"no node's store is in reach: {error}") from None
-        time.sleep(STORE_RETRY_S)
+    return client.local_store.use(use)
 
 
 def write(
