@@ -1,0 +1,26 @@
+"""Compresses rows with Blosc: the bytes of equal significance go side by side, and then through LZ4."""
+
+from typing import Any
+
+from numcodecs import blosc
+
+# A worker has one core, and Blosc's own threads would not survive a fork.
+blosc.use_threads = False
+
+MAX_BYTES: int = blosc.MAX_BUFFERSIZE
+_LEVEL = 5
+
+
+def compress(data: Any, item_bytes: int = 8) -> bytes:
+    """At most 16 bytes more than `data`, a contiguous buffer of up to `MAX_BYTES`.
+
+    `item_bytes`, up to 255, is the width of its numbers or records. The result may differ from one version
+    of Blosc to the next, so nothing that a checkpoint records may depend on it.
+    """
+    compressed: bytes = blosc.compress(data, b"lz4", _LEVEL, blosc.SHUFFLE, blosc.AUTOBLOCKS, item_bytes)
+    return compressed
+
+
+def decompress(data: Any, into: Any = None) -> memoryview:
+    """`into` is a writable buffer of the original size."""
+    return memoryview(blosc.decompress(data, into))
