@@ -27,6 +27,11 @@ class Probe:
     def has_loaded(self, module):
         return module in sys.modules
 
+    def threads_after_a_product(self):
+        before = len(os.listdir("/proc/self/task"))
+        np.ones((512, 512)) @ np.ones((512, 512))
+        return 1 + len(os.listdir("/proc/self/task")) - before
+
     def crash(self):
         os._exit(7)
 
@@ -99,6 +104,11 @@ def test_an_inline_actor_stores_nothing_and_preload_imports_first(shared_cluster
     echoed = probe.echo.remote(bytes(20 * 2**20))
     assert dl.get([echoed, probe.has_loaded.remote("colorsys")]) == [bytes(20 * 2**20), True]
     assert echoed.client.references.value(echoed.id).stored is None
+
+
+@pytest.mark.parametrize("threads", [1, 2])
+def test_blas_runs_on_the_threads_that_an_actor_asks_for(threads):
+    assert dl.get(Probe.options(threads=threads).remote().threads_after_a_product.remote()) == threads
 
 
 @pytest.mark.parametrize("options", [{"lease": "n0"}, {"preload": "torch"}, {"label": 3}])

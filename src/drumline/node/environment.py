@@ -8,9 +8,7 @@ from drumline.protocol.types import Caller
 # A recomputed block, or a successor's plan, must not depend on the order of a set of strings.
 _REPEATABLE = {"PYTHONHASHSEED": "0"}
 _PLAIN_OUTPUT = {"PYTHONUNBUFFERED": "1", "PYTHONIOENCODING": "utf-8:backslashreplace"}
-_ONE_THREAD = dict.fromkeys(
-    ("POLARS_MAX_THREADS", "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1"
-)
+_THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 # Fresh pages are slow, so freed memory is kept for reuse, within bounds. See journal/worker-allocators.md.
 _ALLOCATORS = {
     "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
@@ -22,8 +20,9 @@ _ALLOCATORS = {
 }
 
 
-def worker_environment() -> dict[str, str]:
-    return _REPEATABLE | _ALLOCATORS | dict(os.environ) | _PLAIN_OUTPUT | _ONE_THREAD
+def worker_environment(threads: int) -> dict[str, str]:
+    counts = dict.fromkeys(_THREAD_COUNTS, str(threads)) | {"POLARS_MAX_THREADS": "1"}
+    return _REPEATABLE | _ALLOCATORS | dict(os.environ) | _PLAIN_OUTPUT | counts
 
 
 def driver_environment(controllers: Sequence[str], node: str, caller: Caller) -> dict[str, str]:

@@ -12,14 +12,13 @@ from drumline.node.environment import worker_environment
 from drumline.node.processes import Process, Processes
 from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork, Reap
 from drumline.protocol.node_messages import WorkerInfo
+from drumline.protocol.types import PLAIN, Preload
 
 IDLE_PARENT_S = 10.0
 
-Libraries = tuple[str, ...]
-
 
 class _Parent:
-    def __init__(self, processes: Processes, libraries: Libraries) -> None:
+    def __init__(self, processes: Processes, preload: Preload) -> None:
         self.sock, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.sock.setblocking(False)
         with theirs:
@@ -29,9 +28,10 @@ class _Parent:
                 "-m",
                 "drumline.node.warm_parent",
                 str(theirs.fileno()),
-                *libraries,
+                *preload.libraries,
             ]
-            self.process = processes.start(command, env=worker_environment(), pass_fds=[theirs.fileno()])
+            environment = worker_environment(preload.threads)
+            self.process = processes.start(command, env=environment, pass_fds=[theirs.fileno()])
 
     def reap(self, pid: int) -> None:
         with contextlib.suppress(OSError):  # If it has ended, its workers have passed to the node.
@@ -51,8 +51,8 @@ class _Parent:
 class Forker:
     """With `stay_warm` the parent always runs. Without, an idle node is spared its memory."""
 
-    def __init__(self, processes: Processes, stay_warm: bool, libraries: Libraries = ()) -> None:
-        self._processes, self._libraries = processes, libraries
+    def __init__(self, processes: Processes, stay_warm: bool, preload: Preload = PLAIN) -> None:
+        self._processes, self._preload = processes, preload
         self._stay_warm = stay_warm
         self._parent: _Parent | None = None
         self._turn = asyncio.Lock()
@@ -86,7 +86,7 @@ class Forker:
 
     def _running_parent(self) -> _Parent:
         if self._parent is None or self._parent.process.ended.done():
-            self._parent = _Parent(self._processes, self._libraries)
+            self._parent = _Parent(self._processes, self._preload)
         return self._parent
 
     def _on_idle(self) -> None:
@@ -103,21 +103,21 @@ class Forker:
 
 
 class Forkers:
-    """The plain forker, and one for each set of heavy libraries that a running job has asked for."""
+    """The plain forker, and one for each other `Preload` that a running job has asked for."""
 
     def __init__(self, processes: Processes, stay_warm: bool) -> None:
         self.plain = Forker(processes, stay_warm)
         self._processes, self._stay_warm = processes, stay_warm
-        self._heavy: dict[Libraries, tuple[Forker, set[str]]] = {}  # Each with the jobs that use it.
+        self._heavy: dict[Preload, tuple[Forker, set[str]]] = {}  # Each with the jobs that use it.
 
-    def warm_up(self, job: str, libraries: Libraries) -> None:
+    def warm_up(self, job: str, preload: Preload) -> None:
         if self._stay_warm:
-            self.with_libraries(job, libraries)
+            self.for_preload(job, preload)
 
-    def with_libraries(self, job: str, libraries: Libraries) -> Forker:
-        if not libraries:
+    def for_preload(self, job: str, preload: Preload) -> Forker:
+        if preload == PLAIN:
             return self.plain
-        forker, jobs = self._heavy.setdefault(libraries, (Forker(self._processes, False, libraries), set()))
+        forker, jobs = self._heavy.setdefault(preload, (Forker(self._processes, False, preload), set()))
         jobs.add(job)
         forker.expect_work(True)
         return forker

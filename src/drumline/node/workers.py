@@ -9,7 +9,7 @@ from functools import partial
 from typing import Literal
 
 from drumline.errors import WorkerCrashedError
-from drumline.node.forker import Forkers, Libraries
+from drumline.node.forker import Forkers
 from drumline.node.leases import LeaseTable
 from drumline.node.output import OutputPipe
 from drumline.node.processes import Exit, Process
@@ -23,7 +23,7 @@ from drumline.protocol.node_messages import (
     WorkerInfo,
     WorkerOutput,
 )
-from drumline.protocol.types import Caller, Lease
+from drumline.protocol.types import Caller, Lease, Preload
 from drumline.rpc.connection import Connection, Routes, spawn
 from drumline.rpc.frames import FencedError
 
@@ -35,8 +35,8 @@ STREAMS: tuple[Stream, ...] = ("stdout", "stderr")
 
 
 class _Worker:
-    def __init__(self, lease: Lease, listener: Connection, libraries: Libraries) -> None:
-        self.lease, self.libraries = lease, libraries
+    def __init__(self, lease: Lease, listener: Connection, preload: Preload) -> None:
+        self.lease, self.preload = lease, preload
         self.listener = listener
         self.started: asyncio.Future[WorkerInfo] = asyncio.get_running_loop().create_future()
         self.process: Process | None = None
@@ -137,7 +137,7 @@ class Workers:
             raise FencedError(f"lease {request.lease} has ended, or never reached its node")
         if lease.id not in self._running:
             self._table.use(lease.id)
-            self._running[lease.id] = _Worker(lease, connection, request.libraries)
+            self._running[lease.id] = _Worker(lease, connection, request.preload)
             spawn(self._run(self._running[lease.id]))
         worker = self._running[lease.id]
         worker.listener = connection
@@ -145,7 +145,7 @@ class Workers:
 
     def _warm_up(self, _: Connection, request: WarmUp) -> None:
         self._check_caller(request.caller)
-        self._forkers.warm_up(request.caller.job, request.libraries)
+        self._forkers.warm_up(request.caller.job, request.preload)
 
     def _stop(self, _: Connection, request: StopWorker) -> None:
         self._lease_of(request.caller, request.lease)
@@ -170,7 +170,7 @@ class Workers:
             outputs: list[int] = []
             try:
                 outputs.extend(worker.open_output(stream, cleanup) for stream in STREAMS)
-                forker = self._forkers.with_libraries(worker.lease.caller.job, worker.libraries)
+                forker = self._forkers.for_preload(worker.lease.caller.job, worker.preload)
                 info, worker.process = await forker.fork(self._fork_order(worker.lease), outputs)
             finally:
                 for output in outputs:

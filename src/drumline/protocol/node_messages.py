@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from drumline.protocol.types import Artifact, Caller, Lease, NodeInfo, Program
+from drumline.protocol.types import PLAIN, Artifact, Caller, Lease, NodeInfo, Preload, Program
 from drumline.rpc.frames import Request
 
 # From the controller, on the connection that the node opened. A lower term gets `FencedError`.
@@ -78,14 +78,14 @@ class StartWorker(Request[WorkerInfo]):
 
     caller: Caller
     lease: str
-    libraries: tuple[str, ...] = ()  # Installed modules that the worker is to find imported.
+    preload: Preload = PLAIN
 
 
 class WarmUp(Request[None]):
-    """Prepare to fork workers with these libraries, and stay prepared until the job ends."""
+    """Prepare to fork workers of this kind, and stay prepared until the job ends."""
 
     caller: Caller
-    libraries: tuple[str, ...]
+    preload: Preload
 
 
 class StopWorker(Request[None]):

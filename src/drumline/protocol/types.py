@@ -36,6 +36,16 @@ class Lease(Struct, frozen=True):
     rank: int = 0
 
 
+class Preload(Struct, frozen=True):
+    """What must be settled before a worker is forked. A node keeps a warm parent for each in use."""
+
+    libraries: tuple[str, ...] = ()  # Installed modules that the worker is to find imported.
+    threads: int = 1  # For BLAS, OpenMP and PyTorch, which read their count when they are loaded.
+
+
+PLAIN = Preload()
+
+
 class Artifact(Struct, frozen=True):
     """A durable set of content-named parts: a checkpoint, or a submitted program. Each holder has all."""
 

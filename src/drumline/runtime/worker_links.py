@@ -15,7 +15,7 @@ from drumline.protocol.node_messages import (
     WorkerEnded,
     WorkerOutput,
 )
-from drumline.protocol.types import Lease, NodeInfo
+from drumline.protocol.types import PLAIN, Lease, NodeInfo, Preload
 from drumline.rpc.connection import Connection, connect, spawn
 from drumline.rpc.frames import ConnectionLostError, FencedError
 from drumline.runtime.cluster_link import ClusterLink
@@ -74,7 +74,7 @@ class WorkerLinks:
         cluster.routes.add(WorkerEnded, lambda _, end: self._finish(end))
         nodes.on_lost.append(self._on_node_lost)
 
-    async def start(self, lease: Lease, label: str, libraries: tuple[str, ...] = ()) -> WorkerLink:
+    async def start(self, lease: Lease, label: str, preload: Preload = PLAIN) -> WorkerLink:
         """Raises `ActorDiedError` if the worker or its lease ends first."""
         allow_many_files()  # Again, since a library may have set a limit of its own since `connect`.
         node = await self._cluster.live_node(lease.node)
@@ -82,7 +82,7 @@ class WorkerLinks:
             self.stop(lease)
             raise ActorDiedError(f"{label or 'a worker'} could not start: node {lease.node} is dead")
         self._links[lease.id] = link = WorkerLink(lease, node, label)
-        starting, ending = spawn(self._start(link, libraries)), spawn(link.wait_for_end())
+        starting, ending = spawn(self._start(link, preload)), spawn(link.wait_for_end())
         try:
             await asyncio.wait([starting, ending], return_when=asyncio.FIRST_COMPLETED)
             if link.connection is None or link.end:
@@ -109,14 +109,15 @@ class WorkerLinks:
 
         spawn(send())
 
-    def warm_up(self, libraries: tuple[str, ...]) -> None:
-        """Have every node import these now, since a later worker may be placed on any."""
+    def warm_up(self, libraries: tuple[str, ...], threads: int = 1) -> None:
+        """Have every node start a warm parent now, since a later worker may be placed on any."""
+        preload = Preload(libraries, threads)
 
         async def send(node: NodeInfo) -> None:
             with contextlib.suppress(Error):
-                await self._cluster.pool.call(node.address, WarmUp(self._cluster.caller, libraries))
+                await self._cluster.pool.call(node.address, WarmUp(self._cluster.caller, preload))
 
-        for node in self._cluster.nodes.values() if libraries else ():
+        for node in self._cluster.nodes.values() if preload != PLAIN else ():
             spawn(send(node))
 
     def on_hang_up(self, lease: Lease) -> None:
@@ -135,10 +136,10 @@ class WorkerLinks:
                 for link in links:
                     await link.wait_for_end()
 
-    async def _start(self, link: WorkerLink, libraries: tuple[str, ...]) -> None:
+    async def _start(self, link: WorkerLink, preload: Preload) -> None:
         cluster, lease = self._cluster, link.lease
         try:
-            started = await self._nodes.call(lease.node, StartWorker(cluster.caller, lease.id, libraries))
+            started = await self._nodes.call(lease.node, StartWorker(cluster.caller, lease.id, preload))
         except Error as error:
             return self._finish(WorkerEnded(lease.id, "lease ended", f"it could not start: {error}"))
         try:

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from drumline.protocol.types import Lease
+from drumline.protocol.types import PLAIN, Lease, Preload
 from drumline.rpc.frames import Request
 
 # A call with the role "exit" runs nothing. Its result says how its actor ended.
@@ -125,7 +125,7 @@ class CreateActor(_Compact, tag=10):
     name: str | None
     handle: bytes
     lease: Lease | None = None  # Without one, the actor gets leases of its own.
-    preload: tuple[str, ...] = ()
+    preload: Preload = PLAIN
 
 
 class FindActor(_Compact, tag=11):

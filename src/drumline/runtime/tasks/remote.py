@@ -11,7 +11,7 @@ from typing import Any, Literal, NoReturn, Self, overload
 import xxhash
 
 from drumline.errors import Error
-from drumline.protocol.types import Lease
+from drumline.protocol.types import Lease, Preload
 from drumline.runtime.connecting import current_client
 from drumline.runtime.serialization import dumps, is_plain
 from drumline.runtime.tasks import runner, values
@@ -37,10 +37,11 @@ class _Options:
     label: str | None = None
     lease: Lease | None = None
     preload: tuple[str, ...] = ()
+    threads: int = 1
     inline: bool = False
 
     def changed(self, allowed: tuple[str, ...], changes: dict[str, Any]) -> Self:
-        least = {"slots": 0, "max_retries": -1, "max_restarts": -1, "num_returns": 1}
+        least = {"slots": 0, "max_retries": -1, "max_restarts": -1, "num_returns": 1, "threads": 1}
         for option, value in changes.items():
             if option not in allowed:
                 raise TypeError(f"{option!r} is not an option here; the options are {', '.join(allowed)}")
@@ -159,7 +160,17 @@ class RemoteFunction:
 
 
 class ActorClass:
-    OPTIONS = ("slots", "max_restarts", "max_retries", "name", "label", "lease", "preload", "inline")
+    OPTIONS = (
+        "slots",
+        "max_restarts",
+        "max_retries",
+        "name",
+        "label",
+        "lease",
+        "preload",
+        "threads",
+        "inline",
+    )
 
     def __init__(self, code: _Code, options: _Options) -> None:
         self._code, self._options = code, options
@@ -183,7 +194,7 @@ class ActorClass:
             raise Error("a lease can be used only in the job that holds it")
         call.actor, call.name = client.new_ids(1), options.label or ""
         description = pickle.dumps((code.name, _methods(code.target), options.max_retries, options.inline))
-        placement = options.lease, tuple(options.preload)
+        placement = options.lease, Preload(tuple(options.preload), options.threads)
         order = CreateActor(0, call, options.max_restarts, options.name, description, *placement)
         if options.name is None:
             client.post(order)

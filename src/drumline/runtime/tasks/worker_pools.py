@@ -10,7 +10,7 @@ from collections.abc import Callable, Hashable, Iterable
 from msgspec.structs import replace
 
 from drumline.errors import ActorDiedError, TaskError, WorkerCrashedError
-from drumline.protocol.types import Lease
+from drumline.protocol.types import PLAIN, Lease, Preload
 from drumline.rpc.connection import spawn
 from drumline.runtime.leases import LeasePool, LeasePools
 from drumline.runtime.tasks import dispatch
@@ -68,7 +68,7 @@ async def _run_worker(
     lease: Lease,
     on_started: Callable[[_Worker], None],
     label: str = "",
-    preload: tuple[str, ...] = (),
+    preload: Preload = PLAIN,
 ) -> ActorExit:
     """Start a worker on its lease, pass its reports to its owner, and return how it ended."""
     try:
