@@ -14,13 +14,13 @@ from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan
+from drumline.data.logical.properties import Properties
 from drumline.data.operators import codec
 from drumline.data.operators.blocks import WriteBlocks, count_rows
 from drumline.data.planner.flow import StoredBlocks, schema_of
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query, version_of
 from drumline.data.planner.record import QueryRecord
-from drumline.data.planner.whole_keys import WholeKeys, whole_keys
 from drumline.data.results import Results
 from drumline.protocol.store_messages import Keep
 from drumline.runtime.connecting import current_session
@@ -87,7 +87,7 @@ def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
 class _StoredResult:
     query: Query
     stored: StoredBlocks
-    whole_keys: WholeKeys
+    properties: Properties
 
 
 def materialize(plan: Plan, pins: Sequence[bytes] | None = None) -> Plan:
@@ -115,15 +115,16 @@ def rematerialized(plan: Plan) -> Plan:
 def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = None) -> Plan:
     query = _open(session, pinned, saved)
 
-    async def work() -> StoredBlocks:
+    async def work() -> _StoredResult:
         flow = await plan_last_stage(query, is_kept=True)
         stage = await query.add_stage("last", flow, WriteBlocks(Keep.VALUE, flow.keep_frames), "materialize")
         await query.measure(stage)
         query.warn_of_bad_records()
-        return StoredBlocks(stage, schema_of(stage) or pinned.plan.schema, flow.keep_frames)
+        stored = StoredBlocks(stage, schema_of(stage) or pinned.plan.schema, flow.keep_frames)
+        return _StoredResult(query, stored, flow.properties)
 
     try:
-        result = _StoredResult(query, session.run(work()), whole_keys(pinned.plan, is_kept=True)[pinned.plan])
+        result = session.run(work())
     except BaseException:
         _close(session, query)
         raise

@@ -15,11 +15,11 @@ from drumline.data.logical.expressions import parse_expressions, plan_errors
 from drumline.data.logical.keys import (
     Keys,
     resolve_keys,
-    with_keys_together,
     without_computed,
     without_shadowed,
 )
 from drumline.data.logical.plan import JoinKind, Keep, Plan
+from drumline.data.logical.properties import with_keys_together
 from drumline.errors import PlanError
 
 Expressions = IntoExpr | Iterable[IntoExpr]

@@ -2,8 +2,8 @@
 
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.lowered import Project, Read, function_label
-from drumline.data.logical.optimizer import consumers, optimize
-from drumline.data.logical.plan import Plan, walk
+from drumline.data.logical.optimizer import optimize
+from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.planner import aggregates, sizes
 
 

@@ -7,7 +7,6 @@ from typing import Any
 
 import polars as pl
 
-from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import check_row_wise, parse_expressions, plan_errors
 from drumline.data.logical.plan import Plan, Reshape, WithColumns
 from drumline.errors import PlanError
@@ -56,26 +55,6 @@ def without_shadowed(keys: Keys, aggregates: Sequence[pl.Expr]) -> Plan:
         if json.dumps(name, ensure_ascii=False) in text or '"ByIndex"' in text:
             raise PlanError(f"group_by: {name!r} is both a column and a computed key. Give the key an alias.")
     return Reshape((keys.plan,), "drop", shadowed, {"strict": False})
-
-
-def with_keys_together(plan: Plan) -> Plan:
-    """The input of a `map_batches`. If a step since `repartition(by=)` cut the frames anew, repeats it."""
-    pending, seen = [(plan, False)], set()
-    while pending:
-        node, is_recut = pending.pop()
-        if isinstance(node, nodes.Repartition) and node.by and is_recut:
-            if plan.schema is not None and not plan.schema.keys() >= set(node.by):
-                raise PlanError(
-                    "map_batches: a sort, join, unique or concat has moved the rows since repartition(by=), "
-                    "and its keys are no longer columns. Put repartition(by=) just before map_batches."
-                )
-            return node.with_inputs(plan)
-        if not isinstance(node, nodes.Repartition | nodes.MapBatches | nodes.Aggregate) and node not in seen:
-            seen.add(node)
-            is_recut |= isinstance(node, nodes.Sort | nodes.Join | nodes.Unique | nodes.Concat)
-            inputs = node.inputs[:1] if isinstance(node, nodes.Join) else node.inputs
-            pending += [(child, is_recut) for child in reversed(inputs)]
-    return plan
 
 
 def _expand(operator: str, key: pl.Expr, schema: pl.Schema | None) -> list[pl.Expr]:

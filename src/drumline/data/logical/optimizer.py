@@ -1,7 +1,6 @@
 """Rewrites a plan so that rows and columns are dropped as early as they can be."""
 
 import re
-from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from operator import is_not
@@ -13,7 +12,8 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.determinism import made_deterministic
 from drumline.data.logical.expressions import column_names, conjuncts
 from drumline.data.logical.lowered import DRAW, Draw, Project, Read
-from drumline.data.logical.plan import Plan, walk
+from drumline.data.logical.plan import Plan, consumers, walk
+from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
 from drumline.data.logical.trees import tagged, to_tree
 
 # Column names that may be needed, and need not all exist. None is all columns, in their order.
@@ -40,10 +40,6 @@ def with_fixed_choices(node: Plan) -> Plan:
 def _fixed(expressions: Sequence[pl.Expr]) -> tuple[pl.Expr, ...] | None:
     fixed = tuple(map(made_deterministic, expressions))
     return fixed if any(map(is_not, fixed, expressions)) else None
-
-
-def consumers(plan: Plan) -> Counter[Plan]:
-    return Counter(child for node in walk(plan) for child in node.inputs)
 
 
 def rebuild(plan: Plan, change: Callable[[Plan, Plan], Plan]) -> Plan:
@@ -83,7 +79,7 @@ def _lower(plan: Plan) -> Plan:
                     (draws[child, node.seed],), pl.col(DRAW).is_between(node.low, node.high, "left")
                 )
                 return _as_select(nodes.Reshape((side,), "drop", (DRAW,), {}))
-            case nodes.WithRowIndex(inputs=(child,)) if _order_depends_on_sizes(child):
+            case nodes.WithRowIndex(inputs=(child,)) if order_depends_on_sizes(child):
                 return node.with_inputs(set_apart(child))
             case nodes.Reshape():
                 return _as_select(node)
@@ -99,14 +95,6 @@ def _as_select(node: nodes.Reshape) -> Plan:
     sources = after if node.method == "drop" else before
     return nodes.Select(
         node.inputs, tuple(_column(old).alias(new) for old, new in zip(sources, after, strict=True))
-    )
-
-
-def _order_depends_on_sizes(plan: Plan) -> bool:
-    return any(
-        isinstance(node, nodes.Aggregate | nodes.Join | nodes.Unique)
-        or (isinstance(node, nodes.Repartition) and node.by)
-        for node in walk(plan)
     )
 
 
@@ -192,26 +180,6 @@ def _sides_that_decide(node: Plan, names: frozenset[str]) -> Sequence[int]:
     return []
 
 
-def leaves_alone(node: nodes.Select | nodes.WithColumns, names: Iterable[str]) -> bool:
-    """Whether it is known to put no other values under these names."""
-    made = _expressions_by_output(node)
-    return bool(made) and all(
-        name not in made or made[name].meta.undo_aliases().meta.eq(pl.col(name)) for name in names
-    )
-
-
-def _expressions_by_output(node: nodes.Select | nodes.WithColumns | nodes.Aggregate) -> dict[str, pl.Expr]:
-    """Empty unless each expression is known to make one column, from columns that it names."""
-    expressions = node.aggregates if isinstance(node, nodes.Aggregate) else node.expressions
-    if node.schema is None or column_names(expressions) is None:
-        return {}
-    if isinstance(node, nodes.WithColumns):
-        names = pl.LazyFrame(schema=node.inputs[0].schema).select(expressions).collect_schema().names()
-    else:
-        names = node.schema.names()[len(node.keys) if isinstance(node, nodes.Aggregate) else 0 :]
-    return dict(zip(names, expressions, strict=True)) if len(names) == len(expressions) else {}
-
-
 # Columns.
 
 
@@ -269,7 +237,7 @@ def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
             return {"expressions": kept}, [column_names(kept)]
         case nodes.WithColumns():
             kept = _kept(node, wanted)
-            passed = None if wanted is None else wanted - _expressions_by_output(node).keys()
+            passed = None if wanted is None else wanted - expressions_by_output(node).keys()
             return {"expressions": kept}, [_union(passed, column_names(kept))]
         case nodes.Aggregate():
             kept = _kept(node, wanted)
@@ -282,7 +250,7 @@ def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
             return {}, [_union(wanted, keys)]
         case nodes.Unique():
             return {}, [_union(wanted, node.subset)]
-        case nodes.WithRowIndex(inputs=(child,)) if not _order_depends_on_sizes(child):
+        case nodes.WithRowIndex(inputs=(child,)) if not order_depends_on_sizes(child):
             return {}, [wanted]
         case nodes.Concat() if node.schema is not None:
             return {}, [wanted] * len(node.inputs)
@@ -295,7 +263,7 @@ def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
 
 
 def _kept(node: nodes.Select | nodes.WithColumns | nodes.Aggregate, wanted: Wanted) -> tuple[pl.Expr, ...]:
-    if wanted is not None and (made := _expressions_by_output(node)):
+    if wanted is not None and (made := expressions_by_output(node)):
         return tuple(expression for name, expression in made.items() if name in wanted)
     return node.aggregates if isinstance(node, nodes.Aggregate) else node.expressions
 

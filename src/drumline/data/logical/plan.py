@@ -5,6 +5,7 @@ Nodes are immutable and compared by identity, so a subplan that is used twice is
 names, and every expression outside `Aggregate.aggregates` is row-wise and keeps the row count.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Literal, Self
@@ -311,3 +312,7 @@ def walk(plan: Plan) -> Iterator[Plan]:
         else:
             seen.add(child)
             stack.append((child, iter(child.inputs)))
+
+
+def consumers(plan: Plan) -> Counter[Plan]:
+    return Counter(child for node in walk(plan) for child in node.inputs)

@@ -1,11 +1,12 @@
 """Rows that a stage would make, while steps can still be fused onto it."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, Self
 
 import polars as pl
 
+from drumline.data.logical.properties import Properties
 from drumline.data.operators import codec
 from drumline.data.operators.blocks import BlockRef, ReadBlocks
 from drumline.data.operators.context import Reader, Step
@@ -44,8 +45,12 @@ class Flow:
     estimated_bytes: int
     schema: pl.Schema | None = None  # Known after a function, too, once its rows have been stored.
     may_grow: bool = False  # The estimate may be far too low.
-    keep_frames: bool = False  # The user chose the frames, so they are neither merged nor cut.
+    properties: Properties = field(default_factory=Properties)  # Of the last node that was planned.
     stored: "StoredBlocks | None" = None  # If the flow only reads these blocks.
+
+    @property
+    def keep_frames(self) -> bool:
+        return self.properties.keep_frames
 
     @property
     def partitions(self) -> int:
@@ -85,7 +90,7 @@ class StoredBlocks:
         limit = 1 if self.keep_frames else sizes.partition_bytes(self.size)
         runs = sizes.runs([ref.part.size for ref in self.refs], limit)
         flow = self._flow([self.refs[run.start : run.stop] for run in runs], self.keep_frames)
-        return replace(flow, keep_frames=self.keep_frames, stored=self)
+        return replace(flow, stored=self)
 
     def as_one(self) -> Flow:
         return self._flow([self.refs], keep_frames=False)
@@ -105,7 +110,7 @@ class StoredBlocks:
                 taken = min(rows, left)
                 partitions[-1].append(BlockRef(ref.task, ref.key, ref.part, (ref.part.rows - left, taken)))
                 rows, left = rows - taken, left - taken
-        return replace(self._flow(partitions, keep_frames=False), keep_frames=True)
+        return self._flow(partitions, keep_frames=False)
 
     def _flow(self, partitions: list[list[BlockRef]], keep_frames: bool) -> Flow:
         inputs = [

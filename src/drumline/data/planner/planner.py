@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, TypeVar
@@ -12,8 +12,9 @@ import polars as pl
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import depends_on_types
 from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read, function_label, operation
-from drumline.data.logical.optimizer import Wanted, consumers, optimize
-from drumline.data.logical.plan import Plan, walk
+from drumline.data.logical.optimizer import Wanted, optimize
+from drumline.data.logical.plan import Plan, consumers, walk
+from drumline.data.logical.properties import properties
 from drumline.data.operators import blocks, exchange, expansion, groups, joins, sorting, steps
 from drumline.data.operators.context import Reader, Sink, Step
 from drumline.data.operators.exchange import BucketRange, Shuffled
@@ -22,7 +23,6 @@ from drumline.data.planner import aggregates, random_split, sizes
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.planner.query import Query
 from drumline.data.planner.record import BOUNDED_SINCE
-from drumline.data.planner.whole_keys import WholeKeys, whole_keys
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import PlanError
 from drumline.protocol.store_messages import Keep
@@ -49,16 +49,18 @@ async def plan_last_stage(
     """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
     plan = optimize(query.pinned.plan, wanted)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
-    keys, top = whole_keys(plan, is_kept), plan
+    known, top = properties(plan, is_kept), plan
     while isinstance(top, nodes.Select | nodes.WithColumns | Project) and uses[top.inputs[0]] == 1:
         top = top.inputs[0]
 
     async def build(number: int, node: Plan) -> Flow:
-        planner = _NodePlanner(query, str(number), node, limit if node is top else None, keys)
+        planner = _NodePlanner(query, str(number), node, limit if node is top else None)
         inputs = [await flows[child] for child in node.inputs]
         schema = node.schema or planner.check(*(flow.schema for flow in inputs))
-        flow = replace(await planner.build(inputs, schema), schema=schema)
-        return (await planner.store("shared", flow)).flow() if uses[node] > 1 else flow
+        flow = replace(await planner.build(inputs, schema), schema=schema, properties=known[node])
+        if uses[node] > 1:
+            flow = replace((await planner.store("shared", flow)).flow(), properties=known[node])
+        return flow
 
     for number, node in enumerate(walk(plan)):
         flows[node] = asyncio.create_task(build(number, node))
@@ -79,7 +81,6 @@ class _NodePlanner:
     key: str
     node: Plan
     limit: int | None
-    whole_keys: Mapping[Plan, WholeKeys]
 
     @property
     def _is_bounded(self) -> bool:
@@ -109,7 +110,6 @@ class _NodePlanner:
                     (*dict.fromkeys(label for flow in inputs for label in flow.labels), "concat"),
                     sum(flow.estimated_bytes for flow in inputs),
                     may_grow=any(flow.may_grow for flow in inputs),
-                    keep_frames=any(flow.keep_frames for flow in inputs),
                 )
             case Draw():
                 [flow] = inputs
@@ -190,11 +190,11 @@ class _NodePlanner:
         estimate = sum(each.size for each in inputs) * len(node.schema or ()) // max(len(source.schema), 1)
         branch = Branch(blocks.ReadSplit(source, node.columns, node.predicate), inputs, is_raw=True)
         estimate //= 1 if node.predicate is None else FILTER_GUESS
-        return Flow((branch,), (node.operator,), estimate, keep_frames=source.fixed_blocks)
+        return Flow((branch,), (node.operator,), estimate)
 
     def _row_wise_step(self, flow: Flow, after: pl.Schema | None) -> Step:
         node, before = self.node, flow.schema
-        keys = self.whole_keys[node.inputs[0]] if flow.keep_frames else ()
+        keys = flow.properties.whole_keys if flow.keep_frames else ()
         if keys is not None and (self._is_bounded or not flow.keep_frames):
             if node.operator == "explode":
                 return expansion.Expand(operation(node), expansion.by_list_lengths, keys)
@@ -244,7 +244,7 @@ class _NodePlanner:
             reader = partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES, partitions=finer)
             shuffle = await self._shuffle("shuffle", flow, sink)
             flow = _reduce(shuffle, (range(at, at + 1) for at in range(count)), node.by, reader)
-        return replace(flow, labels=(node.operator,), keep_frames=True)
+        return replace(flow, labels=(node.operator,))
 
     async def _aggregate(self, node: nodes.Aggregate, flow: Flow) -> Flow:
         schema = flow.schema
@@ -283,9 +283,7 @@ class _NodePlanner:
         offsets = list(itertools.accumulate(_rows_by_partition(flow := stored.flow()), initial=0))
         flow = flow.then(node.operator, steps.AddRowIndex(sorting.ROW_NUMBER, offsets, pl.Int64))
         sample = sorting.Sample(order, max(stored.rows // (count * sorting.SAMPLES_PER_BUCKET), 1))
-        samples = await self.store(
-            "samples", replace(flow.then("sample", sample), keep_frames=False, schema=None)
-        )
+        samples = await self.store("samples", flow.then("sample", sample, schema=None))
         bounds, needs = await self._broadcast(
             samples.as_one().then("sort", sorting.ChooseBounds(order, count))
         )
@@ -317,7 +315,7 @@ class _NodePlanner:
                 _require_schema(stored.schema)
                 rows, needs = await self._broadcast(stored.as_one())
                 step = joins.BroadcastJoin(spec, side, rows)
-                return flows[1 - side].then(node.operator, step, needs, may_grow=True, keep_frames=False)
+                return flows[1 - side].then(node.operator, step, needs, may_grow=True)
         return await self._shuffle_join(spec, flows)
 
     async def _shuffle_join(self, spec: joins.JoinSpec, flows: list[Flow]) -> Flow:

@@ -1,0 +1,147 @@
+"""How each node's rows are partitioned and ordered. It follows from the plan alone, before anything runs."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from enum import Flag, auto
+from itertools import takewhile
+
+import polars as pl
+
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.expressions import column_names
+from drumline.data.logical.lowered import Draw, Materialized, Project, Read
+from drumline.data.logical.plan import Plan, consumers, walk
+from drumline.errors import PlanError
+
+
+@dataclass(frozen=True)
+class Properties:
+    keep_frames: bool = False  # The user chose the frames, so sinks and functions neither merge nor cut them.
+    # The columns whose equal values must stay in one frame. None if they are lost, so that no cut is safe.
+    whole_keys: tuple[str, ...] | None = ()
+    # The order of all rows, across partitions: each column, whether it descends, and whether nulls are last.
+    sorted_by: tuple[tuple[str, bool, bool], ...] = ()
+
+
+class _Later(Flag):
+    """What a node's frames reach before any step cuts them anew."""
+
+    NOTHING = 0
+    FUNCTION = auto()
+    INDEX = auto()
+    DRAW = auto()
+
+
+def properties(plan: Plan, is_kept: bool = False) -> dict[Plan, Properties]:
+    """For each node of an optimised plan. A result that `is_kept` may reach a function in a later query."""
+    order, uses = list(walk(plan)), consumers(plan)
+    later = defaultdict(lambda: _Later.NOTHING, {plan: _Later.FUNCTION} if is_kept else {})
+    for node in reversed(order):
+        # Stored frames become partitions, and all sides of a split must draw by the same ones.
+        if _Later.DRAW in later[node] and (uses[node] > 1 or isinstance(node, nodes.WithRowIndex)):
+            later[node] |= _Later.FUNCTION
+        for child in node.inputs:
+            later[child] |= _seen_through(node, later[node])
+    found: dict[Plan, Properties] = {}
+    for node in order:
+        found[node] = _after(node, [found[child] for child in node.inputs])
+    # Cutting by keys moves rows, so a row's index or draw would otherwise depend on what follows it.
+    return {
+        node: each
+        if _Later.FUNCTION in later[node] or (each.whole_keys and later[node])
+        else replace(each, whole_keys=())
+        for node, each in found.items()
+    }
+
+
+def _seen_through(node: Plan, later: _Later) -> _Later:
+    match node:
+        case nodes.MapBatches():
+            return _Later.FUNCTION
+        case nodes.WithRowIndex():
+            return later | _Later.INDEX
+        case Draw():
+            return later | _Later.DRAW
+    return later if isinstance(node, nodes.ByRow | nodes.Concat) else _Later.NOTHING
+
+
+def _after(node: Plan, before: list[Properties]) -> Properties:
+    match node:
+        case Read():
+            return Properties(keep_frames=node.source.fixed_blocks)
+        case Materialized():  # Its rows have an order that the user has seen, so no cut may move them.
+            kept: Properties = node.result.properties
+            return replace(kept, whole_keys=() if kept.whole_keys == () else None)
+        case nodes.Repartition():
+            return Properties(True, node.by, () if node.by else before[0].sorted_by)
+        case nodes.Sort():
+            return Properties(sorted_by=tuple(zip(node.by, node.descending, node.nulls_last, strict=True)))
+        case nodes.Join() | nodes.Aggregate() | nodes.Unique():
+            return Properties()
+    keys = before[0].whole_keys
+    if any(each.whole_keys != () for each in before):
+        keys = keys if keys and _passes_on(node, keys) else None
+    sorted_by = takewhile(lambda key: _passes_on(node, key[:1]), before[0].sorted_by)
+    return Properties(any(each.keep_frames for each in before), keys, tuple(sorted_by))
+
+
+def _passes_on(node: Plan, names: tuple[str, ...]) -> bool:
+    """Whether the node's rows keep their order, their frames, and their values in these columns."""
+    before, after = node.inputs[0].schema, node.schema
+    if not (before and after and all(after.get(name) == before[name] for name in names)):
+        return False
+    if isinstance(node, nodes.Select | nodes.WithColumns):
+        return leaves_alone(node, names)
+    if isinstance(node, nodes.Reshape):
+        return node.method in ("explode", "drop_nulls")
+    return isinstance(node, nodes.Filter | Project)
+
+
+def order_depends_on_sizes(plan: Plan) -> bool:
+    """Rows come out of a hash shuffle by bucket, and the buckets depend on the columns and rows read."""
+    return any(
+        isinstance(node, nodes.Aggregate | nodes.Join | nodes.Unique)
+        or (isinstance(node, nodes.Repartition) and node.by)
+        for node in walk(plan)
+    )
+
+
+def with_keys_together(plan: Plan) -> Plan:
+    """The input of a `map_batches`. If a step since `repartition(by=)` cut the frames anew, repeats it."""
+    pending, seen = [(plan, False)], set()
+    while pending:
+        node, is_recut = pending.pop()
+        if isinstance(node, nodes.Repartition) and node.by and is_recut:
+            if plan.schema is not None and not plan.schema.keys() >= set(node.by):
+                raise PlanError(
+                    "map_batches: a sort, join, unique or concat has moved the rows since repartition(by=), "
+                    "and its keys are no longer columns. Put repartition(by=) just before map_batches."
+                )
+            return node.with_inputs(plan)
+        if not isinstance(node, nodes.Repartition | nodes.MapBatches | nodes.Aggregate) and node not in seen:
+            seen.add(node)
+            is_recut |= isinstance(node, nodes.Sort | nodes.Join | nodes.Unique | nodes.Concat)
+            inputs = node.inputs[:1] if isinstance(node, nodes.Join) else node.inputs
+            pending += [(child, is_recut) for child in reversed(inputs)]
+    return plan
+
+
+def leaves_alone(node: nodes.Select | nodes.WithColumns, names: Iterable[str]) -> bool:
+    """Whether it is known to put no other values under these names."""
+    made = expressions_by_output(node)
+    return bool(made) and all(
+        name not in made or made[name].meta.undo_aliases().meta.eq(pl.col(name)) for name in names
+    )
+
+
+def expressions_by_output(node: nodes.Select | nodes.WithColumns | nodes.Aggregate) -> dict[str, pl.Expr]:
+    """Empty unless each expression is known to make one column, from columns that it names."""
+    expressions = node.aggregates if isinstance(node, nodes.Aggregate) else node.expressions
+    if node.schema is None or column_names(expressions) is None:
+        return {}
+    if isinstance(node, nodes.WithColumns):
+        names = pl.LazyFrame(schema=node.inputs[0].schema).select(expressions).collect_schema().names()
+    else:
+        names = node.schema.names()[len(node.keys) if isinstance(node, nodes.Aggregate) else 0 :]
+    return dict(zip(names, expressions, strict=True)) if len(names) == len(expressions) else {}
