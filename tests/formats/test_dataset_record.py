@@ -17,7 +17,9 @@ import pytest
 import drumline as dl
 from drumline.data.actions import rematerialized
 from drumline.data.block_stream import open_block_stream
-from drumline.data.planner import query, record
+from drumline.data.logical.optimizer import node_keys, optimize
+from drumline.data.logical.plan import ByRow
+from drumline.data.planner import query, record, sizes
 from tests.training.programs import order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -94,16 +96,58 @@ def test_an_old_record_gets_its_own_blocks_and_stays_old(plan):
     assert record.decode(record_of(rematerialized(plan().plan), saved)) == old
     assert (old.version, new.version) == (1, record.VERSION)
     assert new.outputs != old.outputs
-    assert new == record.decode(kept(record.VERSION, plan)), "other blocks need a new version"
 
 
 @pytest.mark.parametrize("plan", [rows, uneven_rows])
-def test_a_record_of_version_2_gets_its_own_blocks(plan):
-    saved = kept(2, plan)
-    assert record.decode(record_of(plan().plan, saved)) == record.decode(saved)
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_later_record_gets_its_own_blocks(plan, version, monkeypatch):
+    saved = kept(version, plan)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            query, "QueryRecord", partial(record.QueryRecord, version, record.decode(saved).features)
+        )
+        built = plan().plan
+    assert record.decode(record_of(built, saved)).outputs == record.decode(saved).outputs
 
 
-def test_an_old_run_on_materialized_rows_resumes(monkeypatch):
+def joined():
+    facts = dl.range(2_000_000).with_columns(key=c("id") % 50_000)
+    totals = facts.group_by("key").agg(total=c("id").sum())
+    rows = facts.join(totals, on="key").join(dl.range(900_000), on="id", how="full", coalesce=True)
+    return rows.sort("total").with_row_index().repartition(by="key")
+
+
+def test_a_planner_that_would_choose_otherwise_follows_the_record(monkeypatch):
+    saved = record_of(joined().plan)
+    for name, value in {"BROADCAST_BYTES": 1, "PARTS": 2, "MAX_BUCKETS": 3, "MAX_TASKS": 2}.items():
+        monkeypatch.setattr(sizes, name, value)
+    assert record.decode(record_of(joined().plan)).outputs != record.decode(saved).outputs
+    assert record.decode(record_of(joined().plan, saved)) == record.decode(saved)
+
+
+def test_stage_keys_do_not_depend_on_what_the_optimiser_adds():
+    plan = joined().plan
+
+    def keys(wanted):
+        found = node_keys(optimize(plan, wanted))
+        return len(found), [key for node, key in found.items() if not isinstance(node, ByRow)]
+
+    (few, plain), (more, pruned) = keys(None), keys(frozenset(["total"]))
+    assert more > few
+    assert plain == pruned
+    assert len(set(plain)) == len(plain)
+
+
+def test_a_record_with_an_unknown_feature_is_refused():
+    head = record.QueryRecord(features=frozenset(["teleports"]))
+    with pytest.raises(dl.ResumeError, match="teleports"):
+        record.decode(record.encode_piece(record.VERSION, [], head))
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_an_old_run_on_materialized_rows_resumes(monkeypatch, version):
+    old = f"old {version}"
+
     def fit(gang, stops):
         began_at, state = gang.step, np.zeros(1, np.int64)
         gang.track(state=state)
@@ -111,7 +155,7 @@ def test_an_old_run_on_materialized_rows_resumes(monkeypatch):
             for batch in epoch.batches(500_000):
                 while stops and gang.step == 11:
                     with contextlib.suppress(dl.ResumeError):
-                        raise RuntimeError(f"stopped after step {dl.load_checkpoint('old').step} was saved")
+                        raise RuntimeError(f"stopped after step {dl.load_checkpoint(old).step} was saved")
                     time.sleep(0.05)
                 state[:] = state * 31 + batch["id"] @ np.arange(len(batch["id"]))
         return began_at, state.item()
@@ -121,11 +165,11 @@ def test_an_old_run_on_materialized_rows_resumes(monkeypatch):
         return dl.train(partial(fit, stops=stops), rows().materialize(), **options).values
 
     with monkeypatch.context() as patch:
-        patch.setattr(query, "QueryRecord", partial(record.QueryRecord, version=1))
-        [(_, straight)] = train("straight")
+        patch.setattr(query, "QueryRecord", partial(record.QueryRecord, version))
+        [(_, straight)] = train(f"straight {version}")
         with pytest.raises(dl.Error, match="stopped after step 10"):
-            train("old", stops=True)
-    assert train("old", resume=True) == [(10, straight)]
+            train(old, stops=True)
+    assert train(old, resume=True) == [(10, straight)]
 
 
 def test_an_old_run_on_collected_rows_resumes_as_its_refusal_says(monkeypatch):

@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 from drumline.data.logical.fingerprint import VERSION, fingerprint
-from drumline.data.old_fingerprint import old_fingerprint
+from drumline.data.old_records import old_fingerprint
 from tests.formats.plans import datasets, with_code
 
 HERE = Path(__file__).parent

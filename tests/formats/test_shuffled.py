@@ -8,5 +8,5 @@ PROGRAM = Path(__file__).with_name("shuffled.py")
 
 def test_shuffles_give_the_blocks_of_the_first_release(make_cluster):
     cluster = make_cluster(nodes=3, slots=1, memory="32MB")
-    found = json.loads(cluster.run(PROGRAM.read_text()).stdout)
+    found = json.loads(cluster.run(PROGRAM.read_text(), env={"DRUMLINE_DATASET_VERSION": "1"}).stdout)
     assert found == json.loads(PROGRAM.with_suffix(".json").read_text())

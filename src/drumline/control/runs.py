@@ -424,7 +424,7 @@ def _check_terms(record: RunRecord, request: OpenRun, refusal: str, ignored: str
             changes += f". {MISREAD_ADVICE}"
         changes += (
             ". If Drumline 0.1.0 began the run, and the program builds its data from the results of earlier "
-            f"queries, run it with {DATASET_VERSION_VARIABLE}=1"
+            f"queries, run it with {DATASET_VERSION_VARIABLE}=1, and if 0.2.0 did, with 2"
         )
     if changed:
         raise (OtherDataError if DATA_TERM in changed else ResumeError)(f"{refusal}: {changes}")

@@ -94,14 +94,14 @@ def materialize(plan: Plan, pins: Sequence[bytes] | None = None) -> Plan:
     return _materialize(current_session(), pin(plan, pins))
 
 
-def rematerialized(plan: Plan) -> Plan:
-    """The plan, with any materialized inputs made again in the blocks that the record's first version cut."""
+def rematerialized(plan: Plan, version: int = 1) -> Plan:
+    """The plan, with any materialized inputs made again in the blocks of that version of the record."""
 
     @cache  # Results that build on each other have many paths back to the first.
     def again(node: Materialized) -> Plan:
         query: Query = node.result.query
         pinned = replace(query.pinned, plan=rebuild(query.pinned.plan, change))
-        return _materialize(query.engine.session, pinned, QueryRecord(version=1))
+        return _materialize(query.engine.session, pinned, QueryRecord(version))
 
     def change(old: Plan, node: Plan) -> Plan:
         return again(node) if isinstance(node, Materialized) else node

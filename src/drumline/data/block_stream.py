@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec import Struct
 
-from drumline.data import old_fingerprint, replay
+from drumline.data import old_records, replay
 from drumline.data.actions import rematerialized
 from drumline.data.logical import clock_readings, fingerprint
 from drumline.data.logical.digests import Digester
@@ -25,7 +25,7 @@ from drumline.rpc.connection import spawn
 from drumline.runtime.session import Session
 
 __all__ = ["Block", "BlockStream", "Encoder", "Plan", "open_block_stream"]
-__all__ += ["Digester", "clock_readings", "fingerprint", "old_fingerprint", "rematerialized", "replay"]
+__all__ += ["Digester", "clock_readings", "fingerprint", "old_records", "rematerialized", "replay"]
 
 LAST = "last"
 PARTITIONS_PER_PIECE = 8192
@@ -136,9 +136,10 @@ class BlockStream(Query):
         def before_last() -> bytes:
             outputs = [entry for key, stage in earlier.items() for entry in _made(key, stage, 0, None)]
             outputs += [(key, *made) for key, each in self.saved.outputs.items() for made in each.items()]
-            return encode(outputs, list(self.pinned.pins.values()), self.bucket_sizes)
+            return encode(outputs, self.saved)
 
-        state = [stage.unknown for stage in earlier.values()], len(self.bucket_sizes), last is None
+        planned = len(self.saved.choices), len(self.saved.bucket_sizes), last is None
+        state = [stage.unknown for stage in earlier.values()], planned
         pieces = [self._piece(-1, state, before_last)]
         for start in range(0, len(last.needs), PARTITIONS_PER_PIECE) if last is not None else ():
             assert last is not None

@@ -1,6 +1,9 @@
 """Rewrites a plan so that rows and columns are dropped as early as they can be."""
 
+import copy
+import itertools
 import re
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from operator import is_not
@@ -15,14 +18,27 @@ from drumline.data.logical.lowered import DRAW, Draw, Project, Read
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
 from drumline.data.logical.trees import tagged, to_tree
+from drumline.data.planner.features import ALL_FEATURES, Features
 
 # Column names that may be needed, and need not all exist. None is all columns, in their order.
 Wanted = frozenset[str] | None
 MAX_PUSH_DEPTH = 64
 
 
-def optimize(plan: Plan, wanted: Wanted = None) -> Plan:
-    return _prune(_push_filters(_lower(rebuild(plan, lambda _, node: with_fixed_choices(node)))), wanted)
+def optimize(plan: Plan, wanted: Wanted = None, features: Features = ALL_FEATURES) -> Plan:
+    """A rewrite that alters blocks must depend on one of the query's `features`."""
+    return _prune(_push_filters(_lower(plan)), wanted)
+
+
+def node_keys(optimised: Plan) -> dict[Plan, str]:
+    """Names for stages and choices in a record. They go by the user's plan, which the fingerprint fixes."""
+    keys: dict[Plan, str] = {}
+    uses, taken = consumers(optimised), Counter[str]()
+    for node in walk(optimised):
+        key = keys[node.inputs[0]].rstrip("'") if node.position is None else str(node.position)
+        keys[node] = key + "'" * taken[key]  # A rewrite may copy a node, or make several of one.
+        taken[key] += uses[node] > 1 or not isinstance(node, nodes.ByRow)
+    return keys
 
 
 def with_fixed_choices(node: Plan) -> Plan:
@@ -85,7 +101,13 @@ def _lower(plan: Plan) -> Plan:
                 return _as_select(node)
         return node
 
-    return rebuild(plan, lower)
+    def lower_and_number(old: Plan, node: Plan) -> Plan:
+        node = copy.copy(lower(old, with_fixed_choices(node)))  # Unlike `replace`, this checks nothing again.
+        object.__setattr__(node, "position", next(positions))
+        return node
+
+    positions = itertools.count()
+    return rebuild(plan, lower_and_number)
 
 
 def _as_select(node: nodes.Reshape) -> Plan:

@@ -25,6 +25,8 @@ class Plan:
     inputs: tuple["Plan", ...]
     # None from a `MapBatches` onward, unless it declared one: see `output_schema`.
     schema: pl.Schema | None = field(init=False)
+    # In an optimised plan: the position, in the user's plan, of the node that this one came from.
+    position: int | None = field(default=None, kw_only=True)
 
     def __post_init__(self) -> None:
         known = [node.schema for node in self.inputs if node.schema is not None]

@@ -8,6 +8,7 @@ import polars as pl
 
 from drumline.data.io.source import Tally
 from drumline.data.operators.work import Part, SharedObject, Task, part_key
+from drumline.data.planner.features import ALL_FEATURES, Features
 from drumline.protocol.store_messages import Keep, UnreadableError
 from drumline.storage.object_client import Buffer, Store
 
@@ -16,7 +17,10 @@ Frames = Iterator[pl.DataFrame]
 
 
 class Context:
-    def __init__(self, store: Store, task: Task, cache: dict[str, Any]) -> None:
+    def __init__(
+        self, store: Store, task: Task, cache: dict[str, Any], features: Features = ALL_FEATURES
+    ) -> None:
+        self.features = features
         self.store = store
         self.task = task
         self.position = 0  # Of the partition in hand, within its branch.
@@ -85,3 +89,4 @@ class StageProgram:
     name: str
     branches: Sequence[tuple[Reader, Sequence[Step]]]
     sink: Sink
+    features: Features

@@ -71,7 +71,8 @@ class Executor:
             self._programs[task.group] = loads(program)
         if task.group != self._cached_for:
             self._cached_for, self._cache = task.group, {}
-        context, loaded = Context(self._store, task, self._cache), self._programs[task.group]
+        loaded = self._programs[task.group]
+        context = Context(self._store, task, self._cache, loaded.features)
         try:
             loaded.sink(context, _frames_with_rows(context, loaded))
         except UnreadableError as error:

@@ -15,6 +15,7 @@ from drumline.data.operators.exchange import BucketRange, Keys, Share, Shuffled,
 from drumline.data.operators.keys import hash_keys
 from drumline.data.operators.steps import Fused, aggregate, collect
 from drumline.data.planner import aggregates, sizes
+from drumline.data.planner.features import Feature
 
 PIVOTS = 1024
 SAMPLED_RUNS, RUN_ROWS = 32, 64  # Runs, because equal keys are often neighbours.
@@ -93,7 +94,6 @@ class ReadAggregates:
 
     shuffled: Shuffled
     expressions: tuple[pl.Expr, ...]
-    may_select: bool
 
     @property
     def _keys(self) -> tuple[str, ...]:
@@ -117,7 +117,8 @@ class ReadAggregates:
 
     def _of_large_key(self, share: Share, expression: pl.Expr, is_alone: bool) -> pl.DataFrame:
         """Unless the key `is_alone`, another one has the same hash."""
-        halves = aggregates.split(self._keys, [expression], share.schema, is_alone, self.may_select)
+        may_select = Feature.BOUNDED_FRAMES in share.context.features
+        halves = aggregates.split(self._keys, [expression], share.schema, is_alone, may_select)
         if halves is None:
             # Polars needs all of its values at once, but not the other columns.
             used = column_names([expression])

@@ -15,6 +15,7 @@ from drumline.data.operators.exchange import MAX_FAN_OUT, BucketRange, Share, Sh
 from drumline.data.operators.keys import scramble
 from drumline.data.operators.steps import collect
 from drumline.data.planner import sizes
+from drumline.data.planner.features import Feature
 
 ROW_NUMBER = "__drumline_row"
 SAMPLES_PER_BUCKET = 64
@@ -107,13 +108,13 @@ class ReadRange:
 
     shuffled: Shuffled
     order: SortOrder
-    may_split: bool
 
     def __call__(self, context: Context, wanted: BucketRange) -> Frames:
         return self._read(self.shuffled.share(context, wanted))
 
     def _read(self, share: Share) -> Frames:
-        if share.fits or not self.may_split or (samples := self._samples(share)).height < 2:
+        may_split = Feature.BOUNDED_FRAMES in share.context.features
+        if share.fits or not may_split or (samples := self._samples(share)).height < 2:
             yield share.whole()
             return
         count = min(sizes.ceil_div(share.size, sizes.BLOCK_BYTES // 2), MAX_FAN_OUT)

@@ -86,9 +86,8 @@ class StoredBlocks:
         self.size = sum(ref.part.size for ref in self.refs)
         self.rows = sum(ref.part.rows for ref in self.refs)
 
-    def flow(self) -> Flow:
-        limit = 1 if self.keep_frames else sizes.partition_bytes(self.size)
-        runs = sizes.runs([ref.part.size for ref in self.refs], limit)
+    def flow(self, partition_bytes: int) -> Flow:
+        runs = sizes.runs([ref.part.size for ref in self.refs], 1 if self.keep_frames else partition_bytes)
         flow = self._flow([self.refs[run.start : run.stop] for run in runs], self.keep_frames)
         return replace(flow, stored=self)
 

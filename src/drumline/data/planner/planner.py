@@ -12,17 +12,18 @@ import polars as pl
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import depends_on_types
 from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read, function_label, operation
-from drumline.data.logical.optimizer import Wanted, optimize
+from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import properties
+from drumline.data.old_records import old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, joins, sorting, steps
 from drumline.data.operators.context import Reader, Sink, Step
 from drumline.data.operators.exchange import BucketRange, Shuffled
 from drumline.data.operators.joins import LEFT, RIGHT
 from drumline.data.planner import aggregates, random_split, sizes
+from drumline.data.planner.features import Feature
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.planner.query import Query
-from drumline.data.planner.record import BOUNDED_SINCE
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import PlanError
 from drumline.protocol.store_messages import Keep
@@ -47,23 +48,26 @@ async def plan_last_stage(
     query: Query, wanted: Wanted = None, limit: int | None = None, is_kept: bool = False
 ) -> Flow:
     """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
-    plan = optimize(query.pinned.plan, wanted)
+    plan = optimize(query.pinned.plan, wanted, query.features)
+    keys = old_node_keys(plan) if query.saved.is_old else node_keys(plan)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
     known, top = properties(plan, is_kept), plan
     while isinstance(top, nodes.Select | nodes.WithColumns | Project) and uses[top.inputs[0]] == 1:
         top = top.inputs[0]
 
-    async def build(number: int, node: Plan) -> Flow:
-        planner = _NodePlanner(query, str(number), node, limit if node is top else None)
+    async def build(node: Plan) -> Flow:
+        planner = _NodePlanner(query, keys[node], node, limit if node is top else None)
         inputs = [await flows[child] for child in node.inputs]
         schema = node.schema or planner.check(*(flow.schema for flow in inputs))
         flow = replace(await planner.build(inputs, schema), schema=schema, properties=known[node])
         if uses[node] > 1:
-            flow = replace((await planner.store("shared", flow)).flow(), properties=known[node])
+            flow = replace(
+                planner.reread(await planner.store("shared", flow), "shared"), properties=known[node]
+            )
         return flow
 
-    for number, node in enumerate(walk(plan)):
-        flows[node] = asyncio.create_task(build(number, node))
+    for node in walk(plan):
+        flows[node] = asyncio.create_task(build(node))
     flow = (await together(list(flows.values())))[-1]
     return flow if limit is None else flow.then(None, steps.Limit(limit))
 
@@ -77,6 +81,11 @@ class _Shuffle:
 
 @dataclass(frozen=True)
 class _NodePlanner:
+    """Runs the stages that one node needs, and gives its rows as a flow.
+
+    Whatever it picks from sizes or estimates goes through `choose`, so a resumed run picks the same.
+    """
+
     query: Query
     key: str
     node: Plan
@@ -84,7 +93,16 @@ class _NodePlanner:
 
     @property
     def _is_bounded(self) -> bool:
-        return self.query.saved.version >= BOUNDED_SINCE
+        return Feature.BOUNDED_FRAMES in self.query.features
+
+    def choose(self, name: str, value: T) -> T:
+        return self.query.choose(f"{self.key}.{name}", value)
+
+    def _partition_bytes(self, role: str, total_bytes: int) -> int:
+        return self.choose(f"{role}.partition bytes", sizes.partition_bytes(total_bytes))
+
+    def reread(self, stored: StoredBlocks, role: str = "input 0") -> Flow:
+        return stored.flow(self._partition_bytes(role, stored.size))
 
     async def build(self, inputs: list[Flow], schema: pl.Schema | None) -> Flow:
         match node := self.node:
@@ -96,7 +114,7 @@ class _NodePlanner:
                     raise PlanError(
                         "this dataset was materialized in a session that has ended, or in another"
                     )
-                return stored.flow()
+                return self.reread(stored)
             case nodes.ByRow():
                 return _by_row(node, inputs[0], schema, self._row_wise_step(inputs[0], schema))
             case nodes.MapBatches():
@@ -181,7 +199,7 @@ class _NodePlanner:
 
         def cut() -> list[Input]:
             splits = source.splits(pinned, sizes.MAX_SPLIT_BYTES)
-            target = sizes.split_bytes(sum(split.bytes for split in splits))
+            target = self.choose("split bytes", sizes.split_bytes(sum(split.bytes for split in splits)))
             if target != sizes.MAX_SPLIT_BYTES and not source.fixed_blocks:
                 splits = source.splits(pinned, target)
             return [Input(split, split.bytes) for split in splits]
@@ -205,7 +223,7 @@ class _NodePlanner:
 
     async def _with_row_index(self, node: nodes.WithRowIndex, flow: Flow) -> Flow:
         read = node.inputs[0]
-        if isinstance(read, Read) and read.source.is_columnar and flow.stored is None:
+        if isinstance(read, Read) and self.choose("reads twice", read.source.is_columnar and not flow.stored):
             # Reading one column twice costs less than storing them all.
             [branch], first = flow.branches, (next(iter(flow.schema or ())),)
             narrow = replace(branch, reader=blocks.ReadSplit(read.source, first, read.predicate))
@@ -215,30 +233,34 @@ class _NodePlanner:
         else:
             stored = await self._store_input(0, flow)
             self.check(stored.schema)
-            flow, rows = stored.flow(), _rows_by_partition(stored.flow())
+            rows = _rows_by_partition(flow := self.reread(stored))
         if node.offset + sum(rows) > 2**32 and pl.get_index_type() == pl.UInt32:
             raise PlanError(f"with_row_index: {node.offset + sum(rows):,} rows overflow a UInt32")
         offsets = list(itertools.accumulate(rows, initial=node.offset))
         return flow.then(node.operator, steps.AddRowIndex(node.name, offsets, pl.get_index_type()))
 
     async def _by_key(self, flow: Flow, keys: exchange.Keys, reader_of: Callable[[Shuffled], Reader]) -> Flow:
-        count = sizes.bucket_count(flow.estimated_bytes, flow.partitions, flow.may_grow)
+        count = self.choose(
+            "buckets", sizes.bucket_count(flow.estimated_bytes, flow.partitions, flow.may_grow)
+        )
         sink = exchange.WriteBuckets(count, exchange.ByHash(self.node.operator, keys))
         shuffle = await self._shuffle("shuffle", flow, sink)
-        runs = sizes.runs(shuffle.bucket_sizes, sizes.partition_bytes(sum(shuffle.bucket_sizes)))
+        runs = sizes.runs(shuffle.bucket_sizes, self._partition_bytes("shuffle", sum(shuffle.bucket_sizes)))
         return _reduce(shuffle, runs, keys, reader_of)
 
     async def _repartition(self, node: nodes.Repartition, flow: Flow) -> Flow:
         if not node.by:
             stored = await self._store_input(0, flow)
-            count = node.partitions or sizes.ceil_div(stored.size, sizes.partition_bytes(stored.size))
+            count = node.partitions or sizes.ceil_div(
+                stored.size, self._partition_bytes("input 0", stored.size)
+            )
             flow = stored.evenly(count)
         elif node.partitions is None:
             flow = await self._by_key(
                 flow, node.by, partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES)
             )
         else:
-            count = min(node.partitions, MAX_KEYED_TASKS)
+            count = self.choose("buckets", min(node.partitions, MAX_KEYED_TASKS))
             sink = exchange.WriteBuckets(count, exchange.ByHash(node.operator, node.by, node.partitions))
             finer = node.partitions if node.partitions > count else None
             reader = partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES, partitions=finer)
@@ -252,7 +274,7 @@ class _NodePlanner:
         if halves is None and schema is None:
             stored = await self._store_input(0, flow)
             self.check(stored.schema)
-            flow, halves = stored.flow(), aggregates.split(node.keys, node.aggregates, stored.schema)
+            flow, halves = self.reread(stored), aggregates.split(node.keys, node.aggregates, stored.schema)
         elif schema is None and any(map(depends_on_types, node.aggregates)):
             flow = flow.then(None, groups.CheckTypes(node.aggregates))
         if halves is not None:
@@ -262,9 +284,7 @@ class _NodePlanner:
             )
             flow = flow.then(node.operator, groups.Combine(node.keys, shrink, otherwise))
         reader = partial(
-            groups.ReadAggregates,
-            expressions=node.aggregates if halves is None else halves.merge,
-            may_select=self._is_bounded,
+            groups.ReadAggregates, expressions=node.aggregates if halves is None else halves.merge
         )
         return replace(await self._by_key(flow, node.keys, reader), labels=(node.operator,))
 
@@ -276,13 +296,15 @@ class _NodePlanner:
             )
         stored = await self._store_input(0, flow)
         self.check(stored.schema)
-        if stored.size <= sizes.BLOCK_BYTES // 2:
+        if self.choose("in one task", stored.size <= sizes.BLOCK_BYTES // 2):
             return stored.as_one().then(None, sorting.merge_all).fuse(node.operator, sort)
         order = sorting.SortOrder(node.by, node.descending, node.nulls_last)
-        count = sizes.ceil_div(stored.size, max(sizes.partition_bytes(stored.size), sizes.BLOCK_BYTES // 2))
-        offsets = list(itertools.accumulate(_rows_by_partition(flow := stored.flow()), initial=0))
+        range_bytes = max(sizes.partition_bytes(stored.size), sizes.BLOCK_BYTES // 2)
+        count = self.choose("buckets", sizes.ceil_div(stored.size, range_bytes))
+        offsets = list(itertools.accumulate(_rows_by_partition(flow := self.reread(stored)), initial=0))
         flow = flow.then(node.operator, steps.AddRowIndex(sorting.ROW_NUMBER, offsets, pl.Int64))
-        sample = sorting.Sample(order, max(stored.rows // (count * sorting.SAMPLES_PER_BUCKET), 1))
+        step = self.choose("sample step", max(stored.rows // (count * sorting.SAMPLES_PER_BUCKET), 1))
+        sample = sorting.Sample(order, step)
         samples = await self.store("samples", flow.then("sample", sample, schema=None))
         bounds, needs = await self._broadcast(
             samples.as_one().then("sort", sorting.ChooseBounds(order, count))
@@ -292,26 +314,19 @@ class _NodePlanner:
         shuffle = await self._shuffle(
             "shuffle", flow, exchange.WriteBuckets(count, sorting.ByRange(order, bounds))
         )
-        ranges = sizes.runs(shuffle.bucket_sizes, sizes.BLOCK_BYTES // 2)
-        reader = partial(sorting.ReadRange, order=order, may_split=self._is_bounded)
+        ranges = sizes.runs(shuffle.bucket_sizes, self.choose("range bytes", sizes.BLOCK_BYTES // 2))
+        reader = partial(sorting.ReadRange, order=order)
         return _reduce(shuffle, ranges, node.by, reader).fuse(node.operator, sort)
 
     async def _join(self, node: nodes.Join, left: Flow, right: Flow) -> Flow:
         spec = joins.JoinSpec(operation(node), node.how, (node.left_on, node.right_on), node.nulls_equal)
         flows = [left, right]
-        # Measuring a side means storing it, so begin with the one that is likelier to be small.
-        small_sides = [side for side in (RIGHT, LEFT) if node.how in joins.STREAMS[1 - side]]
-        for side in small_sides:
-            is_last_hope = side == small_sides[-1] and side != small_sides[0]
-            if is_last_hope and flows[side].estimated_bytes > 4 * sizes.BROADCAST_BYTES:
-                break
-            if side == RIGHT and node.how == "inner" and _is_much_smaller(flows[LEFT], flows[RIGHT]):
-                continue
-            if flows[side].estimated_bytes > 2 * sizes.BROADCAST_BYTES and _keeps_all_rows(node.inputs[side]):
+        for side in (RIGHT, LEFT):  # The right one is likelier to be small.
+            if not self.choose(f"measures {side}", _is_worth_measuring(node, flows, side)):
                 continue
             stored = await self._store_input(side, flows[side])
-            flows[side] = stored.flow()
-            if stored.size <= sizes.BROADCAST_BYTES:
+            flows[side] = self.reread(stored, f"input {side}")
+            if self.choose(f"broadcasts {side}", stored.size <= sizes.BROADCAST_BYTES):
                 _require_schema(stored.schema)
                 rows, needs = await self._broadcast(stored.as_one())
                 step = joins.BroadcastJoin(spec, side, rows)
@@ -320,7 +335,9 @@ class _NodePlanner:
 
     async def _shuffle_join(self, spec: joins.JoinSpec, flows: list[Flow]) -> Flow:
         estimate, maps = sum(flow.estimated_bytes for flow in flows), sum(flow.partitions for flow in flows)
-        count = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows))
+        count = self.choose(
+            "buckets", sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows))
+        )
         shuffles = await together(
             [
                 self._shuffle(
@@ -337,7 +354,7 @@ class _NodePlanner:
         totals = [a + b for a, b in zip(*(shuffle.bucket_sizes for shuffle in shuffles), strict=True)]
         inputs = [
             Input(pair, sum(each.size // each.shares for each in pair))
-            for run in sizes.runs(totals, sizes.partition_bytes(sum(totals)))
+            for run in sizes.runs(totals, self._partition_bytes("shuffle", sum(totals)))
             for pair in _share_out(spec.how, [_bucket_range(shuffle, run) for shuffle in shuffles])
         ]
         branch = Branch(
@@ -367,7 +384,7 @@ def _bucket_range(shuffle: _Shuffle, run: range) -> BucketRange:
 
 def _reduce(shuffle: _Shuffle, runs: Iterator[range], keys: exchange.Keys, reader_of: Any) -> Flow:
     if shuffle.schema is None:
-        return StoredBlocks(shuffle.stage, None, keep_frames=False).flow()
+        return StoredBlocks(shuffle.stage, None, keep_frames=False).as_one()
     reader: Reader = reader_of(Shuffled(shuffle.stage.group, shuffle.schema, keys))
     inputs = [Input(wanted := _bucket_range(shuffle, run), wanted.size) for run in runs]
     return Flow((Branch(reader, inputs, whole=(shuffle.stage,)),), (), sum(shuffle.bucket_sizes))
@@ -384,6 +401,18 @@ def _share_out(how: str, ranges: list[BucketRange]) -> Iterator[tuple[BucketRang
                 yield (part, other) if side == LEFT else (other, part)
             return
     yield tuple(ranges)
+
+
+def _is_worth_measuring(node: nodes.Join, flows: list[Flow], side: int) -> bool:
+    """Measuring a side means storing it, which is wasted unless it can then be broadcast."""
+    estimate = flows[side].estimated_bytes
+    if node.how not in joins.STREAMS[1 - side]:
+        return False
+    if node.how == "inner" and side == LEFT and estimate > 4 * sizes.BROADCAST_BYTES:
+        return False
+    if node.how == "inner" and side == RIGHT and _is_much_smaller(flows[LEFT], flows[RIGHT]):
+        return False
+    return estimate <= 2 * sizes.BROADCAST_BYTES or not _keeps_all_rows(node.inputs[side])
 
 
 def _is_much_smaller(flow: Flow, other: Flow) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from typing import TypeVar, cast
 
 import numpy as np
 import xxhash
@@ -23,12 +24,17 @@ from drumline.runtime.context import current_worker, in_worker
 from drumline.runtime.serialization import dumps
 from drumline.runtime.session import Session
 
+T = TypeVar("T")
+
 FIRST_ATTEMPT = 0
 PIECES_PER_SUM = 2**19  # So that a node answers long before it would count as silent.
 
 
 class Query:
-    """Make and use it on the session's loop."""
+    """Owns a plan's stages and their objects until it is closed. Make and use it on the session's loop.
+
+    Its choices go into `saved`. Given an earlier run's record, it makes the same blocks or fails.
+    """
 
     def __init__(
         self, session: Session, pinned: Pinned, name: str | None = None, saved: QueryRecord | None = None
@@ -39,8 +45,9 @@ class Query:
         process = current_worker().lease.id if in_worker() else "driver"
         self.name = f"{process} {next(self.engine.query_numbers)}" if name is None else f"named {name}"
         self.saved = saved or QueryRecord()
+        self.saved.pins = list(pinned.pins.values())
+        self.features = self.saved.features
         self.stages: dict[str, Stage] = {}  # By a key that depends on the plan alone.
-        self.bucket_sizes = dict(self.saved.bucket_sizes)
         self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         self.watchers: list[Callable[[Stage, list[int]], None]] = []
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
@@ -61,13 +68,22 @@ class Query:
             self.engine.close(list(self.stages.values()))
             self._notify()
 
+    def choose(self, name: str, value: T) -> T:
+        """Records a choice, as a number, flag, text or list. One that the record holds already wins."""
+        return cast(T, self.saved.choices.setdefault(name, value))
+
     async def add_stage(self, key: str, flow: Flow, sink: Sink, label: str, pack: bool = True) -> Stage:
         """Runs nothing. With `pack`, tiny partitions share tasks."""
         self._check()
-        partitions, needs, input_bytes = _cut_into_tasks(flow, pack)
+        steps = [
+            sizes.partitions_per_task(len(inputs), sum(each.size for each in inputs)) if pack else 1
+            for inputs in (branch.inputs for branch in flow.branches)
+        ]
+        partitions, needs, input_bytes = _cut_into_tasks(flow, self.choose(f"{key}.per task", steps))
         labels = [*flow.labels, label]
         name = " > ".join(labels if len(labels) <= 8 else _shortened(labels))
-        program = StageProgram(name, [(branch.reader, branch.steps) for branch in flow.branches], sink)
+        branches = [(branch.reader, branch.steps) for branch in flow.branches]
+        program = StageProgram(name, branches, sink, self.features)
         stage = Stage(self._group(key, needs), name, needs, is_broadcast=sink is write_whole)
         progress = StageProgress(name, len(needs))
         pickled = dumps(program, f"the stage {name}")
@@ -115,7 +131,7 @@ class Query:
 
     async def sum_buckets(self, key: str, stage: Stage, count: int) -> list[int]:
         """The bytes in each bucket of a map stage. The nodes add up their own objects' indexes."""
-        while key not in self.bucket_sizes:
+        while key not in self.saved.bucket_sizes:
             self.demand(stage, range(len(stage.needs)))
             await self.until(lambda: not stage.missing)
             held: dict[str, list[tuple[str, Part]]] = {}
@@ -124,9 +140,9 @@ class Query:
                     held.setdefault(holder, []).extend(output.objects(task))
             totals = np.zeros(count, np.int64)
             if all(await asyncio.gather(*(self._add_up(stage, *each, totals) for each in held.items()))):
-                self.bucket_sizes[key] = totals.tolist()
+                self.saved.bucket_sizes[key] = totals.tolist()
         self.withdraw(stage)
-        return self.bucket_sizes[key]
+        return self.saved.bucket_sizes[key]
 
     async def _add_up(
         self, stage: Stage, node: str, held: list[tuple[str, Part]], totals: np.ndarray
@@ -203,11 +219,9 @@ def _shortened(labels: list[str]) -> list[str]:
     return [labels[0], "...", *(label for label in labels[1:-2] if "map_batches" in label), *labels[-2:]]
 
 
-def _cut_into_tasks(flow: Flow, pack: bool) -> tuple[list[list[Partition]], list[Needs], list[int]]:
+def _cut_into_tasks(flow: Flow, steps: list[int]) -> tuple[list[list[Partition]], list[Needs], list[int]]:
     partitions, needs, input_bytes = [], [], []
-    for number, branch in enumerate(flow.branches):
-        total = sum(each.size for each in branch.inputs)
-        step = sizes.partitions_per_task(len(branch.inputs), total) if pack else 1
+    for number, (branch, step) in enumerate(zip(flow.branches, steps, strict=True)):
         for start in range(0, len(branch.inputs), step):
             run = branch.inputs[start : start + step]
             partitions.append([Partition(number, start + at, each.value) for at, each in enumerate(run)])

@@ -1,21 +1,20 @@
 """What a checkpoint keeps of a query, so that another driver rebuilds the same blocks and can tell."""
 
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 from msgspec import Struct
 
+from drumline.data.old_records import FEATURES_BY_VERSION
 from drumline.data.operators.work import Output, Part
+from drumline.data.planner.features import ALL_FEATURES, Feature, Features
 from drumline.errors import PlanError, ResumeError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
 
-# Raise it when the planner cuts stages or blocks differently, as well as when the layout changes.
-# A resumed run keeps the version that it began with, and the planner cuts its blocks as that version did.
-VERSION = 2
-# Since this one, large expansions and sort ranges are cut, and a hot key's `top_k` is found frame by frame.
-BOUNDED_SINCE = 2
+VERSION = 3  # Of the layout. A change that only alters blocks is a `Feature`.
 _LENGTH_BYTES = 8
 
 # Rows, size, digest, schema, blocks and layout. The schema and layout are positions in `texts`.
@@ -28,6 +27,8 @@ class _Piece(Struct):
     bucket_sizes: dict[str, list[int]]
     texts: list[bytes]
     outputs: list[tuple[str, int, int, list[_Part]]]  # The stage's key, the task, and its bad records.
+    features: list[str] = []
+    choices: dict[str, Any] = {}
 
 
 class _Versioned(Struct):
@@ -43,18 +44,27 @@ def _version_of_new_queries() -> int:
 
 @dataclass
 class QueryRecord:
+    """A query's inputs, its physical plan, and what its tasks have made."""
+
     version: int = field(default_factory=_version_of_new_queries)
+    features: Features = ALL_FEATURES
+    choices: dict[str, Any] = field(default_factory=dict)  # Split sizes, bucket counts, join strategies.
     pins: list[bytes] = field(default_factory=list)
     bucket_sizes: dict[str, list[int]] = field(default_factory=dict)
     outputs: dict[str, dict[int, Output]] = field(default_factory=dict)
 
+    def __post_init__(self) -> None:
+        self.features = FEATURES_BY_VERSION.get(self.version, self.features)
+
+    @property
+    def is_old(self) -> bool:
+        return self.version in FEATURES_BY_VERSION
+
 
 def encode_piece(
-    version: int,
-    outputs: Iterable[tuple[str, int, Output]],
-    pins: Sequence[bytes] = (),
-    bucket_sizes: dict[str, list[int]] | None = None,
+    version: int, outputs: Iterable[tuple[str, int, Output]], head: QueryRecord | None = None
 ) -> bytes:
+    """The first piece also holds `head`, apart from its outputs."""
     texts: dict[bytes, int] = {}
 
     def number(text: bytes) -> int:
@@ -64,12 +74,17 @@ def encode_piece(
         return part.rows, part.size, part.digest, number(part.schema), part.blocks, number(part.layout)
 
     packed = [(key, task, output.bad_records, [*map(pack, output.parts)]) for key, task, output in outputs]
-    body = msgspec.msgpack.encode(_Piece(version, list(pins), bucket_sizes or {}, list(texts), packed))
+    piece = _Piece(version, [], {}, list(texts), packed)
+    if head is not None:
+        piece.pins, piece.bucket_sizes = head.pins, head.bucket_sizes
+        if not head.is_old:
+            piece.features, piece.choices = sorted(head.features), head.choices
+    body = msgspec.msgpack.encode(piece)
     return len(body).to_bytes(_LENGTH_BYTES, "little") + body
 
 
 def decode(pieces: bytes) -> QueryRecord:
-    record, rest = QueryRecord(), memoryview(pieces)
+    record, rest = None, memoryview(pieces)
     while rest:
         end = _LENGTH_BYTES + int.from_bytes(rest[:_LENGTH_BYTES], "little")
         body, rest = rest[_LENGTH_BYTES:end], rest[end:]
@@ -79,13 +94,14 @@ def decode(pieces: bytes) -> QueryRecord:
                 f"and this Drumline reads up to {VERSION}"
             )
         piece = msgspec.msgpack.decode(body, type=_Piece)
-        record.version = version
-        record.pins += piece.pins
-        record.bucket_sizes |= piece.bucket_sizes
+        if unknown := set(piece.features) - ALL_FEATURES:
+            raise ResumeError(f"the checkpoint's dataset needs a later Drumline, which has {min(unknown)!r}")
+        features = frozenset(map(Feature, piece.features))
+        record = record or QueryRecord(version, features, piece.choices, piece.pins, piece.bucket_sizes)
         for key, task, bad_records, packed in piece.outputs:
             parts = tuple(
                 Part(rows, size, digest, piece.texts[schema], blocks, piece.texts[layout])
                 for rows, size, digest, schema, blocks, layout in packed
             )
             record.outputs.setdefault(key, {})[task] = Output(parts, bad_records)
-    return record
+    return record or QueryRecord()

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
-from drumline.data.block_stream import Plan
+from drumline.data.block_stream import Plan, old_records
 from drumline.errors import DataLostError, Error, GangFailedError, ResumeError
 from drumline.protocol.control_messages import (
     AbortGeneration,
@@ -129,12 +129,13 @@ class Coordinator:
         if self._call.ended_run:  # Its inputs may be gone by now.
             return await self._session.leader.call(GetRun(self._call.ended_run))
         await self._inputs.open({})
-        try:
-            return await self._open_run()
-        except OtherDataError:
-            if not await self._inputs.rematerialize():
-                raise
-            return await self._open_run()
+        for version in old_records.FEATURES_BY_VERSION:
+            try:
+                return await self._open_run()
+            except OtherDataError:
+                if not await self._inputs.rematerialize(version):
+                    raise
+        return await self._open_run()
 
     async def _open_run(self) -> Run:
         order, session = self._order, self._session

@@ -44,12 +44,14 @@ class Inputs:
     def training_plan(self) -> Plan | None:
         return self._plans.get("data")
 
-    async def rematerialize(self) -> bool:
+    async def rematerialize(self, version: int) -> bool:
         """The terms name materialized rows by their blocks, which an earlier release may have cut otherwise.
 
-        Reopens the inputs with such blocks. False if there are no materialized rows.
+        Reopens the inputs with the blocks of that version of the record. False if no rows are materialized.
         """
-        plans = {name: await asyncio.to_thread(rematerialized, plan) for name, plan in self._plans.items()}
+        plans = {
+            name: await asyncio.to_thread(rematerialized, plan, version) for name, plan in self._plans.items()
+        }
         if plans == self._plans:
             return False
         self._plans = plans

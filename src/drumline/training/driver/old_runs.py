@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator
 
 from drumline.data.block_stream import Plan
-from drumline.data.block_stream import old_fingerprint as old
+from drumline.data.block_stream import old_records as old
 from drumline.errors import DataLostError, ResumeError
 from drumline.protocol.control_messages import DATA_TERM, FILES_TERM, MISREAD_ADVICE
 from drumline.runtime.session import Session

@@ -1,6 +1,7 @@
-"""The fingerprint that releases 0.1.0 and 0.2.0 saved with a run. Only their runs are compared by it.
+"""What the runs of releases 0.1.0 and 0.2.0 need, whose records are of versions 1 and 2.
 
-It hashes pickles and bytecode, so every byte that is described here must stay as it is.
+Those records hold no physical plan, so the planner must come to the same choices as those releases did.
+Their fingerprint hashes pickles and bytecode, so every byte that is described here must stay as it is.
 """
 
 import dis
@@ -21,6 +22,13 @@ from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan, Reshape, Scan, walk
 from drumline.data.logical.trees import NOT_FINITE
 from drumline.data.operators import codec
+from drumline.data.planner.features import Feature, Features
+
+FEATURES_BY_VERSION: dict[int, Features] = {2: frozenset([Feature.BOUNDED_FRAMES]), 1: frozenset()}
+
+
+def old_node_keys(optimised: Plan) -> dict[Plan, str]:
+    return {node: str(position) for position, node in enumerate(walk(optimised))}
 
 
 def old_fingerprints(plan: Plan) -> tuple[str, str]:
