@@ -17,7 +17,7 @@ from drumline.control.records import (
     open_records,
 )
 from drumline.control.records.etcd.client import EtcdClient, EtcdError
-from drumline.control.records.etcd.term import PATIENCE_S
+from drumline.control.records.etcd.term import QUORUM_TIMEOUT_S
 from drumline.control.records.etcd.wal import read_log_end
 from drumline.launch import ports
 
@@ -147,8 +147,8 @@ def test_a_slow_write_is_waited_for_and_sent_again_only_a_few_times(tmp_path, mo
             return post(session, url, timeout=timeout, **options)
         sent.append(url)
         answer = post(session, url, timeout=timeout, **options)
-        time.sleep(min(timeout, PATIENCE_S + 1))
-        if timeout < PATIENCE_S + 1:
+        time.sleep(min(timeout, QUORUM_TIMEOUT_S + 1))
+        if timeout < QUORUM_TIMEOUT_S + 1:
             raise requests.ReadTimeout
         return answer
 

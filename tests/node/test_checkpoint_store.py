@@ -8,7 +8,7 @@ import pytest
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
 from drumline.node import checkpoint_store as vault
-from drumline.protocol.control_messages import Copy, CopyLost
+from drumline.protocol.control_messages import CopyLost, Replica
 from drumline.protocol.node_messages import (
     CopyArtifact,
     HoldArtifact,
@@ -217,7 +217,7 @@ async def test_the_scrub_finds_damage_that_nobody_reads(rig, monkeypatch):
     await held.hold(intact, others)
     scrub = asyncio.create_task(held.scrub_forever())
     assert await until(lambda: lost) == [damaged]
-    assert held.copies == [Copy(intact, None)]
+    assert held.copies == [Replica(intact, None)]
     scrub.cancel()
 
 

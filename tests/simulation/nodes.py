@@ -6,12 +6,12 @@ from msgspec.structs import replace
 
 from drumline.node.leases import LeaseTable
 from drumline.protocol.control_messages import (
-    Copy,
     CopyLost,
     DriverEnded,
     Heartbeat,
     LeaseEnded,
     Register,
+    Replica,
     Witness,
 )
 from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit, PruneArtifacts, UnnotedCopies
@@ -52,7 +52,7 @@ class Node(Client):
         follows = disk.cluster in (None, leader.cluster) and leader.term >= disk.term
         if follows:
             disk.cluster, disk.term = leader.cluster, leader.term
-        copies = [Copy(artifact, revision) for artifact, revision in disk.copies.items()]
+        copies = [Replica(artifact, revision) for artifact, revision in disk.copies.items()]
         leases = list(self.leases.held.values())
         incarnation = yield Register(
             self.info, 0, "", {}, disk.cluster, disk.term, leases, list(self.drivers), copies, disk.witness

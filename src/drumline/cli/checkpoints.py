@@ -71,7 +71,7 @@ def export(
 
     def load() -> tuple[int, State]:
         endpoint = endpoint_of(dir)
-        os.environ.pop("DRUMLINE_JOB", None)  # Or, run by a submitted program, this would pass for it.
+        os.environ.pop("DRUMLINE_JOB", None)  # A job that runs this command must not lend it its identity.
         os.environ.update(DRUMLINE_ADDRESS=",".join(endpoint.addresses), DRUMLINE_TOKEN=endpoint.token)
         from drumline.training.api import load_checkpoint  # Loads NumPy and Polars, which others do without.
 

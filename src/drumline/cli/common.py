@@ -15,7 +15,7 @@ from drumline.protocol.leader_link import LeaderLink
 from drumline.rpc.frames import R, Request
 from drumline.rpc.pool import ConnectionPool
 
-PATIENCE_S = 15.0  # Outlasts a change of leader.
+ASK_TIMEOUT_S = 15.0  # Outlasts a change of leader.
 
 
 def _nearest_dir(context: typer.Context, dir: Path | None) -> Path | None:
@@ -50,8 +50,8 @@ class ClusterLink:
     leader: LeaderLink
     nodes: ConnectionPool
 
-    async def ask(self, request: Request[R], patience_s: float = PATIENCE_S) -> R:
-        # The link's own patience does not cover a leader that falls silent after it was found.
+    async def ask(self, request: Request[R], patience_s: float = ASK_TIMEOUT_S) -> R:
+        # The link's own timeout does not cover a leader that falls silent after it was found.
         try:
             async with asyncio.timeout(patience_s + 1):
                 return await self.leader.call(request, patience_s)

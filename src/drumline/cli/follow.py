@@ -6,7 +6,7 @@ from collections.abc import Callable
 from drumline.cli.common import ClusterLink
 from drumline.cli.output import note
 from drumline.errors import Error
-from drumline.protocol.leader_link import PATIENCE_S
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.node_messages import LogChunk, ReadLog
 from drumline.protocol.status_messages import GetStatus, JobStatus, Status
 from drumline.protocol.types import Caller
@@ -30,7 +30,7 @@ async def relay_output(
     attempt = offset = failures = 0
     while True:
         # Read before the log, so that the log of an attempt that is over by then is whole.
-        status = await client.ask(GetStatus(), PATIENCE_S) if follow else await client.ask(GetStatus())
+        status = await client.ask(GetStatus(), LEADER_TIMEOUT_S) if follow else await client.ask(GetStatus())
         job = find_job(status, id)
         is_last_read = not follow or job.state != "running" or job.attempt > attempt
         if attempt < len(job.attempt_nodes):

@@ -19,7 +19,7 @@ from drumline.cli.output import note, print_json, print_table
 from drumline.cli.status import show_jobs
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import CancelJob, ListNodes, Submit
-from drumline.protocol.leader_link import PATIENCE_S
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.node_messages import Part
 from drumline.protocol.status_messages import GetEvents, GetStatus, JobStatus
 from drumline.protocol.types import Artifact, NodeInfo, Program
@@ -73,7 +73,7 @@ async def _hand_in(client: ClusterLink, nodes: list[NodeInfo], program: Program,
     while nodes:
         holders = await store_artifact(client.nodes, nodes, None, program.artifact, parts)
         try:
-            return await client.ask(Submit(program, holders), PATIENCE_S)
+            return await client.ask(Submit(program, holders), LEADER_TIMEOUT_S)
         except ClusterUnavailableError:
             chosen = [node for node in nodes if node.id in holders]
             nodes = await client.ask(ListNodes())

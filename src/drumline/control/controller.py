@@ -37,7 +37,7 @@ from drumline.control.status import StatusBoard
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.build import BUILD
-from drumline.protocol.control_messages import Copy, Leader, NodesChanged, NotLeaderError, Register
+from drumline.protocol.control_messages import Leader, NodesChanged, NotLeaderError, Register, Replica
 from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit, UnnotedCopies
 from drumline.protocol.status_messages import GetStatus
 from drumline.rpc.frames import FencedError
@@ -106,7 +106,7 @@ class Controller:
         self._is_current = False  # The records are known to be the newest.
         self._is_restored = RESTORED_KEY in stored  # Until an operator confirms them.
         self._waiting: list[Received] = []
-        self._unowned: list[tuple[MemberNode, Copy]] = []
+        self._unowned: list[tuple[MemberNode, Replica]] = []
         self._uninformed: list[str] = []
         self._assign_version = 0
         self._unwritten_deaths: list[str] = []
@@ -241,7 +241,10 @@ class Controller:
 
     def _check_records(self, report: Register) -> None:
         is_in_use = self._cluster.jobs and self._membership.records
-        if is_in_use and report.cluster not in (None, self._cluster.id):  # A stray must not stop a cluster.
+        if is_in_use and report.cluster not in (
+            None,
+            self._cluster.id,
+        ):  # Refuse only that node.
             raise ClusterUnavailableError(f"the folder of node {report.node.id} belongs to another cluster")
         parts = self._cluster, self._membership, self._jobs, self._runs
         proof = newer_knowledge(report, self._outbox.revision, *parts)
@@ -281,7 +284,7 @@ class Controller:
         self._retry_waiting()
 
     def _unnoted_copies(self, member: MemberNode, request: UnnotedCopies) -> None:
-        copies = [Copy(artifact, None) for artifact in request.artifacts]
+        copies = [Replica(artifact, None) for artifact in request.artifacts]
         self._unowned += [(member, copy) for copy in self._copies.found(member, copies)]
 
     def _lease_ended(self, member: MemberNode, request: messages.LeaseEnded) -> None:
@@ -290,7 +293,7 @@ class Controller:
 
     def _end_leases(self, machine: Machine, how: str, is_over: Callable[[Held], bool]) -> None:
         for held in list(machine.leases.values()):
-            if held.lease.id in machine.leases and is_over(held):  # One member's end takes its gang along.
+            if held.lease.id in machine.leases and is_over(held):  # One member's end aborts its gang.
                 self._end_lease(held, how)
 
     def _end_lease(self, held: Held, how: str) -> None:

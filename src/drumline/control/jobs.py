@@ -39,6 +39,8 @@ class Job:
 
 
 class Jobs:
+    """Owns the jobs' records. A job has one current attempt, and requests of earlier ones are refused."""
+
     def __init__(
         self,
         outbox: Outbox,

@@ -10,7 +10,7 @@ import uvloop
 
 from drumline.control.config import ControllerConfig
 from drumline.control.records import open_records
-from drumline.control.server import Shell
+from drumline.control.server import ControllerServer
 from drumline.daemons import allow_many_files, keep_log_short, start_logging
 from drumline.errors import Error
 from drumline.protocol.leader_link import LeaderLink
@@ -57,9 +57,9 @@ async def _control(config: ControllerConfig, token: str) -> None:
     advertise, port = split_address(config.address)
     records = await open_records(config.id, config.dir, config.peers, config.host, token)
     try:
-        shell = Shell(config, records)
-        Server(Gate(token.encode(), config.host, port, advertise), shell.accept)
-        await asyncio.gather(shell.run(), _meet_leader(config, token))
+        server = ControllerServer(config, records)
+        Server(Gate(token.encode(), config.host, port, advertise), server.accept)
+        await asyncio.gather(server.run(), _meet_leader(config, token))
     finally:
         await records.close()
 

@@ -16,7 +16,7 @@ from drumline.protocol.types import NodeInfo
 SILENCE_S = 2.0
 # Logical nodes compete for their host's cores, so that a crowded one is slow to be heard.
 SILENCE_PER_NEIGHBOUR_S = 0.01
-REST_PER_NEIGHBOUR_S = 0.001  # So it may as well speak less often, and spare the host and the leader.
+REST_PER_NEIGHBOUR_S = 0.001  # Its nodes also send fewer heartbeats, to spare the host and the leader.
 MAX_SILENCE_S = 30.0
 LATENESS_HALF_LIFE_S = 10.0
 REPORT_WAIT_S = 3.0
@@ -38,6 +38,8 @@ class MemberNode:
 
 
 class Membership:
+    """Owns the nodes' records. A node that was declared dead returns only under a higher incarnation."""
+
     def __init__(self, outbox: Outbox, events: EventLog, records: list[NodeRecord], in_doubt: bool) -> None:
         self._outbox, self._events, self._in_doubt = outbox, events, in_doubt
         self.records = {record.id: record for record in records}

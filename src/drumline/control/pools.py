@@ -14,7 +14,7 @@ from drumline.protocol.types import Lease
 SHARING_GRACE_S = 10.0
 MAX_GRACE_DOUBLINGS = 10
 LARGE_POOL = 64
-TURN_S = 2.0  # When there are fewer slots than takers, one with none waits this long for a turn.
+TURN_S = 2.0  # With fewer slots than pools, a pool with none waits this long for a turn.
 
 
 @dataclass(eq=False, slots=True)
@@ -50,6 +50,8 @@ class Pool:
 
 
 class Pools:
+    """Owns the programs' lease pools. It serves the poorest first, and never revokes an actor's lease."""
+
     def __init__(self, outbox: Outbox, table: SlotTable) -> None:
         self._outbox, self._table = outbox, table
         self._shares: dict[str, Share] = {}
@@ -58,7 +60,7 @@ class Pools:
         self._roomier: dict[Machine, None] = {}
         self._revoked: dict[str, Held] = {}
         self._changed: dict[Pool, None] = {}
-        self._may_grant = False  # Whether there is new room, or a new wish.
+        self._may_grant = False  # Whether slots were freed or requested.
 
     def want(self, peer: int, request: WantLeases) -> None:
         pool = self._pool(request)

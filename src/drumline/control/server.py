@@ -60,9 +60,9 @@ _REQUEST_TYPES = {
 class Link(Connection):
     """A connection whose answers are written when the state machine says, in order with its notices."""
 
-    def __init__(self, shell: "Shell", peer: int) -> None:
+    def __init__(self, server: "ControllerServer", peer: int) -> None:
         super().__init__(None)
-        self._shell, self.peer = shell, peer
+        self._server, self.peer = server, peer
 
     def answer(self, call_id: int, value: object) -> None:
         if call_id:
@@ -73,12 +73,14 @@ class Link(Connection):
 
     def _serve(self, header: Header, body: bytearray) -> None:
         if kind := _REQUEST_TYPES.get(header.code):
-            self._shell.receive(self, header.call_id, frames.decode(kind, body))
+            self._server.receive(self, header.call_id, frames.decode(kind, body))
         else:
             super()._serve(header, body)
 
 
-class Shell:
+class ControllerServer:
+    """Owns the controller's connections and each term's state machine, and performs all of its I/O."""
+
     def __init__(self, config: ControllerConfig, records: Records) -> None:
         self._config, self._records = config, records
         self._peers = itertools.count(1)

@@ -44,6 +44,8 @@ def check_size(request: object) -> None:
 
 
 class ProgramService:
+    """Owns the table of handlers for programs' requests. The state belongs to the parts that it calls."""
+
     def __init__(
         self,
         outbox: Outbox,

@@ -13,7 +13,7 @@ class Machine:
     info: NodeInfo
     free: int  # Less what is promised. Negative until revoked leases have ended.
     firm: int  # What would be free if all batch work were revoked and all lent slots taken back.
-    asked_at: float | None = None  # Since when it owes a sign of life.
+    asked_at: float | None = None  # When it was asked to prove that it is alive.
     leases: "dict[str, Held]" = field(default_factory=dict)
     abort_reasons: dict[str, str] = field(default_factory=dict)  # By lease, until the node is told.
 

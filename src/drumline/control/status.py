@@ -26,6 +26,8 @@ SHORTAGES = {
 
 
 class StatusBoard:
+    """Builds the cluster's status from the other parts, and takes programs' progress reports."""
+
     def __init__(
         self, membership: Membership, allocator: Allocator, copies: Copies, jobs: Jobs, runs: Runs
     ) -> None:

@@ -48,7 +48,7 @@ def claims() -> Iterator[Claim]:
             yield Claim(lock.parent)
     make_folder(_root())
     while True:
-        with contextlib.suppress(BlockingIOError):  # Another program saw it, and was quicker.
+        with contextlib.suppress(BlockingIOError):  # Another program took it first.
             yield Claim(Path(tempfile.mkdtemp(prefix="cluster-", dir=_root())))
             return
 

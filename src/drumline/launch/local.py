@@ -21,7 +21,7 @@ from drumline.node.config import NodeConfig
 
 CONTROLLER_COUNTS = (1, 3)
 MAX_NODES = 2000
-# What names the launching program's own cluster and job would mislead the daemons' children.
+# These name the launching program's cluster and job, and would mislead the daemons' children.
 PROGRAM_VARIABLES = ("DIR", "ADDRESS", "JOB", "ATTEMPT", "NODE")
 
 
@@ -47,6 +47,8 @@ class Wishes:
 
 @dataclass
 class LocalCluster:
+    """Owns the daemons of one cluster folder. `up` starts only what is down, and `down` keeps the disks."""
+
     folder: ClusterFolder
     lifeline_fd: int | None = None
     inherited_fds: Sequence[int] = ()
@@ -76,7 +78,7 @@ class LocalCluster:
                 retired = before.node_ids[shape.nodes :] if before else []
                 wait_until_ready(self.folder, Endpoint(shape.controllers, token), daemons, retired)
             except BaseException:
-                if not running:  # Otherwise what was started may be part of the cure.
+                if not running:  # Otherwise the cluster may need them to recover.
                     self._stop()
                 raise
         return shape

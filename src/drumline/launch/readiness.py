@@ -15,7 +15,7 @@ from drumline.protocol.control_messages import RemoveNode
 from drumline.protocol.leader_link import LeaderLink
 from drumline.protocol.status_messages import GetStatus, Status
 
-PATIENCE_S = 60.0  # Since the last process became ready, so that it suits any number of them.
+READY_TIMEOUT_S = 60.0  # Since the last process became ready, so that it suits any number of them.
 POLL_INTERVAL_S = 0.02
 ANSWER_TIMEOUT_S = 0.5
 LOG_TAIL_LINES = 8
@@ -44,14 +44,14 @@ async def _watch(
     awaited = {id: daemon for id, daemon in daemons.items() if not daemon.paused}
     link = LeaderLink(endpoint.addresses, endpoint.token.encode())
     asking = asyncio.create_task(link.call(GetStatus(), None))
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + READY_TIMEOUT_S
     try:
         while awaited and not abandoned.is_set():
             await asyncio.wait([asking], timeout=ANSWER_TIMEOUT_S)
             if asking.done():
                 for id in _serving(asking.result(), awaited):
                     del awaited[id]
-                    deadline = time.monotonic() + PATIENCE_S
+                    deadline = time.monotonic() + READY_TIMEOUT_S
                 if not awaited:
                     break
                 await asyncio.sleep(POLL_INTERVAL_S * (1 + len(daemons) / 50))
@@ -62,7 +62,7 @@ async def _watch(
             if time.monotonic() > deadline:
                 raise LaunchError(_why_late(folder, sorted(awaited), daemons))
         for node in retired:
-            await link.call(RemoveNode(node), PATIENCE_S)
+            await link.call(RemoveNode(node), READY_TIMEOUT_S)
     finally:
         asking.cancel()
         link.close()
@@ -80,7 +80,7 @@ def _why_late(folder: ClusterFolder, late: list[str], daemons: dict[str, Daemon]
     paused = [id for id, daemon in daemons.items() if daemon.paused]
     names = ", ".join(late[:5]) + (f" and {len(late) - 5} more" if len(late) > 5 else "")
     note = f" Paused: {', '.join(paused)}." if paused else ""
-    return f"not ready after {PATIENCE_S:.0f} s: {names}.{note} {_log_tail(folder, late[0])}"
+    return f"not ready after {READY_TIMEOUT_S:.0f} s: {names}.{note} {_log_tail(folder, late[0])}"
 
 
 def _log_tail(folder: ClusterFolder, id: str) -> str:

@@ -4,7 +4,7 @@ import select
 import sys
 from pathlib import Path
 
-PATIENCE_S = 10.0
+EXIT_TIMEOUT_S = 10.0
 
 
 def main(dir: str, presence_fd: int) -> None:
@@ -16,7 +16,7 @@ def main(dir: str, presence_fd: int) -> None:
 
     LocalCluster(ClusterFolder(dir)).down()
     # A daemon that was still starting has no pid file yet, and could make its folder again.
-    select.select([presence_fd], [], [], PATIENCE_S)
+    select.select([presence_fd], [], [], EXIT_TIMEOUT_S)
     clear_away(Path(dir))
 
 

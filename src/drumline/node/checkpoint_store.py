@@ -1,6 +1,6 @@
 """The durable artifacts that a node holds: checkpoints and submitted programs.
 
-The vault deletes an intact artifact only on the controller's order. It cannot tell by itself that one with
+The store deletes an intact artifact only on the controller's order. It cannot tell by itself that one with
 no commit note is unsaved: the controller may have committed it and died before saying so.
 """
 
@@ -19,7 +19,7 @@ import xxhash
 
 from drumline.errors import DataLostError, Error, OutOfSpaceError
 from drumline.node.disk import off_loop
-from drumline.protocol.control_messages import Copy
+from drumline.protocol.control_messages import Replica
 from drumline.protocol.node_messages import ListParts, Part
 from drumline.protocol.store_messages import Range
 from drumline.protocol.types import Artifact, NodeInfo
@@ -46,6 +46,8 @@ class _Held:
 
 
 class CheckpointStore:
+    """Owns the checkpoint folder. It holds an artifact only once all of it is fsynced, and reports damage."""
+
     def __init__(
         self,
         folder: Path,
@@ -61,8 +63,8 @@ class CheckpointStore:
         self._draft_numbers = itertools.count()
 
     @property
-    def copies(self) -> list[Copy]:
-        return [Copy(artifact, held.revision) for artifact, held in self._held.items()]
+    def copies(self) -> list[Replica]:
+        return [Replica(artifact, held.revision) for artifact, held in self._held.items()]
 
     def load(self) -> None:
         # On the loop: nothing else runs yet, and an idle node needs no thread.

@@ -1,4 +1,4 @@
-"""A node: connects its store, workers, vault and drivers to the controller and to programs."""
+"""A node: connects its store, workers, checkpoint store and drivers to the controller and to programs."""
 
 import asyncio
 import os
@@ -36,7 +36,7 @@ from drumline.rpc.connection import Connection, Routes, serve, spawn
 from drumline.rpc.pool import ConnectionPool
 from drumline.rpc.sockets import own_host_towards
 
-# Beside a store this large, a warm parent's memory is of no account.
+# Beside a store this large, a warm parent's memory is negligible.
 STAY_WARM_STORE_BYTES = 128 * 10**6
 UNNOTED_COPY_S = 10.0
 
@@ -48,6 +48,8 @@ def _advertised_host(config: NodeConfig) -> str:
 
 
 class Node:
+    """Owns every service and child process of one node, and ends them when it stops."""
+
     def __init__(
         self,
         config: NodeConfig,
@@ -75,21 +77,28 @@ class Node:
             lambda lease: membership.notify(LeaseEnded(lease)),
         )
         pool = ConnectionPool(key)
-        self._vault = CheckpointStore(
-            folder.vault, self._store.read_into, pool, lambda artifact: membership.notify(CopyLost(artifact))
+        self._checkpoints = CheckpointStore(
+            folder.checkpoints,
+            self._store.read_into,
+            pool,
+            lambda artifact: membership.notify(CopyLost(artifact)),
         )
         self._drivers = Drivers(config, folder, self._processes, pool, self._report_driver_end)
 
         membership.obey(Assign, self._assign)
-        membership.obey(NoteCommit, lambda order: self._vault.note_commit(order.artifact, order.revision))
         membership.obey(
-            CopyArtifact, lambda order: self._vault.copy(order.artifact, order.revision, order.holders)
+            NoteCommit, lambda order: self._checkpoints.note_commit(order.artifact, order.revision)
         )
-        membership.obey(PruneArtifacts, lambda order: self._vault.prune(order.owner, order.keep, order.ended))
+        membership.obey(
+            CopyArtifact, lambda order: self._checkpoints.copy(order.artifact, order.revision, order.holders)
+        )
+        membership.obey(
+            PruneArtifacts, lambda order: self._checkpoints.prune(order.owner, order.keep, order.ended)
+        )
         self._routes = Routes()
         self._routes.add(HoldArtifact, self._hold_artifact)
         self._routes.add(ReadPart, self._read_part)
-        self._routes.add(ListParts, lambda _, request: self._vault.list_parts(request.artifact))
+        self._routes.add(ListParts, lambda _, request: self._checkpoints.list_parts(request.artifact))
         self._store.add_routes(self._routes)
         self._workers.add_routes(self._routes)
         self._drivers.add_routes(self._routes)
@@ -107,14 +116,16 @@ class Node:
 
     async def run(self) -> None:
         """Serve until cancelled, and then leave no process or spill file."""
+        upkeep: list[asyncio.Task[None]] = []
         try:
-            self._vault.load()
-            linux.return_free_memory()  # Imports leave megabytes of it.
+            self._checkpoints.load()
+            linux.return_free_memory()  # Imports leave megabytes of freed memory behind.
             serve(self._gate, self._routes)
-            spawn(self._vault.scrub_forever())
-            spawn(self._report_unnoted_copies())
+            upkeep += spawn(self._checkpoints.scrub_forever()), spawn(self._report_unnoted_copies())
             await self._membership.keep()
         finally:
+            for task in upkeep:
+                task.cancel()
             await self._processes.kill_all()
             self._store.close()
             self._folder.clear_scratch()
@@ -130,7 +141,7 @@ class Node:
             highest_term=self._folder.allegiance.highest_term,
             leases=self._workers.leases,
             drivers=self._drivers.callers,
-            copies=self._vault.copies,
+            copies=self._checkpoints.copies,
             witness=self._folder.allegiance.witness,
         )
 
@@ -161,7 +172,10 @@ class Node:
         unnoted: set[Artifact] = set()
         while True:
             await asyncio.sleep(UNNOTED_COPY_S)
-            before, unnoted = unnoted, {copy.artifact for copy in self._vault.copies if copy.revision is None}
+            before, unnoted = (
+                unnoted,
+                {copy.artifact for copy in self._checkpoints.copies if copy.revision is None},
+            )
             if lingering := before & unnoted:
                 self._membership.notify(UnnotedCopies(list(lingering)))
 
@@ -189,7 +203,7 @@ class Node:
     async def _hold_artifact(self, _: Connection, request: HoldArtifact) -> None:
         if request.caller:
             self._check_caller(request.caller)
-        await self._vault.hold(request.artifact, request.parts)
+        await self._checkpoints.hold(request.artifact, request.parts)
 
     async def _read_part(self, _: Connection, request: ReadPart) -> bytes:
-        return await self._vault.read(request.artifact, request.digest, request.offset, request.length)
+        return await self._checkpoints.read(request.artifact, request.digest, request.offset, request.length)

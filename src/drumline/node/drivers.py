@@ -111,12 +111,12 @@ class Drivers:
 
     async def _run_process(self, order: DriverOrder, driver: _Driver) -> int | None:
         caller, program, log_path = order.caller, order.program, self._log_of(order.caller)
-        home = self._folder.scratch_of(caller.job) / f"program.{caller.attempt}"
+        unpacked = self._folder.scratch_of(caller.job) / f"program.{caller.attempt}"
         await disk.off_loop(program_log.begin, log_path, set(map(self._log_of, self._assigned)))
         archive = await read_part(self._pool, order.holders, program.artifact, program.artifact.root)
-        await disk.off_loop(_unpack, archive, home)
+        await disk.off_loop(_unpack, archive, unpacked)
         if self._assigned.get(caller) is not driver:
-            await disk.off_loop(shutil.rmtree, home, True)
+            await disk.off_loop(shutil.rmtree, unpacked, True)
             return None
         ours, theirs = os.pipe()
         # On a thread of its own, so that the program's prints wait behind no checkpoint's fsync.
@@ -125,8 +125,8 @@ class Drivers:
         thread.shutdown(wait=False)
         with open(theirs, "wb") as output:
             driver.process = self._processes.start(
-                [sys.executable, str(home / program.script), *program.arguments],
-                cwd=program.working_dir if _may_enter(program.working_dir) else home,
+                [sys.executable, str(unpacked / program.script), *program.arguments],
+                cwd=program.working_dir if _may_enter(program.working_dir) else unpacked,
                 env=driver_environment(self._config.controllers, self._config.id, caller),
                 stdout=output,
                 stderr=output,

@@ -40,7 +40,7 @@ class Allegiance(_Versioned):
 class NodeFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.vault, self.store, self.logs = path / CHECKPOINT_FOLDER, path / "store", path / "logs"
+        self.checkpoints, self.store, self.logs = path / CHECKPOINT_FOLDER, path / "store", path / "logs"
         self._scratch, self._record = path / "scratch", path / "node.json"
         make_folder(path)
         try:

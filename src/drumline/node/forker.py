@@ -63,7 +63,7 @@ class Forker:
             self._idle_timer.cancel()
             self._idle_timer = None
         if expected or self._stay_warm:
-            with contextlib.suppress(OSError):  # `fork` tries again, and has someone to tell.
+            with contextlib.suppress(OSError):  # `fork` tries again, and reports the failure to its caller.
                 self._running_parent()
         elif self._parent and not self._idle_timer:
             self._idle_timer = asyncio.get_running_loop().call_later(IDLE_PARENT_S, self._on_idle)

@@ -34,6 +34,8 @@ class _HeartbeatLink(LeaderLink):
 
 
 class Membership:
+    """Owns the link to the leader, and obeys only orders of the highest term that the node has seen."""
+
     def __init__(self, node: Registrant, folder: NodeFolder, controllers: Sequence[str], key: bytes) -> None:
         self._node, self._folder, self._controllers, self._key = node, folder, controllers, key
         self._orders = Routes()

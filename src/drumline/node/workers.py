@@ -62,6 +62,8 @@ class _Worker:
 
 
 class Workers:
+    """Owns the node's leases and their processes. A lease is reported ended only once its process is gone."""
+
     def __init__(
         self,
         forkers: Forkers,

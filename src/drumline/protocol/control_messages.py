@@ -35,7 +35,7 @@ class FindLeader(Request[Leader]):
 # From nodes.
 
 
-class Copy(Struct, frozen=True):
+class Replica(Struct, frozen=True):
     """An artifact on a node's disk that matches its digests."""
 
     artifact: Artifact
@@ -64,7 +64,7 @@ class Register(Request[int]):
     highest_term: int
     leases: list[Lease]
     drivers: list[Caller]
-    copies: list[Copy]
+    copies: list[Replica]
     witness: Witness | None = None
 
 

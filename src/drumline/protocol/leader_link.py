@@ -14,7 +14,7 @@ from drumline.rpc.frames import ConnectionLostError, R, Request
 PING_INTERVAL_S = 0.5
 PING_TIMEOUT_S = 1.5
 RETRY_INTERVAL_S = 0.1
-PATIENCE_S = 120.0
+LEADER_TIMEOUT_S = 120.0
 
 
 class LeaderLink:
@@ -40,7 +40,7 @@ class LeaderLink:
         self._standbys: dict[str, Connection] = {}
         self._keeper = spawn(self._keep_connected())
 
-    async def wait(self, patience_s: float | None = PATIENCE_S) -> Connection:
+    async def wait(self, patience_s: float | None = LEADER_TIMEOUT_S) -> Connection:
         """Return the leader's connection. Raises `ClusterUnavailableError` if none leads for that long."""
         try:
             async with asyncio.timeout(patience_s):
@@ -54,7 +54,7 @@ class LeaderLink:
             raise ClusterUnavailableError(f"the cluster at {where} is down: {self._problem}") from None
         return self.connection
 
-    async def call(self, request: Request[R], patience_s: float | None = PATIENCE_S) -> R:
+    async def call(self, request: Request[R], patience_s: float | None = LEADER_TIMEOUT_S) -> R:
         """Repeat the request until a leader answers it."""
         while True:
             connection = await self.wait(patience_s)

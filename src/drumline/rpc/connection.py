@@ -68,6 +68,8 @@ class Routes:
 
 
 class Connection(asyncio.Protocol):
+    """Owns one socket and its calls in flight. Messages leave in order, and a close fails every open call."""
+
     def __init__(self, routes: Routes | None) -> None:
         self.closed = False
         self._routes = routes or Routes()

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import Attach, JobEnded, Leader, NodesChanged, NotLeaderError, OpenJob
-from drumline.protocol.leader_link import PATIENCE_S, LeaderLink
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S, LeaderLink
 from drumline.protocol.types import Caller, NodeInfo
 from drumline.rpc.connection import Connection, Routes, spawn
 from drumline.rpc.frames import ConnectionLostError, Request
@@ -74,7 +74,7 @@ class ClusterLink:
             except ClusterUnavailableError:
                 if all(await asyncio.gather(*map(_refuses, addresses))):
                     raise
-        connection = await self.leader.wait(CONNECT_PATIENCE_S if is_new else PATIENCE_S)
+        connection = await self.leader.wait(CONNECT_PATIENCE_S if is_new else LEADER_TIMEOUT_S)
         spawn(self._watch_cluster())
         # The leader may be on this machine's loopback while the nodes are elsewhere.
         for node in self.nodes.values():

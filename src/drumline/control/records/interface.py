@@ -31,7 +31,7 @@ class ControllerPeer(Struct, frozen=True):
         return self._address_after(2)
 
     @property
-    def survey_address(self) -> str:
+    def status_address(self) -> str:
         return self._address_after(3)
 
     def _address_after(self, ports: int) -> str:

@@ -29,7 +29,7 @@ def flag_if_restored(database: sqlite3.Connection, folder: Path) -> None:
 
 
 def note_revision(folder: Path, revision: int) -> None:
-    """Call it after each commit. It needs no fsync: a note that lags accuses nobody."""
+    """Call it after each commit. It needs no fsync: a stale note is never taken for a restore."""
     with contextlib.suppress(OSError):
         fd = os.open(folder / "revision", os.O_WRONLY | os.O_CREAT, 0o600)
         try:

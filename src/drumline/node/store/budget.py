@@ -51,6 +51,8 @@ class Effect(NamedTuple):
 
 
 class Budget:
+    """Owns the arena's free space and each extent's state. A pinned extent's memory is never reused."""
+
     def __init__(self, capacity: int) -> None:
         self.spilled_bytes = 0
         self._free = FreeSpace(capacity)

@@ -24,6 +24,8 @@ class Stored(NamedTuple):
 
 
 class Catalog:
+    """Owns the names of the store's objects. A name that is taken keeps its first object until deleted."""
+
     def __init__(self, folder: Path, capacity: int, address: str) -> None:
         self.address = address
         self.space = Space(folder, capacity, address, on_forget=self._forget_copy, on_damage=self._discard)

@@ -40,7 +40,7 @@ class Pace:
         self._latest.hurry()
         self._begun_at.append(asyncio.get_running_loop().time())
         gaps_s = [later - earlier for earlier, later in pairwise(self._begun_at)]
-        # The shorter of two gaps, since one pause says nothing of the next.
+        # The shorter of two gaps, so that one long pause is ignored.
         gap_s = min(gaps_s) if is_ahead and len(gaps_s) == 2 else 0
         self._latest = Spread(min(gap_s * SHARE_OF_GAP, LONGEST_SPREAD_S))
         return self._latest

@@ -25,6 +25,8 @@ STAGING_BYTES = 2**20  # The most that one transfer to or from the disk holds in
 
 
 class Space:
+    """Owns the arena and the spill files, and keeps disk work off the event loop."""
+
     def __init__(
         self,
         folder: Path,

@@ -15,7 +15,7 @@ from drumline.runtime.tasks.client import joined_client, worker_client
 from drumline.runtime.tasks.messages import Call, Definition, Outcome, Report, Reported, Value
 from drumline.runtime.tasks.refs import ObjectRef
 
-PATIENCE_S = 0.01
+SLOW_BATCH_S = 0.01
 
 running: Call | None = None
 
@@ -111,7 +111,7 @@ class Runner:
         with self._reporting:
             unstarted: list[int] = []
             if only_if_slow:
-                if time.monotonic() - self._batch_began < PATIENCE_S:
+                if time.monotonic() - self._batch_began < SLOW_BATCH_S:
                     return
                 while self._actor is None and (call := _take(self._queue)):
                     unstarted.append(call.id)
@@ -137,7 +137,7 @@ class Runner:
             while in_batch.wait():
                 in_batch.clear()
                 while self._queue or self._done:
-                    time.sleep(PATIENCE_S)
+                    time.sleep(SLOW_BATCH_S)
                     self._report(only_if_slow=True)
 
 

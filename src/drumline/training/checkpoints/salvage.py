@@ -15,9 +15,9 @@ def saved_in(folders: Iterable[Path]) -> list[Layout]:
     """The intact copies of checkpoints whose commit is noted. Each run's highest step comes first."""
     copies = []
     for folder in folders:
-        if not (vault := folder / CHECKPOINT_FOLDER).is_dir():
+        if not (checkpoints := folder / CHECKPOINT_FOLDER).is_dir():
             raise Error(f"{folder} is not a node's folder: it has no {CHECKPOINT_FOLDER}/")
-        found, _ = artifact_files.scan(vault)
+        found, _ = artifact_files.scan(checkpoints)
         copies += [copy for copy, revision in found if revision is not None and copy.artifact.owner[0] == "r"]
     return sorted(
         copies, key=lambda copy: (copy.artifact.owner, -copy.artifact.step, not copy.artifact.final)

@@ -62,7 +62,7 @@ class EtcdClient:
     def __init__(self, peer: ControllerPeer, credentials: Credentials) -> None:
         self._peer = peer
         self._session = requests.Session()
-        self._session.trust_env = False  # A proxy or CA artifact meant for the web must not apply.
+        self._session.trust_env = False  # A proxy or CA bundle meant for the web must not apply.
         self._session.verify = credentials.authority
         self._session.cert = credentials.certificate, credentials.key
 
@@ -144,5 +144,5 @@ class EtcdClient:
             return await asyncio.to_thread(work)
         except Etcd3Exception as error:
             raise EtcdError(f"etcd on {self._peer.id}: {error.detail_text}") from None
-        except OSError as error:  # Which all of requests' errors are.
+        except OSError as error:  # Every error of `requests` is one.
             raise EtcdError(f"etcd on {self._peer.id}: {error}") from None

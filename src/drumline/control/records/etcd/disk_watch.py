@@ -37,7 +37,7 @@ class DiskWatch:
         self.hangs = self._stalled_s >= HUNG_S or (self.hangs and not self.is_prompt)
 
     def _probe(self) -> None:
-        # A disk that fails outright ends etcd, which the member's keeper sees.
+        # A disk that fails outright ends etcd, which `EtcdMember` notices.
         with (
             contextlib.suppress(OSError),
             open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file,

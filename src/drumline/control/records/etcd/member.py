@@ -34,6 +34,8 @@ CALM_INTERVAL_S = 1.0  # A round is two HTTPS calls: ten a second take a sixth o
 
 
 class EtcdMember:
+    """Owns one etcd process and its files, which it replaces only when no quorum can need them."""
+
     def __init__(
         self,
         me: ControllerPeer,

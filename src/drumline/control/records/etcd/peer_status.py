@@ -16,7 +16,7 @@ from drumline.rpc.sockets import split_address
 
 INTERVAL_S = 0.1
 ANSWER_TIMEOUT_S = 0.5
-PATIENCE_S = 2.5
+SILENCE_LIMIT_S = 2.5
 
 
 class Report(Struct, frozen=True):
@@ -41,7 +41,7 @@ class Contact:
     problem: str = ""
 
 
-class Survey:
+class PeerStatus:
     """Answers the others, and keeps their latest answers in `contacts`."""
 
     def __init__(
@@ -56,7 +56,7 @@ class Survey:
         self._routes = Routes()
         self._routes.add(GetReport, lambda _connection, _request: report())
         self._callers: set[Connection] = set()
-        port = split_address(me.survey_address)[1]
+        port = split_address(me.status_address)[1]
         try:
             self._server = Server(Gate(key, host, port), self._serve)
         except OSError as error:
@@ -82,7 +82,7 @@ class Survey:
             asking = spawn(self._ask_until_failure(peer, contact))
             try:
                 silence_at_start = contact.silent_s
-                while not asking.done() and contact.silent_s < silence_at_start + PATIENCE_S:
+                while not asking.done() and contact.silent_s < silence_at_start + SILENCE_LIMIT_S:
                     await asyncio.sleep(INTERVAL_S)
                     silence_at_start = min(silence_at_start, contact.silent_s)
                     contact.silent_s += INTERVAL_S
@@ -93,7 +93,7 @@ class Survey:
     async def _ask_until_failure(self, peer: ControllerPeer, contact: Contact) -> None:
         connection = None
         try:
-            connection = await connect(peer.survey_address, self._key, timeout_s=None)
+            connection = await connect(peer.status_address, self._key, timeout_s=None)
             while True:
                 contact.report = await connection.call(GetReport())
                 contact.silent_s, contact.problem = 0, ""

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from drumline.control.records.etcd.disk_watch import DiskWatch
 from drumline.control.records.etcd.member import EtcdMember, current_standings
-from drumline.control.records.etcd.peer_status import INTERVAL_S, Report, Survey
-from drumline.control.records.etcd.term import PATIENCE_S, EtcdTerm, Head, begin_term
+from drumline.control.records.etcd.peer_status import INTERVAL_S, PeerStatus, Report
+from drumline.control.records.etcd.term import QUORUM_TIMEOUT_S, EtcdTerm, Head, begin_term
 from drumline.control.records.interface import ControllerPeer
 from drumline.rpc.certificates import write_credentials
 from drumline.rpc.connection import spawn
@@ -20,6 +20,8 @@ VACANT_ROUNDS = 3  # Gives a new leader's report the time to arrive.
 
 
 class EtcdRecords:
+    """Owns this controller's etcd member and term, and ends a term that is superseded or has no quorum."""
+
     def __init__(self, id: str, dir: Path, peers: Sequence[ControllerPeer], host: str, token: str) -> None:
         (self._me,) = (peer for peer in peers if peer.id == id)
         credentials = write_credentials(dir / "tls", token, [split_address(self._me.address)[0], LOOPBACK])
@@ -27,8 +29,8 @@ class EtcdRecords:
         self._term: EtcdTerm | None = None
         self._announcements: dict[str, bytes] = {}
         self._disk = DiskWatch(dir)
-        self._survey = Survey(self._me, peers, host, token.encode(), self._report)
-        self._keeper = spawn(self._member.keep_running(self._survey.contacts, self._is_calm))
+        self._peer_status = PeerStatus(self._me, peers, host, token.encode(), self._report)
+        self._keeper = spawn(self._member.keep_running(self._peer_status.contacts, self._is_calm))
         self._disk_tasks = [spawn(self._disk.run()), spawn(self._give_way_while_disk_hangs())]
 
     async def campaign(self) -> EtcdTerm:
@@ -59,14 +61,14 @@ class EtcdRecords:
 
     async def close(self) -> None:
         self._end_term()
-        self._survey.close()
+        self._peer_status.close()
         for task in (self._keeper, *self._disk_tasks):
             task.cancel()
         await asyncio.wait([self._keeper])
 
     def _is_calm(self) -> bool:
         """Whether every member serves and the head's leader is in office, so that no decision is near."""
-        contacts, seen = self._survey.contacts, self._member.head
+        contacts, seen = self._peer_status.contacts, self._member.head
         serving = sum(standing.serving for standing in current_standings(contacts).values())
         terms = {report.term for report in [self._report(), *self._reports().values()]} - {None}
         return seen is not None and serving == len(contacts) and terms == {Head.of(seen).term}
@@ -85,7 +87,7 @@ class EtcdRecords:
             await asyncio.sleep(INTERVAL_S)
             seen = self._member.head
             unconfirmed_s = 0 if seen else unconfirmed_s + INTERVAL_S
-            if unconfirmed_s > PATIENCE_S or (seen and term.is_superseded_by(seen)):
+            if unconfirmed_s > QUORUM_TIMEOUT_S or (seen and term.is_superseded_by(seen)):
                 term.lost.set()
 
     async def _give_way_while_disk_hangs(self) -> None:
@@ -94,7 +96,7 @@ class EtcdRecords:
         while True:
             await asyncio.sleep(INTERVAL_S)
             sound = sum(report.is_sound for report in self._reports().values())
-            is_aside = self._disk.hangs and sound == len(self._survey.contacts)
+            is_aside = self._disk.hangs and sound == len(self._peer_status.contacts)
             self._member.set_aside(is_aside)
             if is_aside and not was_aside:
                 self._end_term()
@@ -103,7 +105,7 @@ class EtcdRecords:
             was_aside = is_aside
 
     def _reports(self) -> dict[str, Report]:
-        return {id: contact.report for id, contact in self._survey.contacts.items() if contact.report}
+        return {id: contact.report for id, contact in self._peer_status.contacts.items() if contact.report}
 
     def _report(self) -> Report:
         term = self._term.number if self._term and not self._term.lost.is_set() else None

@@ -16,7 +16,7 @@ T = TypeVar("T")
 
 FORMAT_VERSION = 1
 HEAD_KEY, RECORD_PREFIX = "drumline/head", "drumline/records/"
-PATIENCE_S = 5.0  # Without a quorum, before a leader steps down. Outlasts an election in etcd.
+QUORUM_TIMEOUT_S = 5.0  # Without a quorum, before a leader steps down. Outlasts an election in etcd.
 RETRY_INTERVAL_S = 0.1
 
 
@@ -93,7 +93,7 @@ class EtcdTerm:
         Hanging up does not withdraw a proposal, so a slow attempt is never abandoned. But one that went to
         a dead Raft leader gets no answer for 7 s, so another joins it, after longer and longer.
         """
-        deadline, wait_s = time.monotonic() + PATIENCE_S, CALL_TIMEOUT_S
+        deadline, wait_s = time.monotonic() + QUORUM_TIMEOUT_S, CALL_TIMEOUT_S
         reason = "it was superseded, or had no quorum"
         attempts: set[asyncio.Task[T | EtcdError | None]] = set()
         ending = spawn(self.lost.wait())
