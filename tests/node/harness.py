@@ -26,7 +26,7 @@ from drumline.rpc.frames import ConnectionLostError, FencedError
 from drumline.rpc.pool import ConnectionPool
 from drumline.runtime.messages import Environment, Setup
 from drumline.runtime.serialization import dumps, unpack
-from drumline.runtime.tasks.messages import Call, Define, Definition, Reported, RunCalls
+from drumline.runtime.tasks.messages import Define, Definition, Reported, RunCalls, TaskSpec
 from drumline.storage.artifact_client import digest_of
 
 TOKEN = "5eed" * 8
@@ -225,7 +225,9 @@ class Worker:
 
     def begin(self, source):
         self._results.append(result := may_go_unread(asyncio.get_running_loop().create_future()))
-        self._link.notify(RunCalls([Call(0, "evaluate", pickle.dumps(((source,), {}), 5), 0, inline=True)]))
+        self._link.notify(
+            RunCalls([TaskSpec(0, "evaluate", pickle.dumps(((source,), {}), 5), 0, inline=True)])
+        )
         if self._link.closed:
             self._on_hang_up()
         return result

@@ -7,7 +7,8 @@ import pytest
 from drumline.protocol.control_messages import Heartbeat
 from drumline.protocol.node_messages import Assign, HoldArtifact, PruneArtifacts, StartWorker
 from drumline.protocol.types import Caller
-from drumline.rpc.frames import ConnectionLostError, FencedError, RemoteError
+from drumline.rpc.failure import RemoteError
+from drumline.rpc.frames import ConnectionLostError, FencedError
 from tests.node.harness import CALLER, artifact_of, until, with_rig
 
 

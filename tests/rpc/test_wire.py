@@ -10,10 +10,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 import drumline as dl
+from drumline.protocol.control_messages import FindLeader, Leader, NotLeaderError
 from drumline.rpc import frames
 from drumline.rpc.auth import Gate, WrongKeyError, dial_async
 from drumline.rpc.connection import Connection, Routes, connect, serve
-from drumline.rpc.frames import ConnectionLostError, RemoteError, Request
+from drumline.rpc.failure import RemoteError
+from drumline.rpc.frames import ConnectionLostError, Request
 from drumline.rpc.handshake import MAGIC, NONCE_BYTES
 from drumline.rpc.sockets import split_address
 from drumline.storage import buckets
@@ -90,6 +92,17 @@ def test_a_damaged_frame_is_dropped_or_well_typed(request, position, flip):
 def test_an_oversized_frame_is_refused_by_its_header():
     seen, transport = feed(frames.HEADER.pack(frames.Kind.CALL, frames.code_of(Echo), 1, 2**31))
     assert transport.aborted and not seen
+
+
+def test_the_first_exchange_keeps_the_bytes_that_every_release_reads():
+    start = frames.HEADER.size
+    assert frames.code_of(FindLeader) == 2046540883
+    assert frames.request_frame(FindLeader("b"), 1)[start:] == b"\x81\xa5build\xa1b"
+    assert (
+        frames.reply_frame(1, Leader("c", 2, "b"))[start:]
+        == b"\x83\xa7cluster\xa1c\xa4term\x02\xa5build\xa1b"
+    )
+    assert frames.failure_frame(1, NotLeaderError("no"))[start:] == b"\x92\xaeNotLeaderError\xa2no"
 
 
 def test_no_two_requests_share_a_code():

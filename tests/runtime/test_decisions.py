@@ -7,14 +7,14 @@ import pytest
 
 from drumline.runtime.tasks import dispatch
 from drumline.runtime.tasks.dispatch import Dispatcher, Fault, GiveUp, Release, Send, Want
-from drumline.runtime.tasks.messages import Call, Stored, Value
+from drumline.runtime.tasks.messages import Stored, TaskSpec, Value
 from drumline.runtime.tasks.references import TASK_RECORD_BYTES, ReferenceTable, Task, Waiter
 
 names = map(str, itertools.count())
 
 
 def task(id, needs=(), retries=3, **more):
-    return Task(Call(id, "f", b"", retries, needs=tuple(needs), **more), "f")
+    return Task(TaskSpec(id, "f", b"", retries, needs=tuple(needs), **more), "f")
 
 
 def stored(node, digest):

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, TypeVar, cast
 from drumline.errors import Error
 from drumline.rpc import frames
 from drumline.rpc.auth import DIAL_TIMEOUT_S, Gate, dial_async
+from drumline.rpc.failure import RemoteError
 from drumline.rpc.frames import HEADER, ConnectionLostError, Header, Kind, R, Request
 from drumline.rpc.tls import TlsSocket
 
@@ -182,7 +183,7 @@ class Connection(asyncio.Protocol):
     def _serve(self, header: Header, body: bytearray) -> None:
         if header.code not in self._routes.by_code:
             if header.call_id:
-                self._fail(header.call_id, frames.RemoteError("the peer does not serve this request"))
+                self._fail(header.call_id, RemoteError("the peer does not serve this request"))
             return
         request_type, handler = self._routes.by_code[header.code]
         request = frames.decode(request_type, body)

@@ -4,11 +4,12 @@ import struct
 import zlib
 from enum import IntEnum
 from functools import cache
-from typing import Any, Generic, NamedTuple, TypeVar, get_args
+from typing import Any, ClassVar, Generic, NamedTuple, TypeVar, get_args
 
 import msgspec
 
 from drumline.errors import Error
+from drumline.rpc.failure import Failure, RemoteError
 
 R = TypeVar("R")
 
@@ -17,15 +18,17 @@ MAX_BODY_BYTES = 256 * 2**20
 
 
 class Request(msgspec.Struct, Generic[R]):
-    """A message whose reply has the type `R`. Its class name is its name on the wire."""
+    """A message whose reply has the type `R`.
+
+    Its id on the wire is a hash of its class name, which is enough between processes of one build.
+    A message that other releases must read sets `wire_id`, and can then be renamed freely.
+    """
+
+    wire_id: ClassVar[int] = 0
 
 
 class ConnectionLostError(Error, ConnectionError):
     """The peer is unreachable, hung up, or broke the protocol. A request may or may not have run."""
-
-
-class RemoteError(Error):
-    """The peer's handler failed unexpectedly, which is a bug."""
 
 
 class FencedError(Error):
@@ -48,7 +51,7 @@ class Header(NamedTuple):
 
 @cache
 def code_of(request_type: type) -> int:
-    return zlib.crc32(request_type.__name__.encode())
+    return getattr(request_type, "wire_id", 0) or zlib.crc32(request_type.__name__.encode())
 
 
 @cache
@@ -82,8 +85,9 @@ def reply_frame(call_id: int, value: object) -> bytes:
 
 def failure_frame(call_id: int, error: BaseException) -> bytes:
     """Encode an error. Drumline's own are raised again by class; any other becomes `RemoteError`."""
-    named = (type(error).__name__, str(error)) if isinstance(error, Error) else ("RemoteError", repr(error))
-    return _frame(Kind.FAILURE, 0, call_id, named)
+    if not isinstance(error, Error):
+        error = RemoteError(repr(error))
+    return _frame(Kind.FAILURE, 0, call_id, (type(error).__name__, str(error)))
 
 
 def parse_header(data: bytes | bytearray | memoryview, offset: int = 0) -> Header:
@@ -101,10 +105,5 @@ def decode(body_type: Any, body: bytes | bytearray | memoryview) -> Any:
 
 
 def decode_failure(body: bytes | bytearray | memoryview) -> Error:
-    name, message = decode(tuple[str, str], body)
-    classes: list[type[Error]] = [Error]
-    for known in classes:
-        if known.__name__ == name:
-            return known(message)
-        classes += known.__subclasses__()
-    return RemoteError(f"{name}: {message}")
+    failure: Failure = decode(Failure, body)
+    return failure.error()

@@ -6,7 +6,6 @@ import traceback
 from types import TracebackType
 
 import drumline
-from drumline import errors
 from drumline.errors import Error, TaskError
 
 MAX_SUMMARY_CHARACTERS = 200
@@ -19,11 +18,6 @@ def task_error(error: BaseException, where: str) -> TaskError:
     if isinstance(error, TaskError):
         return error
     return TaskError(f"{where} failed:\n\n{user_traceback(error)}")
-
-
-def public_class_name(error: Error) -> str:
-    """The nearest class that programs can catch, by which the error is raised again in another process."""
-    return next(each.__name__ for each in type(error).__mro__ if each.__name__ in errors.__all__)
 
 
 def user_traceback(error: BaseException) -> str:

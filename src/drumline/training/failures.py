@@ -4,19 +4,19 @@ from dataclasses import dataclass
 
 from drumline import errors
 from drumline.errors import Error, GangFailedError
-from drumline.runtime.failures import public_class_name
+from drumline.rpc.failure import Failure
 
 PAUSE_STEP_S, LONGEST_PAUSE_S = 0.1, 1.0
 
 
 def describe_error(error: Error) -> str:
     """Text that keeps the error's public class, for a message or a run's record."""
-    return f"{public_class_name(error)}: {error}"
+    return str(Failure.public(error))
 
 
 def rebuild_error(description: str) -> Error:
     name, _, message = description.partition(": ")
-    return getattr(errors, name)(message) if name in errors.__all__ else GangFailedError(description)
+    return Failure(name, message).error() if name in errors.__all__ else GangFailedError(description)
 
 
 @dataclass

@@ -62,7 +62,7 @@ class TaskManager:
         self._requesters: dict[Connection, Requester] = {}
         self._first_ids = itertools.count(IDS_FOR_EACH_PROCESS, IDS_FOR_EACH_PROCESS)
         self._handlers: dict[type, Callable[[Requester, Any], None]] = {
-            m.Call: self._submit,
+            m.TaskSpec: self._submit,
             m.Definition: self._define,
             m.Put: self._put,
             m.Hold: self._hold,
@@ -169,7 +169,7 @@ class TaskManager:
         if not order.for_good:
             self._count_holds(requester, [order.id])
 
-    def _submit(self, requester: Requester, call: m.Call) -> None:
+    def _submit(self, requester: Requester, call: m.TaskSpec) -> None:
         actor = self._actors.get(call.actor)
         if call.role == "task":
             definition = self._job.definitions[call.function]

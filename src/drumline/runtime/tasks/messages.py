@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from drumline.protocol.types import PLAIN, Lease, Preload
+from drumline.rpc.failure import Failure
 from drumline.rpc.frames import Request
 
 # A call with the role "exit" runs nothing. Its result says how its actor ended.
@@ -23,12 +24,6 @@ class Stored(_Compact):
     digest: str  # Empty if it cannot be recomputed.
 
 
-class Failure(_Compact):
-    kind: str  # The name of a `drumline.Error` class.
-    message: str
-    cause: bytes | None = None  # The user's own exception, if it could be pickled.
-
-
 class Value(_Compact):
     """What a ref stands for: a small object itself, the place of a large one, or an error."""
 
@@ -42,7 +37,7 @@ def failed(kind: type[Exception], message: str) -> Value:
     return Value(failure=Failure(kind.__name__, message))
 
 
-class Call(_Compact, tag=1):
+class TaskSpec(_Compact, tag=1):
     id: int  # Also the ref of its first result; the others follow.
     function: str  # A definition's key, or for an actor that is already built a method's name.
     arguments: bytes | None  # None if they are large: they are then the last of `needs`.
@@ -120,7 +115,7 @@ class CreateActor(_Compact, tag=10):
     """With a name, it is answered: with nothing, or with a value if the name is taken."""
 
     ticket: int
-    constructor: Call
+    constructor: TaskSpec
     max_restarts: int
     name: str | None
     handle: bytes
@@ -150,7 +145,7 @@ class ModulesReloaded(_Compact, tag=13):
 Drop = int  # The commonest order is just the ref's id.
 Order = (
     Drop
-    | Call
+    | TaskSpec
     | Definition
     | Put
     | Hold
@@ -187,7 +182,7 @@ class Define(Request[None]):
 
 
 class RunCalls(Request[None]):
-    calls: list[Call]
+    calls: list[TaskSpec]
 
 
 class Reported(Request[None]):

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from drumline.errors import DataLostError
-from drumline.runtime.tasks.messages import Call, Definition, Stored, Value, failed
+from drumline.runtime.tasks.messages import Definition, Stored, TaskSpec, Value, failed
 
 LINEAGE_BYTES = 128 * 2**20
 TASK_RECORD_BYTES = 1000
@@ -17,7 +17,7 @@ _UNKNOWN = failed(DataLostError, "this ref's value has been freed")
 
 @dataclass(slots=True, eq=False)
 class Task:
-    call: Call
+    call: TaskSpec
     name: str
     definition: Definition | None = None  # A method has none.
     pending: bool = False  # From its submission or resubmission until its results are in.

@@ -16,7 +16,7 @@ from drumline.runtime.connecting import current_client
 from drumline.runtime.serialization import dumps, is_plain
 from drumline.runtime.tasks import runner, values
 from drumline.runtime.tasks.client import Client
-from drumline.runtime.tasks.messages import Call, CreateActor, Definition, Put
+from drumline.runtime.tasks.messages import CreateActor, Definition, Put, TaskSpec
 from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
 
 MAX_CODE_BYTES = 100 * 2**20
@@ -90,9 +90,9 @@ def _new_call(
     options: _Options,
     args: tuple[Any, ...],
     kwargs: dict[str, Any],
-) -> tuple[Call, list[ObjectRef[Any]]]:
+) -> tuple[TaskSpec, list[ObjectRef[Any]]]:
     """Also return refs that must outlive the posting of the call."""
-    call = Call(client.new_ids(options.num_returns), function, _NO_ARGUMENTS, options.max_retries, role)
+    call = TaskSpec(client.new_ids(options.num_returns), function, _NO_ARGUMENTS, options.max_retries, role)
     call.returns, call.slots, call.inline = options.num_returns, options.slots, bool(options.inline)
     if parent := runner.running:
         call.parent, call.depth = parent.id, parent.depth + 1
@@ -128,7 +128,7 @@ def _new_call(
     return call, needs + inside
 
 
-def _submit(client: Client, call: Call) -> Any:
+def _submit(client: Client, call: TaskSpec) -> Any:
     first, count = call.id, call.returns
     client.post(call)
     if count == 1:

@@ -12,12 +12,12 @@ from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.serialization import loads, unpack
 from drumline.runtime.tasks import values
 from drumline.runtime.tasks.client import joined_client, worker_client
-from drumline.runtime.tasks.messages import Call, Definition, Outcome, Report, Reported, Value
+from drumline.runtime.tasks.messages import Definition, Outcome, Report, Reported, TaskSpec, Value
 from drumline.runtime.tasks.refs import ObjectRef
 
 SLOW_BATCH_S = 0.01
 
-running: Call | None = None
+running: TaskSpec | None = None
 
 
 class Input(NamedTuple):
@@ -38,7 +38,7 @@ class Runner:
         self._definitions: dict[str, Definition] = {}
         self._functions: dict[str, Callable[..., Any]] = {}
         self._actor: Any = None
-        self._queue: deque[Call] = deque()
+        self._queue: deque[TaskSpec] = deque()
         self._done: deque[tuple[Outcome, list[ObjectRef[Any]], float]] = deque()
         self._reporting = threading.Lock()
         self._batch_began = 0.0
@@ -50,7 +50,7 @@ class Runner:
             self._functions.pop(key, None)
         self._definitions[definition.key] = definition
 
-    def run(self, calls: list[Call]) -> None:
+    def run(self, calls: list[TaskSpec]) -> None:
         global running
         with self._reporting:
             self._queue.extend(calls)
@@ -69,7 +69,7 @@ class Runner:
             began = now
         self._report()
 
-    def _perform(self, call: Call) -> tuple[Outcome, list[ObjectRef[Any]]]:
+    def _perform(self, call: TaskSpec) -> tuple[Outcome, list[ObjectRef[Any]]]:
         try:
             args, kwargs = _arguments(call)
             if call.role == "method":
@@ -89,12 +89,12 @@ class Runner:
             self._functions[key] = loads(self._definitions[key].code)
         return self._functions[key]
 
-    def _name(self, call: Call) -> str:
+    def _name(self, call: TaskSpec) -> str:
         if call.role == "method":
             return f"{type(self._actor).__name__}.{call.function}"
         return call.name or self._definitions[call.function].name
 
-    def _outcome(self, call: Call, result: Any) -> tuple[Outcome, list[ObjectRef[Any]]]:
+    def _outcome(self, call: TaskSpec, result: Any) -> tuple[Outcome, list[ObjectRef[Any]]]:
         rebuildable = call.role == "task" and call.retries != 0
         inline_bytes = values.MAX_INLINE_BYTES if call.inline else values.INLINE_BYTES
         if call.returns == 1:
@@ -141,14 +141,14 @@ class Runner:
                     self._report(only_if_slow=True)
 
 
-def _take(queue: deque[Call]) -> Call | None:
+def _take(queue: deque[TaskSpec]) -> TaskSpec | None:
     try:
         return queue.popleft()
     except IndexError:
         return None
 
 
-def _arguments(call: Call) -> tuple[Any, Any]:
+def _arguments(call: TaskSpec) -> tuple[Any, Any]:
     inputs: list[Any] = []
     if call.inputs:
         inputs = [values.read(None, ref, value) for ref, value in zip(call.needs, call.inputs, strict=True)]

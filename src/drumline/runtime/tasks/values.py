@@ -11,16 +11,16 @@ from typing import Any, TypeVar
 
 import xxhash
 
-from drumline import errors
 from drumline.errors import DataLostError, Error, GetTimeoutError, TaskError
 from drumline.protocol.store_messages import Keep, UnreadableError
 from drumline.protocol.types import NodeInfo
+from drumline.rpc.failure import Failure
 from drumline.rpc.frames import MAX_BODY_BYTES
 from drumline.runtime.context import current_worker
-from drumline.runtime.failures import passed_through_user_code, public_class_name, task_error
+from drumline.runtime.failures import passed_through_user_code, task_error
 from drumline.runtime.serialization import dumps, loads, unpack
 from drumline.runtime.tasks.client import Client, worker_client
-from drumline.runtime.tasks.messages import Failure, Stored, Unreadable, Value, Wait
+from drumline.runtime.tasks.messages import Stored, Unreadable, Value, Wait
 from drumline.runtime.tasks.refs import ObjectRef, pack_with_refs
 from drumline.storage.object_client import Store
 
@@ -128,7 +128,7 @@ def _view(stored: Stored, _: NodeInfo, store: Store) -> memoryview:
 def failure_of(error: BaseException, where: str) -> Failure:
     """Drumline's own errors, from reading a call's inputs or storing its results, stay what they are."""
     if isinstance(error, Error) and not isinstance(error, TaskError) and not passed_through_user_code(error):
-        return Failure(public_class_name(error), f"in {where}: {error}")
+        return Failure.public(error, f"in {where}: ")
     cause = getattr(error, "cause", None) if isinstance(error, TaskError) else error
     pickled = None
     with contextlib.suppress(Error):
@@ -139,7 +139,7 @@ def failure_of(error: BaseException, where: str) -> Failure:
 
 def error_of(failure: Failure) -> Error:
     """As in Ray, a `TaskError` is also of the class that was raised, which is its `cause`."""
-    error: Error = getattr(errors, failure.kind)(failure.message)
+    error = failure.error()
     if not isinstance(error, TaskError):
         return error
     cause = None

@@ -7,7 +7,7 @@ from drumline.runtime.connecting import current_client
 from drumline.runtime.tasks import values
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.exits import ActorExit
-from drumline.runtime.tasks.messages import Call, Cancel, FindActor, Kill, Put, Wait
+from drumline.runtime.tasks.messages import Cancel, FindActor, Kill, Put, TaskSpec, Wait
 from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
 from drumline.runtime.tasks.remote import ActorHandle
 
@@ -89,7 +89,7 @@ def exit_of(actor: ActorHandle) -> ObjectRef[ActorExit]:
     if not isinstance(actor, ActorHandle):
         raise TypeError(f"exit_of takes an actor handle, not {type(actor).__name__}")
     client = actor._actor_ref.client
-    client.post(Call(ref := client.new_ids(1), "exit_of", b"", 0, "exit", actor._actor_ref.id))
+    client.post(TaskSpec(ref := client.new_ids(1), "exit_of", b"", 0, "exit", actor._actor_ref.id))
     return ObjectRef(client, ref)
 
 
