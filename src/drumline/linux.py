@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import fcntl
+import itertools
 import mmap
 import os
 import signal
@@ -13,6 +14,8 @@ from drumline.errors import Error
 _PR_SET_CHILD_SUBREAPER = 36
 _SYS_PIDFD_OPEN = 434  # The same on x86-64 and Arm.
 _MFD_CLOEXEC = 1
+# Libraries of arithmetic choose their code by the maker and by these, of x86-64 and then of Arm.
+_VECTOR_UNITS = ("avx", "fma", "avx2", "avx512f", "avx512_bf16", "amx_tile", "asimd", "sve", "sve2", "bf16")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -83,6 +86,23 @@ def oom_kills() -> int:
     """How many processes this machine has killed for memory."""
     _, found, rest = Path("/proc/vmstat").read_text().partition("\noom_kill ")
     return int(rest.split()[0]) if found else 0
+
+
+def busy_and_stolen_ticks() -> tuple[int, int]:
+    """Over all cores, since boot. Time is stolen when a virtual machine's host runs something else."""
+    with open("/proc/stat", "rb") as stat:
+        user, nice, system, _, _, irq, softirq, stolen = map(int, stat.readline().split()[1:9])
+    return user + nice + system + irq + softirq, stolen
+
+
+def processor_kind() -> str:
+    """Such as "AuthenticAMD avx fma avx2"."""
+    with open("/proc/cpuinfo") as lines:
+        first = (line.partition(":") for line in itertools.takewhile(str.strip, lines))
+        facts = {name.strip(): value.split() for name, _, value in first}
+    maker = facts.get("vendor_id") or facts.get("CPU implementer", [])
+    features = facts.get("flags") or facts.get("Features", [])
+    return " ".join([*maker, *(unit for unit in _VECTOR_UNITS if unit in features)])
 
 
 def child_pids() -> list[int]:

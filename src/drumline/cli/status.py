@@ -102,13 +102,16 @@ def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
             f"{node.slots_used}/{node.slots}",
             f"{size(node.store_bytes)} of {size(node.store_capacity)}",
             size(node.spilled_bytes),
+            node.slowness and f"{1 / node.slowness:.2f}",
+            None if node.round_trip_s is None else f"{node.round_trip_s * 1000:.1f} ms",
             node.address,
             node.pid,
         )
         for node in nodes
     ]
     if rows:
-        print_table(["node", "state", "slots", "store", "spilled", "address", "pid"], rows, title)
+        columns = ["node", "state", "slots", "store", "spilled", "speed", "round trip", "address", "pid"]
+        print_table(columns, rows, title)
 
 
 def show_jobs(jobs: Sequence[JobStatus], title: str | None = None) -> None:

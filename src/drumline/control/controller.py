@@ -233,7 +233,7 @@ class Controller:
         if not is_continuing:
             self._jobs.check_newcomer(id, request.versions)
         info = request.node if is_continuing else membership.join(request)
-        member = membership.connect(info, call.peer)
+        member = membership.connect(info, call.peer, request.processor)
         self._outbox.reply(call, info.incarnation)
         if not is_continuing:
             self._jobs.tell_all(NodesChanged([info], []))

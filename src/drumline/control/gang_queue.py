@@ -6,9 +6,10 @@ from dataclasses import dataclass, field
 from drumline.control.effects import Call
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.placement import Candidate, place
+from drumline.control.placement import Needs, place
 from drumline.control.pools import TURN_S, Pools
 from drumline.control.slots import Machine, SlotTable
+from drumline.control.step_model import TYPICAL_LOAD
 from drumline.protocol.control_messages import AdmitGang
 from drumline.protocol.types import NodeInfo
 
@@ -28,6 +29,8 @@ class Ticket:
     restarting: bool
     since: float
     request: AdmitGang
+    processor: str | None = None
+    previous: frozenset[str] = frozenset()  # The nodes of its last generation.
     calls: list[Call] = field(default_factory=list)
     machines: list[Machine] = field(default_factory=list)  # By rank, while it is reserving.
     lacking: str | None = None  # What dead nodes keep from it.
@@ -165,12 +168,15 @@ class GangQueue:
 
     def _place(self, ticket: Ticket) -> list[Machine]:
         machines, request = self._table.machines, ticket.request
-        candidates = [
-            Candidate(machine.info.id, machine.info.host, machine.firm // ticket.slots_per_worker)
+        room = [
+            (machine.info, machine.firm)
             for machine in sorted(machines.values(), key=lambda m: (-m.firm, -m.free))
             if machine.firm >= ticket.slots_per_worker and not self._is_unresponsive(machine)
         ]
-        return [machines[id] for id in place(ticket.workers, candidates, request.avoid, request.avoid_pairs)]
+        past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
+        needs = Needs(ticket.workers, request.load or TYPICAL_LOAD, *past)
+        candidates = self._membership.candidates(room, ticket.slots_per_worker)
+        return [machines[node.id] for node in place(needs, candidates)]
 
     def _is_batch_turn(self) -> bool:
         """Batch work that gangs have shut out gets the slots for half as long as it waited."""

@@ -1,15 +1,17 @@
 """Which nodes are alive, and under which incarnation."""
 
-from collections import Counter, OrderedDict
-from collections.abc import Iterator
+from collections import OrderedDict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from drumline.control import schema
 from drumline.control.history import EventLog
+from drumline.control.measurements import Measurements
 from drumline.control.outbox import Outbox
 from drumline.control.schema import NodeRecord
+from drumline.control.step_model import Candidate
 from drumline.protocol.control_messages import Heard, Heartbeat, Register, Shortage
 from drumline.protocol.types import NodeInfo
 
@@ -45,7 +47,8 @@ class Membership:
         self.records = {record.id: record for record in records}
         self.live: dict[str, MemberNode] = {}
         self.by_peer: dict[int, MemberNode] = {}
-        self.hosts: Counter[str] = Counter()  # Of live nodes.
+        self.measurements = Measurements()
+        self.hosts = self.measurements.hosts
         # Believed alive by the last leader, and still in time to report to this one.
         self.expected = {record.id: record for record in records if record.state == "alive"}
         self.unheard = {record.id for record in records if record.state == "unheard"}
@@ -76,6 +79,9 @@ class Membership:
 
     def infos(self) -> list[NodeInfo]:
         return [member.info for member in self.live.values()]
+
+    def candidates(self, room: Iterable[tuple[NodeInfo, int]], slots_per_worker: int) -> list[Candidate]:
+        return self.measurements.candidates(room, slots_per_worker, self._outbox.now)
 
     def could_return(self) -> list[NodeInfo]:
         """The live nodes, and the dead ones that nobody has given up on."""
@@ -110,12 +116,12 @@ class Membership:
         self._removed.discard(id)
         return info
 
-    def connect(self, info: NodeInfo, peer: int) -> MemberNode:
+    def connect(self, info: NodeInfo, peer: int, processor: str) -> MemberNode:
         self._forget(info.id)
         member = MemberNode(info, peer, self._outbox.now)
         self.live[info.id] = self.by_peer[peer] = member
         self._rotation[info.id] = member
-        self.hosts[info.host] += 1
+        self.measurements.add(info, processor)
         self._absent.discard(info.id)
         if (
             self._outbox.now <= self._report_by
@@ -136,7 +142,10 @@ class Membership:
             member.heard_at = self._outbox.now
             self._by_last_heard.move_to_end(member.info.id)
         member.rest_s = REST_PER_NEIGHBOUR_S * (self.hosts[member.info.host] - 1)
-        return Heard(member.rest_s, self.saved_revision)
+        if beat.sample:
+            self.measurements.note_sample(member.info, beat.sample)
+        wanted = self.measurements.next_sample(member.info, self._outbox.now)
+        return Heard(member.rest_s, self.saved_revision, wanted)
 
     def silent(self, elapsed_s: float) -> list[str]:
         """The nodes to declare dead. Late heartbeats from live nodes make the limit longer for a while."""
@@ -186,6 +195,4 @@ class Membership:
         if member := self.live.pop(id, None):
             del self.by_peer[member.peer], self._rotation[id]
             self._by_last_heard.pop(id, None)
-            self.hosts[member.info.host] -= 1
-            if not self.hosts[member.info.host]:
-                del self.hosts[member.info.host]
+            self.measurements.remove(member.info)

@@ -1,45 +1,123 @@
-"""Chooses a node for each rank of a gang. Pure: the gang queue says what there is, and acts on the answer."""
+"""Chooses a node for each rank of a gang, by the model of its step. Pure.
 
+Each landmark is tried as the place of the hubs, and each power of two as the size of a node's team. For each
+such pair, teams go one by one to whichever node would then finish its step first. So the work grows with the
+nodes times the landmarks, and never with pairs of nodes.
+"""
+
+import heapq
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
+from drumline.control.step_model import TYPICAL_LOAD, Candidate, landmarks_of, step_around_s
+from drumline.protocol.control_messages import StepLoad
+from drumline.protocol.sum_tree import Tree, ranks_in, sum_tree
 
-class Candidate(NamedTuple):
-    id: str
-    host: str
-    room: int  # How many of the gang's members fit.
+TIE = 1.03  # The model cannot tell steps apart that differ by less.
+STAYING = 0.9  # A node that had members may be this much worse than a new one, since it has their rows.
 
 
-def place(
-    workers: int,
-    candidates: Sequence[Candidate],
-    avoid: Iterable[str],
-    avoid_pairs: Iterable[tuple[str, str]],
-) -> list[str]:
-    """A node for each rank, dealt evenly, or none at all. Nodes to avoid are a last resort."""
-    shunned = _shunned({node.id for node in candidates}, avoid, avoid_pairs)
+@dataclass(frozen=True)
+class Needs:
+    workers: int
+    load: StepLoad = TYPICAL_LOAD
+    processor: str | None = None  # The kind that the run has trained on so far.
+    previous: Collection[str] = ()  # The nodes of the last generation.
+    avoid: Collection[str] = ()  # These two are used only as a last resort.
+    avoid_pairs: Collection[tuple[str, str]] = ()
+
+
+class _Option(NamedTuple):
+    step_s: float
+    members: Counter[Candidate]
+    landmark: str
+
+
+def place(needs: Needs, candidates: Sequence[Candidate]) -> list[Candidate]:
+    """A node for each rank, or none at all if the gang does not fit. Earlier candidates win ties."""
+    shunned = _shunned(needs, {node.id for node in candidates})
     for usable in [node for node in candidates if node.id not in shunned], candidates:
-        chosen: list[Candidate] = []
-        rounds = 0
-        while usable and len(chosen) < workers:
-            rounds += 1
-            chosen += usable[: workers - len(chosen)]
-            usable = [node for node in usable if node.room > rounds]
-        if len(chosen) == workers:
-            return [node.id for node in sorted(chosen, key=lambda node: (node.host, node.id))]
+        if _room(usable) >= needs.workers:
+            options = [option for nodes in _alike(needs, usable) for option in _options(needs, nodes)]
+            limit_s = TIE * min(option.step_s for option in options)
+            # More nodes leave more cores and bandwidth to spare, should the load be larger than we think.
+            best = min(options, key=lambda o: (o.step_s > limit_s, -len(o.members), o.step_s))
+            return _by_rank(best)
     return []
 
 
-def _shunned(
-    usable: Collection[str], avoid: Iterable[str], avoid_pairs: Iterable[tuple[str, str]]
-) -> set[str]:
+def _room(nodes: Sequence[Candidate]) -> int:
+    return sum(node.room for node in nodes)
+
+
+def _shunned(needs: Needs, usable: Collection[str]) -> set[str]:
     # Members may find a machine silent before the controller does. That says nothing against their own.
-    pairs = [pair for pair in avoid_pairs if pair[0] in usable and pair[1] in usable]
+    pairs = [pair for pair in needs.avoid_pairs if pair[0] in usable and pair[1] in usable]
     # A node with a broken link tends to appear in many pairs, so it is the one to leave out.
     blame = Counter(node for pair in pairs for node in pair)
-    shunned = set(avoid)
+    shunned = set(needs.avoid)
     for pair in pairs:
         if pair[0] != pair[1] and shunned.isdisjoint(pair):
             shunned.add(max(pair, key=lambda node: blame[node]))
     return shunned
+
+
+def _alike(needs: Needs, nodes: Sequence[Candidate]) -> list[Sequence[Candidate]]:
+    """The sets of nodes to choose within. Processors of different kinds may round differently."""
+    kinds: dict[str | None, list[Candidate]] = {}
+    for node in nodes:
+        kinds.setdefault(node.processor, []).append(node)
+    if _room(kinds.get(needs.processor, [])) >= needs.workers:
+        return [kinds[needs.processor]]
+    enough: list[Sequence[Candidate]] = [kind for kind in kinds.values() if _room(kind) >= needs.workers]
+    # With a node to spare, a loss does not force the gang onto another kind.
+    spare = [kind for kind in enough if _room(kind) - max(node.room for node in kind) >= needs.workers]
+    return spare or enough or [nodes]
+
+
+def _options(needs: Needs, nodes: Sequence[Candidate]) -> Iterator[_Option]:
+    largest = min(needs.workers, max(node.room for node in nodes))
+    for team in (2**power for power in range((largest - 1).bit_length() + 1)):
+        for landmark in landmarks_of(nodes):
+            members = _fill(needs, nodes, team, landmark)
+            yield _Option(step_around_s(needs.load, members, landmark), members, landmark)
+
+
+def _fill(needs: Needs, nodes: Sequence[Candidate], team: int, landmark: str) -> Counter[Candidate]:
+    members: Counter[Candidate] = Counter()
+    left = needs.workers
+
+    def next_team(index: int) -> tuple[float, int, int]:
+        node = nodes[index]
+        # Priced as a whole team, or a nearly full node would seem the fastest.
+        count = members[node] + min(team, needs.workers)
+        end_s = node.work_s(needs.load, count) + node.round_trip_s(landmark)
+        return end_s * (STAYING if node.id in needs.previous else 1), count, index
+
+    heapq.heapify(offers := list(map(next_team, range(len(nodes)))))
+    while left:
+        node = nodes[index := heapq.heappop(offers)[-1]]
+        taken = min(team, left, node.room - members[node])
+        members[node] += taken
+        left -= taken
+        if members[node] < node.room:
+            heapq.heappush(offers, next_team(index))
+    return members
+
+
+def _by_rank(option: _Option) -> list[Candidate]:
+    """Give each node whole branches of the tree of sums, to add up by itself. Central nodes come first."""
+    order = sorted(option.members, key=lambda node: (node.round_trip_s(option.landmark), node.host, node.id))
+    left = {node: option.members[node] for node in order}
+
+    def assign(tree: Tree) -> list[Candidate]:
+        size = len(ranks_in(tree))
+        if node := next((node for node, count in left.items() if count >= size), None):
+            left[node] -= size
+            return [node] * size
+        assert not isinstance(tree, int)
+        return assign(tree[0]) + assign(tree[1])
+
+    return assign(sum_tree(option.members.total()))

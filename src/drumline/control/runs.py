@@ -46,6 +46,7 @@ MAX_ERROR_LENGTH, ERROR_START_LENGTH = 8000, 200
 class GangRun:
     record: RunRecord
     members: dict[int, Held] = field(default_factory=dict)  # By rank, of the live generation.
+    nodes: frozenset[str] = frozenset()  # Of the newest generation that this leader has started.
     abort_reason: str = "it was aborted while another controller led"
     progress: GangProgress | None = None
     metrics: MetricHistory = field(default_factory=MetricHistory)
@@ -140,12 +141,14 @@ class Runs:
             return gang
         if request.workers < 1 or request.slots_per_worker < 1:
             raise GangRefusedError("a gang needs at least one worker, and each worker at least one slot")
-        saved = self._to_resume(request).record.saved if request.resume else None
+        resumed = self._to_resume(request).record if request.resume else None
+        saved, processor = (resumed.saved, resumed.processor) if resumed else (None, None)
         if reason := misfit(request.workers, request.slots_per_worker, self._membership.could_return()):
             raise GangRefusedError(reason)
         self._cluster.runs += 1
         shape = request.workers, request.slots_per_worker, request.terms
         record = RunRecord(f"r{self._cluster.runs}", job, request.index, request.name, *shape, saved)
+        record.processor = processor
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
         schema.save(self._outbox, self._cluster)
         schema.save(self._outbox, record)
@@ -164,7 +167,7 @@ class Runs:
             return self._reply_placement(gang, [call])
         if not (ticket := self._queue.tickets.get(record.id)):
             shape = record.workers, record.slots_per_worker, record.generations > 0
-            ticket = Ticket(record.id, *shape, self._outbox.now, request)
+            ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
             if reason := ticket.misfit(self._membership.could_return()):
                 raise GangRefusedError(reason)
             self._queue.add(ticket)
@@ -294,6 +297,10 @@ class Runs:
         gang = self.all[ticket.run]
         record, generation = gang.record, gang.record.generations
         record.generations, record.live = generation + 1, True
+        gang.nodes = frozenset(machine.info.id for machine in machines)
+        kinds = {self._membership.measurements.processors[node] for node in gang.nodes}
+        if record.processor is None and len(kinds) == 1:
+            record.processor = kinds.pop()
         schema.save(self._outbox, record)
         shape = self._jobs.running[record.job].record.caller, record.id, record.slots_per_worker
         for rank, machine in enumerate(machines):
@@ -304,7 +311,7 @@ class Runs:
             self._table.lend(gang.members[rank], ticket.request.lent)
         members = list(gang.members.values())
         step = record.saved.step if record.saved else 0
-        where = f"{len(members)} members on {len(set(machines))} nodes"
+        where = f"{len(members)} members on {len(gang.nodes)} nodes"
         self._events.add(
             "generation started", record.id, f"generation {generation} from step {step}: {where}"
         )

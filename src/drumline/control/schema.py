@@ -74,6 +74,7 @@ class RunRecord(Record):
     deleted: bool = False  # Its checkpoint.
     live: bool = False  # Whether the last generation may still commit.
     error: str | None = None
+    processor: str | None = None  # The kind that it began on, if all of its members had the same.
 
 
 class CallRecord(Record):

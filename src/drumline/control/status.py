@@ -1,5 +1,6 @@
 """The cluster as people see it."""
 
+from statistics import median_high
 from typing import Literal
 
 from drumline.control.allocator import Allocator
@@ -8,6 +9,7 @@ from drumline.control.jobs import Job, Jobs
 from drumline.control.membership import Membership
 from drumline.control.runs import GangRun, Runs
 from drumline.control.schema import NodeRecord
+from drumline.control.step_model import Candidate
 from drumline.protocol.status_messages import (
     ControllerStatus,
     GangProgress,
@@ -49,14 +51,17 @@ class StatusBoard:
             for id, member in self._membership.live.items()
             for job, shortage in member.shortages.items()
         }
+        whole = ((info, info.slots) for info in self._membership.infos())
+        measured = {node.id: node for node in self._membership.candidates(whole, 1)}
+        known = [record for record in self._membership.records.values() if record.state != "removed"]
         return Status(
             self.controllers,
-            [self._node(record) for record in self._membership.records.values() if record.state != "removed"],
+            [self._node(record, measured.get(record.id)) for record in known],
             [self._job(job, all_wait_for or lacking.get(id)) for id, job in self._jobs.all.items()],
             [self._gang(gang) for gang in self._runs.all.values()],
         )
 
-    def _node(self, record: NodeRecord) -> NodeStatus:
+    def _node(self, record: NodeRecord, measured: Candidate | None) -> NodeStatus:
         info, member = record.info, self._membership.live.get(record.id)
         machine = self._allocator.table.machines.get(record.id)
         # While revoked leases run out their grace, a slot has two holders.
@@ -72,6 +77,9 @@ class StatusBoard:
             store_capacity=info.store_capacity,
             store_bytes=member.store_bytes if member else 0,
             spilled_bytes=member.spilled_bytes if member else 0,
+            processor=measured.processor if measured else None,
+            slowness=measured.slowness if measured else None,
+            round_trip_s=median_high(map(measured.round_trip_s, measured.round_trips)) if measured else None,
         )
 
     def _job(self, job: Job, obstacle: str | None) -> JobStatus:

@@ -16,6 +16,7 @@ from drumline.node.folder import NodeFolder
 from drumline.node.forker import Forkers
 from drumline.node.membership import Membership
 from drumline.node.processes import Processes
+from drumline.node.sampler import Sampler
 from drumline.node.store.service import StoreService
 from drumline.node.warm_parent import Fork
 from drumline.node.workers import Workers
@@ -65,6 +66,7 @@ class Node:
         self._last_assignment = (-1, -1)
         self._membership = membership = Membership(self, folder, config.controllers, key)
         self._processes = Processes()
+        self._sampler = Sampler()
         self._forkers = Forkers(self._processes, stay_warm=config.store_capacity >= STAY_WARM_STORE_BYTES)
         self._forkers.plain.expect_work(False)
         self._store = StoreService(
@@ -143,6 +145,7 @@ class Node:
             drivers=self._drivers.callers,
             copies=self._checkpoints.copies,
             witness=self._folder.allegiance.witness,
+            processor=linux.processor_kind(),
         )
 
     def on_registered(self, request: Register, incarnation: int) -> None:
@@ -155,10 +158,15 @@ class Node:
             self._info = msgspec.structs.replace(self._info, incarnation=incarnation)
 
     def heartbeat(self) -> Heartbeat:
-        return Heartbeat(self._store.stored_bytes, self._store.spilled_bytes, self._store.shortages.by_job())
+        store = self._store
+        return Heartbeat(
+            store.stored_bytes, store.spilled_bytes, store.shortages.by_job(), self._sampler.collect()
+        )
 
     def on_heartbeat_answered(self, heard: Heard) -> None:
         self._folder.witness(self._config.id, heard)
+        if heard.wanted:
+            self._sampler.start(heard.wanted)
         if self._attempts.forget_unannounced(time.monotonic()):
             self._drop_ended_jobs()
 

@@ -66,15 +66,26 @@ class Register(Request[int]):
     drivers: list[Caller]
     copies: list[Replica]
     witness: Witness | None = None
+    processor: str = ""  # Its kind, as far as that decides how numbers are rounded.
 
 
 # What a producer waits for: a disk that takes its object, or spills that are making room in the store.
 Shortage = Literal["disk", "store"]
 
 
+class TakeSample(Struct, array_like=True):
+    landmarks: list[str]  # Addresses of nodes.
+
+
+class Sample(Struct, array_like=True):
+    work_s: float  # For a fixed piece of arithmetic.
+    round_trips: dict[str, float]  # In seconds, by landmark.
+
+
 class Heard(Struct, array_like=True):
     rest_s: float  # To add to the usual wait before the next heartbeat.
     saved_revision: int  # For the node's `Witness`. It is 0 until this leader has made a commit.
+    wanted: TakeSample | None = None  # To come with a later heartbeat.
 
 
 class Heartbeat(Request[Heard]):
@@ -83,6 +94,7 @@ class Heartbeat(Request[Heard]):
     store_bytes: int
     spilled_bytes: int
     shortages: dict[str, Shortage] = {}  # By job.
+    sample: Sample | None = None
 
 
 class LeaseEnded(Request[None]):
@@ -238,8 +250,16 @@ class OpenRun(Request[Run]):
 
 class Placement(Struct, frozen=True):
     generation: int
-    leases: list[Lease]  # By rank. Neighbouring ranks share a node; the gang is spread over the nodes.
+    leases: list[Lease]  # By rank. Neighbouring ranks share a node, and the most central nodes come first.
     saved: Saved | None  # Where this generation starts.
+
+
+class StepLoad(Struct, frozen=True):
+    """What one member does in a step."""
+
+    compute_s: float  # Alone on the median machine.
+    gradient_bytes: int
+    row_bytes: int
 
 
 class AdmitGang(Request[Placement]):
@@ -252,6 +272,7 @@ class AdmitGang(Request[Placement]):
     avoid_pairs: list[tuple[str, str]] = []  # Nodes that could not talk to each other.
     avoid: list[str] = []  # Nodes that the driver cannot reach. Both are used only as a last resort.
     lent: bool = False  # Start with the slots lent, so that batch work in them need not end first.
+    load: StepLoad | None = None  # If an earlier generation has measured it.
 
 
 class AbortGeneration(Request[None]):

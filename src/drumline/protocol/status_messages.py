@@ -72,6 +72,9 @@ class NodeStatus(Struct):
     store_capacity: int
     store_bytes: int
     spilled_bytes: int
+    processor: str | None = None  # These three are None for a dead node.
+    slowness: float | None = None  # Its time for some arithmetic, over the median machine's.
+    round_trip_s: float | None = None  # The median, to a sample of the other machines.
 
 
 class JobStatus(Struct):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import struct
 from collections import deque
 from collections.abc import Callable, Sequence
 from itertools import islice
@@ -13,6 +14,7 @@ from drumline.rpc.frames import HEADER, ConnectionLostError, Header, parse_heade
 MAX_WRITE_BUFFERS = 1024  # In one system call.
 TURN_BYTES = 4 * 2**20  # After this much, a transfer that never has to wait lets the event loop run.
 LOOPBACK = "127.0.0.1"
+TCP_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -46,6 +48,12 @@ def tune(sock: socket.socket) -> socket.socket:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)
     return sock
+
+
+def least_round_trip_s(sock: socket.socket) -> float:
+    """The shortest that the kernel has seen, so busy processes do not lengthen it."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_LEAST_ROUND_TRIP_US.size)
+    return float(TCP_LEAST_ROUND_TRIP_US.unpack(info)[0] / 1e6)
 
 
 def new_socket() -> socket.socket:

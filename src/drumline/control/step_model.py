@@ -1,0 +1,73 @@
+"""Predicts how long a gang's step takes on given nodes. Pure.
+
+A step ends when the last partial sum has reached the hubs and their answer is back. So it lasts as long as
+the worst node's own work and round trip together, plus what the hubs spend on each partial sum.
+journal/placement.md has the measurements behind the constants.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from drumline.protocol.control_messages import StepLoad
+
+# Before a gang has stepped. This lies between a step that is all exchange and one that is all arithmetic.
+TYPICAL_LOAD = StepLoad(compute_s=0.002, gradient_bytes=2**16, row_bytes=2**17)
+FULL_NODE_SLOWDOWN = 0.5  # With over half of the cores busy, they share hyperthreads and delay the network.
+LINK_BYTES_PER_S = 500e6
+PARTIAL_SUM_S = 30e-6
+LATENESS_PER_DOUBLING = 0.25  # In round trips. The more machines, the later the last of their messages.
+
+
+@dataclass(frozen=True, eq=False, slots=True)
+class Candidate:
+    """A node that could hold members of one gang."""
+
+    id: str
+    host: str
+    room: int  # How many members fit.
+    share: float  # The part of the node's cores that one member takes.
+    processor: str = ""
+    slowness: float = 1.0  # Its time for some arithmetic, over the median machine's.
+    round_trips: Mapping[str, float] = field(default_factory=dict)  # In seconds, by landmark.
+    delay_s: float = 0  # Added to each round trip, as members have seen it.
+
+    def slowdown(self, members: int) -> float:
+        """The time for a member's arithmetic, over that of one alone on the median machine."""
+        busy = members * self.share
+        return self.slowness * max(1, busy) * (1 + FULL_NODE_SLOWDOWN * min(1, max(0, 2 * busy - 1)))
+
+    def work_s(self, load: StepLoad, members: int) -> float:
+        """Rows arrive during the arithmetic, so only the longer of the two counts."""
+        return max(load.compute_s * self.slowdown(members), members * load.row_bytes / LINK_BYTES_PER_S)
+
+    def round_trip_s(self, landmark: str) -> float:
+        return self.round_trips.get(landmark, 0) + self.delay_s
+
+
+def landmarks_of(nodes: Sequence[Candidate]) -> list[str]:
+    """Where the hubs could be. With no distances known, any place is as good as another."""
+    return list(nodes[0].round_trips) or [""]
+
+
+def step_around_s(load: StepLoad, members: Mapping[Candidate, int], landmark: str) -> float:
+    """With the hubs beside that landmark."""
+    if len(members) == 1:
+        return max(node.work_s(load, count) for node, count in members.items())
+    hosts = len({node.host for node in members})
+    trips = 1 + LATENESS_PER_DOUBLING * math.log2(hosts)
+    step_s = max(
+        node.work_s(load, count) + trips * node.round_trip_s(landmark) for node, count in members.items()
+    )
+    if hosts > 1:
+        # A node sends one partial sum for each power of two in its count of members.
+        sums = [count.bit_count() for count in members.values()]
+        step_s += PARTIAL_SUM_S * sum(sums) + 2 * max(sums) * load.gradient_bytes / LINK_BYTES_PER_S
+    return step_s
+
+
+def predict_step_s(load: StepLoad, nodes: Sequence[Candidate]) -> float:
+    """`nodes` has one entry for each rank."""
+    members = Counter(nodes)
+    return min(step_around_s(load, members, landmark) for landmark in landmarks_of(nodes))

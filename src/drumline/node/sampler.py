@@ -1,0 +1,67 @@
+"""Cheap samples of this machine's speed, and of its distance from others, for the placement of gangs."""
+
+import asyncio
+import contextlib
+import time
+
+import xxhash
+
+from drumline import linux
+from drumline.protocol.control_messages import Sample, TakeSample
+from drumline.rpc.connection import spawn
+from drumline.rpc.sockets import least_round_trip_s, new_socket, split_address
+
+DIALS = 3
+DIAL_TIMEOUT_S = 0.05  # A landmark that does not answer counts as this far away.
+BLOCK_BYTES, HASHES = 2**14, 200
+
+
+class Sampler:
+    """Takes one sample at a time, apart from the heartbeat, which must never wait for it."""
+
+    def __init__(self) -> None:
+        self._taking: asyncio.Task[Sample] | None = None
+        self._ticks = linux.busy_and_stolen_ticks()
+
+    def start(self, order: TakeSample) -> None:
+        self._taking = self._taking or spawn(self._take(order))
+
+    def collect(self) -> Sample | None:
+        if not (self._taking and self._taking.done()):
+            return None
+        taken, self._taking = self._taking, None
+        return taken.result()
+
+    async def _take(self, order: TakeSample) -> Sample:
+        work_s = _time_arithmetic() * self._stretch_by_host()
+        return Sample(work_s, {address: await _round_trip_s(address) for address in order.landmarks})
+
+    def _stretch_by_host(self) -> float:
+        """A virtual machine's host takes cores away for milliseconds, which a short sample mostly misses."""
+        before, self._ticks = self._ticks, linux.busy_and_stolen_ticks()
+        busy, stolen = (now - then for now, then in zip(self._ticks, before, strict=True))
+        return 1 + stolen / (busy + 100)
+
+
+def _time_arithmetic() -> float:
+    """Vector instructions on data in the cache, which a busy sibling hyperthread slows as it does BLAS."""
+    block, times = bytes(BLOCK_BYTES), []
+    for _ in range(3):
+        began = time.perf_counter()
+        for _ in range(HASHES):
+            xxhash.xxh3_64_intdigest(block)
+        times.append(time.perf_counter() - began)
+    return min(times)
+
+
+async def _round_trip_s(address: str) -> float:
+    """The kernels time the TCP handshake, so that neither node's other work counts. Nothing is sent."""
+    trips = [DIAL_TIMEOUT_S]
+    with contextlib.suppress(OSError):
+        for _ in range(DIALS):
+            with new_socket() as sock:
+                sock.setblocking(False)
+                async with asyncio.timeout(1):
+                    await asyncio.get_running_loop().sock_connect(sock, split_address(address))
+                trips.append(least_round_trip_s(sock))
+    return min(trips)
