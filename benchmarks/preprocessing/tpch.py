@@ -2,8 +2,8 @@
 
     python -m benchmarks.preprocessing.tpch [--scale 10] [--nodes 4] [--slots 4] [--only 1 6] [--data FOLDER]
 
-`tpchgen-cli`, from the `benchmarks` extra, writes the tables as Parquet with decimals. Both systems read those
-files, and Polars uses its default engine. One JSON line for each query, and one for all.
+`tpchgen-cli`, from the `benchmarks` extra, writes the tables as Parquet with decimals. Both systems read
+those files, and Polars uses its default engine. One JSON line for each query, and one for all.
 """
 
 import argparse
