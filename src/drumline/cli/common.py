@@ -50,13 +50,13 @@ class ClusterLink:
     leader: LeaderLink
     nodes: ConnectionPool
 
-    async def ask(self, request: Request[R], patience_s: float = ASK_TIMEOUT_S) -> R:
+    async def ask(self, request: Request[R], timeout_s: float = ASK_TIMEOUT_S) -> R:
         # The link's own timeout does not cover a leader that falls silent after it was found.
         try:
-            async with asyncio.timeout(patience_s + 1):
-                return await self.leader.call(request, patience_s)
+            async with asyncio.timeout(timeout_s + 1):
+                return await self.leader.call(request, timeout_s)
         except TimeoutError:
-            raise ClusterUnavailableError(f"the controller did not answer in {patience_s:.0f} s") from None
+            raise ClusterUnavailableError(f"the controller did not answer in {timeout_s:.0f} s") from None
 
 
 @contextlib.asynccontextmanager

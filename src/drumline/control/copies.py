@@ -15,8 +15,8 @@ from drumline.protocol.types import Artifact, NodeInfo
 COPIES_WANTED = 3
 MAX_REPAIRS_AT_ONCE = 32
 RETRY_S = 1.0
-COPY_PATIENCE_S = 60.0
-ACKNOWLEDGE_PATIENCE_S = 120.0
+COPY_TIMEOUT_S = 60.0
+ACKNOWLEDGE_TIMEOUT_S = 120.0
 
 
 @dataclass(eq=False, slots=True)
@@ -82,7 +82,7 @@ class Copies:
         if replicas is None or replicas.acknowledged:
             self._outbox.at_once(Reply(call, value))
         else:
-            replicas.waiters.append((Reply(call, value), self._outbox.now + ACKNOWLEDGE_PATIENCE_S))
+            replicas.waiters.append((Reply(call, value), self._outbox.now + ACKNOWLEDGE_TIMEOUT_S))
             self._unfinished[owner] = None
 
     def end(self, owner: str) -> None:
@@ -177,7 +177,7 @@ class Copies:
             if owner in self._copying or now < replicas.retry_at or len(self._copying) >= MAX_REPAIRS_AT_ONCE:
                 continue
             if target := self._target(replicas):
-                self._copying[owner] = target, now + COPY_PATIENCE_S
+                self._copying[owner] = target, now + COPY_TIMEOUT_S
                 order = CopyArtifact(
                     self._term, replicas.artifact, replicas.revision, self.holders(replicas.artifact)
                 )

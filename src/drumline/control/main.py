@@ -69,4 +69,4 @@ async def _meet_leader(config: ControllerConfig, token: str) -> None:
     if config.peers:
         link = LeaderLink([peer.address for peer in config.peers], token.encode())
         with contextlib.closing(link), contextlib.suppress(WrongKeyError):
-            await link.wait(patience_s=None)
+            await link.wait(timeout_s=None)

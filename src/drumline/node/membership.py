@@ -64,7 +64,7 @@ class Membership:
         while True:
             try:
                 if self._link:
-                    return await self._link.call(request, patience_s=None)
+                    return await self._link.call(request, timeout_s=None)
             except ClusterUnavailableError:
                 pass
             await asyncio.sleep(REFUSED_RETRY_S)
@@ -77,7 +77,7 @@ class Membership:
             try:
                 while True:
                     closed = asyncio.Event()
-                    (await link.wait(patience_s=None)).on_close(closed.set)
+                    (await link.wait(timeout_s=None)).on_close(closed.set)
                     await closed.wait()
             except ClusterUnavailableError as error:
                 if not self._has_joined:

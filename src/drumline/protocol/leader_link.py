@@ -40,10 +40,10 @@ class LeaderLink:
         self._standbys: dict[str, Connection] = {}
         self._keeper = spawn(self._keep_connected())
 
-    async def wait(self, patience_s: float | None = LEADER_TIMEOUT_S) -> Connection:
+    async def wait(self, timeout_s: float | None = LEADER_TIMEOUT_S) -> Connection:
         """Return the leader's connection. Raises `ClusterUnavailableError` if none leads for that long."""
         try:
-            async with asyncio.timeout(patience_s):
+            async with asyncio.timeout(timeout_s):
                 while self.connection is None or self.connection.closed:
                     if self._refusal:
                         raise self._refusal
@@ -54,10 +54,10 @@ class LeaderLink:
             raise ClusterUnavailableError(f"the cluster at {where} is down: {self._problem}") from None
         return self.connection
 
-    async def call(self, request: Request[R], patience_s: float | None = LEADER_TIMEOUT_S) -> R:
+    async def call(self, request: Request[R], timeout_s: float | None = LEADER_TIMEOUT_S) -> R:
         """Repeat the request until a leader answers it."""
         while True:
-            connection = await self.wait(patience_s)
+            connection = await self.wait(timeout_s)
             try:
                 return await connection.call(request)
             except NotLeaderError:

@@ -14,8 +14,8 @@ from drumline.rpc.pool import ConnectionPool
 from drumline.rpc.sockets import LOOPBACK, own_host_towards, split_address
 from drumline.runtime.loop_thread import LoopThread
 
-CONNECT_PATIENCE_S = 15.0  # Long enough for an election. Refused connections fail sooner.
-REFUSED_PATIENCE_S = 1.0
+CONNECT_TIMEOUT_S = 15.0  # Long enough for an election. Refused connections fail sooner.
+REFUSED_TIMEOUT_S = 1.0
 NODE_NEWS_TIMEOUT_S = 0.1
 WATCH_INTERVAL_S = 0.25
 
@@ -70,11 +70,11 @@ class ClusterLink:
         self.leader = LeaderLink(addresses, self.key, self.routes, self._greet)
         if is_new:
             try:
-                await self.leader.wait(REFUSED_PATIENCE_S)
+                await self.leader.wait(REFUSED_TIMEOUT_S)
             except ClusterUnavailableError:
                 if all(await asyncio.gather(*map(_refuses, addresses))):
                     raise
-        connection = await self.leader.wait(CONNECT_PATIENCE_S if is_new else LEADER_TIMEOUT_S)
+        connection = await self.leader.wait(CONNECT_TIMEOUT_S if is_new else LEADER_TIMEOUT_S)
         spawn(self._watch_cluster())
         # The leader may be on this machine's loopback while the nodes are elsewhere.
         for node in self.nodes.values():
@@ -130,7 +130,7 @@ class ClusterLink:
 
 async def _refuses(address: str) -> bool:
     try:
-        async with asyncio.timeout(REFUSED_PATIENCE_S):
+        async with asyncio.timeout(REFUSED_TIMEOUT_S):
             _, writer = await asyncio.open_connection(*split_address(address))
     except (OSError, ValueError) as error:
         return not isinstance(error, TimeoutError)

@@ -14,7 +14,7 @@ T = TypeVar("T")
 
 CLEANUP_TIMEOUT_S = 10.0
 # Importing Polars makes the kernel restart a wait that Ctrl-C interrupts, unless the wait has a timeout.
-NAP_S = 0.2
+WAKE_INTERVAL_S = 0.2
 
 
 class LoopThread:
@@ -48,7 +48,7 @@ class LoopThread:
 
         try:
             self.loop.call_soon_threadsafe(start)
-            while not done.wait(NAP_S):
+            while not done.wait(WAKE_INTERVAL_S):
                 pass
         except BaseException:
             self.loop.call_soon_threadsafe(lambda: [task.cancel() for task in started])

@@ -39,7 +39,7 @@ from drumline.storage.object_client import Store
 
 T = TypeVar("T")
 
-CLOSE_PATIENCE_S = 3.0
+CLOSE_TIMEOUT_S = 3.0
 REPORT_INTERVAL_S = 0.25
 
 on_loop = threading.local()  # On a session's own thread, `on_loop.session` is that session.
@@ -191,7 +191,7 @@ class Session(ClusterLink):
             self.leader.notify(ReportProgress(self.caller, self.progress))
             if self._owns_job:  # A submitted job ends by its driver's exit code.
                 with contextlib.suppress(Error, TimeoutError):
-                    await asyncio.wait_for(self.leader.call(_farewell(self.caller, error)), CLOSE_PATIENCE_S)
+                    await asyncio.wait_for(self.leader.call(_farewell(self.caller, error)), CLOSE_TIMEOUT_S)
         self.leader.close()
         self.pool.close()
         self._local_store.close()

@@ -18,7 +18,7 @@ from drumline.rpc.pool import ConnectionPool
 COPIES = 2
 CHUNK_BYTES = 2**20  # Larger buffers come in fresh pages, which cost more than the copying.
 READ_SILENCE_S = 3.0
-HOLD_PATIENCE_S, HOLD_PATIENCE_BYTES_PER_S = 1.5, 50e6
+HEDGE_AFTER_S, HEDGE_BYTES_PER_S = 1.5, 50e6
 HOLD_LIMIT_S, HOLD_LIMIT_BYTES_PER_S = 60.0, 1e6
 MAX_SOURCE_FAILURES = 3
 
@@ -45,8 +45,8 @@ async def store_artifact(
 ) -> list[str]:
     """Return the ids of two nodes that have fsynced the artifact, or of the only node.
 
-    They are on two hosts if `nodes` span hosts. A node that fails is replaced. One that is silent gets a
-    rival, and may still win. Raises `FencedError`; `DataLostError` if a part's sources cannot be read;
+    They are on two hosts if `nodes` span hosts. A node that fails is replaced. If one is silent, another
+    is asked too. Raises `FencedError`; `DataLostError` if a part's sources cannot be read;
     `OutOfSpaceError`; or `ClusterUnavailableError` if too few nodes answer.
     """
     spans_hosts = len({node.host for node in nodes}) > 1
@@ -55,7 +55,7 @@ async def store_artifact(
         return node.host if spans_hosts else node.id
 
     loop, size = asyncio.get_running_loop(), sum(part.size for part in parts)
-    patience_s = HOLD_PATIENCE_S + size / HOLD_PATIENCE_BYTES_PER_S
+    hedge_after_s = HEDGE_AFTER_S + size / HEDGE_BYTES_PER_S
     deadline = loop.time() + HOLD_LIMIT_S + size / HOLD_LIMIT_BYTES_PER_S
     copies = 1 if len(nodes) == 1 else COPIES
     untried = _in_order_of_choice(nodes, artifact.owner, prefer)
@@ -75,11 +75,11 @@ async def store_artifact(
             unreadable = sum(isinstance(failure, DataLostError) for failure in failures)
             if not asked or loop.time() >= deadline or unreadable >= MAX_SOURCE_FAILURES:
                 raise _first_cause(failures, copies)
-            timeout_s = min(patience_s, deadline - loop.time())
+            timeout_s = min(hedge_after_s, deadline - loop.time())
             done, _ = await asyncio.wait(asked, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
             if not done:
                 overdue.update(asked.values())
-                patience_s *= 2  # If every disk is slow, more rivals only slow them further.
+                hedge_after_s *= 2  # If every disk is slow, more requests only slow them further.
             for task in done:
                 node = asked.pop(task)
                 try:

@@ -13,7 +13,7 @@ from drumline.errors import ClusterUnavailableError, Error
 from drumline.rpc.connection import Connection, Routes, connect
 from drumline.runtime.context import WorkerContext, current_worker
 from drumline.runtime.local_store import LocalStore
-from drumline.runtime.loop_thread import NAP_S, LoopThread
+from drumline.runtime.loop_thread import WAKE_INTERVAL_S, LoopThread
 from drumline.runtime.tasks import messages as m
 from drumline.runtime.tasks.references import ReferenceTable
 
@@ -83,7 +83,7 @@ class Client:
 
         try:
             self._post_question(question, on_answer)
-            while not answered.acquire(True, NAP_S):
+            while not answered.acquire(True, WAKE_INTERVAL_S):
                 pass
         finally:
             self._pending.pop(question.ticket, None)
