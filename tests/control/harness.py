@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from drumline.control.controller import TICK_S, Controller
 from drumline.control.effects import (
     Answered,
-    Call,
     Disconnected,
     Notify,
     Order,
     Received,
     Refuse,
     Reply,
+    RequestId,
     Ticked,
     Write,
     Written,
@@ -147,13 +147,13 @@ class Bench:
             self.feed(Ticked(TICK_S))
             for node in self.nodes.values() if self.ticks % 5 == 0 else ():
                 if node.peer and not node.is_silent:
-                    self.feed(Received(Call(node.peer, 0), messages.Heartbeat(0, 0)))
+                    self.feed(Received(RequestId(node.peer, 0), messages.Heartbeat(0, 0)))
 
     def status(self):
         return self.send(GetStatus()).result()
 
     def send(self, request, peer=0):
-        call = Call(peer, next(self.numbers))
+        call = RequestId(peer, next(self.numbers))
         answer = self._answers[call] = Answer()
         self.feed(Received(call, request))
         return answer

@@ -3,7 +3,6 @@
 from drumline.control.controller import MAX_TICK_S, Controller
 from drumline.control.effects import (
     Answered,
-    Call,
     Disconnected,
     HangUp,
     Notify,
@@ -11,6 +10,7 @@ from drumline.control.effects import (
     Received,
     Refuse,
     Reply,
+    RequestId,
     Ticked,
     Write,
     Written,
@@ -108,7 +108,7 @@ class Client(Process):
 
     def notify(self, request):
         if self.link:
-            self.link.send(self.link.server, Received(Call(self.link.peer, 0), request))
+            self.link.send(self.link.server, Received(RequestId(self.link.peer, 0), request))
 
     def on_message(self, link, effect):
         if link is not self.link:
@@ -162,7 +162,7 @@ class Client(Process):
 
     def _send(self, id, request):
         self.cluster.checkers.on_request(id, request)
-        self.link.send(self.link.server, Received(Call(self.link.peer, id), request))
+        self.link.send(self.link.server, Received(RequestId(self.link.peer, id), request))
 
     def _step(self, task, once, outcome):
         try:

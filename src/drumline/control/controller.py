@@ -10,7 +10,6 @@ from drumline.control.calls import CallNotes
 from drumline.control.copies import Copies
 from drumline.control.effects import (
     Answered,
-    Call,
     Disconnected,
     Effect,
     HangUp,
@@ -20,6 +19,7 @@ from drumline.control.effects import (
     Order,
     Received,
     Reply,
+    RequestId,
     Ticked,
     Written,
 )
@@ -151,7 +151,7 @@ class Controller:
     def _announce(self) -> None:
         self._is_announced = True
 
-    def _answer_quickly(self, call: Call, request: object) -> Reply | None:
+    def _answer_quickly(self, call: RequestId, request: object) -> Reply | None:
         """Pings and heartbeats are most of the traffic, and lead to nothing else."""
         if isinstance(request, messages.Heartbeat) and (member := self._membership.by_peer.get(call.peer)):
             return Reply(call, self._membership.hear(member, request))
@@ -208,7 +208,7 @@ class Controller:
         nodes = ", ".join(sorted(self._membership.awaited)[:10])
         return f"all but one of the nodes {nodes} to return or be removed: they may know of newer checkpoints"
 
-    def _confirm_records(self, call: Call, _: object) -> None:
+    def _confirm_records(self, call: RequestId, _: object) -> None:
         was_restored, self._is_restored = self._is_restored, False
         if was_restored:
             self._outbox.store(RESTORED_KEY, None)
@@ -220,7 +220,7 @@ class Controller:
         for event in waiting:
             self._receive(event)
 
-    def _register(self, call: Call, request: Register) -> None:
+    def _register(self, call: RequestId, request: Register) -> None:
         membership, id = self._membership, request.node.id
         if member := membership.by_peer.get(call.peer):
             return self._outbox.reply(call, member.info.incarnation)

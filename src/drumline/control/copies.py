@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from drumline.control.effects import Call, Notify, Order, Refuse, Reply
+from drumline.control.effects import Notify, Order, Refuse, Reply, RequestId
 from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
 from drumline.errors import DataLostError
@@ -77,7 +77,7 @@ class Copies:
             if (member := self._membership.live.get(node)) and member.is_ready:
                 self._add_holder(replicas, member, noted=False)
 
-    def reply_when_saved(self, owner: str, call: Call, value: object = None) -> None:
+    def reply_when_saved(self, owner: str, call: RequestId, value: object = None) -> None:
         replicas = self._replica_sets.get(owner)
         if replicas is None or replicas.acknowledged:
             self._outbox.at_once(Reply(call, value))

@@ -8,13 +8,13 @@ from drumline.errors import Error
 from drumline.rpc.frames import Request
 
 
-class Call(Struct, frozen=True):
+class RequestId(Struct, frozen=True):
     peer: int  # One connection. Its number is never reused.
     id: int  # 0 for a notice, which gets no answer.
 
 
 class Received(Struct):
-    call: Call
+    call: RequestId
     request: Request[Any]
 
 
@@ -44,12 +44,12 @@ Input = Received | Answered | Disconnected | Written | Ticked
 
 
 class Reply(Struct):
-    call: Call
+    call: RequestId
     value: object
 
 
 class Refuse(Struct):
-    call: Call
+    call: RequestId
     error: Error
 
 

@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
-from drumline.control.effects import Call
+from drumline.control.effects import RequestId
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.placement import Needs, place
@@ -31,7 +31,7 @@ class Ticket:
     request: AdmitGang
     processor: str | None = None
     previous: frozenset[str] = frozenset()  # The nodes of its last generation.
-    calls: list[Call] = field(default_factory=list)
+    calls: list[RequestId] = field(default_factory=list)
     machines: list[Machine] = field(default_factory=list)  # By rank, while it is reserving.
     lacking: str | None = None  # What dead nodes keep from it.
     lacking_since: float = 0

@@ -6,7 +6,7 @@ from typing import Any, Literal
 
 from drumline.control import schema
 from drumline.control.copies import Copies
-from drumline.control.effects import Call
+from drumline.control.effects import RequestId
 from drumline.control.gang_queue import NODE_RETURN_S
 from drumline.control.history import EventLog
 from drumline.control.membership import Membership
@@ -97,14 +97,14 @@ class Jobs:
         since = self._unsubmitted.setdefault(program_key, self._outbox.now)
         return noted or self._outbox.now - since > SUBMIT_WAIT_S
 
-    def open(self, call: Call, request: OpenJob) -> None:
+    def open(self, call: RequestId, request: OpenJob) -> None:
         if request.key not in self._by_key:
             if mismatch := self._mismatch(request.versions):
                 raise ClusterUnavailableError(mismatch)
             self._create(request.key, request.name, None, request.versions)
         self._outbox.reply(call, self._by_key[request.key].record.caller)
 
-    def submit(self, call: Call, request: Submit) -> None:
+    def submit(self, call: RequestId, request: Submit) -> None:
         artifact = request.program.artifact
         if artifact.owner not in self._by_key:
             if not self._copies.are_enough(request.holders):
@@ -115,7 +115,7 @@ class Jobs:
         self._outbox.when_durable(lambda: self._copies.reply_when_saved(artifact.owner, call, id))
         self._outbox.when_durable(self.place_drivers)
 
-    def attach(self, call: Call, request: Attach) -> None:
+    def attach(self, call: RequestId, request: Attach) -> None:
         job = self.current(request.caller)
         if request.is_driver and job.record.program:
             if mismatch := self._mismatch(request.versions):

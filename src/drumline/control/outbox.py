@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-from drumline.control.effects import Call, Effect, Notify, Refuse, Reply, Write
+from drumline.control.effects import Effect, Notify, Refuse, Reply, RequestId, Write
 from drumline.control.records import MAX_BYTES_PER_WRITE, MAX_KEYS_PER_WRITE
 from drumline.errors import Error
 from drumline.rpc.frames import Request
@@ -54,10 +54,10 @@ class Outbox:
         """For effects that tell nothing about the records."""
         self._effects.append(effect)
 
-    def reply(self, call: Call, value: object = None) -> None:
+    def reply(self, call: RequestId, value: object = None) -> None:
         self._after_writes(Reply(call, value))
 
-    def refuse(self, call: Call, error: Error) -> None:
+    def refuse(self, call: RequestId, error: Error) -> None:
         self._after_writes(Refuse(call, error))
 
     def notify(self, peer: int, request: Request[Any]) -> None:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from drumline.control import schema
 from drumline.control.allocator import Allocator
 from drumline.control.copies import Copies
-from drumline.control.effects import Call, NotYet, Reply
+from drumline.control.effects import NotYet, Reply, RequestId
 from drumline.control.gang_queue import Ticket, misfit
 from drumline.control.history import CHECKPOINT_SAVED, EventLog, MetricHistory
 from drumline.control.jobs import Jobs
@@ -64,6 +64,8 @@ class GangRun:
 
 
 class Runs:
+    """Owns the runs' records. A run has at most one live generation, and only that one can commit."""
+
     def __init__(
         self,
         outbox: Outbox,
@@ -104,13 +106,13 @@ class Runs:
             raise FencedError(f"run {run} belongs to job {gang.record.job}")
         return gang
 
-    def reply_run(self, call: Call, gang: GangRun) -> None:
+    def reply_run(self, call: RequestId, gang: GangRun) -> None:
         schema.confirm_term(self._outbox, self._cluster)
         record = gang.record
         run = Run(record.id, record.name, record.state, record.generations, None, record.error)
         self._reply_with_saved(call, gang, lambda saved: replace(run, saved=saved))
 
-    def reply_checkpoint(self, call: Call, request: FindCheckpoint) -> None:
+    def reply_checkpoint(self, call: RequestId, request: FindCheckpoint) -> None:
         schema.confirm_term(self._outbox, self._cluster)
         self._reply_with_saved(call, self.find(request.name, request.without), lambda saved: saved)
 
@@ -156,7 +158,7 @@ class Runs:
         self._events.add("run opened", record.id, f"{request.name or 'a run'} of job {job} {start}")
         return gang
 
-    def admit(self, call: Call, request: AdmitGang) -> None:
+    def admit(self, call: RequestId, request: AdmitGang) -> None:
         gang = self.checked(request.caller, request.run)
         record = gang.record
         if record.state != "open":
@@ -193,7 +195,7 @@ class Runs:
         self._events.add("generation aborted", gang.record.id, f"generation {generation}: {reason}")
         self._tell_aborted(gang)
 
-    def commit(self, call: Call, request: Commit) -> None:
+    def commit(self, call: RequestId, request: Commit) -> None:
         artifact = request.artifact
         gang = self.checked(request.caller, artifact.owner)
         record, last = gang.record, gang.record.saved
@@ -324,14 +326,14 @@ class Runs:
         self._outbox.when_durable(publish)
         self._reply_placement(gang, ticket.calls)
 
-    def _reply_placement(self, gang: GangRun, calls: list[Call]) -> None:
+    def _reply_placement(self, gang: GangRun, calls: list[RequestId]) -> None:
         leases = [gang.members[rank].lease for rank in range(gang.record.workers)]
         generation = gang.record.generations - 1
         for call in calls:
             self._reply_with_saved(call, gang, lambda saved: Placement(generation, leases, saved))
 
     def _reply_with_saved(
-        self, call: Call, gang: GangRun | None, build: Callable[[Saved | None], object]
+        self, call: RequestId, gang: GangRun | None, build: Callable[[Saved | None], object]
     ) -> None:
         artifact = gang.record.saved if gang else None
 

@@ -17,7 +17,6 @@ from drumline.control.config import ControllerConfig
 from drumline.control.controller import TICK_S, Controller
 from drumline.control.effects import (
     Answered,
-    Call,
     Disconnected,
     HangUp,
     Input,
@@ -26,6 +25,7 @@ from drumline.control.effects import (
     Received,
     Refuse,
     Reply,
+    RequestId,
     Ticked,
     Write,
     Written,
@@ -111,7 +111,7 @@ class ControllerServer:
         if link.peer not in self._links:
             self._links[link.peer] = link
             link.on_close(partial(self._closed, link.peer))
-        self._feed(Received(Call(link.peer, call_id), request))
+        self._feed(Received(RequestId(link.peer, call_id), request))
 
     async def _lead(self, term: Term) -> None:
         stored, lone = await term.load(), not self._config.peers

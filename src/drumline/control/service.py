@@ -7,7 +7,7 @@ import msgspec
 
 from drumline.control.allocator import Allocator
 from drumline.control.calls import CallNotes
-from drumline.control.effects import Call, Reply
+from drumline.control.effects import Reply, RequestId
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
@@ -60,10 +60,10 @@ class ProgramService:
         self._outbox, self._membership, self._allocator = outbox, membership, allocator
         self._jobs, self._runs = jobs, runs
 
-        def answering(decide: Callable[[Any], object]) -> Callable[[Call, Any], None]:
+        def answering(decide: Callable[[Any], object]) -> Callable[[RequestId, Any], None]:
             return lambda call, request: outbox.reply(call, decide(request))
 
-        self.handlers: dict[type, Callable[[Call, Any], None]] = {
+        self.handlers: dict[type, Callable[[RequestId, Any], None]] = {
             messages.OpenJob: jobs.open,
             messages.Submit: jobs.submit,
             messages.Attach: self._attach,
@@ -90,7 +90,7 @@ class ProgramService:
             GetMetrics: answering(lambda request: runs.get(request.run).metrics.points),
         }
 
-    def _attach(self, call: Call, request: messages.Attach) -> None:
+    def _attach(self, call: RequestId, request: messages.Attach) -> None:
         self._jobs.attach(call, request)
         if request.is_driver:
             self._runs.driver_attached(request.caller.job)
@@ -106,7 +106,7 @@ class ProgramService:
             raise Error(f"this cluster has no job {request.job}")
         self._jobs.end(self._jobs.all[request.job], "cancelled", "an operator cancelled it")
 
-    def _want_leases(self, call: Call, request: messages.WantLeases) -> None:
+    def _want_leases(self, call: RequestId, request: messages.WantLeases) -> None:
         self._jobs.current(request.caller)
         if request.slots not in (0, 1) and not any(
             record.info.slots >= request.slots > 0 for record in self._membership.records.values()
@@ -115,7 +115,7 @@ class ProgramService:
         self._allocator.pools.want(call.peer, request)
         self._outbox.at_once(Reply(call, None))
 
-    def _lend(self, call: Call, request: messages.Lend) -> None:
+    def _lend(self, call: RequestId, request: messages.Lend) -> None:
         self._jobs.current(request.caller)
         for id in request.leases:
             if (held := self._allocator.table.leases.get(id)) and held.lease.caller == request.caller:

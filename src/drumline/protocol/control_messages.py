@@ -1,6 +1,6 @@
 """Requests to the leading controller, from nodes and programs. Each is safe to repeat."""
 
-from typing import Literal
+from typing import ClassVar, Literal
 
 from msgspec import Struct
 
@@ -13,7 +13,7 @@ class NotLeaderError(Error):
     """This controller stands by, or has lost its term."""
 
 
-# Every release must be able to read these two, to refuse the others clearly. The first named no build.
+# Every release must be able to read these two, so that it can refuse other builds. 0.1.0 sends no build.
 FIRST_BUILD = "0.1.0"
 
 
@@ -29,6 +29,7 @@ class FindLeader(Request[Leader]):
     Raises `NotLeaderError`, or from a leader of another build `ClusterUnavailableError`.
     """
 
+    wire_id: ClassVar[int] = 2046540883
     build: str = FIRST_BUILD
 
 
