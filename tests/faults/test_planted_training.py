@@ -11,9 +11,9 @@ def test_with_no_defect_no_checker_objects(planted, short_job):
 
 
 def test_1_an_all_reduce_that_counts_a_member_twice(planted, short_job):
-    line = "        steps = self._steps(source.itemsize, len(source))\n"
+    line = "        if self.size == 1:\n"
     twice = "        if self.calls == 99 and self.rank == 3:\n            source = source * 2\n"
-    found = without_faults(planted(("gang/collectives/group.py", line, twice + line)), short_job)
+    found = without_faults(planted(("training/collectives/group.py", line, twice + line)), short_job)
     assert "the tokens" in found["exact_members"][0]
 
 
@@ -31,7 +31,7 @@ def test_1_a_late_commit_from_an_aborted_generation(planted, short_job):
     def until_loaded(trial):
         seen(trial, Loaded, lambda loaded: loaded.state and loaded.state.step == 200)
 
-    cluster = planted(("gang/checkpoints/saver.py", line, late + line), unfenced)
+    cluster = planted(("training/checkpoints/saver.py", line, late + line), unfenced)
     found = with_a_restart(cluster, short_job, saved_step=100, meanwhile=until_loaded)
     assert list(found) == ["exact_members"]
     assert "up to step 200, which was aborted" in found["exact_members"][0]
@@ -40,7 +40,9 @@ def test_1_a_late_commit_from_an_aborted_generation(planted, short_job):
 @pytest.mark.parametrize(("shift", "complaint"), [("+ 1", "lacks 2048 rows"), ("- 1", "repeats 2048")])
 def test_2_a_restart_that_is_off_by_one_batch(planted, short_job, shift, complaint):
     old = "= start.epoch, start.batch\n"
-    cluster = planted(("gang/handle.py", old, f"= start.epoch, start.batch and start.batch {shift}\n"))
+    cluster = planted(
+        ("training/member/steps.py", old, f"= start.epoch, start.batch and start.batch {shift}\n")
+    )
     [found] = with_a_restart(cluster, short_job)["each_row_once"]
     assert found.startswith("epoch 0") and complaint in found
 
@@ -48,8 +50,8 @@ def test_2_a_restart_that_is_off_by_one_batch(planted, short_job, shift, complai
 def test_6_rows_that_go_to_other_ranks_after_a_restart(planted, short_job):
     # Every epoch is still exact, so only the bits can tell.
     edit = (
-        "gang/handle.py",
-        "Loader(ticket, self.rank",
-        "Loader(ticket, (self.rank + self.generation) % self.size",
+        "training/member/steps.py",
+        "Loader(ticket, group.rank",
+        "Loader(ticket, (group.rank + group.generation) % group.size",
     )
     assert list(with_a_restart(planted(edit), short_job)) == ["same_bits"]

@@ -10,15 +10,15 @@ PROGRAM = """
     import numpy as np
     import polars as pl
     import drumline as dl
-    from drumline.training.driver import generation
-    from drumline.training.collectives import group, hubs
+    from drumline.training import api
+    from drumline.training.collectives import group, link
     from drumline.training.loader import service
 
     has_hubs, has_text, gate = sys.argv[1] == "True", sys.argv[2] == "True", sys.argv[3:]
 
-    class FarMember(generation.Member):
+    class FarMember(api.Member):
         def run(self, launch):
-            hubs.FEWEST_HOSTS, hubs.Hubs.pay_off = 2, lambda *_: True
+            link.Link.round_trip_s = lambda _: 0.01
             return super().run(launch)
 
         def introduce(self):
@@ -26,7 +26,7 @@ PROGRAM = """
             return group.Peer(peer.address, peer.node, host=peer.node), pid
 
     if has_hubs:
-        generation._Member = dl.remote(FarMember).options(inline=True)
+        api.Member = FarMember
     service.Rules = functools.partial(service.Rules, hand_bytes=1500, runs_per_hand=4)  # Enough to pair.
 
     def rows(count):
@@ -67,7 +67,7 @@ PROGRAM = """
                 if (epoch.index, gang.step) in [(1, 100), (2, 167)]:  # Mid-epoch, and at the last batch.
                     break
             validate(most=None)
-        assert (gang._group._hubs is not None) == has_hubs == (prepared > 0)
+        assert gang._group._waits_for_network == has_hubs == (prepared > 0)
         return state.tolist()
 
     options = {"workers": 8, "name": "run", "checkpoint_every": 10}

@@ -20,15 +20,7 @@ from drumline.node.sampler import Sampler
 from drumline.node.store.service import StoreService
 from drumline.node.warm_parent import Fork
 from drumline.node.workers import Workers
-from drumline.protocol.control_messages import (
-    CopyLost,
-    DriverEnded,
-    Heard,
-    Heartbeat,
-    LeaseEnded,
-    Processor,
-    Register,
-)
+from drumline.protocol.control_messages import CopyLost, DriverEnded, Heard, Heartbeat, LeaseEnded, Register
 from drumline.protocol.node_messages import (
     Assign,
     CopyArtifact,
@@ -153,7 +145,7 @@ class Node:
             drivers=self._drivers.callers,
             copies=self._checkpoints.copies,
             witness=self._folder.allegiance.witness,
-            processor=Processor(linux.processor_kind(), linux.has_hyperthreads()),
+            processor=linux.processor_kind(),
         )
 
     def on_registered(self, request: Register, incarnation: int) -> None:

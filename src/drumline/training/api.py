@@ -19,9 +19,9 @@ from drumline.training.driver.calls import identify, runs_ahead
 from drumline.training.driver.coordinator import Coordinator, Ending, TrainCall, TrainOrder
 from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.member.actor import Member
-from drumline.training.member.handle import Epoch, Gang
+from drumline.training.member.handle import Epoch, Gang, Pending
 
-__all__ = ["Checkpoint", "Epoch", "Gang", "Result", "load_checkpoint", "train"]
+__all__ = ["Checkpoint", "Epoch", "Gang", "Pending", "Result", "load_checkpoint", "train"]
 
 T = TypeVar("T")
 Outcome = Literal["running", "finished", "raised", "failed"]

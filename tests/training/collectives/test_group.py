@@ -1,6 +1,8 @@
 """Groups of threads on real sockets."""
 
 import os
+import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +13,7 @@ import drumline as dl
 from drumline.rpc import handshake
 from drumline.rpc.auth import WrongKeyError, dial
 from drumline.rpc.frames import FencedError
-from drumline.training.collectives import group as group_module
+from drumline.training.collectives import hubs, pairs
 from drumline.training.collectives.group import (
     BRIEF_SPIN_S,
     LONG_SPIN_S,
@@ -21,6 +23,7 @@ from drumline.training.collectives.group import (
     PeerLostError,
 )
 from drumline.training.collectives.link import Link
+from drumline.training.collectives.routes import PAIRS, Route, Routes
 
 
 def run(size, fn, nodes=None, spans_hosts=False):
@@ -79,11 +82,91 @@ def test_all_reduce_gives_every_rank_the_same_right_bits(size, is_far, monkeypat
 def test_bits_do_not_depend_on_the_schedule_or_the_placement(size, monkeypatch):
     seen = set()
     for threshold in (1, 10_000, 10**9):
-        monkeypatch.setattr(group_module, "HALVE_ABOVE_BYTES", threshold)
+        monkeypatch.setattr(pairs, "HALVE_ABOVE_BYTES", threshold)
         for per_node in (1, 2, 3, size):
             nodes = [rank // per_node for rank in range(size)]
             seen |= set(run(size, lambda g: g.all_reduce(vector(g.rank, 9_999, "f4")).tobytes(), nodes=nodes))
     assert len(seen) == 1
+
+
+def added_in_order(vectors):
+    """The order of release 0.2.0, on which the bits of its saved runs depend."""
+    surplus = len(vectors) - 2 ** (len(vectors).bit_length() - 1)
+    level = [vectors[2 * i] + vectors[2 * i + 1] for i in range(surplus)] + vectors[2 * surplus :]
+    while len(level) > 1:
+        level = [lower + upper for lower, upper in zip(level[::2], level[1::2], strict=True)]
+    return level[0]
+
+
+@pytest.mark.parametrize("route", [PAIRS, Route("hubs", 0), Route("hubs", 1), Route("hubs", 3)], ids=str)
+@pytest.mark.parametrize("nodes", ["aaaaa", "aaaabbbbcccc", "aaabbbbbbcd", "abcabcabcaab", "abbbbbbb"])
+@pytest.mark.parametrize("is_far", [False, True], ids=["plain", "encrypted"])
+def test_every_route_adds_in_the_same_order_on_any_placement(route, nodes, is_far, monkeypatch):
+    monkeypatch.setattr(handshake, "_needs_tls", lambda sock, _: is_far and sock.family != socket.AF_UNIX)
+    monkeypatch.setattr(Routes, "choose", lambda *_: route)
+    monkeypatch.setattr(hubs, "SEGMENT_BYTES", 2**20)
+    counts = [0, 1, 2, 10_499, 40_001, 1, 300_001, 7]
+
+    def member(group):
+        inputs = [vector(group.rank, count, "f4") for count in counts]
+        return [
+            (group.all_reduce(mine).tobytes(), group.all_reduce(mine, out=mine).tobytes()) for mine in inputs
+        ]
+
+    sums = [added_in_order([vector(rank, count, "f4") for rank in range(len(nodes))]) for count in counts]
+    assert run(len(nodes), member, nodes, spans_hosts=True) == [[(s.tobytes(),) * 2 for s in sums]] * len(
+        nodes
+    )
+
+
+def test_a_node_sends_one_vector_and_shares_memory_with_no_other(monkeypatch):
+    monkeypatch.setattr(Routes, "choose", lambda *_: Route("hubs", 2))
+
+    def member(group):
+        def sent():
+            far = [link.sock for link in group._links.values() if not link.inside_node]
+            infos = [sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 208) for sock in far]
+            return sum(int.from_bytes(info[200:], "little") for info in infos)  # `tcpi_bytes_sent`
+
+        before = sent()
+        group.all_reduce(np.ones(10_000, "f4"))
+        group._shared[-1 - group.rank] = 1
+        size = sent() - before
+        group.barrier()
+        return size // 40_000, [rank for rank in range(64) if group._shared[-1 - rank]]
+
+    last_node = run(64, member, nodes=[rank // 4 for rank in range(64)], spans_hosts=True)[-4:]
+    assert last_node == [(vectors, [60, 61, 62, 63]) for vectors in (1, 0, 0, 0)]
+
+
+def test_asynchronous_calls_return_at_once_and_finish_in_order():
+    all_started = threading.Barrier(3)
+
+    def member(group):
+        if group.rank:
+            all_started.wait()  # Rank 0 can pass only if its calls did not block.
+        mine, order, calls = np.zeros(200_000), [], []
+        for index in range(4):
+            mine[:] = index + group.rank
+            calls.append(group.all_reduce_async(mine, "mean", None, lambda result: order.append(result[0])))
+        if not group.rank:
+            all_started.wait()
+        return group.all_reduce(1).item(), list(order), [set(call.result(0)) for call in calls]
+
+    assert run(3, member, nodes="aab") == [(3, [1, 2, 3, 4], [{1}, {2}, {3}, {4}])] * 3
+
+
+def test_no_call_runs_after_an_asynchronous_one_has_failed():
+    def member(group):
+        results = []
+        for count in 1 + group.rank, 5:
+            group.all_reduce_async(np.zeros(count), "sum", None, results.append)
+        with pytest.raises(dl.Error) as failure:
+            group.barrier()
+        return results, type(failure.value)
+
+    outcomes = run(2, member)
+    assert ([], dl.GangFailedError) in outcomes and not any(results for results, _ in outcomes)
 
 
 def test_out_may_be_the_input_or_a_strided_view():
@@ -168,7 +251,7 @@ def slow_network(monkeypatch):
 
 
 @pytest.mark.parametrize(("size", "per_node"), [(8, 1), (11, 1), (16, 2), (23, 3), (32, 4)])
-def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node, slow_network):
+def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node, slow_network, monkeypatch):
     def member(group):
         results = []
         for count in 0, 1, 3_000, 10_499, 32_768, 32_769, 300_000:
@@ -178,16 +261,17 @@ def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node, slow_network):
             results.append(group.agreed_flags)
         group.flags = group.rank == size - 1
         group.barrier()
-        return group._hubs is not None, (*results, group.agreed_flags, *group.all_gather(group.rank))
+        return group._routes.choose(0) != PAIRS, (*results, group.agreed_flags, *group.all_gather(group.rank))
 
     nodes = [rank // per_node for rank in range(size)]
     [(with_hubs, slow)] = set(run(size, member, nodes=nodes, spans_hosts=True))
     assert with_hubs
+    monkeypatch.setattr(Routes, "choose", lambda *_: PAIRS)
     assert set(run(size, member)) == {(False, slow)}
 
 
 @pytest.mark.parametrize(("size", "per_node"), [(8, 1), (23, 3)])
-def test_hubs_share_small_objects_and_leave_large_ones_to_pairs(size, per_node, slow_network):
+def test_hubs_share_small_objects_and_large_ones(size, per_node, slow_network):
     def offers(length):
         return [bytes([rank]) * (length if rank == 5 else rank) for rank in range(size)]
 
@@ -197,7 +281,6 @@ def test_hubs_share_small_objects_and_leave_large_ones_to_pairs(size, per_node, 
             assert group.all_gather(offers(length)[group.rank]) == offers(length)
             assert group.agreed_flags == 2
             assert group.broadcast(offers(length)[group.rank], root=5) == offers(length)[5]
-        group._meeting = None  # Small objects need no pairwise round.
         return group.all_gather(group.rank), group.broadcast(group.rank, root=size - 1)
 
     outcomes = run(size, member, nodes=[rank // per_node for rank in range(size)], spans_hosts=True)
@@ -210,7 +293,7 @@ def test_members_poll_for_long_only_if_cores_are_spare(cores, light_s, slow_netw
         polls = []
         for size in 40_000, 600_000, 40_000:
             group.expect_batches(size)
-            polls += {link.spin_s for link in group._links.values()}
+            polls.append(group._spin_s)
         return polls
 
     monkeypatch.setattr("os.sched_getaffinity", lambda _: range(cores))
@@ -218,7 +301,7 @@ def test_members_poll_for_long_only_if_cores_are_spare(cores, light_s, slow_netw
 
 
 def test_a_fast_network_gets_no_hubs():
-    assert run(32, lambda group: group._hubs, spans_hosts=True) == [None] * 32
+    assert run(32, lambda group: group._routes.choose(42_000), spans_hosts=True) == [PAIRS] * 32
 
 
 @pytest.mark.parametrize("odd_rank", [0, 1, 2, 9, 14])

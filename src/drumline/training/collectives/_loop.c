@@ -9,16 +9,14 @@
 #include <poll.h>
 #include <sched.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
 #include <time.h>
 
-#define MOST_STAMP_BYTES 255
+enum { MOST_STAMP_BYTES = 127, MOST_PARTS_AT_ONCE = 64, HEALTH_CHECK_MS = 250 };
 enum { SUM, MIN, MAX };
 enum { FLOAT32, FLOAT64, INT64 };
-
-typedef struct { char *start; Py_ssize_t bytes; } Span; /* With no start, there is no frame either. */
-typedef struct { const char *bytes; Py_ssize_t length; unsigned char flags; } Stamp;
 
 /* Combining. A NaN wins, as in NumPy, and integers wrap. The vectors need not be aligned. */
 
@@ -30,52 +28,120 @@ typedef struct { const char *bytes; Py_ssize_t length; unsigned char flags; } St
         a = (expression); \
         memcpy(out + at, &a, sizeof a); \
     }
-#define COMBINE(type, sum_type) \
+#define BY_OP(type, sum_type) \
     if (op == SUM) { EACH(sum_type, a + b) } \
     else if (op == MIN) { EACH(type, a <= b || a != a ? a : b) } \
     else { EACH(type, a >= b || a != a ? a : b) }
 
 static void combine(int op, int dtype, const char *lower, const char *upper, char *out, Py_ssize_t bytes) {
-    if (dtype == FLOAT32) { COMBINE(float, float) }
-    else if (dtype == FLOAT64) { COMBINE(double, double) }
-    else { COMBINE(int64_t, uint64_t) }
+    if (dtype == FLOAT32) { BY_OP(float, float) }
+    else if (dtype == FLOAT64) { BY_OP(double, double) }
+    else { BY_OP(int64_t, uint64_t) }
 }
+
+/* A call's state. Functions that return an int give 0, or -1 with a Python exception set. */
+
+enum { SEND, RECEIVE, PAYLOAD, WAIT, COMBINE, COPY }; /* As in schedule.py. */
+enum { BUFFERS = 4, SPANS = 3 };
+
+typedef struct { int64_t buffer, start, size; } Span;
+typedef struct { int64_t code, argument; Span spans[SPANS]; } Instruction;
+
+typedef struct {
+    PyObject *link, *move;
+    int fd;
+    int arrival; /* How many frames of this call had arrived when this peer's last one did. */
+} Wire;
+
+typedef struct {
+    Wire *wire;
+    int sending;
+    struct iovec *parts, *end; /* What is left to move. The header comes first. */
+    struct iovec *payload;
+    char header[MOST_STAMP_BYTES + 1]; /* The stamp, and then the flags. */
+} Frame;
+
+typedef struct {
+    const char *stamp;
+    Py_ssize_t stamp_bytes;
+    unsigned char flags;
+    int op, dtype, arrivals;
+    double spin_s;
+    PyObject *meanwhile;
+    Py_buffer buffers[BUFFERS];
+    Wire *wires;
+    /* These have room for one entry for each instruction. */
+    Frame *frames, **pending;
+    struct iovec *parts;
+    struct pollfd *watched;
+    PyThreadState *thread; /* Saved while the GIL is released. */
+} Call;
+
+/* Evaluates an expression that gives a new reference or NULL, with the GIL. */
+#define IN_PYTHON(call, expression) \
+    ({ \
+        PyEval_RestoreThread((call)->thread); \
+        PyObject *result = (expression); \
+        Py_XDECREF(result); \
+        (call)->thread = PyEval_SaveThread(); \
+        result ? 0 : -1; \
+    })
 
 /* Moving. */
 
-typedef struct { struct iovec header, payload; } Rest; /* What is left of a frame. */
-typedef enum { DONE, WAITING, FAILED, MISMATCHED } Outcome;
+enum { RAISED = -100000 };
 
-static size_t left(const Rest *rest) { return rest->header.iov_len + rest->payload.iov_len; }
-
-typedef struct { PyObject *move; int fd; double spin_s; } Wire;
-
-/* Calls `Cipher.move`. An exception is left set. */
-static ssize_t move_encrypted(const Wire *wire, const struct iovec *parts, int sending) {
-    PyGILState_STATE lock = PyGILState_Ensure();
-    int access = sending ? PyBUF_READ : PyBUF_WRITE;
-    PyObject *moved = PyObject_CallFunction(wire->move, "ii(NN)", wire->fd, sending,
-                                            PyMemoryView_FromMemory(parts[0].iov_base, parts[0].iov_len, access),
-                                            PyMemoryView_FromMemory(parts[1].iov_base, parts[1].iov_len, access));
-    ssize_t count = moved ? PyLong_AsSsize_t(moved) : -EINTR;
-    Py_XDECREF(moved);
-    PyGILState_Release(lock);
-    return count < 0 ? (errno = -count, -1) : count;
-}
-
-static ssize_t move(const Wire *wire, Rest *rest, int sending) {
-    struct iovec parts[] = {rest->header, rest->payload};
-    struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
-    ssize_t count = wire->move ? move_encrypted(wire, parts, sending)
-                    : sending  ? sendmsg(wire->fd, &message, MSG_NOSIGNAL)
-                               : recvmsg(wire->fd, &message, 0);
-    if (count > 0) {
-        size_t first = (size_t)count < parts[0].iov_len ? (size_t)count : parts[0].iov_len;
-        rest->header = (struct iovec){(char *)parts[0].iov_base + first, parts[0].iov_len - first};
-        rest->payload = (struct iovec){(char *)parts[1].iov_base + count - first, parts[1].iov_len - (count - first)};
+/* Calls `Cipher.move`. */
+static ssize_t move_encrypted(Call *call, const Frame *frame, int count) {
+    PyEval_RestoreThread(call->thread);
+    PyObject *views = PyTuple_New(count);
+    for (int at = 0; views && at < count; at++) {
+        struct iovec part = frame->parts[at];
+        PyObject *view = PyMemoryView_FromMemory(part.iov_base, part.iov_len, frame->sending ? PyBUF_READ : PyBUF_WRITE);
+        if (!view || PyTuple_SetItem(views, at, view)) Py_CLEAR(views);
     }
-    return count;
+    PyObject *moved = views ? PyObject_CallFunction(frame->wire->move, "iiN", frame->wire->fd, frame->sending, views) : NULL;
+    ssize_t result = moved ? PyLong_AsSsize_t(moved) : RAISED;
+    Py_XDECREF(moved);
+    call->thread = PyEval_SaveThread();
+    return result;
 }
+
+/* Returns how many bytes moved, or minus an error's number, or RAISED. */
+static ssize_t move(Call *call, const Frame *frame) {
+    int count = frame->end - frame->parts < MOST_PARTS_AT_ONCE ? frame->end - frame->parts : MOST_PARTS_AT_ONCE;
+    if (frame->wire->move) return move_encrypted(call, frame, count);
+    struct msghdr message = {.msg_iov = frame->parts, .msg_iovlen = count};
+    ssize_t moved = frame->sending ? sendmsg(frame->wire->fd, &message, MSG_NOSIGNAL) : recvmsg(frame->wire->fd, &message, 0);
+    return moved < 0 ? -errno : moved;
+}
+
+static int is_whole(const Frame *frame) { return frame->parts == frame->end; }
+
+static void skip(Frame *frame, size_t count) {
+    for (; !is_whole(frame) && count >= frame->parts->iov_len; frame->parts++) count -= frame->parts->iov_len;
+    if (count) *frame->parts = (struct iovec){(char *)frame->parts->iov_base + count, frame->parts->iov_len - count};
+}
+
+/* Moves the frame until it is whole or would block. The cipher can hold bytes that `poll` does not see. */
+static int advance(Call *call, Frame *frame) {
+    PyObject *link = frame->wire->link;
+    while (!is_whole(frame)) {
+        ssize_t moved = move(call, frame);
+        if (moved == -EAGAIN) return 0;
+        if (moved == RAISED) return -1;
+        if (moved <= 0) return IN_PYTHON(call, PyObject_CallMethod(link, "fail", "i", moved ? (int)-moved : ECONNRESET));
+        skip(frame, moved);
+        /* As soon as the header is in: a mismatched payload may never be complete. */
+        if (frame->parts >= frame->payload && memcmp(frame->header, call->stamp, call->stamp_bytes))
+            return IN_PYTHON(call, PyObject_CallMethod(link, "refuse", "y#y#", call->stamp, call->stamp_bytes,
+                                                       frame->header, call->stamp_bytes));
+    }
+    if (!frame->sending) call->flags |= frame->header[call->stamp_bytes], frame->wire->arrival = ++call->arrivals;
+    return 0;
+}
+
+/* Waiting. */
 
 static double now_s(void) {
     struct timespec now;
@@ -83,142 +149,140 @@ static double now_s(void) {
     return now.tv_sec + now.tv_nsec * 1e-9;
 }
 
-static short wanted_events(const Rest *out, const Rest *in) {
-    return (left(out) ? POLLOUT : 0) | (left(in) ? POLLIN : 0);
+/* Returns once one of the first `count` pending frames can move. */
+static int await_any(Call *call, int count) {
+    for (double deadline = now_s() + call->spin_s; now_s() < deadline; sched_yield())
+        if (poll(call->watched, count, 0) > 0) return 0;
+    while (poll(call->watched, count, HEALTH_CHECK_MS) <= 0)
+        for (int at = 0; at < count; at++) /* Python's signal handlers run in these calls too. */
+            if (IN_PYTHON(call, PyObject_CallMethod(call->pending[at]->wire->link, "check_health", NULL))) return -1;
+    return 0;
 }
 
-/* Goes on until both frames are whole, or nothing has moved for `spin_s`. Runs without the GIL. */
-static Outcome advance(const Wire *wire, Rest *out, Rest *in, const Stamp *stamp, const char *header) {
-    struct pollfd watched = {.fd = wire->fd, .revents = POLLOUT};
-    if (wire->fd < 0) return errno = EBADF, FAILED;
+/* The peer that was heard last is likely to be the last in the next step too, so it is answered first. */
+static int by_latest_arrival(const void *one, const void *other) {
+    const Frame *a = *(Frame *const *)one, *b = *(Frame *const *)other;
+    return a->wire->arrival != b->wire->arrival ? b->wire->arrival - a->wire->arrival : (a > b) - (a < b);
+}
+
+static int move_frames(Call *call, int count, int is_long) {
+    Frame **pending = call->pending;
+    for (int at = 0; at < count; at++) pending[at] = &call->frames[at];
+    qsort(pending, count, sizeof *pending, by_latest_arrival);
+    for (int at = 0; at < count; at++)
+        if (pending[at]->sending && advance(call, pending[at])) return -1;
+    if (is_long && call->meanwhile != Py_None && IN_PYTHON(call, PyObject_CallNoArgs(call->meanwhile))) return -1;
     for (;;) {
-        if (left(out) && watched.revents != POLLIN && move(wire, out, 1) < 0 && errno != EAGAIN) return FAILED;
-        if (left(in) && watched.revents != POLLOUT) {
-            ssize_t count = move(wire, in, 0);
-            if (!count) errno = ECONNRESET;
-            if (count <= 0 && errno != EAGAIN) return FAILED;
-            /* As soon as the header is in: a mismatched payload may never be complete. */
-            if (!in->header.iov_len && memcmp(header, stamp->bytes, stamp->length)) return MISMATCHED;
+        int left = 0;
+        for (int at = 0; at < count; at++) {
+            if (is_whole(pending[at])) continue;
+            call->watched[left] = (struct pollfd){pending[at]->wire->fd, pending[at]->sending ? POLLOUT : POLLIN};
+            pending[left++] = pending[at];
         }
-        if (!(watched.events = wanted_events(out, in))) return DONE;
-        for (double deadline = now_s() + wire->spin_s; poll(&watched, 1, 0) <= 0; sched_yield())
-            if (now_s() >= deadline) return WAITING;
+        if (!(count = left)) return 0;
+        if (await_any(call, count)) return -1;
+        for (int at = 0; at < count; at++)
+            if (call->watched[at].revents && advance(call, pending[at])) return -1;
     }
 }
 
-static PyObject *FD, *SPIN_S, *MOVE;
+/* Carrying out a schedule. */
 
-static int exchange(PyObject *link, Stamp *stamp, Span outgoing, Span incoming) {
-    char ours[MOST_STAMP_BYTES + 1], theirs[MOST_STAMP_BYTES + 1];
-    size_t length = stamp->length;
-    memcpy(ours, stamp->bytes, length);
-    ours[length] = stamp->flags;
-    theirs[length] = 0;
-    Rest out = {{ours, outgoing.start ? length + 1 : 0}, {outgoing.start, outgoing.bytes}};
-    Rest in = {{theirs, incoming.start ? length + 1 : 0}, {incoming.start, incoming.bytes}};
+static char *address_of(const Call *call, Span span) {
+    return span.size ? (char *)call->buffers[span.buffer].buf + span.start : "";
+}
 
-    Wire wire = {0};
-    PyObject *fd_object = PyObject_GetAttr(link, FD), *spin = fd_object ? PyObject_GetAttr(link, SPIN_S) : NULL;
-    PyObject *mover = spin ? PyObject_GetAttr(link, MOVE) : NULL;
-    if (mover) wire = (Wire){mover == Py_None ? NULL : mover, PyLong_AsLong(fd_object), PyFloat_AsDouble(spin)};
-    Py_XDECREF(fd_object);
-    Py_XDECREF(spin);
-    while (!PyErr_Occurred()) {
-        PyThreadState *thread = PyEval_SaveThread();
-        Outcome outcome = advance(&wire, &out, &in, stamp, theirs);
-        int code = errno;
-        PyEval_RestoreThread(thread);
-        if (PyErr_Occurred()) break;
-        if (outcome == DONE) {
-            stamp->flags |= theirs[length];
-            break;
+static int carry_out(Call *call, const Instruction *next, const Instruction *end) {
+    Frame *frame = call->frames; /* The next that is free, and likewise the part. */
+    struct iovec *part = call->parts;
+    for (; next < end; next++) {
+        char *first = address_of(call, next->spans[0]), *second = address_of(call, next->spans[1]);
+        size_t size = next->spans[0].size;
+        if (next->code == SEND || next->code == RECEIVE) {
+            *frame = (Frame){&call->wires[next->argument], next->code == SEND, part, part + 1, part + 1};
+            if (frame->sending) memcpy(frame->header, call->stamp, call->stamp_bytes), frame->header[call->stamp_bytes] = call->flags;
+            *part++ = (struct iovec){frame++->header, call->stamp_bytes + 1};
+        } else if (next->code == PAYLOAD) {
+            *part++ = (struct iovec){first, size};
+            frame[-1].end = part;
+        } else if (next->code == WAIT) {
+            if (move_frames(call, frame - call->frames, next->argument)) return -1;
+            frame = call->frames, part = call->parts;
+        } else if (next->code == COMBINE) {
+            combine(call->op, call->dtype, second, address_of(call, next->spans[2]), first, size);
+        } else {
+            memcpy(first, second, size);
         }
-        if (outcome == WAITING) Py_XDECREF(PyObject_CallMethod(link, "wait", "i", wanted_events(&out, &in)));
-        else if (outcome == FAILED) Py_XDECREF(PyObject_CallMethod(link, "fail", "i", code));
-        else Py_XDECREF(PyObject_CallMethod(link, "refuse", "y#y#", ours, stamp->length, theirs, stamp->length));
     }
-    Py_XDECREF(mover);
-    return PyErr_Occurred() ? -1 : 0;
+    return 0;
 }
 
 /* The module. */
 
-static int to_stamp(PyObject *bytes, Stamp *stamp) {
-    if (PyBytes_AsStringAndSize(bytes, (char **)&stamp->bytes, &stamp->length)) return 0;
-    return stamp->length <= MOST_STAMP_BYTES || PyErr_Format(PyExc_ValueError, "the stamp is too long");
-}
-
-static int to_buffer(PyObject *object, Py_buffer *view, int flags, Span *span) {
-    if (object == Py_None) return 1;
-    if (PyObject_GetBuffer(object, view, flags)) return 0;
-    *span = (Span){view->len ? view->buf : "", view->len};
-    return 1;
-}
-
-static int to_part(Py_buffer *whole, Py_ssize_t start, Py_ssize_t bytes, Span *span) {
-    if (start < 0) return *span = (Span){NULL, 0}, 1;
-    *span = (Span){whole->len ? (char *)whole->buf + start : "", bytes};
-    return (bytes >= 0 && bytes <= whole->len - start) || PyErr_Format(PyExc_ValueError, "a step leaves its vector");
-}
-
-static PyObject *py_exchange(PyObject *module, PyObject *args) {
-    PyObject *link, *to_send, *to_fill;
-    Py_buffer sent = {0}, filled = {0};
-    Span outgoing = {0}, incoming = {0};
-    Stamp stamp;
-    int ok = PyArg_ParseTuple(args, "OO&bOO", &link, to_stamp, &stamp, &stamp.flags, &to_send, &to_fill) &&
-             to_buffer(to_send, &sent, PyBUF_SIMPLE, &outgoing) &&
-             to_buffer(to_fill, &filled, PyBUF_WRITABLE, &incoming) && !exchange(link, &stamp, outgoing, incoming);
-    PyBuffer_Release(&sent);
-    PyBuffer_Release(&filled);
-    return ok ? PyLong_FromLong(stamp.flags) : NULL;
-}
-
-static PyObject *py_combine(PyObject *module, PyObject *args) {
-    int op, dtype;
-    Py_buffer lower, upper, out;
-    if (!PyArg_ParseTuple(args, "(ii)y*y*w*", &op, &dtype, &lower, &upper, &out)) return NULL;
-    int ok = lower.len == out.len && upper.len == out.len;
-    if (ok) combine(op, dtype, lower.buf, upper.buf, out.buf, out.len);
-    PyBuffer_Release(&lower), PyBuffer_Release(&upper), PyBuffer_Release(&out);
-    return ok ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "the vectors differ in length");
-}
-
-static PyObject *py_reduce(PyObject *module, PyObject *args) {
-    PyObject *steps, *link;
-    int op, dtype, ok = 1, order;
-    Py_buffer source, target, scratch, *latest = &source;
-    Stamp stamp;
-    if (!PyArg_ParseTuple(args, "O!O&b(ii)y*w*w*", &PyTuple_Type, &steps, to_stamp, &stamp, &stamp.flags, &op,
-                          &dtype, &source, &target, &scratch))
-        return NULL;
-    for (Py_ssize_t index = 0; ok && index < PyTuple_Size(steps); index++) {
-        Py_ssize_t send_at, send_bytes, receive_at, bytes;
-        Span outgoing, mine, theirs, result;
-        ok = PyArg_ParseTuple(PyTuple_GetItem(steps, index), "Onnnni", &link, &send_at, &send_bytes, &receive_at,
-                              &bytes, &order) &&
-             to_part(latest, send_at, send_bytes, &outgoing) && to_part(latest, receive_at, bytes, &mine) &&
-             to_part(&target, receive_at, bytes, &result) && to_part(&scratch, 0, bytes, &theirs) &&
-             !exchange(link, &stamp, outgoing, order ? theirs : result);
-        if (ok && order) {
-            if (order > 0) combine(op, dtype, mine.start, theirs.start, result.start, result.bytes);
-            else combine(op, dtype, theirs.start, mine.start, result.start, result.bytes);
-            latest = &target;
-        }
+/* A mistake in a schedule must not become a write outside a buffer. */
+static int check(const Call *call, const Instruction *next, const Instruction *end, Py_ssize_t links) {
+    int ok = call->stamp_bytes <= MOST_STAMP_BYTES;
+    for (int has_frame = 0; ok && next < end; next++) {
+        int is_frame = next->code == SEND || next->code == RECEIVE;
+        int sized = next->code == COMBINE ? 3 : next->code == COPY ? 2 : 1;
+        ok = (uint64_t)next->code <= COPY && (is_frame ? (uint64_t)next->argument < (uint64_t)links : next->code != PAYLOAD || has_frame);
+        has_frame = is_frame || next->code == PAYLOAD;
+        for (const Span *span = next->spans; ok && span < next->spans + SPANS; span++)
+            ok = (uint64_t)span->buffer < BUFFERS && span->start >= 0 && span->size >= 0 &&
+                 span->size <= call->buffers[span->buffer].len - span->start &&
+                 (span >= next->spans + sized || span->size == next->spans[0].size);
     }
-    PyBuffer_Release(&source), PyBuffer_Release(&target), PyBuffer_Release(&scratch);
-    return ok ? PyLong_FromLong(stamp.flags) : NULL;
+    return ok ? 0 : (PyErr_SetString(PyExc_ValueError, "a schedule does not fit its buffers or links"), -1);
 }
 
-static PyMethodDef methods[] = {
-    {"exchange", py_exchange, METH_VARARGS}, {"combine", py_combine, METH_VARARGS},
-    {"reduce", py_reduce, METH_VARARGS}, {NULL},
-};
+static PyObject *FD, *MOVE;
+
+/* The link keeps `move` alive. */
+static int to_wire(PyObject *link, Wire *wire) {
+    PyObject *fd = PyObject_GetAttr(link, FD), *move = fd ? PyObject_GetAttr(link, MOVE) : NULL;
+    if (move) *wire = (Wire){link, move == Py_None ? NULL : move, PyLong_AsLong(fd)};
+    Py_XDECREF(fd), Py_XDECREF(move);
+    if (!PyErr_Occurred() && wire->fd < 0) Py_XDECREF(PyObject_CallMethod(link, "fail", "i", EBADF));
+    return PyErr_Occurred() ? -1 : 0;
+}
+
+static int run(Call *call, PyObject *links, const Instruction *first, Py_ssize_t count) {
+    Py_ssize_t wires = PyTuple_Size(links);
+    if (check(call, first, first + count, wires)) return -1;
+    call->wires = PyMem_New(Wire, wires), call->frames = PyMem_New(Frame, count), call->pending = PyMem_New(Frame *, count);
+    call->parts = PyMem_New(struct iovec, count), call->watched = PyMem_New(struct pollfd, count);
+    int failed = !(call->wires && call->frames && call->pending && call->parts && call->watched) && !PyErr_NoMemory();
+    for (Py_ssize_t at = 0; !failed && at < wires; at++) failed = to_wire(PyTuple_GetItem(links, at), &call->wires[at]);
+    if (!failed) {
+        call->thread = PyEval_SaveThread();
+        failed = carry_out(call, first, first + count);
+        PyEval_RestoreThread(call->thread);
+    }
+    PyMem_Free(call->wires), PyMem_Free(call->frames), PyMem_Free(call->pending);
+    PyMem_Free(call->parts), PyMem_Free(call->watched);
+    return failed ? -1 : 0;
+}
+
+static PyObject *py_run(PyObject *module, PyObject *args) {
+    Call call = {0};
+    Py_buffer *buffers = call.buffers;
+    PyObject *links;
+    const char *instructions;
+    Py_ssize_t bytes;
+    if (!PyArg_ParseTuple(args, "y#O!y#b(ii)(y*w*w*w*)dO", &instructions, &bytes, &PyTuple_Type, &links, &call.stamp,
+                          &call.stamp_bytes, &call.flags, &call.op, &call.dtype, buffers, buffers + 1, buffers + 2,
+                          buffers + 3, &call.spin_s, &call.meanwhile))
+        return NULL;
+    int failed = run(&call, links, (const Instruction *)instructions, bytes / sizeof(Instruction));
+    for (int at = 0; at < BUFFERS; at++) PyBuffer_Release(&buffers[at]);
+    return failed ? NULL : PyLong_FromLong(call.flags);
+}
+
+static PyMethodDef methods[] = {{"run", py_run, METH_VARARGS}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loop", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__loop(void) {
     FD = PyUnicode_InternFromString("fd");
-    SPIN_S = PyUnicode_InternFromString("spin_s");
     MOVE = PyUnicode_InternFromString("move");
-    return FD && SPIN_S && MOVE ? PyModule_Create(&definition) : NULL;
+    return FD && MOVE ? PyModule_Create(&definition) : NULL;
 }

@@ -1,28 +1,23 @@
-from typing import Any, TypeAlias
+from collections.abc import Callable
+from typing import Any
 
 from drumline.training.collectives.link import Link
 
-Buffer: TypeAlias = Any  # Contiguous.
-Combiner: TypeAlias = tuple[int, int]  # Sum, min or max; and float32, float64 or int64; each from 0.
-
-def exchange(
-    link: Link, stamp: bytes, flags: int, outgoing: Buffer | None, incoming: Buffer | None, /
-) -> int:
-    """Send one frame while filling another, and return both sides' flags.
-
-    It polls for `link.spin_s`, and then calls `link.wait`. It raises through `link.fail` and `link.refuse`.
-    The bytes go through `link.move`, which encrypts, unless that is None.
-    """
-
-def combine(combiner: Combiner, lower: Buffer, upper: Buffer, out: Buffer, /) -> None: ...
-def reduce(
-    steps: tuple[tuple[Link, int, int, int, int, int], ...],
+def run(
+    instructions: bytes,
+    links: tuple[Link, ...],
     stamp: bytes,
     flags: int,
-    combiner: Combiner,
-    source: Buffer,
-    target: Buffer,
-    scratch: Buffer,
+    combiner: tuple[int, int],
+    buffers: tuple[Any, Any, Any, Any],
+    spin_s: float,
+    meanwhile: Callable[[], None] | None,
     /,
 ) -> int:
-    """Make each exchange in turn, combining what arrives, and return everyone's flags."""
+    """Carry out a `Schedule` without the GIL, and return the union of all flags that it has seen.
+
+    The combiner is sum, min or max; and float32, float64 or int64; each from 0. The buffers are contiguous,
+    and in the order of `Buffer`. A wait polls for `spin_s` before it sleeps. A long one calls `meanwhile`.
+    Bytes go through `link.move`, which encrypts, unless that is None. Errors are raised by `link.fail`,
+    `link.refuse` and `link.check_health`, which is called while nothing moves.
+    """

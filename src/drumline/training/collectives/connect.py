@@ -1,18 +1,21 @@
 """Connects a member to its partners, afresh in each generation."""
 
 import hmac
-import select
+import mmap
+import os
 import socket
 import struct
-from collections.abc import Sequence
-from functools import partial
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
 from typing import NamedTuple
 
 from drumline.rpc.auth import Gate, introduce
 from drumline.rpc.sockets import new_socket, receive_exactly, split_address
-from drumline.training.collectives.link import Link, lost
+from drumline.training.collectives.link import Link
 
 CONNECT_TIMEOUT_S = 4.0
+DIALS_AT_ONCE = 8
+FAILED_DIAL_CHECK_S = 0.1
 HELLO = struct.Struct("<32sII")  # The password, the generation and the rank.
 
 
@@ -42,50 +45,77 @@ def _name_inside_node(key: bytes, address: str) -> bytes:
 
 
 def connect(
-    listener: Listener,
-    rank: int,
-    peers: Sequence[Peer],
-    partners: Sequence[int],
-    generation: int,
-    spin_s: float,
+    listener: Listener, rank: int, peers: Sequence[Peer], partners: Sequence[int], generation: int
 ) -> dict[int, Link]:
-    """Dial the lower partners, then admit the higher ones, and close the listener."""
+    """Dial the lower partners while admitting the higher ones, and close the listener."""
     links: dict[int, Link] = {}
+    # One at a time, a hub's handshakes would take a few round trips each.
+    dialler = ThreadPoolExecutor(DIALS_AT_ONCE)
     try:
-        for peer in sorted(peer for peer in partners if peer < rank):
+        dials = []
+        for peer in (peer for peer in partners if peer < rank):
             inside_node = peers[peer].node == peers[rank].node
-            link = Link(socket.socket(socket.AF_UNIX) if inside_node else new_socket(), rank, peer, spin_s)
-            links[peer] = link
-            _dial(link, peers[peer].address, listener, generation)
+            links[peer] = Link(socket.socket(socket.AF_UNIX) if inside_node else new_socket(), rank, peer)
+            dials.append(dialler.submit(_dial, links[peer], peers[peer].address, listener, generation))
         while len(links) < len(partners):
-            for sock in listener.gate.admit(timeout_s=60):
+            for sock in listener.gate.admit(timeout_s=FAILED_DIAL_CHECK_S):
                 password, theirs, peer = _read_hello(sock)
                 is_ours = hmac.compare_digest(password, listener.password) and theirs == generation
                 if is_ours and peer in partners and peer not in links:
-                    links[peer] = Link(sock, rank, peer, spin_s)
+                    links[peer] = Link(sock, rank, peer)
                 else:
                     sock.close()
+            for dial in filter(Future.done, dials):
+                dial.result()
+        for dial in as_completed(dials):
+            dial.result()
     except BaseException:
         for link in links.values():
-            link.sock.close()
+            link.close()
         raise
     finally:
+        dialler.shutdown(wait=False, cancel_futures=True)
         listener.gate.close()
     return links
 
 
-def _dial(link: Link, address: str, listener: Listener, generation: int) -> None:
+def share_memory(
+    links: Mapping[int, Link], rank: int, members: Sequence[int], size: int
+) -> mmap.mmap | bytearray:
+    """Map one block in a node's members. It has no name, so no other can open it, and it ends with them."""
+    leader, *followers = members
+    if not followers:
+        return bytearray()
+    fd = os.memfd_create("drumline-sums") if rank == leader else _receive_descriptor(links[leader])
     try:
+        if rank == leader:
+            os.ftruncate(fd, size)
+            for follower in followers:
+                with links[follower].blaming_peer():
+                    socket.send_fds(links[follower].sock, [b"."], [fd])
+        return mmap.mmap(fd, size)
+    finally:
+        os.close(fd)
+
+
+def _receive_descriptor(link: Link) -> int:
+    link.await_bytes()
+    with link.blaming_peer():
+        if not (descriptors := socket.recv_fds(link.sock, 1, 1)[1]):
+            raise ConnectionResetError
+    return descriptors[0]
+
+
+def _dial(link: Link, address: str, listener: Listener, generation: int) -> None:
+    with link.blaming_peer():
         link.sock.settimeout(CONNECT_TIMEOUT_S)
         link.sock.connect(
             _name_inside_node(listener.key, address) if link.inside_node else split_address(address)
         )
         # The peer may still be importing the user's modules.
-        sock = introduce(link.sock, address, listener.token, partial(link.wait, select.POLLIN))
+        sock = introduce(link.sock, address, listener.token, link.await_bytes)
         sock.sendall(HELLO.pack(listener.password, generation, link.rank))
         link.use(sock)
-    except OSError as error:
-        raise lost(link.rank, link.peer, error) from None
 
 
 def _read_hello(sock: socket.socket) -> tuple[bytes, int, int]:

@@ -1,12 +1,15 @@
 """The connection between two members: notices its loss and its silence."""
 
+import contextlib
 import os
 import select
 import socket
 import struct
+from collections.abc import Iterator
 from typing import NoReturn
 
 from drumline.errors import Error
+from drumline.rpc.sockets import least_round_trip_s
 from drumline.rpc.tls import TlsSocket
 from drumline.training.collectives.stamp import mismatch
 
@@ -15,7 +18,6 @@ HEALTH_CHECK_MS = 250
 INSIDE_BUFFER_BYTES = 2**20
 # From `struct tcp_info`: retransmissions, unanswered probes, and milliseconds since the last ACK.
 TCP_HEALTH = struct.Struct("2xBB52xI")
-TCP_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 
 
 class PeerLostError(Error):
@@ -30,10 +32,10 @@ def lost(rank: int, peer: int, error: OSError) -> PeerLostError:
 
 
 class Link:
-    """`_loop` moves the frames. It calls back to encrypt, to wait for long, and to raise."""
+    """`_loop` moves the frames. It calls back to encrypt, to check on a quiet peer, and to raise."""
 
-    def __init__(self, sock: socket.socket, rank: int, peer: int, spin_s: float) -> None:
-        self.fd, self.rank, self.peer, self.spin_s = sock.fileno(), rank, peer, spin_s
+    def __init__(self, sock: socket.socket, rank: int, peer: int) -> None:
+        self.fd, self.rank, self.peer = sock.fileno(), rank, peer
         self.inside_node = sock.family == socket.AF_UNIX
         if self.inside_node:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, INSIDE_BUFFER_BYTES)
@@ -43,10 +45,6 @@ class Link:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 30)
         self.use(sock)
-        self._pollers = {}
-        for events in (select.POLLIN, select.POLLOUT, select.POLLIN | select.POLLOUT):
-            self._pollers[events] = poller = select.poll()
-            poller.register(sock, events)
 
     def use(self, sock: socket.socket) -> None:
         """Go on with the socket that a handshake has made of this link's."""
@@ -57,23 +55,30 @@ class Link:
         self.fd = -1
         self.sock.close()
 
+    @contextlib.contextmanager
+    def blaming_peer(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise lost(self.rank, self.peer, error) from None
+
     def fail(self, code: int) -> NoReturn:
         raise lost(self.rank, self.peer, OSError(code, os.strerror(code)))
 
     def refuse(self, ours: bytes, theirs: bytes) -> NoReturn:
         raise mismatch(self.rank, ours, self.peer, theirs)
 
-    def wait(self, events: int) -> None:
-        while not self._pollers[events].poll(HEALTH_CHECK_MS):
-            if not self.inside_node:
-                self._check_health()
+    def await_bytes(self) -> None:
+        (poller := select.poll()).register(self.fd, select.POLLIN)
+        while not poller.poll(HEALTH_CHECK_MS):
+            self.check_health()
 
     def round_trip_s(self) -> float:
-        """The shortest that the kernel has seen, so busy processes do not lengthen it."""
-        info = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_LEAST_ROUND_TRIP_US.size)
-        return float(TCP_LEAST_ROUND_TRIP_US.unpack(info)[0] / 1e6)
+        return least_round_trip_s(self.sock)
 
-    def _check_health(self) -> None:
+    def check_health(self) -> None:
+        if self.inside_node:
+            return
         info = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_HEALTH.size)
         retransmissions, probes, quiet_ms = TCP_HEALTH.unpack(info)
         if max(retransmissions, probes) >= 2 and quiet_ms > SILENT_LINK_S * 1000:

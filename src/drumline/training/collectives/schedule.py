@@ -1,71 +1,88 @@
-"""Who exchanges what with whom in an all-reduce. Pure.
+"""One rank's part in a collective call, as instructions that `_loop` carries out. Pure."""
 
-Every schedule adds in one order that depends only on the number of ranks: the surplus over a power of
-two is folded into neighbours, and the rest is a balanced tree over rank order. So the choice of schedule
-may follow size and placement without changing a bit of the result.
-"""
-
-from collections.abc import Sequence
+from array import array
+from enum import IntEnum
 from typing import NamedTuple
 
-
-class Partners(NamedTuple):
-    folds_into: int | None  # This rank hands its input over, and waits for the result.
-    folds_in: int | None
-    levels: list[int]
-
-    @property
-    def all(self) -> list[int]:
-        return [rank for rank in (self.folds_into, self.folds_in, *self.levels) if rank is not None]
+CACHE_LINE_BYTES = 64
 
 
-class Exchange(NamedTuple):
-    peer: int
-    send: slice | None
-    receive: slice | None
-    combine: bool  # Otherwise what arrives is final.
+class Buffer(IntEnum):
+    SOURCE = 0  # Only read.
+    TARGET = 1
+    SCRATCH = 2
+    SHARED = 3  # Mapped by all members of a node.
 
 
-def partners(rank: int, size: int) -> Partners:
-    depth = size.bit_length() - 1
-    surplus = size - 2**depth
-    paired = rank < 2 * surplus
-    if paired and rank % 2:
-        return Partners(rank - 1, None, [])
-    position = rank // 2 if paired else rank - surplus
-    others = (position ^ (1 << level) for level in range(depth))
-    return Partners(None, rank + 1 if paired else None, [other + min(other, surplus) for other in others])
+class _Code(IntEnum):  # As in `_loop.c`.
+    SEND = 0
+    RECEIVE = 1
+    PAYLOAD = 2
+    WAIT = 3
+    COMBINE = 4
+    COPY = 5
 
 
-def levels_inside_nodes(nodes: Sequence[str]) -> int:
-    """On how many of the first levels every pair of partners shares a node."""
-    size, depth = len(nodes), len(nodes).bit_length() - 1
-    for rank in range(size):
-        for level, peer in enumerate(partners(rank, size).levels):
-            if nodes[peer] != nodes[rank]:
-                depth = min(depth, level)
-    return depth
+class Span(NamedTuple):
+    """Bytes of a buffer."""
+
+    buffer: Buffer
+    start: int
+    size: int
+
+    def part(self, index: int, parts: int, width: int) -> "Span":
+        """One of `parts` nearly equal runs of whole elements."""
+        start, stop = (self.size // width * each // parts * width for each in (index, index + 1))
+        return Span(self.buffer, self.start + start, stop - start)
+
+    def repeated(self, index: int) -> "Span":
+        """In a row of spans like this one, each on cache lines of its own."""
+        stride = -(-self.size // CACHE_LINE_BYTES) * CACHE_LINE_BYTES
+        return self._replace(start=self.start + index * stride)
 
 
-def schedule(rank: int, size: int, count: int, halvings: int) -> list[Exchange]:
-    """Halve the vector on the first levels, exchange what is left whole, and double back.
+_UNUSED = Span(Buffer.SOURCE, 0, 0)
 
-    With no halvings this is recursive doubling, and with all of them it moves the fewest bytes.
+
+class Schedule:
+    """Sends and receives only note a frame. `wait` moves all that were noted, at once and in any order.
+
+    Between two waits there may be one frame to each peer and one from it. A frame without a payload still
+    carries its stamp and flags.
     """
-    folds_into, folds_in, levels = partners(rank, size)
-    kept = slice(0, count)
-    if folds_into is not None:
-        return [Exchange(folds_into, kept, None, False), Exchange(folds_into, None, kept, False)]
-    outward, back = [], []
-    if folds_in is not None:
-        outward.append(Exchange(folds_in, None, kept, True))
-        back.append(Exchange(folds_in, kept, None, False))
-    for level, peer in enumerate(levels):
-        given = kept
-        if level < halvings:
-            middle = (kept.start + kept.stop) // 2
-            lower, upper = slice(kept.start, middle), slice(middle, kept.stop)
-            kept, given = (lower, upper) if rank < peer else (upper, lower)
-            back.append(Exchange(peer, kept, given, False))
-        outward.append(Exchange(peer, given, kept, True))
-    return outward + back[::-1]
+
+    def __init__(self) -> None:
+        self.instructions = array("q")
+        self.peers: list[int] = []  # Instructions name a peer by its index here.
+        self.scratch_bytes = 0
+
+    def send(self, peer: int, *payload: Span) -> None:
+        self._add_frame(_Code.SEND, peer, payload)
+
+    def receive(self, peer: int, *payload: Span) -> None:
+        self._add_frame(_Code.RECEIVE, peer, payload)
+
+    def wait(self, is_long: bool = False) -> None:
+        """A long wait is one for the network, in which the member can do other work once it has sent."""
+        self._add(_Code.WAIT, is_long)
+
+    def combine(self, lower: Span, upper: Span, out: Span) -> None:
+        """The lower ranks' value goes first everywhere, which settles NaN payloads and signed zeros."""
+        self._add(_Code.COMBINE, 0, out, lower, upper)
+
+    def copy(self, source: Span, out: Span) -> None:
+        self._add(_Code.COPY, 0, out, source)
+
+    def _add_frame(self, code: _Code, peer: int, payload: tuple[Span, ...]) -> None:
+        if peer not in self.peers:
+            self.peers.append(peer)
+        self._add(code, self.peers.index(peer))
+        for span in payload:
+            self._add(_Code.PAYLOAD, 0, span)
+
+    def _add(self, code: _Code, argument: int, *spans: Span) -> None:
+        self.instructions.extend((code, argument))
+        for span in (*spans, _UNUSED, _UNUSED, _UNUSED)[:3]:
+            self.instructions.extend(span)
+            if span.buffer == Buffer.SCRATCH:
+                self.scratch_bytes = max(self.scratch_bytes, span.start + span.size)

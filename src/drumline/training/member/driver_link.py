@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import sys
 from typing import NoReturn
 
@@ -41,6 +42,7 @@ class DriverLink:
         with contextlib.suppress(OSError):
             if last_word:
                 self.channel.notify(last_word)
-            while self.channel.sock.recv(4096):
-                pass
+            # It reads nothing, because the thread of asynchronous calls may halt while the main one reads.
+            (hang_up := select.poll()).register(self.channel.sock, select.POLLRDHUP)
+            hang_up.poll()
         os._exit(1)

@@ -1,6 +1,6 @@
 """`Gang`: what the training function sees."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from time import monotonic
 from typing import Literal, SupportsFloat, TypeVar, cast
 
@@ -8,11 +8,11 @@ import numpy as np
 
 from drumline.runtime.arguments import whole_number
 from drumline.training.collectives.group import Group
-from drumline.training.member.steps import Batch, Epoch, StepController
+from drumline.training.member.steps import Batch, Epoch, Pending, StepController
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Launch
 
-__all__ = ["Epoch", "Gang"]
+__all__ = ["Epoch", "Gang", "Pending"]
 
 T = TypeVar("T")
 Op = Literal["sum", "mean", "min", "max"]
@@ -61,6 +61,21 @@ class Gang:
         result = self._steps.collective(self._group.all_reduce, array, op, out)
         self._steps.on_reduced(result)
         return result
+
+    def all_reduce_async(
+        self,
+        array: np.ndarray,
+        op: Op = "sum",
+        out: np.ndarray | None = None,
+        then: Callable[[np.ndarray], object] | None = None,
+    ) -> Pending:
+        """Start an `all_reduce`, with the same bits, and return at once. `wait()` gives its result.
+
+        `array` is copied before this returns, unless it is `out`. Leave `out` alone until the call is over.
+        Calls finish in the order in which they began, and before any later blocking call. `then(result)` runs
+        on Drumline's own thread just before the call finishes, and an exception in it comes out of `wait`.
+        """
+        return self._steps.start_all_reduce(array, op, out, then)
 
     def broadcast(self, obj: T, root: int = 0) -> T:
         """Return rank `root`'s object."""

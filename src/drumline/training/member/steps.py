@@ -2,6 +2,7 @@
 
 import weakref
 from collections.abc import Callable, Generator, Iterator
+from concurrent.futures import Future
 from time import monotonic
 from typing import Any, TypeVar
 
@@ -47,11 +48,27 @@ class Epoch:
         return self._batches
 
 
+class Pending:
+    """An all-reduce that is under way. It finishes by the end of its step, whether or not it is awaited."""
+
+    def __init__(self, steps: "StepController", future: Future[np.ndarray]) -> None:
+        self._steps, self._future, self._begun_in = steps, future, steps.place
+
+    def wait(self) -> np.ndarray:
+        """Block until the result is there, and return it. Call it in the step that began the all-reduce."""
+        if self._steps.place != self._begun_in:
+            raise RuntimeError(
+                "wait() must be called in the step that called all_reduce_async: no checkpoint holds a call "
+                "that is under way"
+            )
+        return self._steps.wait_for(self._future)
+
+
 class StepController:
     """Owns a member's position in its epochs and batches, its loaders and its reports.
 
-    It keeps the ranks in lockstep: every step and every epoch ends with a collective call behind it. A
-    snapshot is taken only between two steps, and in the same place on all ranks. Drumline's own errors
+    It keeps the ranks in lockstep: every step and epoch makes a collective call, and ends with none under
+    way. A snapshot is taken only between two steps, and in the same place on all ranks. Drumline's own errors
     halt the member instead of reaching the training function.
     """
 
@@ -77,11 +94,38 @@ class StepController:
         tracker.carrier.epoch_at = self._epoch_at
         group.epoch = start.epoch
 
+    @property
+    def place(self) -> tuple[int, int]:
+        """It changes wherever a snapshot can be taken."""
+        return self.step, self._group.epoch
+
     def collective(self, call: Callable[..., T], *arguments: Any) -> T:
         """Make a collective call. Its flags tell all ranks whether a snapshot follows this step."""
         if monotonic() >= self._snapshots.ask_at and self._snapshots.is_due():
             self._group.flags = SNAPSHOT_FLAG
         return self.guarded(call, *arguments)
+
+    def start_all_reduce(
+        self, array: np.ndarray, op: str, out: np.ndarray | None, then: Callable[[np.ndarray], object] | None
+    ) -> Pending:
+        def on_result(result: np.ndarray) -> None:
+            if is_summarised:
+                self._summariser.on_reduced(result)
+            if then:
+                then(result)
+
+        def halt_if_failed(call: Future[np.ndarray]) -> None:
+            # At once, since the function may be waiting for `then` and not for this call.
+            if isinstance(error := call.exception(), Error):
+                self._link.halt_for(error)
+
+        is_summarised = self._is_summarised()
+        future = self.collective(self._group.all_reduce_async, array, op, out, on_result)
+        future.add_done_callback(halt_if_failed)
+        return Pending(self, future)
+
+    def wait_for(self, call: Future[T]) -> T:
+        return self.guarded(lambda: self._group.background.wait(call))
 
     def guarded(self, work: Callable[..., T], *arguments: Any) -> T:
         try:
@@ -90,7 +134,7 @@ class StepController:
             self._link.halt_for(error)
 
     def on_reduced(self, result: np.ndarray) -> None:
-        if self.step < self._summariser.until and self.batch_rows is not None and not self.is_validating:
+        if self._is_summarised():
             self._summariser.on_reduced(result)
 
     def epochs(self, count: int) -> Iterator[Epoch]:
@@ -124,6 +168,8 @@ class StepController:
             self._check_current(epoch)
             if group.calls == calls:
                 self.collective(group.mark, "step")
+            elif group.background.is_busy:
+                self.guarded(group.background.finish)
             self._end_step(rows)
         self.batch_rows = None
         # Should the function return now, a longer run would go on with the next epoch.
@@ -144,6 +190,9 @@ class StepController:
         self.collective(self._group.mark, "return")
         self.reporter.send(self.step)
         return self._position()
+
+    def _is_summarised(self) -> bool:
+        return self.step < self._summariser.until and self.batch_rows is not None and not self.is_validating
 
     def _epoch_at(self, index: int) -> Epoch:
         return self._epoch if self._epoch and self._epoch.index == index else Epoch(self, index)

@@ -1,0 +1,85 @@
+"""Chooses between pairs and hubs, and the number of hubs, from a model of what each costs. Pure.
+
+The choice never changes a bit of the result. The constants are fitted in journal/all-reduce.md.
+"""
+
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
+
+from drumline.training.collectives import hubs
+from drumline.training.collectives.connect import Peer
+from drumline.training.collectives.hubs import Hubs
+from drumline.training.collectives.pairs import Pairs, partners
+from drumline.training.collectives.schedule import Schedule
+
+MESSAGE_S = 25e-6  # To send a frame to another node, or to receive one.
+NETWORK_BYTES_PER_S = 500e6  # For a node, each way.
+# A round ends with its slowest message, so it takes more than half of the least round trip.
+ROUND_TRIPS_PER_ROUND = 0.75
+LOOPBACK_ROUND_TRIP_S = 100e-6
+CACHED_SEGMENT_BYTES = 2**20  # Where rounds are cheap, a long vector goes in pieces that stay in the cache.
+
+
+class Route(NamedTuple):
+    kind: Literal["pairs", "hubs"]
+    hubs: int = 0  # With none, each node sends its sum straight to every other.
+
+
+PAIRS = Route("pairs")
+
+
+class Routes:
+    """The ways in which one gang can add up a vector. Until `round_trip_s` is set, it counts as nothing."""
+
+    def __init__(self, peers: Sequence[Peer]) -> None:
+        self.round_trip_s = 0.0  # Between nodes. It must be the same on all ranks.
+        self.hubs, self._pairs = Hubs(peers), Pairs([peer.node for peer in peers])
+        self._peers, self._nodes = peers, len(self.hubs.members)
+        self._is_one_host = len({peer.host for peer in peers}) == 1
+
+    def partners(self, rank: int) -> list[int]:
+        return sorted({*partners(rank, len(self._peers)).all, *self.hubs.partners(rank)})
+
+    def choose(self, size: int) -> Route:
+        """The quickest for a vector of this many bytes."""
+        if self._nodes == 1:
+            return Route("hubs")
+        if self._is_one_host and self.round_trip_s < LOOPBACK_ROUND_TRIP_S:
+            return PAIRS  # Cores are the limit, and not a link. Pairs keep every member's core at work.
+        fewest = 0 if len(self.hubs.hubs) == self._nodes else 1
+        routes = [PAIRS, *(Route("hubs", count) for count in range(fewest, len(self.hubs.hubs) + 1))]
+        return min(routes, key=lambda route: self._cost_s(route, size))
+
+    def segment_bytes(self, route: Route) -> int:
+        return hubs.SEGMENT_BYTES if route != PAIRS and self._nodes > 1 else CACHED_SEGMENT_BYTES
+
+    def schedule(self, route: Route, rank: int, size: int, width: int) -> Schedule:
+        if route == PAIRS:
+            return self._pairs.schedule(rank, size, width)
+        return self.hubs.schedule(rank, size, width, route.hubs)
+
+    def _cost_s(self, route: Route, size: int) -> float:
+        segment = min(size, self.segment_bytes(route))
+        rounds = self._pair_rounds(segment) if route == PAIRS else self._hub_rounds(segment, route.hubs)
+        latency_s = self.round_trip_s * ROUND_TRIPS_PER_ROUND
+        each_s = sum(latency_s + frames * MESSAGE_S + moved / NETWORK_BYTES_PER_S for frames, moved in rounds)
+        return each_s * (size / segment if size else 1)
+
+    def _pair_rounds(self, size: int) -> list[tuple[int, float]]:
+        """For each round between nodes: the busiest node's frames, and its bytes in one direction."""
+        members, own = max(map(len, self.hubs.members.values())), partners(0, len(self._peers))
+        inside = own.levels[: self._pairs.levels_inside_nodes]
+        if own.folds_in and self.hubs.leader_of[own.folds_in] == 0:
+            inside.append(own.folds_in)
+        return [
+            (2 * members, members * max(span.size for span in (each.send, each.receive) if span))
+            for each in self._pairs.exchanges(0, size, 1)
+            if each.peer not in inside
+        ]
+
+    def _hub_rounds(self, size: int, count: int) -> list[tuple[int, float]]:
+        sums, others = [len(trees) for trees in self.hubs.subtrees.values()], self._nodes - 1
+        if not count:
+            return [(2 * others, others * max(sums) * size)]
+        frames, inward = others + count - 1, max((sum(sums) - min(sums)) / count, max(sums) * (1 - 1 / count))
+        return [(frames, inward * size), (frames, others * size / count)]
