@@ -13,6 +13,9 @@ from drumline.errors import PlanError
 
 # Their results are merged by the same aggregate.
 _SELF_MERGING = ("Sum", "Min", "Max", "First", "Last", "FirstNonNull", "LastNonNull")
+_PARTIAL = "__drumline_"
+_DAY_US = 86_400 * 10**6
+_SUMMABLE_DIGITS = 20  # So that a sum of 10**18 such decimals fits in 38 digits.
 
 
 class _IndivisibleError(Exception):
@@ -43,12 +46,18 @@ def split(
     schema: pl.Schema | None,
     may_reread: bool = False,
     may_select: bool = False,
+    combines_more: bool = False,
 ) -> Halves | None:
-    """None if any aggregate cannot be split. Some, such as means, can be only if the schema is known."""
-    splitter = _Splitter(schema, may_reread, may_select)
+    """None if any aggregate cannot be split. Some, such as means, can be only if the schema is known.
+
+    With `combines_more`, means of decimals and times are split, and quantiles do not hold back the others.
+    """
+    splitter = _Splitter(schema, may_reread, may_select, combines_more)
     try:
         merge = tuple(splitter.merge_of(one) for each in aggregates for one in _expand(each, keys, schema))
     except (_IndivisibleError, RecursionError, pl.exceptions.PolarsError, ValueError):
+        return None
+    if splitter.only_gathers:
         return None
     return Halves(tuple(splitter.partials.values()), merge, splitter.by_passes)
 
@@ -85,11 +94,25 @@ def _expand(aggregate: pl.Expr, keys: Sequence[str], schema: pl.Schema | None) -
     return [from_tree(one).alias(name) for one, name in zip(trees, names, strict=True)]
 
 
+def _flattened(lists: pl.Expr) -> pl.Expr:
+    return lists.explode(empty_as_null=False, keep_nulls=False)
+
+
 class _Splitter:
-    def __init__(self, schema: pl.Schema | None, may_reread: bool, may_select: bool) -> None:
+    def __init__(
+        self, schema: pl.Schema | None, may_reread: bool, may_select: bool, combines_more: bool
+    ) -> None:
         self.partials: dict[str, pl.Expr] = {}
         self.by_passes: dict[str, DistinctCount | Quantile] = {}
         self._schema, self._may_reread, self._may_select = schema, may_reread, may_select
+        self._combines_more = combines_more
+        self._gathered: set[str] = set()  # The partials that are lists of all values.
+
+    @property
+    def only_gathers(self) -> bool:
+        """Then the rows themselves are as cheap to shuffle."""
+        names = {each.meta.output_name() for each in self.partials.values() if each.meta.root_names()}
+        return bool(self._gathered) and names <= self._gathered
 
     def merge_of(self, aggregate: pl.Expr) -> pl.Expr:
         tree = to_tree(aggregate)
@@ -108,6 +131,8 @@ class _Splitter:
         if self._may_reread and (statistic := self._statistic(node)) is not None:
             self.by_passes[name := f"__drumline_passes_{len(self.by_passes)}"] = statistic
             return to_tree(pl.col(name).first())
+        if self._combines_more and isinstance(statistic := self._statistic(node), Quantile):
+            return self._of_gathered(node, statistic.values)
         if (choice := self._choice(node)) is not None:
             return choice
         if kind == "Agg":
@@ -127,6 +152,16 @@ class _Splitter:
                 return {kind: body | {"input": [to_tree(self._partial(from_tree(node)))]}}
             return {kind: body | {"input": [self._rewrite(operand) for operand in body["input"]]}}
         raise _IndivisibleError
+
+    def _of_gathered(self, node: Tree, values: pl.Expr) -> Tree:
+        """A quantile needs every value, so each block passes on a list of them beside its other partials."""
+        lists = self._partial(values.implode())
+        self._gathered.add(lists.meta.output_name())
+        kind, body = tagged(node)
+        gathered = to_tree(_flattened(lists))
+        if kind == "Agg":
+            return {kind: {"Median": gathered}}
+        return {kind: body | {"input": [gathered, *body["input"][1:]]}}
 
     def _of_selections(self, node: Tree) -> Tree:
         """For a tree that sees its group only through `top_k` and the like."""
@@ -177,7 +212,7 @@ class _Splitter:
         else:
             self._values(values)
         lists = (self._partial(from_tree(select(each, *by))) for each in (values, *by))
-        return select(*(to_tree(each.explode(empty_as_null=False, keep_nulls=False)) for each in lists))
+        return select(*(to_tree(_flattened(each)) for each in lists))
 
     def _check_order(self, values: Tree, *by: Tree) -> None:
         self._check_row_wise([values, *by])
@@ -199,15 +234,22 @@ class _Splitter:
             case {"Agg": {"NUnique": {"Column": name}}}:
                 return DistinctCount(name)
             case {"Agg": {"Median": values}}:
-                return Quantile(self._values(values), 0.5, None)
+                return Quantile(self._ranked(values), 0.5, None)
             case {
                 "Function": {
                     "input": [values, {"Literal": {"Scalar": {"Float64": fraction}}}],
                     "function": {"Quantile": {"method": method}},
                 }
             } if method != "Equiprobable" and 0 <= fraction <= 1:
-                return Quantile(self._values(values), fraction, method.lower())
+                return Quantile(self._ranked(values), fraction, method.lower())
         return None
+
+    def _ranked(self, values: Tree) -> pl.Expr:
+        """A quantile's operand. For a hot key, that may be the lists which `_of_gathered` made."""
+        match values:
+            case {"Explode": {"input": {"Column": name}}} if name.startswith(_PARTIAL):
+                return from_tree(values)
+        return self._values(values)
 
     def _choice(self, node: Tree) -> Tree | None:
         """The first or last row in some order is also the first or last of those that the blocks chose."""
@@ -241,18 +283,31 @@ class _Splitter:
         if name not in ("Mean", "Var", "Std"):
             raise _IndivisibleError
         given, result = self._type_of(values), self._type_of(from_tree(node))
-        if not (given.is_integer() or given.is_float() or given == pl.Boolean):
+        if self._combines_more and name == "Mean" and given.is_temporal():
+            ticks = self._mean(values.to_physical().cast(pl.Float64))
+            return (ticks * _DAY_US if given == pl.Date else ticks).cast(pl.Int64).cast(result)
+        if self._combines_more and isinstance(given, pl.Decimal):
+            if name == "Mean" and (given.precision or 38) <= _SUMMABLE_DIGITS:
+                return self._mean(values).cast(result)
+        elif not (given.is_integer() or given.is_float() or given == pl.Boolean):
             raise _IndivisibleError
         values = values.cast(pl.Float64)
-        counts, sums = self._partial(values.count()).cast(pl.Float64), self._partial(values.sum())
-        total = counts.sum()
         if name == "Mean":
-            return pl.when(total > 0).then(sums.sum() / total).cast(result)
+            return self._mean(values).cast(result)
+        counts, sums = self._counts_and_sums(values)
+        total = counts.sum()
         # Chan's rule: the squares within each block, plus those of the blocks' means about the group's.
         between = (counts * (sums / counts - sums.sum() / total) ** 2).filter(counts > 0)
         squares = (self._partial(values.var(ddof=0)) * counts).sum() + between.sum()
         variance = pl.when(total > body[1]).then(squares / (total - body[1]))
         return (variance.sqrt() if name == "Std" else variance).cast(result)
+
+    def _counts_and_sums(self, values: pl.Expr) -> tuple[pl.Expr, pl.Expr]:
+        return self._partial(values.count()).cast(pl.Float64), self._partial(values.sum())
+
+    def _mean(self, values: pl.Expr) -> pl.Expr:
+        counts, sums = self._counts_and_sums(values)
+        return pl.when(counts.sum() > 0).then(sums.sum().cast(pl.Float64) / counts.sum())
 
     def _type_of(self, expression: pl.Expr) -> pl.DataType:
         if self._schema is None:
@@ -275,5 +330,5 @@ class _Splitter:
 
     def _partial(self, aggregate: pl.Expr) -> pl.Expr:
         key = aggregate.meta.serialize(format="json")
-        named = self.partials.setdefault(key, aggregate.alias(f"__drumline_{len(self.partials)}"))
+        named = self.partials.setdefault(key, aggregate.alias(f"{_PARTIAL}{len(self.partials)}"))
         return pl.col(named.meta.output_name())
