@@ -30,7 +30,7 @@ class FakeNode:
         self.info, self.peer = info, None
         self.leases, self.drivers, self.copies = [], [], {}
         self.cluster, self.term, self.is_silent = None, 0, False
-        self.versions = {}
+        self.versions, self.processor = {}, messages.Processor()
 
 
 class Answer:
@@ -128,6 +128,7 @@ class Bench:
         report = messages.Register(
             node.info, 0, "", node.versions, node.cluster, node.term, node.leases, drivers, copies
         )
+        report.processor = node.processor
         if isinstance((answer := self.send(report, peer)).effect, Reply):
             node.info, node.peer = replace(node.info, incarnation=answer.result()), peer
         return answer

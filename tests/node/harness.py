@@ -101,7 +101,7 @@ class Node:
         self.rig, self.dir, self.log = rig, rig.folder / id, rig.folder / f"{id}.log"
         options = {"slots": 2, "store_capacity": 2**24} | options
         self.config = NodeConfig(id, str(self.dir), [rig.server.address], **options)
-        self.process = self.link = self.info = None
+        self.process = self.link = self.info = self.wanted = None
         self.registrations, self.heard = [], []
         self.declared_dead = self.deaf = False
         self._versions = itertools.count(1)
@@ -154,7 +154,7 @@ class Node:
             raise FencedError("declared dead")
         self.heard.append(request)
         if isinstance(request, control.Heartbeat):
-            return control.Heard(0.0, 0)
+            return control.Heard(0.0, 0, self.wanted)
         return asyncio.Event().wait() if self.deaf and isinstance(request, control.DriverEnded) else None
 
     def hears(self, request):

@@ -26,7 +26,7 @@ class Cluster:
         self._elect()
         slots, hosts = random.choice((1, 2, 4)), random.choice((1, 1, 2, 5))
         self._infos = {
-            f"n{i}": NodeInfo(f"n{i}", 0, "", "", f"host{i % hosts}", slots, 0)
+            f"n{i}": NodeInfo(f"n{i}", 0, f"host{i % hosts}:{i}", "", f"host{i % hosts}", slots, 0)
             for i in range(random.choice((1, 2, 3, 3, 4, 4, 5)))
         }
         for id, info in self._infos.items():

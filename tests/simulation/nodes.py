@@ -1,6 +1,7 @@
 """A node: the production lease table, with a model of its workers, drivers and checkpoint copies."""
 
 import contextlib
+import zlib
 
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from drumline.protocol.control_messages import (
     Heartbeat,
     LeaseEnded,
     Register,
+    Sample,
     Replica,
     Witness,
 )
@@ -37,7 +39,7 @@ class Node(Client):
         self.info, self.disk = info, disk
         self.leases = LeaseTable()
         self.drivers = {}
-        self._is_beating = False
+        self._is_beating, self._sample = False, None
         self._beat()
         self._report_unnoted()
 
@@ -127,7 +129,13 @@ class Node(Client):
 
     def _heartbeat(self):
         try:
-            heard = yield Heartbeat(0, 0)
+            heard = yield Heartbeat(0, 0, sample=self._sample)
+            figure = (
+                1 + zlib.crc32(f"{self.info.id} {self.world.now}".encode()) % 4
+            )  # Draws no random number.
+            self._sample = heard.wanted and Sample(
+                figure, dict.fromkeys(heard.wanted.landmarks, figure / 1000)
+            )
             before = self.disk.witness.revision if self.disk.witness else 0
             self.disk.witness = Witness(self.info.id, max(heard.saved_revision, before))
             self._is_beating = False

@@ -2,7 +2,7 @@
 
 import pytest
 
-from drumline.control import controller, gang_queue, membership
+from drumline.control import controller, gang_queue, measurements, membership, placement
 from drumline.control.copies import Copies
 from drumline.control.jobs import Jobs
 from drumline.control.outbox import Outbox
@@ -127,6 +127,10 @@ DEFECTS = {
     "attempts are not counted": ("one driver", wrapped(Jobs, "_start_again", reuse_attempt)),
     "lost copies stay lost": ("progress", (Copies, "_target", lambda *_: None)),
     "the queue is never examined": ("progress", (gang_queue.GangQueue, "_choose", lambda _: None)),
+    "samples are ignored": ("fast machines", (measurements.Measurements, "note_sample", lambda *_: None)),
+    "distances are ignored": ("near machines", (placement.Candidate, "round_trip_s", lambda *_: 0)),
+    "processors are mixed": ("one processor", (placement, "_alike", lambda _, nodes: [nodes])),
+    "all are asked at once": ("few samples", (measurements, "LANDMARKS_AT_ONCE", 1000)),
     "room is given twice": ("store overlap", (FreeSpace, "take", lambda *_, from_top: 0)),
     "room is never given back": ("store leak", (FreeSpace, "give", lambda *_: None)),
     "a spill forgets its file": ("store loss", wrapped(budget.Budget, "spill_ended", forget_spill_file)),

@@ -1,0 +1,36 @@
+"""What a node does for the placement of gangs."""
+
+import os
+
+from msgspec.structs import replace
+
+from drumline.node.sampler import DIAL_TIMEOUT_S
+from drumline.protocol.control_messages import Heartbeat, TakeSample
+from tests.node.harness import until, with_rig
+
+
+@with_rig
+async def test_a_sample_comes_only_when_asked_for_and_a_dead_landmark_is_far(rig):
+    def samples():
+        return [beat.sample for beat in node.heard if isinstance(beat, Heartbeat) and beat.sample]
+
+    node, live, dead = [await rig.start(id) for id in ("n0", "n1", "n2")]
+    dead.kill()
+    assert not samples()
+    node.wanted = TakeSample([live.info.address, dead.info.address])
+    sample = (await until(samples))[0]
+    assert sample.work_s > 0
+    assert 0 < sample.round_trips[live.info.address] < sample.round_trips[dead.info.address] == DIAL_TIMEOUT_S
+
+
+@with_rig
+async def test_batch_work_yields_only_once_it_shares_its_node_with_a_member(rig):
+    def niceness(worker):
+        return os.getpriority(os.PRIO_PROCESS, worker.pid)
+
+    node, usual = await rig.start(slots=3), os.getpriority(os.PRIO_PROCESS, 0)
+    early = await node.new_worker()
+    assert niceness(early) == usual
+    await node.assign(leases := [early.lease, replace(node.lease("l2"), kind="gang"), node.lease("l3")])
+    member, late = [await node.start_worker(lease) for lease in leases[1:]]
+    assert niceness(early) == niceness(late) > niceness(member) == usual
