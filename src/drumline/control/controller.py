@@ -80,7 +80,7 @@ class Controller:
         if lost_quorum:
             membership.await_the_dead()
         self._allocator = allocator = Allocator(outbox, membership, lease_prefix=f"{term}.{nonce[:6]}")
-        self._copies = copies = Copies(outbox, membership, term)
+        self._copies = copies = Copies(outbox, membership, allocator.table, term)
         job_records = schema.load(stored, JobRecord)
         self._jobs = jobs = Jobs(outbox, events, cluster, membership, copies, job_records)
         run_records = schema.load(stored, RunRecord)

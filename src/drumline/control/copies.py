@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from drumline.control.effects import Notify, Order, Refuse, Reply, RequestId
 from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
+from drumline.control.slots import SlotTable
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import Replica
 from drumline.protocol.node_messages import CopyArtifact, NoteCommit, PruneArtifacts
@@ -39,7 +40,8 @@ class ReplicaSet:
 class Copies:
     """Owns each owner's newest artifact and its replicas. Older ones go only after it is acknowledged."""
 
-    def __init__(self, outbox: Outbox, membership: Membership, term: int) -> None:
+    def __init__(self, outbox: Outbox, membership: Membership, table: SlotTable, term: int) -> None:
+        self._machines = table.machines
         self._outbox, self._membership, self._term = outbox, membership, term
         self._replica_sets: dict[str, ReplicaSet] = {}
         self._owners_on: dict[str, dict[str, None]] = {}
@@ -201,13 +203,13 @@ class Copies:
         if not replicas.holders or not wanted:
             return None
         heirs = [live[replicas.heir]] if replicas.heir in live else []
-        for member in itertools.chain(heirs, self._membership.rotate()):
-            is_wanted = member.info.id not in replicas.holders and not (
-                new_host and member.info.host in hosts
-            )
-            # Until its return is durable, a revision that it learnt would pass for proof of an old disk.
-            if is_wanted and member.is_ready:
-                return member
+        for spares_members in True, False:
+            for member in itertools.chain(heirs, self._membership.rotate()):
+                id, host = member.info.id, member.info.host
+                is_wanted = id not in replicas.holders and not (new_host and host in hosts)
+                # Until its return is durable, a revision that it learnt would pass for proof of an old disk.
+                if is_wanted and member.is_ready and not (spares_members and self._machines[id].has_members):
+                    return member
         return None
 
     def _hosts(self, replicas: ReplicaSet) -> set[str]:

@@ -17,6 +17,10 @@ class Machine:
     leases: "dict[str, Held]" = field(default_factory=dict)
     abort_reasons: dict[str, str] = field(default_factory=dict)  # By lease, until the node is told.
 
+    @property
+    def has_members(self) -> bool:
+        return any(held.lease.kind == "gang" for held in self.leases.values())
+
 
 @dataclass(eq=False, slots=True)
 class Held:

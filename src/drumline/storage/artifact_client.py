@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import zlib
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Container, Sequence
 
 import xxhash
 
@@ -27,11 +27,18 @@ def digest_of(data: bytes | bytearray | memoryview) -> str:
     return xxhash.xxh3_128_hexdigest(data)
 
 
-def _in_order_of_choice(nodes: Sequence[NodeInfo], owner: str, prefer: Sequence[str]) -> list[NodeInfo]:
+def _in_order_of_choice(
+    nodes: Sequence[NodeInfo], owner: str, prefer: Sequence[str], busy: Container[str]
+) -> list[NodeInfo]:
     """After the preferred, an order of the owner's own: owners spread out, and each keeps its holders."""
     places = {node_id: place for place, node_id in enumerate(dict.fromkeys(prefer))}
     return sorted(
-        nodes, key=lambda node: (places.get(node.id, len(places)), zlib.crc32(f"{owner}{node.id}".encode()))
+        nodes,
+        key=lambda node: (
+            places.get(node.id, len(places)),
+            node.id in busy,
+            zlib.crc32(f"{owner}{node.id}".encode()),
+        ),
     )
 
 
@@ -42,11 +49,14 @@ async def store_artifact(
     artifact: Artifact,
     parts: list[Part],
     prefer: Sequence[str] = (),
+    busy: Container[str] = (),
 ) -> list[str]:
     """Return the ids of two nodes that have fsynced the artifact, or of the only node.
 
-    They are on two hosts if `nodes` span hosts. A node that fails is replaced. If one is silent, another
-    is asked too. Raises `FencedError`; `DataLostError` if a part's sources cannot be read;
+    They are on two hosts if `nodes` span hosts, and not `busy` if others will do. A node that fails is
+    replaced. If one is silent, another is asked too.
+
+    Raises `FencedError`; `DataLostError` if a part's sources cannot be read;
     `OutOfSpaceError`; or `ClusterUnavailableError` if too few nodes answer.
     """
     spans_hosts = len({node.host for node in nodes}) > 1
@@ -58,7 +68,7 @@ async def store_artifact(
     hedge_after_s = HEDGE_AFTER_S + size / HEDGE_BYTES_PER_S
     deadline = loop.time() + HOLD_LIMIT_S + size / HOLD_LIMIT_BYTES_PER_S
     copies = 1 if len(nodes) == 1 else COPIES
-    untried = _in_order_of_choice(nodes, artifact.owner, prefer)
+    untried = _in_order_of_choice(nodes, artifact.owner, prefer, busy)
     asked: dict[asyncio.Task[None], NodeInfo] = {}
     overdue: set[NodeInfo] = set()
     holders: dict[str, str] = {}  # By machine.

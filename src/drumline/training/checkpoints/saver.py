@@ -119,7 +119,7 @@ class Saver:
         session = self._session
         nodes = list(session.nodes.values())
         self._holders = await store_artifact(
-            session.pool, nodes, session.caller, artifact, parts, self._holders
+            session.pool, nodes, session.caller, artifact, parts, self._holders, set(self._member_nodes)
         )
         timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)
         try:
