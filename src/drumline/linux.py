@@ -112,6 +112,12 @@ def processor_kind() -> str:
     return " ".join([*maker, *(unit for unit in _VECTOR_UNITS if unit in features)])
 
 
+def has_hyperthreads() -> bool:
+    with contextlib.suppress(OSError):
+        return Path("/sys/devices/system/cpu/smt/active").read_text().strip() == "1"
+    return False
+
+
 def child_pids() -> list[int]:
     """The main thread's children, which include all adopted orphans."""
     return [int(pid) for pid in Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()]

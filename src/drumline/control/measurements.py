@@ -6,32 +6,22 @@ landmarks, so their number grows with the machines, and not with pairs of them.
 
 import heapq
 import zlib
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from statistics import median
+from statistics import median, median_low
 from typing import NamedTuple
 
 from drumline.control.step_model import Candidate
-from drumline.protocol.control_messages import Sample, TakeSample
+from drumline.protocol.control_messages import Processor, Sample, TakeSample
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.sockets import split_address
 
 LANDMARKS = 16
 LANDMARKS_AT_ONCE = 4  # While some are still unmeasured.
 SAMPLE_INTERVAL_S = 2.0
-SPEED_SAMPLES, TRIP_SAMPLES = 10, 3  # About how many a running mean remembers.
+SPEED_SAMPLES, TRIP_SAMPLES = 15, 3  # How many are kept. Their median counts.
 REPORT_HALF_LIFE_S = 300.0
-
-
-@dataclass(slots=True)
-class _Mean:
-    value: float = 0
-    samples: int = 0
-
-    def add(self, sample: float, memory: int) -> None:
-        self.samples += 1
-        self.value += (sample - self.value) / min(self.samples, memory)
 
 
 @dataclass(slots=True)
@@ -39,8 +29,14 @@ class _Site:
     """The nodes at one network address, of which one samples for all."""
 
     addresses: dict[str, str] = field(default_factory=dict)  # By node.
-    round_trips: dict[str, _Mean] = field(default_factory=dict)  # By landmark, the longest untried first.
+    round_trips: dict[str, deque[float]] = field(default_factory=dict)  # By landmark, the stalest first.
     due_at: float = 0
+
+    def round_trips_s(self) -> dict[str, float]:
+        """Differences under 0.1 ms are noise."""
+        return {
+            landmark: round(median_low(trips), 4) for landmark, trips in self.round_trips.items() if trips
+        }
 
 
 class _Report(NamedTuple):
@@ -64,19 +60,23 @@ class Measurements:
     def __init__(self) -> None:
         self.hosts: Counter[str] = Counter()  # Of live nodes.
         self.processors: dict[str, str] = {}  # By node.
+        self._hyperthreaded: set[str] = set()  # Nodes.
         self._sites: dict[str, _Site] = {}
         self._landmarks: list[str] = []
-        self._work_s: dict[str, _Mean] = {}  # By host.
+        self._work_s: dict[str, deque[float]] = {}  # By host.
         self._reports: dict[str, _Report] = {}  # By node.
 
-    def add(self, node: NodeInfo, processor: str) -> None:
+    def add(self, node: NodeInfo, processor: Processor) -> None:
         self.hosts[node.host] += 1
-        self.processors[node.id] = processor
+        self.processors[node.id] = processor.kind
+        if processor.has_hyperthreads:
+            self._hyperthreaded.add(node.id)
         self._sites.setdefault(site := _site_of(node), _Site()).addresses[node.id] = node.address
         self._landmarks = heapq.nsmallest(LANDMARKS, dict.fromkeys([*self._landmarks, site]), key=_lot)
 
     def remove(self, node: NodeInfo) -> None:
         del self.processors[node.id], self._sites[site := _site_of(node)].addresses[node.id]
+        self._hyperthreaded.discard(node.id)
         self._reports.pop(node.id, None)
         self.hosts[node.host] -= 1
         if not self.hosts[node.host]:
@@ -94,19 +94,19 @@ class Measurements:
             return None
         others = [landmark for landmark in self._landmarks if landmark != name]
         new = [landmark for landmark in others if landmark not in site.round_trips]
-        site.round_trips = {each: mean for each, mean in site.round_trips.items() if each in others}
+        site.round_trips = {each: trips for each, trips in site.round_trips.items() if each in others}
         chosen = new[:LANDMARKS_AT_ONCE] or list(site.round_trips)[:1]
         for landmark in chosen:
-            site.round_trips[landmark] = site.round_trips.pop(landmark, _Mean())
+            site.round_trips[landmark] = site.round_trips.pop(landmark, deque(maxlen=TRIP_SAMPLES))
         site.due_at = now if new else now + SAMPLE_INTERVAL_S
         return TakeSample([next(iter(self._sites[landmark].addresses.values())) for landmark in chosen])
 
     def note_sample(self, node: NodeInfo, sample: Sample) -> None:
-        self._work_s.setdefault(node.host, _Mean()).add(sample.work_s, SPEED_SAMPLES)
+        self._work_s.setdefault(node.host, deque(maxlen=SPEED_SAMPLES)).append(sample.work_s)
         known = self._sites[_site_of(node)].round_trips
         for address, round_trip_s in sample.round_trips.items():
-            if mean := known.get(split_address(address)[0]):
-                mean.add(round_trip_s, TRIP_SAMPLES)
+            if (landmark := split_address(address)[0]) in known:
+                known[landmark].append(round_trip_s)
 
     def note_members(self, slowness: Mapping[str, float], delays_s: Mapping[str, float], now: float) -> None:
         """What a gang has seen, by node: arithmetic against its median member's, and added round trip.
@@ -120,28 +120,30 @@ class Measurements:
         self, room: Iterable[tuple[NodeInfo, int]], slots_per_worker: int, now: float
     ) -> list[Candidate]:
         """Describe nodes that have so many slots to give. What is not measured yet is taken to be usual."""
-        usual_work_s = median([mean.value for mean in self._work_s.values()] or [1])
-        usual_trips = {landmark: self._usual_round_trip_s(landmark) for landmark in self._landmarks}
-        found = []
-        for node, slots in room:
-            work = self._work_s.get(node.host)
-            slowness, delay_s = work.value / usual_work_s if work else 1, 0.0
-            if report := self._reports.get(node.id):
-                weight = 0.5 ** ((now - report.at) / REPORT_HALF_LIFE_S)
-                slowness += weight * (report.slowness - slowness)
-                delay_s = weight * report.delay_s
-            measured = self._round_trips(node) | {_site_of(node): 0}
-            trips = {landmark: measured.get(landmark, usual) for landmark, usual in usual_trips.items()}
-            share = slots_per_worker * self.hosts[node.host] / node.cores
-            fit, processor = slots // slots_per_worker, self.processors[node.id]
-            found.append(Candidate(node.id, node.host, fit, share, processor, slowness, trips, delay_s))
-        return found
+        work_s = {host: median(samples) for host, samples in self._work_s.items()}
+        usual_work_s = median(work_s.values() or [1])
+        trips = {name: site.round_trips_s() for name, site in self._sites.items()}
+        usual_trips = {
+            landmark: median_low([known[landmark] for known in trips.values() if landmark in known] or [0])
+            for landmark in self._landmarks
+        }
 
-    def _round_trips(self, node: NodeInfo) -> dict[str, float]:
-        means = self._sites[_site_of(node)].round_trips
-        # Differences under 0.1 ms are noise.
-        return {landmark: round(mean.value, 4) for landmark, mean in means.items() if mean.samples}
+        def describe(node: NodeInfo, slots: int) -> Candidate:
+            slowness = work_s.get(node.host, usual_work_s) / usual_work_s
+            report = self._reports.get(node.id, _Report(slowness, 0, now))
+            weight = 0.5 ** ((now - report.at) / REPORT_HALF_LIFE_S)
+            known = trips[site := _site_of(node)] | {site: 0}
+            return Candidate(
+                node.id,
+                node.host,
+                room=slots // slots_per_worker,
+                slots_per_worker=slots_per_worker,
+                cores=node.cores / self.hosts[node.host],
+                processor=self.processors[node.id],
+                has_hyperthreads=node.id in self._hyperthreaded,
+                slowness=slowness + weight * (report.slowness - slowness),
+                round_trips={landmark: known.get(landmark, usual) for landmark, usual in usual_trips.items()},
+                delay_s=weight * report.delay_s,
+            )
 
-    def _usual_round_trip_s(self, landmark: str) -> float:
-        means = (site.round_trips.get(landmark) for site in self._sites.values())
-        return round(median([mean.value for mean in means if mean and mean.samples] or [0]), 4)
+        return [describe(node, slots) for node, slots in room]

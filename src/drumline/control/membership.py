@@ -12,7 +12,7 @@ from drumline.control.measurements import Measurements
 from drumline.control.outbox import Outbox
 from drumline.control.schema import NodeRecord
 from drumline.control.step_model import Candidate
-from drumline.protocol.control_messages import Heard, Heartbeat, Register, Shortage
+from drumline.protocol.control_messages import Heard, Heartbeat, Processor, Register, Shortage
 from drumline.protocol.types import NodeInfo
 
 SILENCE_S = 2.0
@@ -116,7 +116,7 @@ class Membership:
         self._removed.discard(id)
         return info
 
-    def connect(self, info: NodeInfo, peer: int, processor: str) -> MemberNode:
+    def connect(self, info: NodeInfo, peer: int, processor: Processor) -> MemberNode:
         self._forget(info.id)
         member = MemberNode(info, peer, self._outbox.now)
         self.live[info.id] = self.by_peer[peer] = member

@@ -11,7 +11,13 @@ from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from drumline.control.step_model import TYPICAL_LOAD, Candidate, landmarks_of, step_around_s
+from drumline.control.step_model import (
+    TYPICAL_LOAD,
+    Candidate,
+    landmarks_of,
+    round_trips_in_step,
+    step_around_s,
+)
 from drumline.protocol.control_messages import StepLoad
 from drumline.protocol.sum_tree import Tree, ranks_in, sum_tree
 
@@ -87,13 +93,13 @@ def _options(needs: Needs, nodes: Sequence[Candidate]) -> Iterator[_Option]:
 
 def _fill(needs: Needs, nodes: Sequence[Candidate], team: int, landmark: str) -> Counter[Candidate]:
     members: Counter[Candidate] = Counter()
-    left = needs.workers
+    left, trips = needs.workers, round_trips_in_step(-(-needs.workers // team))
 
     def next_team(index: int) -> tuple[float, int, int]:
         node = nodes[index]
         # Priced as a whole team, or a nearly full node would seem the fastest.
         count = members[node] + min(team, needs.workers)
-        end_s = node.work_s(needs.load, count) + node.round_trip_s(landmark)
+        end_s = node.work_s(needs.load, count) + trips * node.round_trip_s(landmark)
         return end_s * (STAYING if node.id in needs.previous else 1), count, index
 
     heapq.heapify(offers := list(map(next_team, range(len(nodes)))))

@@ -14,10 +14,12 @@ from drumline.protocol.control_messages import StepLoad
 
 # Before a gang has stepped. This lies between a step that is all exchange and one that is all arithmetic.
 TYPICAL_LOAD = StepLoad(compute_s=0.002, gradient_bytes=2**16, row_bytes=2**17)
-FULL_NODE_SLOWDOWN = 0.5  # With over half of the cores busy, they share hyperthreads and delay the network.
+SIBLING_SLOWDOWN = 1.8  # Of two members on the hyperthreads of one core.
+FULL_NODE_SLOWDOWN = 0.15  # Members share the caches, and the node's other work interrupts them.
+ROW_BYTES_PER_CORE_S = 400e6  # To receive, decrypt and unpack.
 LINK_BYTES_PER_S = 500e6
 PARTIAL_SUM_S = 30e-6
-LATENESS_PER_DOUBLING = 0.25  # In round trips. The more machines, the later the last of their messages.
+LATENESS_PER_DOUBLING = 0.25  # In round trips.
 
 
 @dataclass(frozen=True, eq=False, slots=True)
@@ -27,20 +29,26 @@ class Candidate:
     id: str
     host: str
     room: int  # How many members fit.
-    share: float  # The part of the node's cores that one member takes.
+    slots_per_worker: int
+    cores: float  # Logical nodes divide their host's.
     processor: str = ""
+    has_hyperthreads: bool = False  # As far as it knows: a virtual machine may not be told.
     slowness: float = 1.0  # Its time for some arithmetic, over the median machine's.
     round_trips: Mapping[str, float] = field(default_factory=dict)  # In seconds, by landmark.
     delay_s: float = 0  # Added to each round trip, as members have seen it.
 
     def slowdown(self, members: int) -> float:
         """The time for a member's arithmetic, over that of one alone on the median machine."""
-        busy = members * self.share
-        return self.slowness * max(1, busy) * (1 + FULL_NODE_SLOWDOWN * min(1, max(0, 2 * busy - 1)))
+        busy = members * self.slots_per_worker / self.cores
+        siblings = SIBLING_SLOWDOWN if self.has_hyperthreads and busy > 0.5 else 1
+        return self.slowness * siblings * max(1, busy) * (1 + FULL_NODE_SLOWDOWN * min(1, busy) ** 2)
 
     def work_s(self, load: StepLoad, members: int) -> float:
-        """Rows arrive during the arithmetic, so only the longer of the two counts."""
-        return max(load.compute_s * self.slowdown(members), members * load.row_bytes / LINK_BYTES_PER_S)
+        """Rows arrive during the arithmetic. They delay it when they fill the link, or the spare cores."""
+        compute_s, row_bytes = load.compute_s * self.slowdown(members), members * load.row_bytes
+        busy_cores = min(members * self.slots_per_worker, self.cores)
+        all_cores_s = (busy_cores * compute_s + row_bytes / ROW_BYTES_PER_CORE_S) / self.cores
+        return max(compute_s, all_cores_s, row_bytes / LINK_BYTES_PER_S)
 
     def round_trip_s(self, landmark: str) -> float:
         return self.round_trips.get(landmark, 0) + self.delay_s
@@ -51,12 +59,17 @@ def landmarks_of(nodes: Sequence[Candidate]) -> list[str]:
     return list(nodes[0].round_trips) or [""]
 
 
+def round_trips_in_step(hosts: int) -> float:
+    """There is one, but the more machines there are, the later the last of their messages comes."""
+    return 1 + LATENESS_PER_DOUBLING * math.log2(hosts)
+
+
 def step_around_s(load: StepLoad, members: Mapping[Candidate, int], landmark: str) -> float:
     """With the hubs beside that landmark."""
     if len(members) == 1:
         return max(node.work_s(load, count) for node, count in members.items())
     hosts = len({node.host for node in members})
-    trips = 1 + LATENESS_PER_DOUBLING * math.log2(hosts)
+    trips = round_trips_in_step(hosts)
     step_s = max(
         node.work_s(load, count) + trips * node.round_trip_s(landmark) for node, count in members.items()
     )

@@ -20,7 +20,15 @@ from drumline.node.sampler import Sampler
 from drumline.node.store.service import StoreService
 from drumline.node.warm_parent import Fork
 from drumline.node.workers import Workers
-from drumline.protocol.control_messages import CopyLost, DriverEnded, Heard, Heartbeat, LeaseEnded, Register
+from drumline.protocol.control_messages import (
+    CopyLost,
+    DriverEnded,
+    Heard,
+    Heartbeat,
+    LeaseEnded,
+    Processor,
+    Register,
+)
 from drumline.protocol.node_messages import (
     Assign,
     CopyArtifact,
@@ -145,7 +153,7 @@ class Node:
             drivers=self._drivers.callers,
             copies=self._checkpoints.copies,
             witness=self._folder.allegiance.witness,
-            processor=linux.processor_kind(),
+            processor=Processor(linux.processor_kind(), linux.has_hyperthreads()),
         )
 
     def on_registered(self, request: Register, incarnation: int) -> None:

@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 import time
 
-import xxhash
-
 from drumline import linux
 from drumline.protocol.control_messages import Sample, TakeSample
 from drumline.rpc.connection import spawn
@@ -13,7 +11,7 @@ from drumline.rpc.sockets import least_round_trip_s, new_socket, split_address
 
 DIALS = 3
 DIAL_TIMEOUT_S = 0.05  # A landmark that does not answer counts as this far away.
-BLOCK_BYTES, HASHES = 2**14, 200
+TERMS = 3000  # About 0.1 ms.
 
 
 class Sampler:
@@ -44,14 +42,12 @@ class Sampler:
 
 
 def _time_arithmetic() -> float:
-    """Vector instructions on data in the cache, which a busy sibling hyperthread slows as it does BLAS."""
-    block, times = bytes(BLOCK_BYTES), []
-    for _ in range(3):
-        began = time.perf_counter()
-        for _ in range(HASHES):
-            xxhash.xxh3_64_intdigest(block)
-        times.append(time.perf_counter() - began)
-    return min(times)
+    """A plain loop foretells a model's speed as well as vector code does. The first round warms the core."""
+    for _ in range(2):
+        began, total = time.perf_counter(), 0
+        for term in range(TERMS):
+            total += term * term
+    return time.perf_counter() - began
 
 
 async def _round_trip_s(address: str) -> float:

@@ -50,6 +50,11 @@ class Witness(Struct, frozen=True):
     revision: int  # Of the records, at the newest commit.
 
 
+class Processor(Struct, frozen=True):
+    kind: str = ""  # As far as it decides how numbers are rounded.
+    has_hyperthreads: bool = False
+
+
 class Register(Request[int]):
     """Returns the node's incarnation. If that is not `node.incarnation`, the node was dead: it ends its
     workers and drivers, and keeps its objects and copies. A new process presents incarnation 0.
@@ -67,7 +72,7 @@ class Register(Request[int]):
     drivers: list[Caller]
     copies: list[Replica]
     witness: Witness | None = None
-    processor: str = ""  # Its kind, as far as that decides how numbers are rounded.
+    processor: Processor = Processor()
 
 
 # What a producer waits for: a disk that takes its object, or spills that are making room in the store.
