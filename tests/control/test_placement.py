@@ -109,6 +109,7 @@ def test_a_host_is_measured_once_and_only_against_the_landmarks(hosts, pairs):
     for beat, node in itertools.product(range(20), nodes):
         if order := measurements.next_sample(node, now=beat / 2):
             asked.update((node.host, address.partition(":")[0]) for address in order.landmarks)
+            measurements.note_sample(node, Sample(1, dict.fromkeys(order.landmarks, 0.001)))
     assert len(asked) == pairs
     assert asked.total() <= pairs + 5 * hosts
 

@@ -12,8 +12,8 @@ from drumline.protocol.control_messages import (
     Heartbeat,
     LeaseEnded,
     Register,
-    Sample,
     Replica,
+    Sample,
     Witness,
 )
 from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit, PruneArtifacts, UnnotedCopies

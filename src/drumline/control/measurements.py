@@ -19,7 +19,7 @@ from drumline.rpc.sockets import split_address
 
 LANDMARKS = 16
 LANDMARKS_AT_ONCE = 4  # While some are still unmeasured.
-SAMPLE_INTERVAL_S = 2.0
+FIRST_SAMPLES_INTERVAL_S, SAMPLE_INTERVAL_S = 0.4, 2.0
 SPEED_SAMPLES, TRIP_SAMPLES = 15, 3  # How many are kept. Their median counts.
 REPORT_HALF_LIFE_S = 300.0
 
@@ -34,9 +34,7 @@ class _Site:
 
     def round_trips_s(self) -> dict[str, float]:
         """Differences under 0.1 ms are noise."""
-        return {
-            landmark: round(median_low(trips), 4) for landmark, trips in self.round_trips.items() if trips
-        }
+        return {landmark: round(median_low(trips), 4) for landmark, trips in self.round_trips.items()}
 
 
 class _Report(NamedTuple):
@@ -96,17 +94,16 @@ class Measurements:
         new = [landmark for landmark in others if landmark not in site.round_trips]
         site.round_trips = {each: trips for each, trips in site.round_trips.items() if each in others}
         chosen = new[:LANDMARKS_AT_ONCE] or list(site.round_trips)[:1]
-        for landmark in chosen:
-            site.round_trips[landmark] = site.round_trips.pop(landmark, deque(maxlen=TRIP_SAMPLES))
-        site.due_at = now if new else now + SAMPLE_INTERVAL_S
+        site.due_at = now + (FIRST_SAMPLES_INTERVAL_S if new else SAMPLE_INTERVAL_S)
         return TakeSample([next(iter(self._sites[landmark].addresses.values())) for landmark in chosen])
 
     def note_sample(self, node: NodeInfo, sample: Sample) -> None:
         self._work_s.setdefault(node.host, deque(maxlen=SPEED_SAMPLES)).append(sample.work_s)
         known = self._sites[_site_of(node)].round_trips
         for address, round_trip_s in sample.round_trips.items():
-            if (landmark := split_address(address)[0]) in known:
-                known[landmark].append(round_trip_s)
+            landmark = split_address(address)[0]
+            known[landmark] = known.pop(landmark, deque(maxlen=TRIP_SAMPLES))
+            known[landmark].append(round_trip_s)
 
     def note_members(self, slowness: Mapping[str, float], delays_s: Mapping[str, float], now: float) -> None:
         """What a gang has seen, by node: arithmetic against its median member's, and added round trip.
