@@ -263,8 +263,8 @@ def right_answers(record):
             yield f"a query's rows are wrong or missing: {entry}"
 
 
-def merges_move_no_row(record):
-    """Which outputs are merged depends on placement and faults. The rows and their order must not."""
+def second_passes_move_no_row(record):
+    """Where each pass runs depends on placement and faults. The rows and their order must not."""
     right = {"spilling": BULK_SUMS, "sparse": [clients.SPARSE_ROWS, sum(range(clients.SPARSE_ROWS))]}
     for name, sums in right.items():
         entries = [entry for entry in record["shuffle"] if entry["name"] == name]
@@ -273,8 +273,8 @@ def merges_move_no_row(record):
                 yield f"a shuffle's rows are wrong or missing: {entry}"
         if len(orders := {entry["answer"]["order"] for entry in entries if "answer" in entry}) != 1:
             yield f"the {name} shuffle gave its rows in {len(orders)} orders"
-    for load in {"training", *right} - {entry["load"] for entry in record["merged"]}:
-        yield f"no {load} shuffle was merged"
+    for load in {"training", *right} - {entry["load"] for entry in record["split"]}:
+        yield f"no {load} shuffle had a second pass"
 
 
 def actors_in_order(record):
@@ -320,7 +320,7 @@ CHECKS = [
     bounded_stores,
     same_bits,
     right_answers,
-    merges_move_no_row,
+    second_passes_move_no_row,
     actors_in_order,
     only_time_is_lost,
 ]
@@ -342,7 +342,7 @@ def summary(record):
         "programs started again": len(record["train"]) - len({entry["run"] for entry in record["train"]}),
         "actor lives": len({call["answer"][0] for call in record["actor"] if "answer" in call}),
         "runs begun on version 1": sum(map(is_old, trails(record))),
-        "merged shuffles": dict(Counter(load for load, _ in grouped(record["merged"], "load", "shuffle"))),
+        "split shuffles": dict(Counter(load for load, _ in grouped(record["split"], "load", "shuffle"))),
         "most MB spilled": max((node["spilled_bytes"] for node in nodes), default=0) >> 20,
         **{
             kind: len(record[kind])

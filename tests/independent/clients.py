@@ -10,7 +10,7 @@ import numpy as np
 import polars as pl
 
 import drumline as dl
-from tests.independent.program import connect, digest, note, note_merges
+from tests.independent.program import connect, digest, note, note_second_passes
 
 VALUES = 40_000  # Over 100 KB, so that the value lives in a store.
 TABLE_ROWS, GROUPS = 60_000, 101
@@ -107,7 +107,7 @@ def shuffles(record):
             ids.append(frame["id"].to_numpy().copy())
         return {"sums": list(map(sum, zip(*sums, strict=True))), "order": digest(np.concatenate(ids))}
 
-    note_merges(record, lambda: name)
+    note_second_passes(record, lambda: name)
     while True:
         for name, rows in ("spilling", bulk_rows(100)), ("sparse", dl.range(SPARSE_ROWS, blocks=100)):
             shuffled = rows.repartition(256, by="id")

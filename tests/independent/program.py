@@ -18,7 +18,7 @@ import numpy as np
 import polars as pl
 
 import drumline as dl
-from drumline.data.scheduler.locations import ShuffleLocations
+from drumline.data.planner.shuffles import ShufflePlanner
 
 ROWS, KEYS, EPOCHS, BATCH, WORKERS = 1999, 37, 3, 8, 6
 WIDE = 100_003  # Long vectors may take another algorithm than short ones.
@@ -45,16 +45,16 @@ def connect():
         time.sleep(1)
 
 
-def note_merges(record, load):
-    """Nothing public tells of a merge. This shows that the load causes some, and judges no answer."""
-    encode = ShuffleLocations._encode
+def note_second_passes(record, load):
+    """This shows that the load has shuffles of two passes, and judges no answer."""
+    second_pass = ShufflePlanner._second_pass
 
-    def noting(places, stage):
-        if objects := sum(map(len, stage.merged.values())):
-            note(record, "merged", load=load(), shuffle=stage.group, objects=objects)
-        return encode(places, stage)
+    async def noting(*arguments):
+        shuffle = await second_pass(*arguments)
+        note(record, "split", load=load(), shuffle=shuffle.stage.group)
+        return shuffle
 
-    ShuffleLocations._encode = noting
+    ShufflePlanner._second_pass = noting
 
 
 def slowly(frame):
@@ -67,7 +67,7 @@ def training_rows():
     events = dl.range(ROWS, blocks=8).with_columns(key=pl.col("id") % KEYS)
     totals = events.group_by("key").agg(total=pl.col("id").sum())
     rows = events.join(totals, on="key").select("id", value=pl.col("id") + pl.col("total"))
-    sparse = rows.repartition(60).repartition(256, by="id")  # Nodes merge this shuffle's map outputs.
+    sparse = rows.repartition(60).repartition(256, by="id")  # This shuffle takes two passes.
     blocks = sparse.sort("value", "id").repartition(12)
     # The first block grows past 32 MiB, so the two versions of the dataset's record cut it differently.
     copies = pl.when(pl.col("value") < 53_600).then(25_000).otherwise(1)
@@ -112,7 +112,7 @@ def main():
     parser.add_argument("--every", type=int)
     parser.add_argument("--stall-at", type=int, help="a step at which to wait to be killed")
     options = parser.parse_args()
-    note_merges(options.record, lambda: "training")
+    note_second_passes(options.record, lambda: "training")
     connect()
     for run in options.runs:
         note(options.record, "train", run=run, resume=options.resume)

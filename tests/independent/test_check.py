@@ -125,12 +125,12 @@ DOCTORED = {
     "a leaked slot": ("bounded_stores", lambda r: r["end"][0].update(held={"m0": [1, 0, 0]})),
     "other bits": ("same_bits", lambda r: r["got"][-1].update(state="")),
     "an old run with new bits": ("same_bits", give_an_old_run_new_bits),
-    "a row lost in a merge": (
-        "merges_move_no_row",
+    "a row lost in a second pass": (
+        "second_passes_move_no_row",
         lambda r: shift(r["shuffle"][0]["answer"]["sums"], 0, -1),
     ),
-    "rows reordered by a merge": ("merges_move_no_row", reorder_a_shuffle),
-    "a load without merges": ("merges_move_no_row", lambda r: r["merged"].clear()),
+    "rows reordered by a second pass": ("second_passes_move_no_row", reorder_a_shuffle),
+    "a load without second passes": ("second_passes_move_no_row", lambda r: r["split"].clear()),
     "a wrong task result": ("right_answers", lambda r: shift(r["task"][0], "seed")),
     "a wrong query result": ("right_answers", lambda r: r["query"][0].update(answer="")),
     "an actor's call made twice": ("actors_in_order", repeat_an_actor_call),

@@ -19,6 +19,7 @@ from drumline.rpc.frames import ConnectionLostError, Request
 from drumline.rpc.handshake import MAGIC, NONCE_BYTES
 from drumline.rpc.sockets import split_address
 from drumline.storage import buckets
+from drumline.storage.pieces import pack, unpack
 
 KEY = b"the token"
 seeded = settings(derandomize=True, deadline=None, database=None, max_examples=200)
@@ -114,23 +115,18 @@ def test_no_two_requests_share_a_code():
 
 
 @seeded
-@given(st.dictionaries(st.tuples(st.integers(0, 12), st.integers(0, 5)), st.binary(max_size=20)), st.data())
+@given(st.dictionaries(st.integers(0, 12), st.binary(max_size=20)), st.data())
 def test_any_range_of_buckets_reads_back(contents, data):
-    pieces = [(*place, content) for place, content in sorted(contents.items())]
+    pieces = sorted(contents.items())
     start = data.draw(st.integers(0, 14))
     stop = data.draw(st.integers(start, 14))
     stride, head = data.draw(st.sampled_from([1, 3, 512])), data.draw(st.sampled_from([8, 64, 2**14]))
     with mock.patch.object(buckets, "STRIDE", stride):
-        index = buckets.build_index(len(pieces), [(*place, len(content)) for *place, content in pieces])
-        whole = memoryview(
-            b"".join([*index, *(content + bytes(-len(content) % 8) for *_, content in pieces)])
-        )
+        whole = memoryview(b"".join(pack({bucket: memoryview(piece) for bucket, piece in pieces})))
         entries = buckets.find(whole[:head], lambda offset, length: whole[offset:][:length], start, stop)
     offset, length = buckets.data_range(entries)
-    found = zip(
-        buckets.ENTRY.iter_unpack(entries), buckets.split(entries, whole[offset:][:length]), strict=True
-    )
-    assert [(*entry[:2], piece) for entry, piece in found] == [p for p in pieces if start <= p[0] < stop]
+    found = zip(buckets.ENTRY.iter_unpack(entries), unpack(entries, whole[offset:][:length]), strict=True)
+    assert [(entry[0], piece) for entry, piece in found] == [p for p in pieces if start <= p[0] < stop]
 
 
 def test_errors_keep_their_class_and_the_connection():

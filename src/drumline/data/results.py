@@ -9,8 +9,8 @@ from drumline.data.operators import codec
 from drumline.data.operators.blocks import WriteBlocks
 from drumline.data.operators.work import Part
 from drumline.data.planner.flow import schema_of
-from drumline.data.planner.planner import plan_last_stage, together
-from drumline.data.planner.query import Query
+from drumline.data.planner.planner import plan_last_stage
+from drumline.data.planner.query import Query, together
 from drumline.data.scheduler.stage import Stage
 from drumline.protocol.store_messages import Keep, UnreadableError
 

@@ -13,7 +13,6 @@ from drumline.protocol.types import Caller
 from drumline.rpc.frames import Request
 
 SILENT_SOURCE_S = 3.0
-MERGE_BUFFER_BYTES = 8 * 2**20  # Shared by the members of a merge.
 
 
 class Keep(IntEnum):
@@ -54,20 +53,11 @@ class ListObjects(Request[list[ObjectInfo]]):
 
 
 class SumBuckets(Request[list[int]]):
-    """The bytes in each bucket, over these indexed objects of a group."""
+    """The bytes in each bucket before compression, over these indexed objects of a group."""
 
     group: str
     keys: list[str]
     count: int
-
-
-class MergeBuckets(Request[bool | None]):
-    """Copy these indexed objects into one, named `key`. False if it will not be, and None if not yet."""
-
-    group: str
-    key: str
-    keys: list[str]
-    min_spilled: int = 0  # Only if this many of them are on disk.
 
 
 class DeleteObjects(Request[None]):

@@ -20,6 +20,7 @@ from drumline.rpc.frames import R, Request
 from drumline.rpc.idle import IdleSockets
 from drumline.rpc.sockets import receive_into
 from drumline.storage import buckets
+from drumline.storage.pieces import unpack
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -128,9 +129,9 @@ def _receive(channel: Channel, lengths: list[int]) -> list[memoryview]:
 
 def _receive_pieces(channel: Channel, indexes: list[bytes]) -> list[Found]:
     data = _receive(channel, [buckets.data_range(entries)[1] for entries in indexes])
-    return list(map(Found, indexes, map(buckets.split, indexes, data)))
+    return list(map(Found, indexes, map(unpack, indexes, data)))
 
 
 def buckets_of(read: buckets.Read, size: int, start: int, stop: int) -> Found:
     entries = buckets.find(read(0, min(size, buckets.HEAD_BYTES)), read, start, stop)
-    return Found(entries, buckets.split(entries, read(*buckets.data_range(entries))))
+    return Found(entries, unpack(entries, read(*buckets.data_range(entries))))

@@ -1,8 +1,8 @@
 """The layout of an indexed object: a count, the fences, an entry for each piece, and then the pieces.
 
-A piece is what one map wrote for one bucket. Pieces are ordered by bucket, and then by member: a map's own
-object has only member 0, and a merged one has a member for each object that went into it. An empty bucket
-takes no room. A fence is the bucket of every `STRIDE`th entry, so a large index need not be read whole.
+A piece is what one map wrote for one bucket. Pieces are ordered by bucket, and an empty bucket takes no
+room. A piece is compressed if its length is less than its size. A fence is the bucket of every `STRIDE`th
+entry, so a large index need not be read whole.
 """
 
 import struct
@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 
 from drumline.errors import Error
 
-ENTRY = struct.Struct("4I")  # Bucket, member, offset and length.
+ENTRY = struct.Struct("4I")  # Bucket, size before compression, offset and length.
 STRIDE = 512
 HEAD_BYTES = 16 * 2**10  # The least that a read from disk takes. It holds all of most indexes.
 MAX_OBJECT_BYTES = 2**32 - 8
@@ -30,17 +30,13 @@ def _entries_at(count: int) -> int:
     return aligned(4 + 4 * -(-count // STRIDE))
 
 
-def index_bytes(count: int) -> int:
-    return _entries_at(count) + count * ENTRY.size
-
-
 def build_index(count: int, pieces: Iterable[tuple[int, int, int]]) -> list[memoryview]:
-    """From each piece's bucket, member and length, in order."""
-    entries, offset = array("I"), index_bytes(count)
-    for bucket, member, length in pieces:
+    """From each piece's bucket, size and length, in order."""
+    entries, offset = array("I"), _entries_at(count) + count * ENTRY.size
+    for bucket, size, length in pieces:
         if (end := offset + aligned(length)) > MAX_OBJECT_BYTES:
             raise Error(f"one task's shuffle output is over the limit of {MAX_OBJECT_BYTES:,} bytes")
-        entries.extend((bucket, member, offset, length))
+        entries.extend((bucket, size, offset, length))
         offset = end
     head = (array("I", [count]) + entries[:: 4 * STRIDE]).tobytes()
     return [memoryview(head.ljust(_entries_at(count), b"\0")), memoryview(entries).cast("B")]
@@ -73,11 +69,6 @@ def data_range(entries: bytes) -> tuple[int, int]:
     return start, ((offset + length + 7) & ~7) - start
 
 
-def split(entries: bytes, data: memoryview) -> list[memoryview]:
-    if len(entries) == ENTRY.size:  # The usual case.
-        return [data[: ENTRY.unpack(entries)[3]]]
-    at, pieces = 0, []
-    for _, _, _, length in ENTRY.iter_unpack(entries):
-        pieces.append(data[at : at + length])
-        at += (length + 7) & ~7
-    return pieces
+def total_size(entries: bytes) -> int:
+    """Of the pieces that these entries describe, before compression."""
+    return sum(memoryview(entries).cast("I")[1::4])

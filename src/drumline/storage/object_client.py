@@ -19,9 +19,9 @@ from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.rpc.idle import IdleSockets, is_readable
 from drumline.rpc.retry import attempts
-from drumline.storage import buckets as layout
 from drumline.storage import spill_files
 from drumline.storage.bucket_reader import BucketReader, Found, buckets_of
+from drumline.storage.pieces import pack
 
 # Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
 Buffer: TypeAlias = Any
@@ -31,7 +31,6 @@ FULL_DISK_TIMEOUT_S = 20.0
 FULL_DISK_RETRY_S = 0.25
 REMOTE_CHUNK_BYTES = 4 * 2**20
 MAX_READS_IN_PLACE = 4  # Each costs a call to the node, so many small pieces are cheaper as one copy.
-PADDING = memoryview(bytes(8))
 
 
 def _as_bytes(buffer: Buffer) -> memoryview:
@@ -135,13 +134,7 @@ class Store:
 
     def put_buckets(self, name: str, buckets: Mapping[int, Buffer], keep: Keep) -> ObjectInfo:
         """Store an indexed object, which `read_buckets` can read by range. Give the buckets in order."""
-        views, pieces = [], []
-        for bucket, buffer in buckets.items():
-            views.append(view := _as_bytes(buffer))
-            pieces.append((bucket, 0, len(view)))
-            if len(view) % 8:
-                views.append(PADDING[: -len(view) % 8])
-        return self._put(name, [*layout.build_index(len(pieces), pieces), *views], keep)
+        return self._put(name, pack({bucket: _as_bytes(piece) for bucket, piece in buckets.items()}), keep)
 
     def annotate(self, name: str, note: bytes) -> None:
         """Leave a note on an object, for whoever lists it. Does not wait."""

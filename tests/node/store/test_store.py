@@ -16,14 +16,13 @@ import pytest
 import uvloop
 
 import drumline as dl
-from drumline.node.store import merger, sender
+from drumline.node.store import sender
 from drumline.node.store import service as service_module
 from drumline.node.store.service import StoreService
 from drumline.node.store.space import Space
 from drumline.protocol.store_messages import (
     Keep,
     ListObjects,
-    MergeBuckets,
     Range,
     SumBuckets,
     UnreadableError,
@@ -34,7 +33,6 @@ from drumline.rpc.channel import Channel
 from drumline.rpc.connection import Routes, serve
 from drumline.rpc.frames import ConnectionLostError
 from drumline.storage import object_client as client_module
-from drumline.storage.buckets import ENTRY
 from drumline.storage.object_client import Store
 
 KEY, CALLER, MB = b"key", Caller("j1", 0), 2**20
@@ -110,76 +108,14 @@ def test_buckets_are_summed_and_read_by_range(start_node):
         assert in_place == {"2": read["2"]}
 
 
-def merge(node, keys, **options):
-    channel, is_made = Channel.open(node.info.address, KEY), None
-    while is_made is None:
-        is_made = channel.call(MergeBuckets("j1/s", "merged", list(keys), **options))
-    return is_made
-
-
-@pytest.mark.parametrize("capacity", [MB, 12 * MB, 20 * MB, 64 * MB])
-def test_a_merged_object_has_every_piece_by_bucket_and_then_member(start_node, capacity):
-    node, rng = start_node("a", capacity), random.Random(2)
-    maps = {str(i): [rng.randbytes(rng.choice([0, 0, 3, 800])) for _ in range(900)] for i in range(40)}
-    maps["7"][5], maps["8"] = rng.randbytes(3 * MB), []
-    put_maps(node, maps)
-    assert merge(node, maps, min_spilled=1) == (capacity < 16 * MB)
-    assert merge(node, maps) and merge(node, maps)
-    for start, stop in [(0, 900), (5, 6), (400, 431), (899, 900), (900, 999)]:
-        [found] = node.store.read_buckets("j1/s", {node.store.address: ["merged"]}, start, stop).values()
-        got = [
-            (*entry[:2], piece)
-            for entry, piece in zip(ENTRY.iter_unpack(found.entries), found.pieces, strict=True)
-        ]
-        every = ((at, int(key), piece) for key, pieces in maps.items() for at, piece in enumerate(pieces))
-        assert got == sorted(each for each in every if each[2] and start <= each[0] < stop)
-
-
-def test_a_damaged_or_missing_member_is_not_merged(start_node):
-    node = start_node("a", MB)
-    put_maps(node, {"0": [b"x"], "1": [b"y" * MB, b"z" * MB]})
-    assert not merge(node, ["0", "missing"])
-    [file] = (node.dir / "spill").iterdir()
-    with open(file, "r+b") as spilled:
-        spilled.seek(MB + MB // 2)
-        spilled.write(b"?")
-    assert not merge(node, ["0", "1"])
-    assert list(listed(node)) == ["j1/s/0"]
-    eventually(lambda: node.service.spilled_bytes == 0)
-
-
-def test_a_merge_whose_members_are_deleted_leaves_nothing(start_node, monkeypatch):
-    node, is_deleted, read_into = start_node("a", MB), threading.Event(), Space.read_into
-    put_maps(node, maps := {key: [bytes(MB)] for key in "01"})
-    monkeypatch.setattr(Space, "read_into", lambda *given: is_deleted.wait() and read_into(*given))
-    try:
-        assert Channel.open(node.info.address, KEY).call(MergeBuckets("j1/s", "merged", list(maps))) is None
-        node.store.delete([f"j1/s/{key}" for key in maps])
-    finally:
-        is_deleted.set()
-    assert not merge(node, maps)
-    eventually(lambda: node.service.stored_bytes == node.service.spilled_bytes == 0)
-
-
-def test_nobody_waits_for_a_merge_on_a_disk_that_hangs(start_node, monkeypatch):
-    node, disk_is_back, read_into = start_node("a", MB), threading.Event(), Space.read_into
-    put_maps(node, maps := {key: [bytes(MB)] for key in "01"})
-    monkeypatch.setattr(merger, "STALLED_S", 0.1)
-    monkeypatch.setattr(Space, "read_into", lambda *given: disk_is_back.wait() and read_into(*given))
-    try:
-        assert not merge(node, maps)
-    finally:
-        disk_is_back.set()
-
-
-def test_merged_objects_give_way_when_the_disk_is_full(start_node):
-    node = start_node("a")
-    put_maps(node, maps := {key: [bytes(MB // 2)] for key in "01"})
-    assert merge(node, maps)
-    shutil.rmtree(node.dir / "spill")
-    node.store.put("j1/g/rows", [bytes(3 * MB // 2)], Keep.ROWS)
-    assert not merge(node, maps)
-    assert set(listed(node)) == {"j1/s/0", "j1/s/1", "j1/g/rows"}
+def test_pieces_are_stored_compressed_and_summed_as_they_were_given(start_node):
+    a, b = start_node("a"), start_node("b")
+    pieces = [np.arange(50_000).tobytes(), b"short", random.Random(2).randbytes(5000), bytes(MB + 3)]
+    put_maps(a, {"0": pieces})
+    assert a.service.stored_bytes < MB // 10
+    assert Channel.open(a.info.address, KEY).call(SumBuckets("j1/s", ["0"], 4)) == list(map(len, pieces))
+    for node in (a, b):
+        assert node.store.read_buckets("j1/s", {a.store.address: ["0"]}, 0, 4)["0"].pieces == pieces
 
 
 def test_a_view_outlives_deletion_and_its_closed_store(start_node):

@@ -10,9 +10,12 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
+from drumline.data.operators.stacking import Stacking
 from drumline.errors import PlanError
 
 DataType = pl.DataType | pl.datatypes.DataTypeClass
+
+_STACKED = b"stacked"  # Ends the id of a codec that stacks columns.
 
 
 def map_leaves(dtype: DataType, change: Callable[[DataType], DataType]) -> DataType:
@@ -41,15 +44,16 @@ def _cast(frame: pl.DataFrame, dtypes: dict[str, DataType]) -> pl.DataFrame:
 class Codec:
     """Writes and reads frames of one schema."""
 
-    def __init__(self, schema: pl.Schema) -> None:
+    def __init__(self, schema: pl.Schema, is_stacked: bool) -> None:
         self.schema = schema
         portable = {name: map_leaves(dtype, _portable) for name, dtype in schema.items()}
         self._to_portable = {name: dtype for name, dtype in portable.items() if dtype != schema[name]}
         self._from_portable: dict[str, DataType] = {name: schema[name] for name in self._to_portable}
         self.empty = pl.DataFrame(schema=schema)
         self._arrow_schema = self.portable(self.empty).to_arrow().schema
+        self._stacking = Stacking(self._arrow_schema) if is_stacked else None
         self.empty.write_ipc_stream(stream := io.BytesIO())
-        self.id = stream.getvalue()
+        self.id = stream.getvalue() + _STACKED * is_stacked
 
     def portable(self, frame: pl.DataFrame) -> pl.DataFrame:
         return _cast(frame, self._to_portable)
@@ -57,30 +61,31 @@ class Codec:
     def batch(self, portable: pl.DataFrame) -> pa.RecordBatch:
         """The frame must have rows."""
         [batch] = portable.rechunk().to_arrow().to_batches()
-        return batch
+        return self._stacking.stack(batch) if self._stacking else batch
 
     def decode(self, pieces: Iterable[memoryview]) -> pl.DataFrame:
         """One contiguous frame. A single piece is read in place."""
-        schema = self._arrow_schema
+        schema = self._stacking.stacked_schema if self._stacking else self._arrow_schema
         batches = [pa.ipc.read_record_batch(pa.py_buffer(piece), schema) for piece in pieces if piece]
         if not batches:
             return self.empty
         batch = batches[0] if len(batches) == 1 else pa.concat_batches(batches)
+        batch = self._stacking.unstack(batch) if self._stacking else batch
         return _cast(pl.DataFrame(batch), self._from_portable)
 
 
 @lru_cache(maxsize=64)
-def _codec_for(columns: tuple[tuple[str, pl.DataType], ...]) -> Codec:
-    return Codec(pl.Schema(columns))
+def _codec_for(columns: tuple[tuple[str, pl.DataType], ...], is_stacked: bool) -> Codec:
+    return Codec(pl.Schema(columns), is_stacked)
 
 
-def codec_for(frame: pl.DataFrame) -> Codec:
-    return _codec_for(tuple(zip(frame.columns, frame.dtypes, strict=True)))
+def codec_for(frame: pl.DataFrame, is_stacked: bool = False) -> Codec:
+    return _codec_for(tuple(zip(frame.columns, frame.dtypes, strict=True)), is_stacked)
 
 
 @lru_cache(maxsize=64)
 def codec_of(schema_id: bytes) -> Codec:
-    return codec_for(pl.read_ipc_stream(schema_id))
+    return codec_for(pl.read_ipc_stream(schema_id.removesuffix(_STACKED)), schema_id.endswith(_STACKED))
 
 
 def digest(portable: Iterable[pl.DataFrame]) -> str:

@@ -17,30 +17,38 @@ from drumline.data.operators import codec
 from drumline.data.operators.batching import rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.keys import hash_keys, scramble, spread
-from drumline.data.operators.pieces import Locations, Pieces, changes
-from drumline.data.operators.work import Part, Table
+from drumline.data.operators.pieces import Locations, MapOutput, Pieces
+from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
+from drumline.data.planner.features import Feature
 from drumline.errors import OutOfSpaceError
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
 Keys = tuple[str, ...] | None
-MAX_FAN_OUT = 256
+# Gives the rows to write, and for each a bucket below the count.
+Route = Callable[[Context, pl.DataFrame, int], tuple[pl.DataFrame, NDArray[Any]]]
+
+STACKED_COLUMNS = 64  # From this width on, a piece has a header for each type instead of each column.
+FINE_BUCKET = "__drumline_bucket"
 
 
-def _scatter(frame: pl.DataFrame, targets: NDArray[Any], count: int) -> tuple[Part, dict[int, Buffer]]:
-    coder = codec.codec_for(frame)
-    narrow = targets.astype(np.uint16 if count <= 2**16 else np.uint32)  # NumPy radix-sorts 16 bits.
+def _scatter(
+    context: Context, frame: pl.DataFrame, targets: NDArray[Any], count: int
+) -> tuple[Part, dict[int, Buffer]]:
+    is_stacked = frame.width >= STACKED_COLUMNS and Feature.STACKED_COLUMNS in context.features
+    coder, lowest = codec.codec_for(frame, is_stacked), int(targets.min())
+    narrow = (targets - lowest).astype(np.intp, copy=False)
+    heights = np.bincount(narrow)
     frame = coder.portable(frame)
     if count > 1:
-        order = np.argsort(narrow, kind="stable")
-        frame, narrow = frame.rechunk()[order], narrow[order]
-    starts = changes(narrow).tolist()
-    batch, runs = (
-        coder.batch(frame),
-        zip(narrow[starts].tolist(), starts, [*starts[1:], frame.height], strict=True),
-    )
-    buckets = {bucket: batch.slice(start, stop - start).serialize() for bucket, start, stop in runs}
+        # NumPy radix-sorts integers of up to 16 bits, with a pass for each byte.
+        order = np.argsort(narrow.astype(np.min_scalar_type(len(heights) - 1)), kind="stable")
+        frame = frame.rechunk()[order]
+    batch, start, buckets = coder.batch(frame), 0, {}
+    for bucket, rows in zip((used := np.flatnonzero(heights)).tolist(), heights[used].tolist(), strict=True):
+        buckets[lowest + bucket] = batch.slice(start, rows).serialize()
+        start += rows
     size = sum(piece.size for piece in buckets.values())
     return Part(frame.height, size, codec.digest([frame]), coder.id, count), buckets
 
@@ -48,12 +56,11 @@ def _scatter(frame: pl.DataFrame, targets: NDArray[Any], count: int) -> tuple[Pa
 @dataclass(frozen=True)
 class WriteBuckets:
     count: int
-    # Gives the rows to write and the bucket of each.
-    route: Callable[[Context, pl.DataFrame, int], tuple[pl.DataFrame, NDArray[Any]]]
+    route: Route
 
     def __call__(self, context: Context, frames: Frames) -> None:
         for frame in rebatched(frames, sizes.FRAME_BYTES):
-            part, buckets = _scatter(*self.route(context, frame, self.count), self.count)
+            part, buckets = _scatter(context, *self.route(context, frame, self.count), self.count)
             context.emit_buckets(part, buckets, Keep.INTERMEDIATE)
 
 
@@ -73,12 +80,36 @@ class ByHash:
         return frame, spread(hashes, self.partitions) * np.uint64(count) // np.uint64(self.partitions)
 
 
+@dataclass(frozen=True)
+class Coarsely:
+    """For the first of two passes. Each bucket stands for `factor` of the route's, which its rows carry."""
+
+    route: Route
+    fine_count: int
+    factor: int
+
+    def __call__(
+        self, context: Context, frame: pl.DataFrame, count: int
+    ) -> tuple[pl.DataFrame, NDArray[Any]]:
+        frame, fine = self.route(context, frame, self.fine_count)
+        return frame.hstack([pl.Series(FINE_BUCKET, fine.astype(np.uint32))]), fine // self.factor
+
+
+def by_fine_bucket(context: Context, frame: pl.DataFrame, count: int) -> tuple[pl.DataFrame, NDArray[Any]]:
+    """For the pass after `Coarsely`."""
+    return frame.drop(FINE_BUCKET), frame[FINE_BUCKET].to_numpy()
+
+
 class BucketRange(Struct, frozen=True, array_like=True, gc=False):
     start: int
     stop: int
     size: int  # Of the whole range, whatever the share.
+    maps: tuple[int, int]  # The start and stop of the map outputs that may have these buckets.
     share: int = 0  # A hot range can be shared out by map.
     shares: int = 1
+
+    def shared_out(self, shares: int) -> "list[BucketRange]":
+        return [BucketRange(self.start, self.stop, self.size, self.maps, at, shares) for at in range(shares)]
 
 
 @dataclass(frozen=True)
@@ -88,10 +119,10 @@ class Share:
     context: Context
     schema: pl.Schema
     locations: Locations
-    maps: range  # Fewer than all only if the range does not fit.
     start: int
     stop: int
     size: int
+    is_partial: bool = False  # It has only some of the maps that make up `size`.
     one_key: bool = False
 
     @property
@@ -102,11 +133,11 @@ class Share:
         return codec.merge(list(self.frames()))
 
     def frames(self) -> Frames:
-        wanted = self.context.store, self.start, self.stop, self.size
+        wanted = self.context.store, self.start, self.stop, None if self.is_partial else self.size
         if self.fits:
             yield self._decode(self.locations.read(*wanted) if self.size else [])
             return
-        frames = map(self._decode, self.locations.stream(*wanted, self.maps))
+        frames = map(self._decode, self.locations.stream(*wanted))
         yield next(frames, self._decode([]))
         yield from frames
 
@@ -127,8 +158,13 @@ class Shuffled:
 
     def share(self, context: Context, wanted: BucketRange) -> Share:
         locations = context.shared(self.group, partial(Locations.load, self.group))
-        maps = range(*(len(locations.maps) * (wanted.share + end) // wanted.shares for end in (0, 1)))
-        return Share(context, self.schema, locations, maps, wanted.start, wanted.stop, wanted.size)
+        first, last = wanted.maps
+        maps = (first + (last - first) * (wanted.share + end) // wanted.shares for end in (0, 1))
+        outputs, is_partial = locations.cut(*maps), wanted.shares > 1
+        return Share(context, self.schema, outputs, wanted.start, wanted.stop, wanted.size, is_partial)
+
+    def read(self, context: Context, wanted: BucketRange) -> Frames:
+        return self.share(context, wanted).frames()
 
 
 def subdivide(
@@ -141,7 +177,7 @@ def subdivide(
     if sides[0].one_key or small_enough(sides):
         yield sides
         return
-    count = min(sizes.ceil_div(sum(side.size for side in sides), sizes.BLOCK_BYTES), MAX_FAN_OUT)
+    count = min(sizes.ceil_div(sum(side.size for side in sides), sizes.BLOCK_BYTES), sizes.MAX_FAN_OUT)
     largest = max(range(len(sides)), key=lambda at: sides[at].size)
     # No hash spreads a hot key, so the commonest one gets the last bucket to itself.
     hashes, repeats = np.unique(hash_keys(next(sides[largest].frames()), keys[largest]), return_counts=True)
@@ -183,22 +219,18 @@ def rewrite(
     cleanup: ExitStack,
 ) -> tuple[Share, NDArray[np.int64]]:
     store, group = side.context.store, side.context.task.group
-    keys_made: list[str] = []
+    outputs: list[MapOutput] = []
     by_bucket = np.zeros(count, np.int64)
-    cleanup.callback(lambda: store.delete([f"{group}/{key}" for key in keys_made]))
-    schemas: dict[bytes, int] = {}
-    table = Table([store.address], [], [], [])
+    names: list[str] = []
+    cleanup.callback(store.delete, names)
     for frame in side.frames():
         if frame.height:
-            part, buckets = _scatter(frame, route(frame, keys), count)
-            keys_made.append(key := f"scratch.{uuid.uuid4().hex}")
-            store.put_buckets(f"{group}/{key}", buckets, Keep.INTERMEDIATE)
-            table.objects.append((key, 0, [len(table.objects)]))
-            table.schema_of.append(schemas.setdefault(part.schema, len(schemas)))
+            part, buckets = _scatter(side.context, frame, route(frame, keys), count)
+            outputs.append(MapOutput(key := f"scratch.{uuid.uuid4().hex}", store.address, part.schema))
+            names.append(f"{group}/{key}")
+            store.put_buckets(names[-1], buckets, Keep.INTERMEDIATE)
             by_bucket[list(buckets)] += [piece.size for piece in buckets.values()]
-    table.schemas.extend(schemas)
-    locations = Locations(group, table)
-    return replace(side, locations=locations, maps=locations.maps), by_bucket
+    return replace(side, locations=Locations(group, outputs), is_partial=False), by_bucket
 
 
 @dataclass(frozen=True)

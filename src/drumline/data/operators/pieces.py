@@ -1,122 +1,84 @@
-"""Finds and reads a reducer's pieces in map order, whichever objects hold them and however they came."""
+"""Finds and reads a reducer's pieces in map order, whichever nodes hold them and however they came."""
 
 import itertools
-from collections.abc import Iterator, Mapping
-from typing import Any, NamedTuple, Self
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from operator import itemgetter
+from typing import NamedTuple, Self
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from drumline.data.operators.context import by_source
 from drumline.data.operators.work import Table
 from drumline.data.planner import sizes
 from drumline.errors import DataLostError
 from drumline.protocol.store_messages import Range
+from drumline.storage import buckets
 from drumline.storage.object_client import Store
+from drumline.storage.pieces import unpack
 
 Pieces = list[tuple[bytes, list[memoryview]]]  # Runs of one schema.
 
 
-class _Index(NamedTuple):
-    """A row for each piece, in map order."""
-
-    arrival: NDArray[Any]  # Its place among the entries as they came.
-    holder: NDArray[Any]  # Its object's place in the table.
-    position: NDArray[Any]  # Its map output's place in map order.
-    offset: NDArray[Any]
-    length: NDArray[Any]
-
-    def cut(self, start: int, stop: int) -> "_Index":
-        return _Index(*(column[start:stop] for column in self))
+class MapOutput(NamedTuple):
+    key: str
+    source: str
+    schema: bytes
 
 
+@dataclass(frozen=True)
 class Locations:
-    """A location table, ready for many reads."""
+    """A run of map outputs, in map order."""
 
-    def __init__(self, group: str, table: Table) -> None:
-        self.group = group
-        self.maps = range(len(table.schema_of))
-        self._keys = [key for key, _, _ in table.objects]
-        self._numbers = {key: number for number, key in enumerate(self._keys)}
-        self._sources = {key: table.sources[source] for key, source, _ in table.objects}
-        members = [positions for _, _, positions in table.objects]
-        self._positions = np.fromiter(itertools.chain.from_iterable(members), np.uint32)
-        self._firsts = np.cumsum([0, *map(len, members)])  # Where each object's members are in `_positions`.
-        self._schemas, self._schema_of = table.schemas, np.array(table.schema_of, np.uint32)
-        self._schema_changes = changes(self._schema_of)
-        if not np.array_equal(np.sort(self._positions), np.arange(len(self.maps))):
-            raise DataLostError(f"the location table of {group} does not list each map output once")
+    group: str
+    outputs: Sequence[MapOutput]
 
     @classmethod
     def load(cls, group: str, data: memoryview) -> Self:
-        return cls(group, msgspec.msgpack.decode(data, type=Table))
+        table = msgspec.msgpack.decode(data, type=Table)
+        return cls(group, [MapOutput(key, table.sources[s], table.schemas[t]) for key, s, t in table.objects])
 
-    def read(self, store: Store, start: int, stop: int, size: int) -> Pieces:
-        """These buckets, which hold `size` bytes, with one request to each node."""
-        found = store.read_buckets(self.group, by_source(self._sources), start, stop)
-        index = self._in_map_order({key: each.entries for key, each in found.items()}, size)
-        pieces = [piece for each in found.values() for piece in each.pieces]
+    def cut(self, start: int, stop: int) -> Self:
+        return replace(self, outputs=self.outputs[start:stop])
+
+    def read(self, store: Store, start: int, stop: int, size: int | None) -> Pieces:
+        """These buckets, with one request to each node. They hold `size` bytes, if that is known."""
+        found = store.read_buckets(self.group, self._keys_by_source(), start, stop)
         # Runs without a piece stay. An empty frame can change the size that Polars gives for the frames that
         # it is joined with, which decides where blocks are cut, and checkpoints hold blocks to their cuts.
-        cuts = np.searchsorted(index.position, self._schema_changes)
-        return self._cut(self._schema_changes, cuts, [pieces[at] for at in index.arrival.tolist()])
+        runs = _by_schema((schema, found[key].pieces) for key, _, schema in self.outputs)
+        self._check(sum(sum(map(len, pieces)) for _, pieces in runs), size)
+        return runs
 
-    def stream(self, store: Store, start: int, stop: int, size: int, maps: range) -> Iterator[Pieces]:
-        """What these maps wrote to the buckets, about a block at a time."""
-        sources = self._sources if maps == self.maps else self._sources_of(maps)
-        entries = store.find_buckets(self.group, by_source(sources), start, stop)
-        index = self._in_map_order(entries, size if len(sources) == len(self._sources) else None)
-        del entries
-        index = index.cut(*np.searchsorted(index.position, [maps.start, maps.stop]))
-        firsts = changes(index.position)
-        cuts = np.append(firsts, len(index.position))
-        for run in list(sizes.runs(np.add.reduceat(index.length, firsts).tolist(), sizes.BLOCK_BYTES)):
-            part = index.cut(cuts[run.start], cuts[run.stop])
-            starts = changes(self._schema_of[part.position])
-            yield self._cut(part.position[starts], starts, self._fetch(store, part))
+    def stream(self, store: Store, start: int, stop: int, size: int | None) -> Iterator[Pieces]:
+        """The same, about a block at a time."""
+        index = store.find_buckets(self.group, self._keys_by_source(), start, stop)
+        outputs = [output for output in self.outputs if index[output.key]]
+        entries = [index[output.key] for output in outputs]
+        piece_bytes = list(map(buckets.total_size, entries))
+        self._check(sum(piece_bytes), size)
+        ranges = [
+            Range(source, f"{self.group}/{key}", *buckets.data_range(each))
+            for (key, source, _), each in zip(outputs, entries, strict=True)
+        ]
+        data = _read_ahead(store, ranges)
+        for run in sizes.runs(piece_bytes, sizes.BLOCK_BYTES):
+            yield _by_schema((outputs[at].schema, unpack(entries[at], next(data))) for at in run)
 
-    def _sources_of(self, maps: range) -> dict[str, str]:
-        inside = np.flatnonzero((self._positions >= maps.start) & (self._positions < maps.stop))
-        numbers = np.unique(np.searchsorted(self._firsts, inside, "right") - 1)
-        return {(key := self._keys[number]): self._sources[key] for number in numbers.tolist()}
+    def _keys_by_source(self) -> dict[str, list[str]]:
+        return by_source({key: source for key, source, _ in self.outputs})
 
-    def _in_map_order(self, entries: Mapping[str, bytes], size: int | None) -> _Index:
-        """The size was added up from the maps' own objects, so it checks merges as well as reads."""
-        rows = np.frombuffer(b"".join(entries.values()), np.uint32).reshape(-1, 4)
-        bucket, member, offset, length = rows.T
-        numbers = np.array([self._numbers[key] for key in entries], np.uint32)
-        holder = np.repeat(numbers, [len(each) // rows.strides[0] for each in entries.values()])
-        position = self._positions[self._firsts[holder] + member]
-        ranks = position.astype(np.uint64) << np.uint64(32) | bucket
-        arrival = np.argsort(ranks)
-        if not np.diff(ranks[arrival]).all() or size not in (None, int(length.sum())):
+    def _check(self, found_bytes: int, size: int | None) -> None:
+        if size not in (None, found_bytes):
             raise DataLostError(f"a reducer of {self.group} did not get each map's piece exactly once")
-        return _Index(arrival, holder[arrival], position[arrival], offset[arrival], length[arrival])
-
-    def _fetch(self, store: Store, index: _Index) -> list[memoryview]:
-        """Pieces that lie side by side are one range."""
-        order = np.lexsort((index.offset, index.holder))
-        holder, offset, length = (each[order].astype(np.int64) for each in (index.holder, *index[-2:]))
-        is_first = np.append(True, (holder[1:] != holder[:-1]) | (offset[1:] != (offset + length)[:-1]))
-        firsts, range_of = np.flatnonzero(is_first), np.cumsum(is_first) - 1
-        spans = np.stack([holder[firsts], offset[firsts], np.add.reduceat(length, firsts)], axis=1)
-        data = store.read_ranges(
-            [
-                Range(self._sources[key := self._keys[number]], f"{self.group}/{key}", start, size)
-                for number, start, size in spans.tolist()
-            ]
-        )
-        places = np.stack([range_of, offset - offset[firsts][range_of], length], axis=1)[np.argsort(order)]
-        return [data[number][at : at + size] for number, at, size in places.tolist()]
-
-    def _cut(self, positions: NDArray[Any], starts: NDArray[Any], pieces: list[memoryview]) -> Pieces:
-        """Each run begins at one of `starts`, and has the schema of the map output at its position."""
-        bounds = itertools.pairwise([*starts.tolist(), len(pieces)])
-        runs = zip(self._schema_of[positions].tolist(), bounds, strict=True)
-        return [(self._schemas[schema], pieces[start:stop]) for schema, (start, stop) in runs]
 
 
-def changes(values: NDArray[Any]) -> NDArray[np.intp]:
-    """Where each run of equal values begins."""
-    return np.flatnonzero(np.append(True, values[1:] != values[:-1]))[: len(values)]
+def _read_ahead(store: Store, ranges: Sequence[Range]) -> Iterator[memoryview]:
+    """A read asks every node, so each brings a block of compressed bytes, which may be several of rows."""
+    for run in sizes.runs([wanted.length for wanted in ranges], sizes.BLOCK_BYTES):
+        yield from store.read_ranges(ranges[run.start : run.stop])
+
+
+def _by_schema(outputs: Iterable[tuple[bytes, list[memoryview]]]) -> Pieces:
+    runs = itertools.groupby(outputs, itemgetter(0))
+    return [(schema, [piece for _, pieces in run for piece in pieces]) for schema, run in runs]

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from drumline.data.operators import codec
 from drumline.data.operators.blocks import Broadcast
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.exchange import MAX_FAN_OUT, BucketRange, Share, Shuffled, rewrite
+from drumline.data.operators.exchange import BucketRange, Share, Shuffled, rewrite
 from drumline.data.operators.keys import scramble
 from drumline.data.operators.steps import collect
 from drumline.data.planner import sizes
@@ -117,7 +117,7 @@ class ReadRange:
         if share.fits or not may_split or (samples := self._samples(share)).height < 2:
             yield share.whole()
             return
-        count = min(sizes.ceil_div(share.size, sizes.BLOCK_BYTES // 2), MAX_FAN_OUT)
+        count = min(sizes.ceil_div(share.size, sizes.BLOCK_BYTES // 2), sizes.MAX_FAN_OUT)
         bounds, numbered = self.order.bounds(samples, count), _Numbering()
         with ExitStack() as cleanup:
             split, by_bucket = rewrite(

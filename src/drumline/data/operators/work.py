@@ -18,10 +18,6 @@ class Part(Struct, frozen=True, array_like=True, gc=False):
     blocks: int = 1
     layout: bytes = b""  # The sink's own note on how to read it.
 
-    @property
-    def most_pieces(self) -> int:
-        return min(self.rows, self.blocks)
-
 
 class Output(Struct, frozen=True, array_like=True, gc=False):
     """All that a task made. Every attempt at the task must give an equal one."""
@@ -61,14 +57,12 @@ class SharedObject(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Table(Struct, frozen=True, array_like=True):
-    """Where a shuffle's map outputs are: each alone, or merged with others of its node."""
+    """Where a shuffle's map outputs are."""
 
     sources: list[str]
     schemas: list[bytes]
-    schema_of: list[int]  # For each map output, a position in `schemas`.
-    objects: list[
-        tuple[str, int, list[int]]
-    ]  # A key, a position in `sources`, and its members' in map order.
+    # In map order: a key, a position in `sources`, and a position in `schemas`.
+    objects: list[tuple[str, int, int]]
 
 
 class Partition(Struct, frozen=True, array_like=True, gc=False):

@@ -11,6 +11,10 @@ class Feature(StrEnum):
 
     # Large expansions and sort ranges are cut, and a hot key's `top_k` is found frame by frame.
     BOUNDED_FRAMES = "bounded frames"
+    # A shuffle of many maps and buckets takes two passes, and buckets that turn out large are split.
+    TWO_PASS_SHUFFLE = "two-pass shuffle"
+    # The pieces of a wide shuffle stack their columns by type.
+    STACKED_COLUMNS = "stacked columns"
 
 
 Features = frozenset[Feature]

@@ -2,10 +2,10 @@
 
 import asyncio
 import itertools
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import polars as pl
 
@@ -23,7 +23,8 @@ from drumline.data.operators.joins import LEFT, RIGHT
 from drumline.data.planner import aggregates, random_split, sizes
 from drumline.data.planner.features import Feature
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
-from drumline.data.planner.query import Query
+from drumline.data.planner.query import Query, together
+from drumline.data.planner.shuffles import ShufflePlanner, total_sizes
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import PlanError
 from drumline.protocol.store_messages import Keep
@@ -32,16 +33,6 @@ T = TypeVar("T")
 
 FILTER_GUESS = 3  # A filter is taken to keep one row in this many.
 MAX_KEYED_TASKS = 1024  # For `repartition(n, by=)`: beyond it, a task makes several of the n blocks.
-
-
-async def together(work: Sequence[Awaitable[T]]) -> list[T]:
-    """Like `gather`, but the first error cancels the rest."""
-    tasks = [asyncio.ensure_future(each) for each in work]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
 
 
 async def plan_last_stage(
@@ -73,13 +64,6 @@ async def plan_last_stage(
 
 
 @dataclass(frozen=True)
-class _Shuffle:
-    stage: Stage
-    schema: pl.Schema | None
-    bucket_sizes: list[int]
-
-
-@dataclass(frozen=True)
 class _NodePlanner:
     """Runs the stages that one node needs, and gives its rows as a flow.
 
@@ -94,6 +78,10 @@ class _NodePlanner:
     @property
     def _is_bounded(self) -> bool:
         return Feature.BOUNDED_FRAMES in self.query.features
+
+    @property
+    def _shuffles(self) -> ShufflePlanner:
+        return ShufflePlanner(self.query, self.key)
 
     def choose(self, name: str, value: T) -> T:
         return self.query.choose(f"{self.key}.{name}", value)
@@ -180,13 +168,6 @@ class _NodePlanner:
         rows = blocks.Broadcast(stage.group if output.size else None, output.parts[0].schema)
         return rows, stage if output.size else None
 
-    async def _shuffle(self, role: str, flow: Flow, sink: exchange.WriteBuckets) -> _Shuffle:
-        stage = await self._run(role, flow, sink, "shuffle")
-        total = sum(output.size for output in stage.outputs if output)
-        if sink.count > 1:
-            sums = await self.query.sum_buckets(f"{self.key}.{role}", stage, sink.count)
-        return _Shuffle(stage, schema_of(stage), sums if sink.count > 1 else [total])
-
     def check(self, *schemas: pl.Schema | None) -> pl.Schema | None:
         """What could not be checked when the plan was built, because a function had not run."""
         known = [schema for schema in schemas if schema is not None]
@@ -240,13 +221,11 @@ class _NodePlanner:
         return flow.then(node.operator, steps.AddRowIndex(node.name, offsets, pl.get_index_type()))
 
     async def _by_key(self, flow: Flow, keys: exchange.Keys, reader_of: Callable[[Shuffled], Reader]) -> Flow:
-        count = self.choose(
-            "buckets", sizes.bucket_count(flow.estimated_bytes, flow.partitions, flow.may_grow)
+        [shuffle] = await self._shuffles.by_hash(
+            {"shuffle": (flow, exchange.ByHash(self.node.operator, keys))}
         )
-        sink = exchange.WriteBuckets(count, exchange.ByHash(self.node.operator, keys))
-        shuffle = await self._shuffle("shuffle", flow, sink)
-        runs = sizes.runs(shuffle.bucket_sizes, self._partition_bytes("shuffle", sum(shuffle.bucket_sizes)))
-        return _reduce(shuffle, runs, keys, reader_of)
+        runs = sizes.runs(shuffle.bucket_sizes, self._partition_bytes("shuffle", shuffle.size))
+        return shuffle.reduce(runs, keys, reader_of)
 
     async def _repartition(self, node: nodes.Repartition, flow: Flow) -> Flow:
         if not node.by:
@@ -261,11 +240,11 @@ class _NodePlanner:
             )
         else:
             count = self.choose("buckets", min(node.partitions, MAX_KEYED_TASKS))
-            sink = exchange.WriteBuckets(count, exchange.ByHash(node.operator, node.by, node.partitions))
+            route = exchange.ByHash(node.operator, node.by, node.partitions)
             finer = node.partitions if node.partitions > count else None
             reader = partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES, partitions=finer)
-            shuffle = await self._shuffle("shuffle", flow, sink)
-            flow = _reduce(shuffle, (range(at, at + 1) for at in range(count)), node.by, reader)
+            shuffle = await self._shuffles.into(count, flow, route)
+            flow = shuffle.reduce((range(at, at + 1) for at in range(count)), node.by, reader)
         return replace(flow, labels=(node.operator,))
 
     async def _aggregate(self, node: nodes.Aggregate, flow: Flow) -> Flow:
@@ -311,12 +290,10 @@ class _NodePlanner:
         )
         if needs is not None:
             flow = replace(flow, branches=tuple(replace(branch, whole=(needs,)) for branch in flow.branches))
-        shuffle = await self._shuffle(
-            "shuffle", flow, exchange.WriteBuckets(count, sorting.ByRange(order, bounds))
-        )
+        shuffle = await self._shuffles.into(count, flow, sorting.ByRange(order, bounds))
         ranges = sizes.runs(shuffle.bucket_sizes, self.choose("range bytes", sizes.BLOCK_BYTES // 2))
         reader = partial(sorting.ReadRange, order=order)
-        return _reduce(shuffle, ranges, node.by, reader).fuse(node.operator, sort)
+        return shuffle.reduce(ranges, node.by, reader).fuse(node.operator, sort)
 
     async def _join(self, node: nodes.Join, left: Flow, right: Flow) -> Flow:
         spec = joins.JoinSpec(operation(node), node.how, (node.left_on, node.right_on), node.nulls_equal)
@@ -334,28 +311,18 @@ class _NodePlanner:
         return await self._shuffle_join(spec, flows)
 
     async def _shuffle_join(self, spec: joins.JoinSpec, flows: list[Flow]) -> Flow:
-        estimate, maps = sum(flow.estimated_bytes for flow in flows), sum(flow.partitions for flow in flows)
-        count = self.choose(
-            "buckets", sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows))
-        )
-        shuffles = await together(
-            [
-                self._shuffle(
-                    f"side {side}", flow, exchange.WriteBuckets(count, exchange.ByHash("join", keys))
-                )
-                for side, (flow, keys) in enumerate(zip(flows, spec.keys, strict=True))
-            ]
-        )
+        sides = {f"side {at}": (flows[at], exchange.ByHash("join", spec.keys[at])) for at in (LEFT, RIGHT)}
+        shuffles = await self._shuffles.by_hash(sides)
         left, right = (
             Shuffled(shuffle.stage.group, _require_schema(shuffle.schema or flow.schema), keys)
             for shuffle, flow, keys in zip(shuffles, flows, spec.keys, strict=True)
         )
         self.check(left.schema, right.schema)
-        totals = [a + b for a, b in zip(*(shuffle.bucket_sizes for shuffle in shuffles), strict=True)]
+        totals = total_sizes(shuffles)
         inputs = [
             Input(pair, sum(each.size // each.shares for each in pair))
             for run in sizes.runs(totals, self._partition_bytes("shuffle", sum(totals)))
-            for pair in _share_out(spec.how, [_bucket_range(shuffle, run) for shuffle in shuffles])
+            for pair in _share_out(spec.how, [shuffle.range_of(run) for shuffle in shuffles])
         ]
         branch = Branch(
             joins.ShuffleJoin(spec, (left, right)), inputs, whole=tuple(s.stage for s in shuffles)
@@ -378,26 +345,12 @@ def _rows_by_partition(stored: Flow) -> list[int]:
     return [sum(ref.part.rows for ref in each.value) for each in stored.branches[0].inputs]
 
 
-def _bucket_range(shuffle: _Shuffle, run: range) -> BucketRange:
-    return BucketRange(run.start, run.stop, sum(shuffle.bucket_sizes[run.start : run.stop]))
-
-
-def _reduce(shuffle: _Shuffle, runs: Iterator[range], keys: exchange.Keys, reader_of: Any) -> Flow:
-    if shuffle.schema is None:
-        return StoredBlocks(shuffle.stage, None, keep_frames=False).as_one()
-    reader: Reader = reader_of(Shuffled(shuffle.stage.group, shuffle.schema, keys))
-    inputs = [Input(wanted := _bucket_range(shuffle, run), wanted.size) for run in runs]
-    return Flow((Branch(reader, inputs, whole=(shuffle.stage,)),), (), sum(shuffle.bucket_sizes))
-
-
 def _share_out(how: str, ranges: list[BucketRange]) -> Iterator[tuple[BucketRange, ...]]:
     """A hot range of one side goes to several tasks, each of which reads all of the other side's."""
     for side in (LEFT, RIGHT):
         hot, other = ranges[side], ranges[1 - side]
         if how in joins.STREAMS[side] and hot.size > sizes.FRAME_BYTES >= other.size:
-            shares = sizes.ceil_div(hot.size, sizes.BLOCK_BYTES)
-            for share in range(shares):
-                part = BucketRange(hot.start, hot.stop, hot.size, share, shares)
+            for part in hot.shared_out(sizes.ceil_div(hot.size, sizes.BLOCK_BYTES)):
                 yield (part, other) if side == LEFT else (other, part)
             return
     yield tuple(ranges)

@@ -1,7 +1,7 @@
 """One run of a plan: its pinned inputs, its stages, and its first error."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar, cast
 
 import numpy as np
@@ -10,7 +10,7 @@ import xxhash
 from drumline.data.logical.pinning import Pinned
 from drumline.data.operators.blocks import write_whole
 from drumline.data.operators.context import Sink, StageProgram
-from drumline.data.operators.work import Part, Partition
+from drumline.data.operators.work import Partition
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Flow
 from drumline.data.planner.record import QueryRecord
@@ -28,6 +28,16 @@ T = TypeVar("T")
 
 FIRST_ATTEMPT = 0
 PIECES_PER_SUM = 2**19  # So that a node answers long before it would count as silent.
+
+
+async def together(work: Sequence[Awaitable[T]]) -> list[T]:
+    """Like `gather`, but the first error cancels the rest."""
+    tasks = [asyncio.ensure_future(each) for each in work]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 class Query:
@@ -129,27 +139,30 @@ class Query:
         for shuffle in {s for needs in stage.needs for s in needs.whole if not s.is_broadcast}:
             self.engine.stores.tell(shuffle.visited, DemoteGroup(shuffle.group))
 
-    async def sum_buckets(self, key: str, stage: Stage, count: int) -> list[int]:
-        """The bytes in each bucket of a map stage. The nodes add up their own objects' indexes."""
+    async def sum_buckets(self, key: str, stage: Stage, count: int, fan_out: int) -> list[int]:
+        """The bytes in each bucket of a map stage, whose objects have up to `fan_out` pieces each.
+
+        The nodes add up their own objects' indexes.
+        """
         while key not in self.saved.bucket_sizes:
             self.demand(stage, range(len(stage.needs)))
             await self.until(lambda: not stage.missing)
-            held: dict[str, list[tuple[str, Part]]] = {}
+            held: dict[str, list[tuple[str, int]]] = {}
             for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True)):
                 if output and holder:
-                    held.setdefault(holder, []).extend(output.objects(task))
+                    held.setdefault(holder, []).extend(
+                        (name, min(part.rows, fan_out)) for name, part in output.objects(task)
+                    )
             totals = np.zeros(count, np.int64)
             if all(await asyncio.gather(*(self._add_up(stage, *each, totals) for each in held.items()))):
                 self.saved.bucket_sizes[key] = totals.tolist()
         self.withdraw(stage)
         return self.saved.bucket_sizes[key]
 
-    async def _add_up(
-        self, stage: Stage, node: str, held: list[tuple[str, Part]], totals: np.ndarray
-    ) -> bool:
+    async def _add_up(self, stage: Stage, node: str, held: list[tuple[str, int]], totals: np.ndarray) -> bool:
         stores = self.engine.stores
         try:
-            for run in sizes.runs([part.most_pieces for _, part in held], PIECES_PER_SUM):
+            for run in sizes.runs([pieces for _, pieces in held], PIECES_PER_SUM):
                 keys = [key for key, _ in held[run.start : run.stop]]
                 totals += await stores.ask(node, SumBuckets(stage.group, keys, len(totals)))
         except Error:

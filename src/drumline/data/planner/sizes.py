@@ -1,5 +1,6 @@
 """How work is cut up. Nothing here may depend on the cluster, because blocks must not."""
 
+import math
 from collections.abc import Iterator, Sequence
 
 MIB = 2**20
@@ -17,6 +18,10 @@ PIECE_BYTES = 16 * 2**10
 # Data is cut into about this many parts, as long as they stay between their least and largest sizes.
 PARTS = 256
 MAX_BUCKETS = 8192
+# The most buckets in the first of a shuffle's two passes, or when a reducer splits its range.
+MAX_FAN_OUT = 256
+# Up to this many pairs of map and bucket, a second pass would cost more than it saves.
+FEW_PAIRS = 2**13
 MAX_PARTITIONS = 100_000
 MAX_TASKS = 10_000
 # Partitions smaller than a megabyte share tasks once there are more than this many.
@@ -41,6 +46,25 @@ def bucket_count(estimated_bytes: int, maps: int, may_grow: bool) -> int:
     wanted = ceil_div(estimated_bytes, partition_bytes(estimated_bytes))
     affordable = max(estimated_bytes // (maps * PIECE_BYTES), ceil_div(estimated_bytes, BLOCK_BYTES))
     return min(max(min(wanted, affordable), 32 if may_grow else 1), MAX_BUCKETS)
+
+
+def first_pass_buckets(count: int, maps: int, estimated_bytes: int) -> int:
+    """Fewer than `count` if pieces would be so small that a second pass over the rows costs less."""
+    maps = min(maps, MAX_TASKS)
+    object_bytes = min(estimated_bytes // max(maps, 1), FRAME_BYTES)
+    if count <= 64 or maps * count <= FEW_PAIRS or object_bytes >= count * PIECE_BYTES // 2:
+        return count
+    return min(max(object_bytes // (4 * PIECE_BYTES), math.isqrt(count), 32), MAX_FAN_OUT)
+
+
+def split_factor(bucket_bytes: int, total_bytes: int) -> int:
+    """How many buckets a second pass makes of each. 1 if a reducer can hold a bucket as it is."""
+    return ceil_div(bucket_bytes, partition_bytes(total_bytes)) if bucket_bytes > FRAME_BYTES * 7 // 8 else 1
+
+
+def second_pass_bytes(total_bytes: int) -> int:
+    """The input of one task. The larger it is, the fewer nodes a reducer asks."""
+    return min(max(total_bytes // (8 * PARTS), 2 * FRAME_BYTES), 8 * FRAME_BYTES)
 
 
 def partitions_per_task(partitions: int, total_bytes: int) -> int:

@@ -198,9 +198,7 @@ class Engine:
             if side.is_broadcast
         }
         tables = {
-            side.group: self._locations.of_table(
-                side, worker.actor, worker.node.store_address, len(work.stage.needs)
-            )
+            side.group: self._locations.of_table(side, worker.actor, worker.node.store_address)
             for side in needs.whole
             if not side.is_broadcast
         }

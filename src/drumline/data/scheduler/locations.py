@@ -7,7 +7,6 @@ from typing import NamedTuple
 import msgspec
 
 from drumline.data.operators.work import SharedObject, Table
-from drumline.data.scheduler.merges import merge
 from drumline.data.scheduler.stage import Stage
 from drumline.data.scheduler.stores import Stores
 from drumline.errors import ActorDiedError
@@ -29,7 +28,6 @@ class ShuffleLocations:
     def __init__(self, stores: Stores, attempt: int) -> None:
         self._stores, self._attempt = stores, attempt
         self._tables: dict[Stage, _Published] = {}
-        self._merging: dict[Stage, asyncio.Lock] = {}
         self._told: dict[Stage, list[str]] = {}  # To fetch a broadcast side. They may not have it.
         self._serials = itertools.count()
 
@@ -53,9 +51,7 @@ class ShuffleLocations:
                 nodes.insert(0, told[at])
         return SharedObject(f"{side.group}/{key}", tuple(map(self._stores.address, nodes)))
 
-    def of_table(
-        self, stage: Stage, reader: ActorHandle, source: str, readers: int
-    ) -> asyncio.Task[SharedObject | None]:
+    def of_table(self, stage: Stage, reader: ActorHandle, source: str) -> asyncio.Task[SharedObject | None]:
         """The first executor to need a version stores it on its own node. None means to ask again."""
         table = self._tables.get(stage)
         if (
@@ -65,8 +61,7 @@ class ShuffleLocations:
         ):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
             location = SharedObject(name, (source,))
-            turn = self._merging.setdefault(stage, asyncio.Lock())
-            storing = spawn(self._publish(stage, stage.version, turn, readers, reader, location))
+            storing = spawn(self._publish(stage, stage.version, reader, location))
             table = self._tables[stage] = _Published(stage.version, source, storing)
         return table.location
 
@@ -75,22 +70,12 @@ class ShuffleLocations:
 
     def forget_stage(self, stage: Stage) -> None:
         self._tables.pop(stage, None)
-        self._merging.pop(stage, None)
         self._told.pop(stage, None)
 
     async def _publish(
-        self,
-        stage: Stage,
-        version: int,
-        turn: asyncio.Lock,
-        readers: int,
-        executor: ActorHandle,
-        location: SharedObject,
+        self, stage: Stage, version: int, executor: ActorHandle, location: SharedObject
     ) -> SharedObject | None:
-        async with turn:
-            if stage.version == version:
-                await merge(self._stores, stage, readers)
-        if stage.version != version or stage not in self._merging:  # Closed, so nobody would delete it.
+        if stage.version != version or stage not in self._tables:  # If closed, nobody would delete it.
             return None
         try:
             if error := await executor.store_table.remote(location.name, self._encode(stage)):
@@ -102,21 +87,14 @@ class ShuffleLocations:
     def _encode(self, stage: Stage) -> bytes:
         sources: dict[str, int] = {}
         schemas: dict[bytes, int] = {}
-        schema_of: list[int] = []
-        alone: dict[str, tuple[int, int]] = {}
-        for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True)):
-            if output and holder:
-                for key, part in output.objects(task):
-                    alone[key] = sources.setdefault(holder, len(sources)), len(schema_of)
-                    schema_of.append(schemas.setdefault(part.schema, len(schemas)))
         objects = [
-            (each.key, sources[holder], [alone.pop(key)[1] for key in each.members])
-            for holder, merged in stage.merged.items()
-            for each in merged
+            (key, sources.setdefault(holder, len(sources)), schemas.setdefault(part.schema, len(schemas)))
+            for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True))
+            if output and holder
+            for key, part in output.objects(task)
         ]
-        objects += [(key, source, [position]) for key, (source, position) in alone.items()]
         addresses = list(map(self._stores.address, sources))
-        return msgspec.msgpack.encode(Table(addresses, list(schemas), schema_of, objects))
+        return msgspec.msgpack.encode(Table(addresses, list(schemas), objects))
 
 
 def _is_stored(table: _Published) -> bool:

@@ -15,14 +15,6 @@ class Needs(NamedTuple):
     tasks: Sequence[tuple["Stage", int]] = ()
 
 
-class Merged(NamedTuple):
-    """A copy of several map outputs in one object, on the node that holds them."""
-
-    key: str
-    members: list[str]
-    tasks: frozenset[int]
-
-
 class Stage:
     def __init__(self, group: str, name: str, needs: Sequence[Needs], is_broadcast: bool = False) -> None:
         self.group = group  # Of its objects. It changes with the version of any input.
@@ -37,9 +29,7 @@ class Stage:
         self._recorded_bytes = 0
         self.copies: list[str] = []  # Nodes that have fetched a broadcast side.
         self.visited: set[str] = set()  # Nodes that may hold objects of the group.
-        self.merged: dict[str, list[Merged]] = {}  # By holder.
-        self.settled: set[int] = set()  # Tasks that were considered for a merge where they now are.
-        self.version = 0  # Rises whenever a holder changes, or a merged object is lost.
+        self.version = 0  # Rises whenever a holder changes.
         self.failure: BaseException | None = None
         self.durations: deque[float] = deque(maxlen=31)
         self.crashes: dict[int, int] = {}
@@ -66,19 +56,12 @@ class Stage:
         if output := self.outputs[task]:
             self.bytes_on[self.holders[task] or NOWHERE] -= output.size
             self.bytes_on[holder or NOWHERE] += output.size
-        self.settled.discard(task)
-        if (old := self.holders[task]) in self.merged:
-            self.merged[old] = [each for each in self.merged[old] if task not in each.tasks]
         self.holders[task] = holder
         self.version += 1
         if holder is None:
             self.missing.add(task)
         else:
             self.missing.discard(task)
-
-    def lose_merged(self, holder: str, key: str) -> None:
-        self.merged[holder] = [each for each in self.merged[holder] if each.key != key]
-        self.version += 1
 
 
 TaskId = tuple[Stage, int]

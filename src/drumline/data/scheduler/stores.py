@@ -39,9 +39,6 @@ class Stores:
     def address(self, node: str) -> str:
         return self._addresses[node]
 
-    def capacity(self, node: str) -> int:
-        return self._session.nodes[node].store_capacity
-
     def is_in_use(self, node: str) -> bool:
         return node in self._session.nodes and node not in self._health.shunned
 
@@ -98,7 +95,6 @@ class Stores:
     async def _audit(self, node: str) -> bool | None:
         """Whether the node holds all that it should, or None if it does not answer."""
         expected = self._scheduler.held_by(node)
-        merged = [(stage, each.key) for stage in self._stages.values() for each in stage.merged.get(node, ())]
         try:
             names = {info.name for info in await self.ask(node, ListObjects(self._prefix))}
         except Error:
@@ -111,11 +107,8 @@ class Stores:
             if (output := stage.outputs[task]) and not _is_all_there(stage.group, task, output, names)
         ]
         self._scheduler.outputs_lost(node, lost)
-        lost_copies = [(stage, key) for stage, key in merged if f"{stage.group}/{key}" not in names]
-        for stage, key in lost_copies:
-            stage.lose_merged(node, key)
         self._changed()
-        return not lost and not lost_copies
+        return not lost
 
     def _shun(self, node: str, duration_s: float) -> None:
         others = self._session.nodes.keys() - self._health.shunned - {node}

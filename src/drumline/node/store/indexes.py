@@ -1,8 +1,7 @@
 """Looks into the indexes of pinned objects that are ordered by bucket."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
-from functools import partial
+from collections.abc import Sequence
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.space import Space
@@ -25,15 +24,11 @@ async def entries_in(space: Space, extents: Sequence[Extent], start: int, stop: 
     return await space.off_loop(extents, lambda: [_find(space, extent, start, stop) for extent in extents])
 
 
-async def whole_indexes(space: Space, extents: Sequence[Extent]) -> AsyncIterator[bytes]:
-    for extent in extents:
-        yield await space.off_loop([extent], partial(_find, space, extent, *buckets.ALL))
-        await asyncio.sleep(0)  # Heartbeats share this loop.
-
-
 async def sum_buckets(space: Space, extents: Sequence[Extent], count: int) -> list[int]:
     totals = [0] * count
-    async for entries in whole_indexes(space, extents):
-        for bucket, _, _, length in buckets.ENTRY.iter_unpack(entries):
-            totals[bucket] += length
+    for extent in extents:
+        [entries] = await entries_in(space, [extent], *buckets.ALL)
+        for bucket, size, _, _ in buckets.ENTRY.iter_unpack(entries):
+            totals[bucket] += size
+        await asyncio.sleep(0)  # Heartbeats share this loop.
     return totals

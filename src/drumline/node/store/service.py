@@ -13,7 +13,6 @@ from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.fetcher import Fetcher, part_of
 from drumline.node.store.indexes import sum_buckets
-from drumline.node.store.merger import Merger
 from drumline.node.store.pacing import Pace
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
@@ -56,7 +55,6 @@ class StoreService:
         self._catalog = Catalog(dir / "spill", capacity, self.address)
         self._space = self._catalog.space
         self._fetcher = Fetcher(self._catalog, key)
-        self._merger = Merger(self._catalog)
         self._server = Server(gate, partial(serve_reader, self._catalog, self._await_arrival))
         self._clients: dict[int, _Client] = {}
         self._ids = itertools.count(1)
@@ -81,7 +79,6 @@ class StoreService:
         routes.add(m.WritePlace, self._write)
         routes.add(m.ReadPlace, self._read)
         routes.add(m.SumBuckets, self._sum_buckets)
-        routes.add(m.MergeBuckets, lambda _, request: self._merger.merge(request))
         routes.add(m.DeleteObjects, self._delete)
         routes.add(m.ListObjects, lambda _, request: self._catalog.list(request.prefix))
         routes.add(m.Annotate, lambda _, request: self._catalog.annotate(request.name, request.note))
@@ -125,8 +122,6 @@ class StoreService:
 
     async def _reserve(self, connection: Connection, request: m.Reserve) -> m.Place | None:
         client = self._client(request.client)
-        if request.memory_only:
-            self._merger.make_room()
         with self.shortages.waiting(client.caller.job):
             extent = await self._space.reserve(request.size, request.keep, request.memory_only)
         if extent is None:  # Only a producer whose disk has refused it asks for memory alone.

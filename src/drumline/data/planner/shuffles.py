@@ -1,0 +1,137 @@
+"""Runs a shuffle's map side: in one pass, or in two where one would make too many small pieces.
+
+One pass makes a piece for each map and reducer. With two, maps write at most `MAX_FAN_OUT` buckets, and then
+each task of the second pass splits one bucket of a run of maps. Rows keep their order in both.
+"""
+
+import itertools
+import statistics
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import polars as pl
+
+from drumline.data.operators import exchange
+from drumline.data.operators.context import Reader
+from drumline.data.operators.exchange import BucketRange, Route, Shuffled
+from drumline.data.planner import sizes
+from drumline.data.planner.features import Feature
+from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
+from drumline.data.planner.query import Query, together
+from drumline.data.scheduler.stage import Stage
+
+
+@dataclass(frozen=True)
+class Shuffle:
+    """A map stage that has run."""
+
+    stage: Stage
+    schema: pl.Schema | None
+    bucket_sizes: list[int]
+    # Each run of `span` buckets lies only in the map outputs between two of these positions.
+    map_bounds: list[int]
+    span: int
+
+    @property
+    def size(self) -> int:
+        return sum(self.bucket_sizes)
+
+    def range_of(self, run: range) -> BucketRange:
+        maps = self.map_bounds[run.start // self.span], self.map_bounds[sizes.ceil_div(run.stop, self.span)]
+        return BucketRange(run.start, run.stop, sum(self.bucket_sizes[run.start : run.stop]), maps)
+
+    def reduce(self, runs: Iterable[range], keys: exchange.Keys, reader_of: Any) -> Flow:
+        """A partition for each run of buckets."""
+        if self.schema is None:
+            return StoredBlocks(self.stage, None, keep_frames=False).as_one()
+        reader: Reader = reader_of(Shuffled(self.stage.group, self.schema, keys))
+        inputs = [Input(wanted := self.range_of(run), wanted.size) for run in runs]
+        return Flow((Branch(reader, inputs, whole=(self.stage,)),), (), self.size)
+
+
+@dataclass(frozen=True)
+class ShufflePlanner:
+    query: Query
+    key: str  # Of the node that shuffles.
+
+    async def by_hash(self, sides: dict[str, tuple[Flow, exchange.ByHash]]) -> list[Shuffle]:
+        """Shuffles the sides, which are given by role, into the same buckets.
+
+        Their number is first guessed. If the buckets turn out too large, a second pass splits them all.
+        """
+        flows = [flow for flow, _ in sides.values()]
+        estimate, maps = sum(flow.estimated_bytes for flow in flows), sum(flow.partitions for flow in flows)
+        guess = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows))
+        count = self._choose("buckets", self._first_pass_buckets(guess, maps, estimate))
+        firsts = await together([self._first_pass(role, *side, count) for role, side in sides.items()])
+        totals = total_sizes(firsts)
+        usual_bytes = statistics.median_low(totals)  # Not the mean, since no pass splits a hot key.
+        factor = sizes.split_factor(usual_bytes, sum(totals)) if self._has_two_passes else 1
+        if (factor := self._choose("split factor", factor)) == 1:
+            return firsts
+        passes = zip(sides.items(), firsts, strict=True)
+        return await together(
+            [self._second_pass(role, first, route, factor) for (role, (_, route)), first in passes]
+        )
+
+    async def into(self, count: int, flow: Flow, route: Route) -> Shuffle:
+        """Shuffles into exactly this many buckets."""
+        first_count = self._first_pass_buckets(count, flow.partitions, flow.estimated_bytes)
+        if (factor := self._choose("split factor", sizes.ceil_div(count, first_count))) == 1:
+            return await self._first_pass("shuffle", flow, route, count)
+        coarsely = exchange.Coarsely(route, count, factor)
+        first = await self._first_pass("shuffle", flow, coarsely, sizes.ceil_div(count, factor))
+        second = await self._second_pass("shuffle", first, exchange.by_fine_bucket, factor)
+        return replace(second, bucket_sizes=second.bucket_sizes[:count])
+
+    @property
+    def _has_two_passes(self) -> bool:
+        return Feature.TWO_PASS_SHUFFLE in self.query.features
+
+    def _choose(self, name: str, value: int) -> int:
+        return self.query.choose(f"{self.key}.{name}", value)
+
+    def _first_pass_buckets(self, count: int, maps: int, estimated_bytes: int) -> int:
+        return sizes.first_pass_buckets(count, maps, estimated_bytes) if self._has_two_passes else count
+
+    async def _first_pass(self, role: str, flow: Flow, route: Route, count: int) -> Shuffle:
+        key, sink = f"{self.key}.{role}", exchange.WriteBuckets(count, route)
+        stage = await self.query.add_stage(key, flow, sink, "shuffle")
+        return await self._run(key, stage, [len(stage.needs)], count)
+
+    async def _second_pass(self, role: str, first: Shuffle, route: Route, factor: int) -> Shuffle:
+        """The route's buckets must nest in the first pass's, `factor` in each."""
+        key, count = f"{self.key}.{role}.split", len(first.bucket_sizes) * factor
+        if first.schema is None or not first.size:
+            return replace(first, bucket_sizes=[0] * count, span=count)
+        task_bytes = self._choose(f"{role}.split bytes", sizes.second_pass_bytes(first.size))
+        tasks = [sizes.ceil_div(size, task_bytes) for size in first.bucket_sizes]
+        inputs = [
+            Input(part, part.size // shares)
+            for bucket, shares in enumerate(tasks)
+            for part in first.range_of(range(bucket, bucket + 1)).shared_out(shares)
+        ]
+        reader = Shuffled(first.stage.group, first.schema, None).read
+        flow = Flow((Branch(reader, inputs, whole=(first.stage,)),), ("split buckets",), first.size)
+        stage = await self.query.add_stage(
+            key, flow, exchange.WriteBuckets(count, route), "shuffle", pack=False
+        )
+        return await self._run(key, stage, tasks, factor)
+
+    async def _run(self, key: str, stage: Stage, tasks: Sequence[int], span: int) -> Shuffle:
+        """Each run of `span` buckets is written by the next so many `tasks`."""
+        await self.query.measure(stage)
+        outputs = [output for output in stage.outputs if output]
+        if (count := span * len(tasks)) > 1:
+            bucket_sizes = await self.query.sum_buckets(key, stage, count, span)
+        else:
+            bucket_sizes = [sum(output.size for output in outputs)]
+        objects = [0, *itertools.accumulate(sum(part.size > 0 for part in each.parts) for each in outputs)]
+        bounds = [objects[task] for task in itertools.accumulate(tasks, initial=0)]
+        return Shuffle(stage, schema_of(stage), bucket_sizes, bounds, span)
+
+
+def total_sizes(shuffles: Sequence[Shuffle]) -> list[int]:
+    """Of each bucket, over sides that were shuffled alike."""
+    return list(map(sum, zip(*(shuffle.bucket_sizes for shuffle in shuffles), strict=True)))

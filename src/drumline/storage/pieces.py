@@ -1,0 +1,37 @@
+"""Packs pieces into an indexed object, and back. Nodes only serve them, so only clients compress."""
+
+from collections.abc import Mapping
+
+from drumline.storage import buckets, compression
+
+LEAST_COMPRESSED_BYTES = 1024
+_PADDING = memoryview(bytes(8))
+
+
+def pack(pieces: Mapping[int, memoryview]) -> list[memoryview]:
+    """The buffers of an object that has these pieces, which are given by bucket and in order."""
+    views, entries = [], []
+    for bucket, piece in pieces.items():
+        views.append(stored := _smaller(piece))
+        entries.append((bucket, len(piece), len(stored)))
+        if len(stored) % 8:
+            views.append(_PADDING[: -len(stored) % 8])
+    return [*buckets.build_index(len(entries), entries), *views]
+
+
+def _smaller(piece: memoryview) -> memoryview:
+    """A piece that hardly shrinks stays as it is, so that it can be read in place."""
+    if not LEAST_COMPRESSED_BYTES <= len(piece) <= compression.MAX_BYTES:
+        return piece
+    compressed = compression.compress(piece)
+    return memoryview(compressed) if 8 * len(compressed) < 7 * len(piece) else piece
+
+
+def unpack(entries: bytes, data: memoryview) -> list[memoryview]:
+    """The pieces as they were given. `data` is the entries' `data_range`."""
+    at, pieces = 0, []
+    for _, size, _, length in buckets.ENTRY.iter_unpack(entries):
+        stored = data[at : at + length]
+        pieces.append(stored if length == size else compression.decompress(stored))
+        at += buckets.aligned(length)
+    return pieces

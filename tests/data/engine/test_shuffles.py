@@ -1,0 +1,201 @@
+"""Shuffles of one pass and of two give the same rows in map order, whatever is lost meanwhile."""
+
+import asyncio
+import datetime
+import decimal
+from types import SimpleNamespace
+
+import numpy as np
+import polars as pl
+import pytest
+from polars.testing import assert_frame_equal
+
+import drumline as dl
+from drumline.data.operators import codec
+from drumline.data.operators.exchange import ByHash, WriteBuckets
+from drumline.data.operators.pieces import Locations, MapOutput
+from drumline.data.planner import sizes
+from drumline.data.planner.features import ALL_FEATURES
+from drumline.data.scheduler.locations import ShuffleLocations
+from drumline.data.scheduler.stage import Stage
+from drumline.storage.bucket_reader import Found
+from tests.data.engine.test_recovery import PRELUDE, go, scans
+from tests.support.waiting import wait_for
+
+MIB, GIB = 2**20, 2**30
+
+
+@pytest.mark.parametrize("size", [GIB, 30 * GIB, 1000 * GIB, 10_000 * GIB])
+def test_pieces_do_not_shrink_as_a_shuffle_grows(size):
+    maps = sizes.ceil_div(size, 6 * MIB)
+    count = sizes.first_pass_buckets(sizes.bucket_count(size, maps, may_grow=False), maps, size)
+    factor = sizes.split_factor(size // count, size)
+    assert 6 * MIB // count >= sizes.PIECE_BYTES <= sizes.FRAME_BYTES // factor
+    assert size // (count * factor) <= max(sizes.FRAME_BYTES, size // sizes.MAX_PARTITIONS)
+    assert (factor == 1) == (size == GIB)
+
+
+def read(size, **held):
+    found = {key: Found(b"", pieces) for key, pieces in held.items()}
+    locations = Locations("g", [MapOutput(key, "store", b"schema") for key in "xyz"])
+    [(_, pieces)] = locations.read(SimpleNamespace(read_buckets=lambda *_: found), 0, 9, size)
+    return b"".join(pieces)
+
+
+def test_a_reducer_takes_each_piece_once_in_map_order():
+    assert read(4, z=[b"d"], x=[b"a", b"b"], y=[b"c"]) == b"abcd"
+    for wrong in ([b"a"], [b"a", b"b", b"b"]):
+        with pytest.raises(dl.DataLostError, match="exactly once"):
+            read(4, z=[b"d"], x=wrong, y=[b"c"])
+
+
+def test_no_table_is_left_behind_by_a_query_that_ends_before_it_is_stored():
+    stage, tables, calls = Stage("g", "shuffle", []), ShuffleLocations(SimpleNamespace(address=str), 0), []
+
+    async def call(*arguments):
+        calls.append(arguments)
+
+    async def publish():
+        table = tables.of_table(stage, SimpleNamespace(store_table=SimpleNamespace(remote=call)), "a")
+        tables.forget_stage(stage)
+        return await table
+
+    assert (asyncio.run(publish()), calls) == (None, [])
+
+
+def scattered(frame, count):
+    made = []
+    context = SimpleNamespace(features=ALL_FEATURES, emit_buckets=lambda *given: made.append(given))
+    WriteBuckets(count, ByHash("test", ("id",)))(context, iter([frame]))
+    [(part, buckets, _)] = made
+    return part, list(map(memoryview, buckets.values()))
+
+
+def test_a_wide_piece_has_no_header_for_each_column():
+    frame = pl.DataFrame(np.ones((1000, 1000), np.float32)).with_row_index("id")
+    assert scattered(frame, 1024)[0].size < 1.1 * frame.estimated_size()
+
+
+def test_stacked_columns_of_any_type_come_back_as_they_were():
+    kinds = [
+        pl.Series([1, None, 3]),
+        pl.Series([0.5, 1.5, None], dtype=pl.Float16),
+        pl.Series([True, None, False]),
+        pl.Series(["", None, "longer than a view holds"]),
+        pl.Series([b"\0", b"", None]),
+        pl.Series(["a", "b", None], dtype=pl.Categorical),
+        pl.Series([2**100, None, 0], dtype=pl.Int128),
+        pl.Series([decimal.Decimal("1.25"), None, decimal.Decimal(0)]),
+        pl.Series([datetime.datetime(2020, 1, 1), None, None]).dt.replace_time_zone("Asia/Tokyo"),
+        pl.Series([None, None, None]),
+        pl.Series([["a", None], None, []]),
+        pl.Series([[1, None], None, [3, 4]], dtype=pl.Array(pl.Int8, 2)),
+        pl.Series([{"a": 1, "b": [True]}, None, {"a": None, "b": None}]),
+    ]
+    rng = np.random.default_rng(0)
+    columns = {f"c{at}": kind.gather(rng.integers(0, 3, 50)) for at, kind in enumerate(kinds * 5)}
+    frame = pl.DataFrame(columns).with_row_index("id")
+    part, pieces = scattered(frame, 20)
+    assert part.schema != codec.codec_for(frame).id
+    coder = codec.codec_of(part.schema)
+    assert_frame_equal(coder.decode(pieces).sort("id"), frame)
+    assert_frame_equal(pl.concat(coder.decode([piece]) for piece in pieces).sort("id"), frame)
+
+
+SPLIT = """
+from polars.testing import assert_frame_equal
+from drumline.data.planner import sizes
+
+def check(rows, expected, passes, **options):
+    before = len(session.progress.stages)
+    assert_frame_equal(rows.collect(), expected, **options)
+    assert sum("split buckets" in stage.name for stage in session.progress.stages[before:]) == passes
+
+# Only the driver's sizes shrink, so that small data is planned as large data is.
+sizes.FRAME_BYTES, sizes.BLOCK_BYTES, sizes.BROADCAST_BYTES, sizes.FEW_PAIRS = 2**13, 2**14, 1, 64
+sizes.bucket_count = lambda *_: 4
+sizes.partition_bytes = lambda _: 2**15
+sizes.second_pass_bytes = lambda size: size // 2 + 1
+
+columns = {"k": pl.when(c("id") % 3 > 0).then(c("id").hash(1) % 9000), "f": c("id").sin()}
+rows = dl.range(60_000, 6).with_columns(**columns)
+table = pl.DataFrame({"id": range(60_000)}).with_columns(**columns)
+grouped = rows.group_by("k").agg(c("id"))
+check(grouped, table.group_by("k").agg(c("id")), 1, check_row_order=False)
+check(rows.unique("k", keep="last"), table.unique("k", keep="last"), 1, check_row_order=False)
+for how, few in ("full", c("id") < 50), ("left", c("id") < 0):
+    joined = table.join(table.filter(few), on="k", how=how)
+    sizes.BROADCAST_BYTES = -1
+    check(rows.join(rows.filter(few), on="k", how=how), joined, 1 + (how == "full"), check_row_order=False)
+sizes.partition_bytes = lambda _: 2**14
+check(rows.sort("k", descending=True), table.sort("k", descending=True, maintain_order=True), 1)
+"""
+
+
+def test_operators_give_polars_answers_after_a_second_pass(make_cluster):
+    cluster = make_cluster(nodes=2, slots=1)
+    cluster.start(PRELUDE + SPLIT, cluster.work).wait()
+
+
+MAPS = 96
+SHUFFLE = f"""
+from drumline.data.planner.query import Query
+
+def noted(frame):
+    with open(HERE / "scans", "a") as log:
+        log.write("x ")
+    time.sleep(0.02)
+    return frame.with_columns(text=c("id").cast(pl.String).str.pad_start(60))
+
+async def sum_buckets(query, key, *arguments, sum_buckets=Query.sum_buckets):
+    sums = await sum_buckets(query, key, *arguments)
+    if sys.argv[2] == ("second" if key.endswith("split") else "first"):
+        (HERE / "held").touch()
+        while not (HERE / "go").exists():
+            await asyncio.sleep(0.02)
+    return sums
+
+def reducer(frame):
+    if sys.argv[2] == "read" and not (HERE / "go").exists():
+        with open(HERE / "held", "a"):
+            while not (HERE / "go").exists():
+                time.sleep(0.02)
+    return frame
+
+Query.sum_buckets, count = sum_buckets, {MAPS} * 100
+rows = dl.range(count, {MAPS}).map_batches(noted).repartition(300, by="id").map_batches(reducer)
+ids = rows.collect()["id"]
+assert ids.sort().to_list() == list(range(count))
+assert (ids.diff() < 0).sum() == 299, "a block is not in map order"
+assert any("split buckets" in stage.name for stage in session.progress.stages)
+"""
+
+
+def scans_when_held(cluster):
+    wait_for((cluster.work / "held").exists, "the point of the fault")
+    return scans(cluster)
+
+
+@pytest.mark.parametrize(
+    ("point", "fault"),
+    [("first", "wipe"), ("first", "pause"), ("second", "wipe"), ("read", "wipe"), ("read", "pause")],
+)
+def test_a_node_lost_around_a_second_pass_costs_only_its_own_maps(make_cluster, point, fault):
+    cluster = make_cluster(nodes=4, slots=1)
+    program = cluster.start(PRELUDE + SHUFFLE, cluster.work, point)
+    before = scans_when_held(cluster)
+    getattr(cluster, fault)(cluster.status()["nodes"][-1]["id"])
+    go(cluster)
+    program.wait()
+    assert 0 < scans(cluster) - before <= MAPS * 2 / 4
+
+
+def test_a_successor_adopts_the_outputs_of_both_passes(make_cluster):
+    cluster = make_cluster(nodes=4, slots=1)
+    submit = cluster.start_cli("submit", cluster.write(PRELUDE + SHUFFLE), "--", cluster.work, "read")
+    before = scans_when_held(cluster)
+    [job] = cluster.status()["jobs"]
+    cluster.wipe(job["node"])
+    go(cluster)
+    submit.wait()
+    assert scans(cluster) - before <= MAPS * 2 / 4
