@@ -89,7 +89,7 @@ def test_a_lone_node_remakes_spill_files_that_are_gone_or_cut_short(make_cluster
     program = start(
         cluster,
         """
-        rows = dl.range(6_000_000, 12).materialize()
+        rows = dl.range(6_000_000, 12).with_columns(noise=c("id").hash()).materialize()
         wait_for_fault()
         assert rows.collect()["id"].to_list() == list(range(6_000_000))
         """,
