@@ -70,6 +70,9 @@ class Hosts(Cluster):
     def delay(self, seconds):
         self._network.delay(seconds)
 
+    def move_away(self, id, seconds):
+        self._network.move_away(self._index[id], seconds)
+
     def pid(self, id):
         return self._lives[id][-1].pid
 

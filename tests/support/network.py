@@ -116,10 +116,17 @@ class Network:
         """From now on every packet takes this much longer, and no host can be cut off."""
         ports = [f"port{host}" for host in range(len(self.addresses))]
         command = [sys.executable, "-P", Path(__file__).with_name("slow_switch.py"), str(seconds), *ports]
-        self._slow_switch = subprocess.Popen([*self._switch.prefix, *command], stdout=subprocess.PIPE)
+        self._slow_switch = subprocess.Popen(
+            [*self._switch.prefix, *command], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        )
         assert self._slow_switch.stdout.readline()
         for host in range(len(self.addresses)):
             self.cut_off(host)
+
+    def move_away(self, host, seconds):
+        """After `delay`: each round trip of this host takes so much longer."""
+        self._slow_switch.stdin.write(f"port{host} {seconds}\n".encode())
+        assert self._slow_switch.stdout.readline()
 
     @contextlib.contextmanager
     def capture(self, path):

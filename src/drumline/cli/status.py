@@ -163,6 +163,8 @@ def _show_gangs(gangs: Sequence[GangStatus]) -> None:
         columns = ["run", "name", "state", "slots", "generation", "epoch", "step", "saved", "metrics"]
         print_table(columns, rows, "Gangs")
     for gang in gangs:
+        if gang.move:
+            print(f"Run {gang.name or gang.run} {gang.move}.")
         if gang.state == "running" and gang.members:
             _show_members(gang)
 

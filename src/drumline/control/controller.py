@@ -26,6 +26,7 @@ from drumline.control.effects import (
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
 from drumline.control.membership import MemberNode, Membership
+from drumline.control.moves import Moves
 from drumline.control.outbox import Outbox
 from drumline.control.records import RESTORED_KEY
 from drumline.control.runs import Runs, is_run_id
@@ -85,11 +86,12 @@ class Controller:
         self._jobs = jobs = Jobs(outbox, events, cluster, membership, copies, job_records)
         run_records = schema.load(stored, RunRecord)
         self._runs = runs = Runs(outbox, events, cluster, membership, allocator, copies, jobs, run_records)
+        self._moves = Moves(outbox, events, membership, allocator, runs)
         self._calls = CallNotes(outbox, jobs, runs, schema.load(stored, CallRecord))
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, runs.forget_job
         self.board = StatusBoard(membership, allocator, copies, jobs, runs)
         self._program_handlers = ProgramService(
-            outbox, events, membership, allocator, jobs, runs, self._calls, self.board
+            outbox, events, membership, allocator, jobs, runs, self._moves, self._calls, self.board
         ).handlers
         self._program_handlers[GetStatus] = lambda call, _: outbox.reply(
             call, self.board.status(self._awaited())
@@ -340,6 +342,7 @@ class Controller:
         self._allocator.drop_unclaimed(waited_s=self._outbox.now - self._rebuilt_at)
         self._jobs.end_unattached(since=self._rebuilt_at)
         self._runs.refuse_overdue()
+        self._moves.end_overdue()
         if self._is_current:
             self._jobs.place_drivers()
             self._copies.repair()

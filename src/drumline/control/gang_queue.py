@@ -133,6 +133,20 @@ class GangQueue:
         counts = Counter(ticket.machines).items()
         return sum(max(0, count * ticket.slots_per_worker + min(0, m.free)) for m, count in counts)
 
+    def could_use(self, slots: int) -> bool:
+        """Whether a gang is reserving, or is waiting for no more than so many slots."""
+        waiting = (ticket for ticket in self.tickets.values() if not ticket.lacking)
+        return bool(self._reserving) or any(ticket.slots <= slots for ticket in waiting)
+
+    def room(self, at_least: int, own: Counter[str]) -> list[tuple[NodeInfo, int]]:
+        """The nodes that a gang could use, with their slots, of which it has `own` by node already."""
+        return [
+            (machine.info, slots)
+            for machine in sorted(self._table.machines.values(), key=lambda m: (-m.firm, -m.free))
+            if (slots := machine.firm + own[machine.info.id]) >= at_least
+            and (machine.info.id in own or not self._is_unresponsive(machine))
+        ]
+
     def _is_ready(self, ticket: Ticket, machine: Machine) -> bool:
         return machine.asked_at is None and (ticket.request.lent or self._pools.is_clear(machine))
 
@@ -168,11 +182,7 @@ class GangQueue:
 
     def _place(self, ticket: Ticket) -> list[Machine]:
         machines, request = self._table.machines, ticket.request
-        room = [
-            (machine.info, machine.firm)
-            for machine in sorted(machines.values(), key=lambda m: (-m.firm, -m.free))
-            if machine.firm >= ticket.slots_per_worker and not self._is_unresponsive(machine)
-        ]
+        room = self.room(ticket.slots_per_worker, Counter())
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
         needs = Needs(ticket.workers, request.load or TYPICAL_LOAD, *past)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)

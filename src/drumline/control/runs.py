@@ -1,5 +1,6 @@
 """Runs: their generations and commits. Both change one record, so a commit and an abort have one order."""
 
+from collections import Counter
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 
@@ -36,10 +37,24 @@ from drumline.protocol.control_messages import (
     has_raised,
 )
 from drumline.protocol.status_messages import GangProgress
-from drumline.protocol.types import Caller, Lease
+from drumline.protocol.types import Artifact, Caller, Lease
 from drumline.rpc.frames import FencedError
 
 MAX_ERROR_LENGTH, ERROR_START_LENGTH = 8000, 200
+
+
+@dataclass(eq=False, slots=True)
+class Standby:
+    """A generation that has members and may not commit: it is on trial, or has just been replaced."""
+
+    generation: int
+    members: dict[int, Held]
+    start: Artifact | None
+    ends_at: float
+
+    @property
+    def slots(self) -> int:
+        return sum(held.slots for held in self.members.values())
 
 
 @dataclass(eq=False, slots=True)
@@ -47,6 +62,7 @@ class GangRun:
     record: RunRecord
     members: dict[int, Held] = field(default_factory=dict)  # By rank, of the live generation.
     nodes: frozenset[str] = frozenset()  # Of the newest generation that this leader has started.
+    standby: Standby | None = None
     abort_reason: str = "it was aborted while another controller led"
     progress: GangProgress | None = None
     metrics: MetricHistory = field(default_factory=MetricHistory)
@@ -59,8 +75,16 @@ class GangRun:
     def owns_checkpoint(self) -> bool:
         return self.record.saved is not None and self.record.saved.owner == self.record.id
 
+    @property
+    def trial(self) -> Standby | None:
+        return self.standby if self.standby and self.standby.generation > self.record.current else None
+
+    @property
+    def slots(self) -> int:
+        return sum(held.slots for held in self.members.values()) + (self.standby.slots if self.standby else 0)
+
     def is_live(self, generation: int) -> bool:
-        return self.record.live and generation == self.record.generations - 1
+        return self.record.live and generation == self.record.current
 
 
 class Runs:
@@ -163,10 +187,10 @@ class Runs:
         record = gang.record
         if record.state != "open":
             raise FencedError(f"run {record.id} has {record.state}")
-        if record.generations - 1 <= request.after:
-            self.abort(gang, record.generations - 1, "its driver asked for a new generation")
+        if record.current <= request.after:
+            self.abort(gang, record.current, "its driver asked for a new generation")
         if record.live:
-            return self._reply_placement(gang, [call])
+            return self.reply_placement(gang, [call], record.current, gang.members)
         if not (ticket := self._queue.tickets.get(record.id)):
             shape = record.workers, record.slots_per_worker, record.generations > 0
             ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
@@ -174,6 +198,37 @@ class Runs:
                 raise GangRefusedError(reason)
             self._queue.add(ticket)
         ticket.calls.append(call)
+
+    def grant(self, gang: GangRun, machines: list[Machine], lent: bool) -> tuple[int, dict[int, Held]]:
+        """Number a new generation and give it leases, which share the slots of any members on their nodes."""
+        record, generation, members = gang.record, gang.record.generations, {}
+        record.generations += 1
+        schema.save(self._outbox, record)
+        shape = self._jobs.running[record.job].record.caller, record.id, record.slots_per_worker
+        sharable = Counter(held.machine for held in gang.members.values())
+        for rank, machine in enumerate(machines):
+            held = members[rank] = self._table.grant(
+                machine, self._outbox.now, *shape, "gang", generation, rank
+            )
+            held.visible = False
+            self._table.share(held, sharable[machine] > 0)
+            self._table.lend(held, lent)
+            sharable[machine] -= 1
+
+        def publish() -> None:
+            for held in members.values():
+                held.visible = True
+                self._table.outdated[held.lease.node] = None
+
+        self._outbox.when_durable(publish)
+        return generation, members
+
+    def reply_placement(
+        self, gang: GangRun, calls: list[RequestId], generation: int, members: dict[int, Held]
+    ) -> None:
+        leases = [members[rank].lease for rank in range(len(members))]
+        for call in calls:
+            self._reply_with_saved(call, gang, lambda saved: Placement(generation, leases, saved))
 
     def start_ready(self) -> None:
         while ready := self._queue.next_ready():
@@ -185,6 +240,8 @@ class Runs:
             self._events.add("gang refused", ticket.run, reason)
 
     def abort(self, gang: GangRun, generation: int, reason: str) -> None:
+        if gang.standby and gang.standby.generation == generation:
+            self._end_standby(gang, reason)
         if not gang.is_live(generation):
             return
         for held in gang.members.values():
@@ -248,7 +305,7 @@ class Runs:
             if record.job not in self._jobs.running:
                 self.fail(gang, f"job {record.job} has ended")
             elif len(gang.members) < record.workers:
-                self.abort(gang, record.generations - 1, "a member was lost while no controller led")
+                self.abort(gang, record.current, "a member was lost while no controller led")
 
     def driver_attached(self, job: str) -> None:
         for gang in self.of_job(job):
@@ -261,7 +318,7 @@ class Runs:
                 self.fail(gang, reason)
             elif gang.record.state == "open":
                 self._leave_queue(gang.record.id, FencedError(reason))
-                self.abort(gang, gang.record.generations - 1, reason)
+                self.abort(gang, gang.record.current, reason)
 
     def forget_job(self, job: str) -> None:
         for gang in self.of_job(job):
@@ -297,40 +354,19 @@ class Runs:
 
     def _start(self, ticket: Ticket, machines: list[Machine]) -> None:
         gang = self.all[ticket.run]
-        record, generation = gang.record, gang.record.generations
-        record.generations, record.live = generation + 1, True
+        record = gang.record
+        record.live, record.running = True, None
         gang.nodes = frozenset(machine.info.id for machine in machines)
         kinds = {self._membership.measurements.processors[node] for node in gang.nodes}
         if record.processor is None and len(kinds) == 1:
             record.processor = kinds.pop()
-        schema.save(self._outbox, record)
-        shape = self._jobs.running[record.job].record.caller, record.id, record.slots_per_worker
-        for rank, machine in enumerate(machines):
-            gang.members[rank] = self._table.grant(
-                machine, self._outbox.now, *shape, "gang", generation, rank
-            )
-            gang.members[rank].visible = False
-            self._table.lend(gang.members[rank], ticket.request.lent)
-        members = list(gang.members.values())
+        generation, gang.members = self.grant(gang, machines, ticket.request.lent)
         step = record.saved.step if record.saved else 0
-        where = f"{len(members)} members on {len(gang.nodes)} nodes"
+        where = f"{len(machines)} members on {len(gang.nodes)} nodes"
         self._events.add(
             "generation started", record.id, f"generation {generation} from step {step}: {where}"
         )
-
-        def publish() -> None:
-            for held in members:
-                held.visible = True
-                self._table.outdated[held.lease.node] = None
-
-        self._outbox.when_durable(publish)
-        self._reply_placement(gang, ticket.calls)
-
-    def _reply_placement(self, gang: GangRun, calls: list[RequestId]) -> None:
-        leases = [gang.members[rank].lease for rank in range(gang.record.workers)]
-        generation = gang.record.generations - 1
-        for call in calls:
-            self._reply_with_saved(call, gang, lambda saved: Placement(generation, leases, saved))
+        self.reply_placement(gang, ticket.calls, generation, gang.members)
 
     def _reply_with_saved(
         self, call: RequestId, gang: GangRun | None, build: Callable[[Saved | None], object]
@@ -378,7 +414,19 @@ class Runs:
         self._events.add(f"run {record.state}", record.id, summary)
         self._outbox.when_durable(lambda: self._copies.end(record.id))
 
+    def _end_standby(self, gang: GangRun, reason: str) -> None:
+        if trial := gang.trial:
+            self._events.add("trial ended", gang.record.id, f"generation {trial.generation}: {reason}")
+            self._notify_driver(gang, GenerationAborted(gang.record.id, trial.generation, reason))
+        for held in gang.standby.members.values() if gang.standby else ():
+            held.machine.abort_reasons[held.lease.id] = reason
+            self._table.remove(held)
+        gang.standby = None
+        for held in gang.members.values():
+            self._table.share(held, False)
+
     def _end_generation(self, gang: GangRun) -> None:
+        self._end_standby(gang, "the running generation has ended")
         gang.record.live = False
         schema.save(self._outbox, gang.record)
         for held in gang.members.values():
@@ -391,11 +439,11 @@ class Runs:
                 self._outbox.refuse(call, error)
 
     def _tell_aborted(self, gang: GangRun) -> None:
-        record = gang.record
-        if (job := self._jobs.running.get(record.job)) and job.driver is not None:
-            self._outbox.notify(
-                job.driver, GenerationAborted(record.id, record.generations - 1, gang.abort_reason)
-            )
+        self._notify_driver(gang, GenerationAborted(gang.record.id, gang.record.current, gang.abort_reason))
+
+    def _notify_driver(self, gang: GangRun, notice: GenerationAborted) -> None:
+        if (job := self._jobs.running.get(gang.record.job)) and job.driver is not None:
+            self._outbox.notify(job.driver, notice)
 
     def _forget(self, gang: GangRun) -> None:
         record = gang.record

@@ -72,9 +72,15 @@ class RunRecord(Record):
     state: Literal["open", "finished", "failed"] = "open"
     generations: int = 0
     deleted: bool = False  # Its checkpoint.
-    live: bool = False  # Whether the last generation may still commit.
+    live: bool = False  # Whether the current generation may still commit.
     error: str | None = None
     processor: str | None = None  # The kind that it began on, if all of its members had the same.
+    running: int | None = None  # Set if the generations after this one were only on trial, for a move.
+
+    @property
+    def current(self) -> int:
+        """The generation that runs, or ran last."""
+        return self.generations - 1 if self.running is None else self.running
 
 
 class CallRecord(Record):

@@ -32,7 +32,7 @@ from drumline.control.effects import (
 )
 from drumline.control.records import Records, Term, TermLostError
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.protocol import call_messages, control_messages, node_messages, status_messages
+from drumline.protocol import call_messages, control_messages, move_messages, node_messages, status_messages
 from drumline.protocol.build import BUILD, build_mismatch
 from drumline.protocol.control_messages import FindLeader, NotLeaderError
 from drumline.protocol.status_messages import ControllerStatus
@@ -50,6 +50,7 @@ _REQUEST_TYPES = {
     for kind in [
         *vars(call_messages).values(),
         *vars(control_messages).values(),
+        *vars(move_messages).values(),
         *vars(status_messages).values(),
         node_messages.UnnotedCopies,
     ]

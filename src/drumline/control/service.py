@@ -11,12 +11,14 @@ from drumline.control.effects import Reply, RequestId
 from drumline.control.history import EventLog
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
+from drumline.control.moves import Moves
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
 from drumline.control.status import StatusBoard
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.call_messages import ListCalls, NoteCall
+from drumline.protocol.move_messages import BeginTrial, ExplainStay, FinishMove, PlanMove
 from drumline.protocol.status_messages import GetEvents, GetMetrics, ReportProgress
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already.
@@ -30,6 +32,8 @@ NEEDS_CURRENT_RECORDS = (
     messages.FindCheckpoint,
     messages.DeleteCheckpoint,
     messages.FinishUnchanged,
+    BeginTrial,
+    FinishMove,
     ListCalls,
     NoteCall,
 )
@@ -54,6 +58,7 @@ class ProgramService:
         allocator: Allocator,
         jobs: Jobs,
         runs: Runs,
+        moves: Moves,
         calls: CallNotes,
         board: StatusBoard,
     ) -> None:
@@ -80,6 +85,10 @@ class ProgramService:
             messages.FailRun: answering(self._fail_run),
             messages.FindCheckpoint: runs.reply_checkpoint,
             messages.FinishUnchanged: answering(self._finish_unchanged),
+            PlanMove: answering(moves.plan),
+            BeginTrial: moves.begin_trial,
+            FinishMove: answering(moves.finish),
+            ExplainStay: answering(moves.explain_stay),
             NoteCall: answering(calls.note),
             ListCalls: answering(calls.list),
             messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),

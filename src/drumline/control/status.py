@@ -108,7 +108,7 @@ class StatusBoard:
 
     def _gang(self, gang: GangRun) -> GangStatus:
         record, queue = gang.record, self._allocator.queue
-        generation, ticket = max(record.generations - 1, 0), queue.tickets.get(record.id)
+        generation, ticket = max(record.current, 0), queue.tickets.get(record.id)
         progress = gang.progress or GangProgress(record.id)
         is_fresh = progress.generation == generation
         reported = {member.rank: member for member in progress.members if is_fresh}
@@ -133,9 +133,8 @@ class StatusBoard:
             saved_step=artifact.step if artifact else None,
             saved_on=[node.id for node in self._copies.holders(artifact)] if artifact else [],
             slots_needed=record.workers * record.slots_per_worker,
-            slots_held=queue.reserved_slots(ticket)
-            if ticket
-            else len(gang.members) * record.slots_per_worker,
+            slots_held=queue.reserved_slots(ticket) if ticket else gang.slots,
             members=members,
             metrics=progress.metrics,
+            move=progress.move,
         )

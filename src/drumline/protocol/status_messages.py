@@ -40,6 +40,7 @@ class GangProgress(Struct):
     rows: int = 0
     members: list[MemberStatus] = []
     metrics: dict[str, float] = {}
+    move: str | None = None
 
 
 class Progress(Struct):
@@ -104,6 +105,7 @@ class GangStatus(Struct):
     slots_held: int
     members: list[MemberStatus]
     metrics: dict[str, float]
+    move: str | None = None  # Why it last moved, is moving, or stays on a slow node.
 
 
 class Status(Struct):

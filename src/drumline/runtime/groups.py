@@ -9,13 +9,18 @@ from drumline.runtime.call_log import unlogged_index
 from drumline.runtime.session import Session
 
 
+def admission(session: Session, run: str, after: int, timeout_s: float | None, lent: bool) -> AdmitGang:
+    """Asks for a place away from the nodes and links that have given trouble."""
+    avoided = session.health.broken_links, sorted(session.health.avoided)
+    return AdmitGang(session.caller, run, after, timeout_s, *avoided, lent)
+
+
 async def admit(
     session: Session, run: str, after: int, slots: int, timeout_s: float | None, lent: bool = False
 ) -> Placement:
-    """Wait for the run's next generation, away from the nodes and links that have given trouble."""
-    avoided = session.health.broken_links, sorted(session.health.avoided)
+    """Wait for the run's next generation."""
     with session.waiting_for(f"{slots} slots for the gang"):
-        return await session.leader.call(AdmitGang(session.caller, run, after, timeout_s, *avoided, lent))
+        return await session.leader.call(admission(session, run, after, timeout_s, lent))
 
 
 class Group:

@@ -50,6 +50,7 @@ class Launch(Struct, frozen=True):
     peers: list[Peer]
     snapshot_group: str  # Where in its node's store the member puts its snapshots.
     resumption: Resumption | None
+    trial_steps: int = 0  # In a move, the steps after which the member pauses to be compared.
 
 
 class FromMember(Request[R]):

@@ -18,6 +18,12 @@ class Replays:
     def forget_up_to(self, step: float) -> None:
         self.summaries = {key: summary for key, summary in self.summaries.items() if key[0].step > step}
 
+    def inexact(self, summary: StepSummary) -> str | None:
+        """Name what is not bit for bit as an earlier generation had it in this step, if anything."""
+        earlier = self.summaries.get((summary.position, summary.sender.rank))
+        values = {name: sample.values for name, sample in earlier.samples.items()} if earlier else {}
+        return next((name for name, each in summary.samples.items() if values.get(name) != each.values), None)
+
     def difference(self, summary: StepSummary) -> str | None:
         """Keep the summary, and say so if an earlier generation got other numbers in this step."""
         rank, step = summary.sender.rank, summary.position.step - 1

@@ -18,6 +18,7 @@ from drumline.protocol.control_messages import (
     OldRunError,
     OpenRun,
     OtherDataError,
+    Placement,
     Run,
     Saved,
 )
@@ -30,6 +31,7 @@ from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.checkpoints.reader import OpenCheckpoint, open_checkpoint, read_patiently
 from drumline.training.driver.generation import Generation
 from drumline.training.driver.inputs import Inputs
+from drumline.training.driver.moves.mover import Mover
 from drumline.training.driver.old_runs import check_rows, old_terms
 from drumline.training.failures import (
     AlreadyFinishedError,
@@ -93,6 +95,7 @@ class Coordinator:
         self._session, self._order = session, order
         self._restarts = Restarts(order.max_restarts)
         self._progress = GangProgress("", order.name)
+        self._mover = Mover(session, self._progress, self._make_generation, self._tell)
         self._warned: set[str] = set()
         self._call, self._is_old = call, False
         self._inputs = Inputs(
@@ -170,11 +173,16 @@ class Coordinator:
         await self._unless_input_fails(self._prepare(run))
         number, loss = run.generations - 1, None
         while True:
-            number, saved, generation = await self._unless_input_fails(self._admit(number))
+            placement = await self._unless_input_fails(
+                self._admit(max(number, self._mover.newest_generation))
+            )
+            number = placement.generation
             try:
-                start = await self._open_start(number, saved)
+                start = await self._open_start(number, placement.saved)
                 self._begin_at(start, loss)
-                return await self._unless_input_fails(self._run_generation(generation, start))
+                with self._inputs.lending(self._mover.lend):
+                    await self._unless_input_fails(self._mover.run(placement, start))
+                return
             except GenerationLostError as error:
                 loss = error
             if loss.silent_pair:
@@ -209,13 +217,11 @@ class Coordinator:
             records.pop("validation", None)
         return checkpoint.manifest.position, records
 
-    async def _admit(self, after: int) -> tuple[int, Saved | None, Generation]:
+    async def _admit(self, after: int) -> Placement:
         session, timeout_s = self._session, self._order.queue_timeout_s
         lent = bool(self._order.plans)  # Its own rows are being made in those slots.
         slots = self._order.workers * self._order.slots_per_worker
-        placement = await admit(session, self._progress.run, after, slots, timeout_s, lent)
-        generation = Generation(session, self, placement, self._progress, self._order.step_timeout_s)
-        return placement.generation, placement.saved, generation
+        return await admit(session, self._progress.run, after, slots, timeout_s, lent)
 
     async def _open_start(self, number: int, saved: Saved | None) -> OpenCheckpoint | None:
         try:
@@ -234,7 +240,7 @@ class Coordinator:
             self._inputs.rewind(position)
             self._tell(f"restarts from step {position.step}: {loss.reason}")
 
-    async def _run_generation(self, generation: Generation, start: OpenCheckpoint | None) -> None:
+    def _make_generation(self, placement: Placement, start: OpenCheckpoint | None) -> Generation:
         order = self._order
         recipe = Recipe(
             order.function,
@@ -245,8 +251,9 @@ class Coordinator:
             self._inputs.tickets,
             order.deterministic,
         )
-        with self._inputs.lending(generation.lend):
-            await generation.run(recipe, start, self._order.member_class)
+        return Generation(
+            self._session, self, placement, start, recipe, order.member_class, order.step_timeout_s
+        )
 
     async def _unless_input_fails(self, work: Awaitable[T]) -> T:
         task = asyncio.ensure_future(work)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 from drumline.errors import ActorDiedError, GangFailedError
@@ -28,28 +28,38 @@ from drumline.training.messages import (
     SnapshotTaken,
     StepSummary,
 )
+from drumline.training.move_messages import AwaitOrder, Paused, Probed
 
 OUTPUT_WAIT_S = 1.0
 
+MoveMessage = AwaitOrder | Probed | Paused | MemberProgress
 _NOTICES: tuple[type, ...] = (GenerationAborted, *FromMember.__subclasses__())
 
 
 class Generation:
-    """Owns the members and the tasks of one generation, and leaves none running when `run` returns."""
+    """Owns the members and the tasks of one generation, and leaves none running when `run` returns.
+
+    Until `show_in` is called it is on trial: its progress is not shown, and its steps must repeat exactly.
+    """
 
     def __init__(
         self,
         session: Session,
         owner: SavingRun,
         placement: Placement,
-        progress: GangProgress,
+        start: OpenCheckpoint | None,
+        recipe: Recipe,
+        member_class: type,
         step_timeout_s: float | None,
     ) -> None:
-        self._session, self._owner, self._progress = session, owner, progress
-        self._run, self._number, self._leases = progress.run, placement.generation, placement.leases
-        nodes = [lease.node for lease in self._leases]
+        self.number = placement.generation
+        self.nodes = nodes = [lease.node for lease in placement.leases]
+        self._session, self._owner, self._leases = session, owner, placement.leases
+        self._start, self._recipe, self._member_class = start, recipe, member_class
+        self._run, self._is_on_trial = placement.leases[0].pool, True
+        self._progress = GangProgress(self._run, members=[MemberStatus(*each) for each in enumerate(nodes)])
         self._state = state.GenerationState(nodes, step_timeout_s)
-        self._snapshot_group = f"{session.caller.job}/snapshots-{self._run}-{self._number}"
+        self._snapshot_group = f"{session.caller.job}/snapshots-{self._run}-{self.number}"
         self._saver = Saver(session, owner, nodes, self._snapshot_group)
         self._outcome: asyncio.Future[Artifact] = asyncio.get_running_loop().create_future()
         self._members: list[ActorHandle] = []
@@ -57,17 +67,16 @@ class Generation:
         self._stall_shown = contextlib.ExitStack()
         self._metric_ranks: dict[str, int] = {}
 
-    async def run(self, recipe: Recipe, start: OpenCheckpoint | None, member_class: type) -> Artifact:
+    async def run(self, on_move_message: Callable[[MoveMessage], object], trial_steps: int) -> Artifact:
         """Return the final artifact. Raises `GenerationLostError` if the gang should start again."""
-        self._recipe, self._start = recipe, start
-        self._show_members()
-        topic = generation_topic(self._run, self._number)
+        self._on_move_message, self._trial_steps = on_move_message, trial_steps
+        topic = generation_topic(self._run, self.number)
         unsubscribe = self._session.routes.subscribe(topic, _NOTICES, self._on_message)
         output_wait_s = OUTPUT_WAIT_S
         try:
-            key, member = os.urandom(32), remote(member_class).options(inline=True)
+            key, member = os.urandom(32), remote(self._member_class).options(inline=True)
             for rank, lease in enumerate(self._leases):
-                placed = member.options(lease=lease, label=f"rank {rank}", preload=recipe.libraries)
+                placed = member.options(lease=lease, label=f"rank {rank}", preload=self._recipe.libraries)
                 self._members.append(placed.remote(key))
                 self._supervise(self._follow_member(rank))
             return await self._outcome
@@ -81,6 +90,14 @@ class Generation:
     def lend(self, lent: bool) -> None:
         self._session.lend([lease.id for lease in self._leases], self._snapshot_group, lent)
 
+    def show_in(self, progress: GangProgress) -> None:
+        """Become the run's running generation. Each rank's times go on from its predecessor's."""
+        members = self._progress.members
+        for old, new in zip(progress.members, members, strict=False):
+            new.data_s, new.compute_s, new.all_reduce_s = old.data_s, old.compute_s, old.all_reduce_s
+        progress.generation, progress.members = self.number, members
+        self._progress, self._is_on_trial = progress, False
+
     def _handle(self, event: state.Event) -> None:
         if self._outcome.done():
             return
@@ -93,7 +110,7 @@ class Generation:
                 case state.ShowStall(description):
                     self._show_stall(description)
                 case state.AbortAtController(reason):
-                    abort = AbortGeneration(self._session.caller, self._run, self._number, reason)
+                    abort = AbortGeneration(self._session.caller, self._run, self.number, reason)
                     self._session.leader.notify(abort)
                 case state.End(Artifact() as artifact):
                     self._outcome.set_result(artifact)
@@ -122,9 +139,17 @@ class Generation:
         self._supervise(self._tick())
 
     async def _run_member(self, rank: int, peers: list[Peer]) -> None:
-        sender = Sender(self._run, self._number, rank)
+        sender = Sender(self._run, self.number, rank)
         resumption = self._start.resumption(rank) if self._start else None
-        launch = Launch(sender, self._recipe, self._session.address, peers, self._snapshot_group, resumption)
+        launch = Launch(
+            sender,
+            self._recipe,
+            self._session.address,
+            peers,
+            self._snapshot_group,
+            resumption,
+            self._trial_steps,
+        )
         with contextlib.suppress(ActorDiedError):  # Its exit says more.
             self._handle(await self._members[rank].run.remote(launch))
 
@@ -149,17 +174,29 @@ class Generation:
                     for ended in list(map(exit_of, self._members)):
                         await ended
 
-    def _on_message(self, _: Connection, message: state.Event | SnapshotTaken | StepSummary) -> object:
+    def _on_message(
+        self, _: Connection, message: state.Event | SnapshotTaken | StepSummary | MoveMessage
+    ) -> object:
         if isinstance(message, SnapshotTaken):
             return self._on_snapshot(message)
         if isinstance(message, StepSummary):
-            if difference := self._owner.replays.difference(message):
-                self._handle(state.DriverFailed(GangFailedError(difference)))
+            self._on_summary(message)
             return None
+        if isinstance(message, AwaitOrder | Probed | Paused):
+            return self._on_move_message(message)
         if isinstance(message, MemberProgress):
             self._show_progress(message)
+            self._on_move_message(message)
         self._handle(message)
         return None
+
+    def _on_summary(self, summary: StepSummary) -> None:
+        if not self._is_on_trial:
+            difference = self._owner.replays.difference(summary)
+        elif difference := self._owner.replays.inexact(summary):
+            difference = f"new members got other values for {difference}"
+        if difference:
+            self._handle(state.DriverFailed(GangFailedError(difference)))
 
     def _on_snapshot(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
         try:
@@ -174,15 +211,8 @@ class Generation:
     def _show_stall(self, description: str | None) -> None:
         self._stall_shown.close()
         if description:
-            self._owner.warn_once(f"stall {self._number}", f"is waiting for {description}")
+            self._owner.warn_once(f"stall {self.number}", f"is waiting for {description}")
             self._stall_shown.enter_context(self._session.waiting_for(description))
-
-    def _show_members(self) -> None:
-        progress, before = self._progress, self._progress.members
-        progress.generation = self._number
-        progress.members = [MemberStatus(rank, lease.node) for rank, lease in enumerate(self._leases)]
-        for old, new in zip(before, progress.members, strict=False):
-            new.data_s, new.compute_s, new.all_reduce_s = old.data_s, old.compute_s, old.all_reduce_s
 
     def _show_progress(self, report: MemberProgress) -> None:
         progress, rank = self._progress, report.sender.rank

@@ -14,6 +14,7 @@ from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import seed_generators
 from drumline.training.member.handle import Gang
 from drumline.training.member.heartbeats import send_heartbeats
+from drumline.training.member.orders import Orders
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
@@ -40,7 +41,8 @@ class Member:
             group = Group(self._listener, rank, launch.peers, launch.sender.generation)
             tracker = self._load_state(launch, link)
             snapshots = Snapshots(launch, link, group, self._worker.store, tracker)
-            steps = StepController(launch, link, group, tracker, snapshots)
+            orders = Orders(launch, link, group, tracker, self._worker.key)
+            steps = StepController(launch, link, group, tracker, snapshots, orders)
         except Error as error:
             link.halt_for(error)
         send_heartbeats(

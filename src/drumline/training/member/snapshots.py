@@ -40,14 +40,14 @@ class Snapshots:
             if not is_readable(self._link.channel.sock):
                 self.ask_at = now + POLL_INTERVAL_S
                 return False
-            self._await_answer()
+            self.await_answer()
         if now < self.ask_at:
             return False
         self.ask_at = math.inf
         return True
 
     def take(self, position: Position) -> None:
-        self._await_answer()
+        self.await_answer()
         snapshot = self._copy(position, NO_VALUE)
         try:
             if self._paces:
@@ -67,7 +67,8 @@ class Snapshots:
             # The answer may shorten the interval, so look for it early.
             self.ask_at = self._taken_at + (self._interval_s if self._unanswered is None else POLL_INTERVAL_S)
 
-    def _await_answer(self) -> None:
+    def await_answer(self) -> None:
+        """Blocks rank 0 until its last snapshot has been saved or given up."""
         if self._unanswered is not None:
             try:
                 self._interval_s = self._link.channel.finish(SnapshotTaken, self._unanswered)

@@ -14,6 +14,7 @@ from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import Group
 from drumline.training.loader.batches import Loader
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.orders import Orders
 from drumline.training.member.reporter import Reporter
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.summaries import Summariser
@@ -24,7 +25,7 @@ from drumline.training.messages import Launch, NoEpochsLeft
 T = TypeVar("T")
 Batch = dict[str, np.ndarray]
 
-SNAPSHOT_FLAG = 1
+SNAPSHOT_FLAG, ORDER_FLAG = 1, 2
 
 
 class Epoch:
@@ -73,7 +74,13 @@ class StepController:
     """
 
     def __init__(
-        self, launch: Launch, link: DriverLink, group: Group, tracker: Tracker, snapshots: Snapshots
+        self,
+        launch: Launch,
+        link: DriverLink,
+        group: Group,
+        tracker: Tracker,
+        snapshots: Snapshots,
+        orders: Orders,
     ) -> None:
         start = launch.resumption.position if launch.resumption else Position()
         self.step = start.step
@@ -82,6 +89,7 @@ class StepController:
         self.reporter = Reporter(link, group)
         self.loaders = {name: Loader(ticket, group.rank) for name, ticket in launch.recipe.tickets.items()}
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
+        self._orders, self._is_snapshot_owed = orders, False
         self._start, self._batch_size = start, start.batch_size
         self._next_epoch, self._next_batch = start.epoch, start.batch
         self._epoch: Epoch | None = None
@@ -90,6 +98,7 @@ class StepController:
         self._summariser = Summariser(link, tracker, launch.recipe.deterministic)
         if launch.resumption:
             self._summariser.begin_at(start.step)
+            orders.at_checkpoint(start)
         tracker.carrier.epoch_index = lambda obj: obj.index if isinstance(obj, Epoch) else None
         tracker.carrier.epoch_at = self._epoch_at
         group.epoch = start.epoch
@@ -102,7 +111,7 @@ class StepController:
     def collective(self, call: Callable[..., T], *arguments: Any) -> T:
         """Make a collective call. Its flags tell all ranks whether a snapshot follows this step."""
         if monotonic() >= self._snapshots.ask_at and self._snapshots.is_due():
-            self._group.flags = SNAPSHOT_FLAG
+            self._group.flags |= SNAPSHOT_FLAG
         return self.guarded(call, *arguments)
 
     def start_all_reduce(
@@ -227,13 +236,28 @@ class StepController:
         reporter.rows += rows
         if monotonic() >= reporter.send_at:
             reporter.send(self.step)
-        if group.agreed_flags or (every_steps and self.step % every_steps == 0):
-            group.flags = 0
+            if self.guarded(self._orders.has_arrived):
+                group.flags |= ORDER_FLAG
+        if self._orders.compared_from:
+            self.guarded(self._orders.on_step, self.step)
+        if flags := group.agreed_flags:
+            group.flags &= ~flags
+            if flags & ORDER_FLAG:
+                self.guarded(self._orders.carry_out)
+            if flags & SNAPSHOT_FLAG or self._orders.steps_to_compare:
+                self._is_snapshot_owed = True
+        if self._is_snapshot_owed or (every_steps and self.step % every_steps == 0):
             self._take_snapshot()
 
     def _take_snapshot(self) -> None:
-        self._snapshots.take(self._position())
+        self._is_snapshot_owed = self._orders.compared_from is not None
+        if self._is_snapshot_owed:
+            return
+        self._snapshots.take(position := self._position())
         self._summariser.begin_at(self.step)
+        if self._orders.steps_to_compare and not self._snapshots.is_put_off:
+            self._snapshots.await_answer()
+            self._orders.at_checkpoint(position)
 
     def _check_restored(self) -> None:
         if self._tracker.awaits_its_loop and not self._had_finished:

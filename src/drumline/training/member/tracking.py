@@ -11,6 +11,7 @@ from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member import in_place
 from drumline.training.member.carried.arrays import Path, arrays_in, is_dense, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
+from drumline.training.member.carried.digests import StateDigests
 from drumline.training.member.generators import generator_states, restore_generators
 from drumline.training.member.gradient_weights import GradientWeights
 from drumline.training.member.rebinding import Holders
@@ -133,6 +134,16 @@ class Tracker:
             carried,
         )
         return state, pieces
+
+    def digests(self) -> tuple[dict[str, str], str | None]:
+        """Call between two steps. Returns digests by name, and why a move could lose state, if it could."""
+        states = self._states()
+        described = [obj for obj in self.objects.values() if in_place.has_state_dict(obj)]
+        state = StateDigests(self.carrier.baseline, passed_over=described)
+        state.add(states)
+        state.add(self.carrier.live_variables() | {"the random generators": generator_states()})
+        unsaved = f"{', '.join(self.unsaved)} cannot be saved" if self.unsaved else None
+        return state.digests, unsaved or state.obstacle
 
     def watched_arrays(self) -> dict[str, Any]:
         """A few tracked arrays of numbers, to stand for the model in a step's summary."""

@@ -176,6 +176,12 @@ class Carrier:
             for counter, count in zip(counters, counts, strict=False):
                 frames.set_count(counter, count)
 
+    def live_variables(self) -> dict[str, Any]:
+        """Those of the frames that wait for a batch, and the globals that their code uses."""
+        calls = (self._epoch_calls or []) + (frames.calls_below(self.top) or [])
+        roots = self.baseline.roots
+        return self._variables(calls) | {name: each for name, each in roots.items() if type(each) is Globals}
+
     def _wrappers(self, calls: list[Call], in_epoch: bool) -> list[Any]:
         """The search takes a pass over the heap, so it is not repeated where it found nothing."""
         path = tuple(call.site.place for call in calls)

@@ -1,0 +1,314 @@
+"""Whether and when a gang moves. No I/O.
+
+Events enter through `MoveState.handle`, which returns instructions for `mover.py` to perform.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from statistics import median
+
+from drumline.protocol.move_messages import LONGEST_TRIAL_S, Diagnosis
+from drumline.training.checkpoints.format import Position
+from drumline.training.driver.moves.diagnosis import diagnose
+from drumline.training.driver.moves.slowdowns import Slowdown, SlowdownDetector
+from drumline.training.messages import MemberProgress
+from drumline.training.move_messages import LIBRARY_PREFIX, Paused, Probed
+
+COMPARED_S, FEWEST_COMPARED_STEPS, MOST_COMPARED_STEPS = 0.3, 4, 2000
+PROBE_S, START_S = 0.2, 0.2  # What a probe takes, and a generation before its set-up code.
+SHORTEST_TRIAL_LIMIT_S, TRIAL_LIMIT_FACTOR = 8.0, 3
+LEAST_GAIN = 0.08  # Of a step's time.
+# After an attempt, the next one waits. The wait doubles each time, and halves with each calm spell.
+FIRST_WAIT_S, LONGEST_WAIT_S, CALM_S = 4.0, 600.0, 60.0
+NAMES_SHOWN = 3
+
+
+class Phase(Enum):
+    WATCHING = auto()
+    PROBING = auto()
+    PLANNING = auto()
+    PAUSING = auto()  # The running members take a snapshot, and the steps that are compared.
+    TRYING = auto()  # They wait, while new members take the same steps.
+    SWITCHING = auto()
+
+
+# Events, besides the members' messages.
+
+
+@dataclass(frozen=True)
+class Planned:
+    """A better placement is free."""
+
+
+@dataclass(frozen=True)
+class TrialBegan:
+    generation: int
+    nodes: list[str]
+
+
+@dataclass(frozen=True)
+class Failed:
+    """The last instruction came to nothing, or the generation on trial has ended."""
+
+    reason: str
+
+
+@dataclass(frozen=True)
+class Switched:
+    pass
+
+
+Event = MemberProgress | Probed | Paused | Planned | TrialBegan | Failed | Switched
+
+
+# Instructions.
+
+
+@dataclass(frozen=True)
+class ProbeMachines:
+    times_arithmetic: bool
+
+
+@dataclass(frozen=True)
+class Plan:
+    diagnosis: Diagnosis
+
+
+@dataclass(frozen=True)
+class CompareSteps:
+    steps: int
+
+
+@dataclass(frozen=True)
+class StartTrial:
+    diagnosis: Diagnosis
+    start: Position
+    steps: int
+    limit_s: float
+    reason: str
+
+
+@dataclass(frozen=True)
+class EndTrial:
+    reason: str
+
+
+@dataclass(frozen=True)
+class Switch:
+    reason: str
+
+
+@dataclass(frozen=True)
+class GoOn:
+    """Let the running generation's members go on, if they have paused."""
+
+
+@dataclass(frozen=True)
+class Stay:
+    reason: str
+
+
+Instruction = ProbeMachines | Plan | CompareSteps | StartTrial | EndTrial | Switch | GoOn | Stay
+Outcome = dict[int, Paused]  # A generation's, by rank.
+
+
+@dataclass
+class _Attempt:
+    slowdown: Slowdown
+    steps: int
+    diagnosis: Diagnosis = field(default_factory=Diagnosis)
+    probes: dict[int, Probed] = field(default_factory=dict)
+    old: Outcome = field(default_factory=dict)
+    new: Outcome = field(default_factory=dict)
+    first_try: Outcome | None = None
+    trial: TrialBegan | None = None
+
+    @property
+    def cause(self) -> str:
+        now, sound = self.slowdown.step_s, self.slowdown.sound_step_s
+        return f"{self.diagnosis}, and a step takes {_ms(now)} instead of {_ms(sound)}"
+
+
+class MoveState:
+    """Owns one run's attempts to move, one at a time.
+
+    It switches only to members that have reached the old ones' state, at a better pace. Until then the old
+    members only wait, and every other end of an attempt lets them go on. An attempt begins once a slowdown
+    has cost as much as a move would, and only if a probe blames a machine.
+    """
+
+    def __init__(self) -> None:
+        self.phase = Phase.WATCHING
+        self._generation = -1
+        self._nodes: list[str] = []
+        self._detector = SlowdownDetector(0)
+        self._attempt: _Attempt | None = None
+        self._volatile: set[str] = set()  # Variables that differ each time the same steps run.
+        self._now_s = self._attempted_at_s = self._wait_s = 0.0
+        self._epoch_began: tuple[int, int] | None = None  # An epoch, and about its first step.
+        self._steps_per_epoch: float | None = None
+
+    def begin(self, generation: int, nodes: list[str]) -> None:
+        """Watch a generation that has started to run. Any attempt ended with the last one."""
+        self._generation, self._nodes, self._detector = generation, nodes, SlowdownDetector(len(nodes))
+        self.phase, self._attempt = Phase.WATCHING, None
+
+    def handle(self, event: Event) -> list[Instruction]:
+        attempt = self._attempt
+        if isinstance(event, MemberProgress):
+            return self._on_report(event) if event.sender.generation == self._generation else []
+        if attempt is None:
+            return []
+        match self.phase, event:
+            case Phase.PROBING, Probed():
+                return self._on_probed(attempt, event)
+            case Phase.PLANNING, Planned():
+                self.phase = Phase.PAUSING
+                return [CompareSteps(attempt.steps)]
+            case Phase.PAUSING, Paused():
+                return self._collect(attempt, attempt.old, event, self._on_old_paused)
+            case Phase.TRYING, TrialBegan():
+                attempt.trial, attempt.new = event, {}
+            case Phase.TRYING, Paused() if (
+                attempt.trial and event.sender.generation == attempt.trial.generation
+            ):
+                return self._collect(attempt, attempt.new, event, self._on_new_paused)
+            case Phase.SWITCHING, Switched() if attempt.trial:
+                set_up_s = self._detector.set_up_s
+                self.begin(attempt.trial.generation, attempt.trial.nodes)
+                self._detector.set_up_s = set_up_s
+                self._wait_longer()
+                return [GoOn()]
+            case Phase.PLANNING | Phase.TRYING | Phase.SWITCHING, Failed(reason):
+                return self._stay(attempt, reason)
+        return []
+
+    def _on_report(self, report: MemberProgress) -> list[Instruction]:
+        if report.sender.rank == 0:
+            self._now_s += report.data_s + report.compute_s + report.all_reduce_s
+            self._note_epoch(report)
+        slowdown = self._detector.on_report(report)
+        if (
+            not slowdown
+            or self.phase is not Phase.WATCHING
+            or self._now_s < self._attempted_at_s + self._wait_s
+        ):
+            return []
+        steps = min(
+            max(round(COMPARED_S / slowdown.sound_step_s), FEWEST_COMPARED_STEPS), MOST_COMPARED_STEPS
+        )
+        attempt = _Attempt(slowdown, steps)
+        price_s = PROBE_S + 2 * self._trial_s(attempt)
+        if min(slowdown.lost_s, self._still_to_lose_s(report, slowdown)) < price_s:
+            return []
+        self.phase, self._attempt = Phase.PROBING, attempt
+        return [ProbeMachines(slowdown.is_in_arithmetic)]
+
+    def _note_epoch(self, report: MemberProgress) -> None:
+        if report.epoch and (not self._epoch_began or report.epoch > self._epoch_began[0]):
+            self._epoch_began = report.epoch, report.step
+            self._steps_per_epoch = report.step / report.epoch
+
+    def _still_to_lose_s(self, report: MemberProgress, slowdown: Slowdown) -> float:
+        """The length of an epoch is not known before the first has ended."""
+        if self._steps_per_epoch is None:
+            return float("inf")
+        steps_left = report.epochs * self._steps_per_epoch - report.step
+        return steps_left * (slowdown.step_s - slowdown.sound_step_s)
+
+    def _trial_s(self, attempt: _Attempt) -> float:
+        return START_S + self._detector.set_up_s + attempt.steps * attempt.slowdown.sound_step_s
+
+    def _on_probed(self, attempt: _Attempt, probe: Probed) -> list[Instruction]:
+        attempt.probes[probe.sender.rank] = probe
+        if len(attempt.probes) < len(self._nodes):
+            return []
+        attempt.diagnosis = diagnose(self._nodes, list(attempt.probes.values()), attempt.slowdown)
+        if not attempt.diagnosis.nodes:
+            self._detector.accept()
+            self.phase, self._attempt = Phase.WATCHING, None
+            return []
+        if self._trial_s(attempt) > LONGEST_TRIAL_S / 2:
+            return self._stay(attempt, "new members would take too long to start and be checked")
+        self.phase = Phase.PLANNING
+        return [Plan(attempt.diagnosis)]
+
+    def _collect(
+        self,
+        attempt: _Attempt,
+        outcome: Outcome,
+        paused: Paused,
+        then: Callable[[_Attempt], list[Instruction]],
+    ) -> list[Instruction]:
+        outcome[paused.sender.rank] = paused
+        if len(outcome) < len(self._nodes):
+            return []
+        for rank, each in sorted(outcome.items()):
+            if each.obstacle:
+                return self._stay(attempt, f"rank {rank} cannot move: {each.obstacle}")
+        return then(attempt)
+
+    def _on_old_paused(self, attempt: _Attempt) -> list[Instruction]:
+        if _step_s(attempt.old) * (1 - LEAST_GAIN) < attempt.slowdown.sound_step_s:
+            return self._stay(attempt, "the slowdown has passed")
+        return [self._start_trial(attempt)]
+
+    def _start_trial(self, attempt: _Attempt) -> StartTrial:
+        self.phase, attempt.trial = Phase.TRYING, None
+        limit_s = min(SHORTEST_TRIAL_LIMIT_S + TRIAL_LIMIT_FACTOR * self._trial_s(attempt), LONGEST_TRIAL_S)
+        return StartTrial(attempt.diagnosis, attempt.old[0].start, attempt.steps, limit_s, attempt.cause)
+
+    def _on_new_paused(self, attempt: _Attempt) -> list[Instruction]:
+        # The shorter of two, since a few steps are a small sample.
+        old_s, new_s = min(_step_s(attempt.old), attempt.slowdown.step_s), _step_s(attempt.new)
+        if new_s > (1 - LEAST_GAIN) * old_s and not attempt.first_try:
+            return self._stay(attempt, f"a step took {_ms(new_s)} on the new nodes")
+        if attempt.first_try:
+            self._volatile |= _differences(attempt.first_try, attempt.new)
+        if differing := sorted(_differences(attempt.old, attempt.new) - self._volatile):
+            if attempt.first_try:
+                return self._stay(attempt, f"new members got other values for {_some_of(differing)}")
+            # A clock reading differs between two trials too. State that was not saved is lost alike in both.
+            attempt.first_try = attempt.new
+            reason = f"it runs once more, to see whether {_some_of(differing)} ever repeats"
+            return [EndTrial(reason), self._start_trial(attempt)]
+        self.phase = Phase.SWITCHING
+        step = attempt.old[0].start.step + attempt.steps
+        return [Switch(f"at step {step}, because {attempt.cause}. It now takes {_ms(new_s)}")]
+
+    def _stay(self, attempt: _Attempt, reason: str) -> list[Instruction]:
+        ending: list[Instruction] = (
+            [EndTrial(reason)] if self.phase in (Phase.TRYING, Phase.SWITCHING) else []
+        )
+        self.phase, self._attempt = Phase.WATCHING, None
+        self._wait_longer()
+        return [*ending, GoOn(), Stay(f"although {attempt.cause}: {reason}")]
+
+    def _wait_longer(self) -> None:
+        calm_s = max(self._now_s - self._attempted_at_s - self._wait_s, 0)
+        self._wait_s = min(max(2 * self._wait_s * 0.5 ** (calm_s / CALM_S), FIRST_WAIT_S), LONGEST_WAIT_S)
+        self._attempted_at_s = self._now_s
+
+
+def _step_s(outcome: Outcome) -> float:
+    return median(paused.step_s for paused in outcome.values())
+
+
+def _differences(one: Outcome, other: Outcome) -> set[str]:
+    names = set()
+    for rank, paused in one.items():
+        ours, theirs = paused.digests, other[rank].digests
+        # A library that is imported on first use may not be loaded yet.
+        unloaded = {name for name in ours.keys() ^ theirs.keys() if name.startswith(LIBRARY_PREFIX)}
+        names |= {name for name, _ in ours.items() ^ theirs.items()} - unloaded
+    return names
+
+
+def _some_of(names: list[str]) -> str:
+    more = f" and {len(names) - NAMES_SHOWN} more" if len(names) > NAMES_SHOWN else ""
+    return ", ".join(names[:NAMES_SHOWN]) + more
+
+
+def _ms(seconds: float) -> str:
+    return f"{seconds * 1e3:,.1f} ms"

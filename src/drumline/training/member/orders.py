@@ -1,0 +1,102 @@
+"""A member's part in a move: it probes its machine, and runs the steps that two generations compare."""
+
+import sys
+from time import monotonic
+
+import psutil
+
+from drumline.cgroups import usable_memory_bytes
+from drumline.rpc.channel import Channel
+from drumline.rpc.idle import is_readable
+from drumline.training.checkpoints.format import Position
+from drumline.training.collectives.group import Group
+from drumline.training.member.carried.digests import library_digests
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.probe import time_arithmetic, time_links
+from drumline.training.member.tracking import Tracker
+from drumline.training.messages import Launch
+from drumline.training.move_messages import LIBRARY_PREFIX, AwaitOrder, Compare, Paused, Probe, Probed
+
+MOST_LINKS_PROBED = 6
+
+
+class Orders:
+    """Carries out the driver's orders between two steps. Every rank must make the same calls at one step.
+
+    While `compared_from` is set, no snapshot may be taken: the gang on
+    trial starts from the last one, and its steps must not reach a checkpoint before they are accepted.
+    """
+
+    def __init__(self, launch: Launch, link: DriverLink, group: Group, tracker: Tracker, key: bytes) -> None:
+        self.steps_to_compare = launch.trial_steps  # From the next snapshot, or a trial's start.
+        self._launch, self._link, self._group, self._tracker, self._key = launch, link, group, tracker, key
+        self._takes_orders = launch.sender.rank == 0 and launch.recipe.deterministic
+        self._channel: Channel | None = None
+        self._call_id = 0
+        self.compared_from: Position | None = None
+        self._halfway = 0, 0.0  # A step, and when it ended.
+        self._known_packages = {name.partition(".")[0] for name in sys.modules}
+
+    def has_arrived(self) -> bool:
+        """True on rank 0 if an order is waiting."""
+        if not self._takes_orders:
+            return False
+        if self._channel is None:
+            self._channel = Channel.open(self._launch.driver, self._key, timeout_s=None)
+        self._call_id = self._call_id or self._channel.begin(AwaitOrder(self._link.sender))
+        return is_readable(self._channel.sock)
+
+    def carry_out(self) -> None:
+        order = self._channel.finish(AwaitOrder, self._call_id) if self._channel else None
+        self._call_id = 0
+        match self._group.broadcast(order):
+            case Probe() as probe:
+                self._probe(probe)
+            case Compare(steps):
+                self.steps_to_compare = steps
+
+    def at_checkpoint(self, position: Position) -> None:
+        if self.steps_to_compare:
+            self.compared_from = position
+
+    def on_step(self, step: int) -> None:
+        """After the last step that is compared, blocks until the driver lets the member go on."""
+        assert self.compared_from
+        done = step - self.compared_from.step
+        if done == self.steps_to_compare // 2:  # A new member's first steps wait for rows and cold caches.
+            self._halfway = step, monotonic()
+        if done == self.steps_to_compare:
+            step_s = (monotonic() - self._halfway[1]) / (step - self._halfway[0])
+            self._link.channel.call(Paused(self._link.sender, self.compared_from, step_s, *self._digests()))
+            self.compared_from, self.steps_to_compare = None, 0
+
+    def _digests(self) -> tuple[dict[str, str], str | None]:
+        try:
+            digests, obstacle = self._tracker.digests()
+            libraries = library_digests(self._known_packages)
+        except Exception as error:  # Any object's own code may raise, and a move must not fail the run.
+            return {}, f"its state cannot be compared: {error!r}"
+        digests |= {LIBRARY_PREFIX + name: digest for name, digest in libraries.items()}
+        return digests, obstacle or self._lack_of_memory()
+
+    def _lack_of_memory(self) -> str | None:
+        """Old and new members share the machines that the gang keeps."""
+        if self._launch.trial_steps:
+            return None
+        peers, memory = self._launch.peers, psutil.Process().memory_info()
+        neighbours = sum(peer.host == peers[self._group.rank].host for peer in peers)
+        needed = neighbours * (memory.rss - memory.shared)
+        if needed > min(psutil.virtual_memory().available, usable_memory_bytes() - needed):
+            return "its machine has no memory for a second set of members"
+        return None
+
+    def _probe(self, probe: Probe) -> None:
+        rank, nodes = self._group.rank, [peer.node for peer in self._launch.peers]
+        # Of each link's two ends, the higher rank measures it, so that a hub does not measure them all.
+        linked = {nodes[peer] for peer in self._group.linked_ranks if peer < rank} - {nodes[rank]}
+        targets = sorted(linked)[:MOST_LINKS_PROBED]
+        if nodes.index(nodes[rank]) == rank:
+            targets += sorted(probe.addresses.keys() - set(nodes))
+        round_trips_s = time_links(targets, probe.addresses, self._key)
+        speed, core_share = time_arithmetic() if probe.times_arithmetic else (None, None)
+        self._link.notify(Probed(self._link.sender, speed, core_share, round_trips_s))

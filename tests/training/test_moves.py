@@ -1,0 +1,95 @@
+"""A gang leaves a throttled node with the same bits, and stays if a move could change its result."""
+
+import json
+
+import pytest
+
+from tests.support.throttle import throttled
+from tests.support.waiting import wait_for
+
+PROGRAM = """
+import json, os, sys, time
+import numpy as np
+import drumline as dl
+
+def fit(gang, kind, released):
+    weights, seconds, total = np.zeros(3), [], 0.0
+    gang.track(weights=weights)
+    if kind == "library":
+        from installed import counter
+    if kind == "file":
+        log = open(f"{released}-log-{gang.rank}", "w")
+    if kind == "exclusive":
+        os.mkdir(f"{released}-folder-{gang.rank}")
+    for epoch in gang.epochs(2):
+        for batch in epoch.batches(2):
+            began = time.perf_counter()
+            if not os.path.exists(released):
+                sum(range(200_000))
+            update = np.array([np.sin(batch["id"]).sum(), np.random.random(), 1.0])
+            if kind in ("hidden", "hidden total"):  # No checkpoint sees a process's environment.
+                os.environ["COUNT"] = str(count := int(os.environ.get("COUNT", 0)) + 1)
+                total += count
+                update[2] = count if kind == "hidden" else 1
+            if kind == "library":
+                counter.calls += 1
+            if kind == "file":
+                log.write(".")
+            weights[:] = 0.99 * weights + gang.all_reduce(update)
+            seconds.append(time.perf_counter() - began)
+    return weights.tolist(), total, len(seconds), counter.calls if kind == "library" else 0
+
+kind, released = sys.argv[1:]
+def main(gang):
+    if kind == "library":  # As if it were installed.
+        import sysconfig, types
+        for name in "installed", "installed.counter":
+            sys.modules[name] = module = types.ModuleType(name)
+            module.__file__, module.calls = sysconfig.get_path("purelib") + "/installed.py", 0
+    return fit(gang, kind, released)
+
+result = dl.train(main, dl.range(80_000), workers=2, name="run", max_restarts=0)
+print(json.dumps([result.values, result.generations]))
+"""
+
+
+def run_throttled(cluster, kind, awaited):
+    """Return the run's values and generations, a clean run's values, the slow node and the awaited event."""
+    program, released = cluster.write(PROGRAM), cluster.work / "released"
+    job = cluster.start(program, kind, released)
+    gang = cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])[0]
+    node = gang["members"][1]["node"]
+    with throttled(cluster.pid(node), 8):
+        [event, *_] = wait_for(lambda: [e for e in cluster.json("events") if e["kind"] == awaited], awaited)
+        cluster.wait_for_status(lambda status: f"node {node} is" in (status["gangs"][0]["move"] or ""))
+    assert f"node {node} is" in cluster.cli("status").stdout
+    released.touch()
+    values, generations = json.loads(job.wait().stdout.splitlines()[-1])
+    (at_once := cluster.work / "at-once").touch()
+    clean, _ = json.loads(cluster.run(program, kind, at_once).stdout.splitlines()[-1])
+    assert values == clean
+    return generations, node, event["text"]
+
+
+def test_a_gang_leaves_a_slow_node_with_the_same_bits_and_no_restart(make_cluster):
+    cluster = make_cluster(nodes=3, slots=1)
+    generations, node, text = run_throttled(cluster, "plain", "gang moved")
+    assert generations > 1 and f"because node {node} is" in text
+    assert node not in [member["node"] for member in cluster.status()["gangs"][0]["members"]]
+
+
+@pytest.mark.parametrize(
+    ("kind", "reason"),
+    [
+        ("hidden", "other values for tracked 'weights'"),
+        ("hidden total", "fit.total"),
+        ("library", "the library installed.counter"),
+        ("file", "fit.log holds an open file"),
+        ("exclusive", "FileExistsError"),
+    ],
+)
+def test_a_gang_stays_if_new_members_would_not_be_the_same(make_cluster, kind, reason):
+    cluster = make_cluster(nodes=3, slots=1)
+    generations, _, _ = run_throttled(cluster, kind, "gang stays")
+    assert generations == 1
+    assert any(reason in event["text"] for event in cluster.json("events") if event["kind"] == "gang stays")
