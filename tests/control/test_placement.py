@@ -69,6 +69,12 @@ def test_logical_nodes_of_one_host_are_dealt_evenly():
     assert sorted(members(place(Needs(20), nodes)).values()) == [2] * 4 + [3] * 4
 
 
+def test_a_second_gang_takes_the_nodes_that_the_first_left_idle():
+    program = Bench(nodes=4, slots=4).program()
+    first, second = (nodes_of(program.admit(program.open_run(2))) for _ in range(2))
+    assert len(first | second) == 4
+
+
 def test_a_gang_keeps_its_nodes_unless_others_are_clearly_better():
     def stays(slowness):
         nodes = machines(4) + machines(8, slowness=slowness)[4:]

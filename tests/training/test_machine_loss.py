@@ -41,9 +41,13 @@ def result_of(program):
 
 
 def held_gang(cluster):
-    """The gang's status, once it is at step 25 with step 20 saved."""
+    """The gang's status, once it is at step 25 with step 20 saved and its members' pids reported."""
     [gang] = cluster.wait_for_status(
-        lambda status: [g for g in status["gangs"] if g["state"] == "running" and g["saved_step"] == 20]
+        lambda status: [
+            g
+            for g in status["gangs"]
+            if g["state"] == "running" and g["saved_step"] == 20 and all(m["pid"] for m in g["members"])
+        ]
     )
     return gang
 

@@ -171,22 +171,22 @@ class GangQueue:
                 continue
             if self._places_kept and not ticket.restarting:
                 return
-            if ticket.slots <= table.firm and (machines := self._place(ticket)):
+            room = self.room(ticket.slots_per_worker, Counter()) if ticket.slots <= table.firm else []
+            if sum(slots // ticket.slots_per_worker for _, slots in room) >= ticket.workers:
                 if ticket.restarting or not self._is_batch_turn():
-                    self._reserve(ticket, machines)
+                    self._reserve(ticket, self._place(ticket, room))
                 return
             # Holding others back helps only if the end of the running gangs would make enough room.
             has_waited = ticket.restarting or self._outbox.now - ticket.since > OVERTAKING_S
             if has_waited and table.gang_slots and ticket.slots <= table.firm + table.gang_slots:
                 return
 
-    def _place(self, ticket: Ticket) -> list[Machine]:
-        machines, request = self._table.machines, ticket.request
-        room = self.room(ticket.slots_per_worker, Counter())
+    def _place(self, ticket: Ticket, room: list[tuple[NodeInfo, int]]) -> list[Machine]:
+        request = ticket.request
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
         needs = Needs(ticket.workers, request.load or TYPICAL_LOAD, *past)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
-        return [machines[node.id] for node in place(needs, candidates)]
+        return [self._table.machines[node.id] for node in place(needs, candidates)]
 
     def _is_batch_turn(self) -> bool:
         """Batch work that gangs have shut out gets the slots for half as long as it waited."""

@@ -136,6 +136,7 @@ class Measurements:
                 room=slots // slots_per_worker,
                 slots_per_worker=slots_per_worker,
                 cores=node.cores / self.hosts[node.host],
+                taken=node.slots - slots,
                 processor=self.processors[node.id],
                 has_hyperthreads=node.id in self._hyperthreaded,
                 slowness=slowness + weight * (report.slowness - slowness),

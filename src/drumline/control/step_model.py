@@ -31,6 +31,7 @@ class Candidate:
     room: int  # How many members fit.
     slots_per_worker: int
     cores: float  # Logical nodes divide their host's.
+    taken: int = 0  # Slots of other gangs and of actors, which are taken to be busy.
     processor: str = ""
     has_hyperthreads: bool = False  # As far as it knows: a virtual machine may not be told.
     slowness: float = 1.0  # Its time for some arithmetic, over the median machine's.
@@ -39,19 +40,22 @@ class Candidate:
 
     def slowdown(self, members: int) -> float:
         """The time for a member's arithmetic, over that of one alone on the median machine."""
-        busy = members * self.slots_per_worker / self.cores
+        busy = self._slots_in_use(members) / self.cores
         siblings = SIBLING_SLOWDOWN if self.has_hyperthreads and busy > 0.5 else 1
         return self.slowness * siblings * max(1, busy) * (1 + FULL_NODE_SLOWDOWN * min(1, busy) ** 2)
 
     def work_s(self, load: StepLoad, members: int) -> float:
         """Rows arrive during the arithmetic. They delay it when they fill the link, or the spare cores."""
         compute_s, row_bytes = load.compute_s * self.slowdown(members), members * load.row_bytes
-        busy_cores = min(members * self.slots_per_worker, self.cores)
+        busy_cores = min(self._slots_in_use(members), self.cores)
         all_cores_s = (busy_cores * compute_s + row_bytes / ROW_BYTES_PER_CORE_S) / self.cores
         return max(compute_s, all_cores_s, row_bytes / LINK_BYTES_PER_S)
 
     def round_trip_s(self, landmark: str) -> float:
         return self.round_trips.get(landmark, 0) + self.delay_s
+
+    def _slots_in_use(self, members: int) -> int:
+        return self.taken + members * self.slots_per_worker
 
 
 def landmarks_of(nodes: Sequence[Candidate]) -> list[str]:
