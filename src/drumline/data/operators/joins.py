@@ -1,9 +1,10 @@
-"""Joins in bounded memory, whatever the skew. Polars joins the frames; this chooses which frames."""
+"""Joins in bounded memory, whatever the skew. An index or Polars joins the frames; this chooses which."""
 
-import operator
-from collections.abc import Sequence
+import itertools
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from functools import cached_property, reduce
+from functools import cached_property, partial
+from typing import Any
 
 import numpy as np
 import polars as pl
@@ -14,10 +15,11 @@ from drumline.data.operators import codec
 from drumline.data.operators.blocks import Broadcast
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import BucketRange, Share, Shuffled, subdivide
-from drumline.data.operators.keys import Hashes, hash_keys, spread
-from drumline.data.operators.lookup import KeyIndex
+from drumline.data.operators.keys import Hashes, hash_keys, key_codes, spread
+from drumline.data.operators.lookup import KeyFilter, KeyIndex, Rows
 from drumline.data.operators.steps import Operation, collect
 from drumline.data.planner import sizes
+from drumline.data.planner.features import Feature
 
 LEFT, RIGHT = 0, 1
 _STREAMING_ROWS = 10_000
@@ -25,7 +27,9 @@ _CELLS = 2**20  # Of a bitmap of key hashes, small enough to stay in a core's ca
 
 # The kinds in which that side's rows can be joined a frame at a time with the whole other side.
 STREAMS = {LEFT: ("inner", "left", "semi", "anti"), RIGHT: ("inner", "right")}
-_KEEPS_UNMATCHED = {LEFT: ("left", "full", "anti"), RIGHT: ("right", "full")}
+KEEPS_UNMATCHED = {LEFT: ("left", "full", "anti"), RIGHT: ("right", "full")}
+
+_Pair = tuple[pl.DataFrame, pl.DataFrame]  # Passing rows, and the partner of each.
 
 
 @dataclass(frozen=True)
@@ -98,9 +102,7 @@ class _Held:
         else:
             hashes, held = hash_keys(passing, self._spec.keys[1 - self._side]), self._sorted_hashes
             partners = np.searchsorted(held, hashes, "right") - np.searchsorted(held, hashes)
-            cuts = np.flatnonzero(np.diff(np.cumsum(partners) // allowed_rows)) + 1
-            for start, stop in zip([0, *cuts.tolist()], [*cuts.tolist(), passing.height], strict=True):
-                yield passing[start:stop]
+            yield from (passing[run] for run in _runs_of_rows(partners, allowed_rows))
 
     @cached_property
     def _cells(self) -> NDArray[np.intp]:
@@ -116,14 +118,18 @@ class _Held:
 
 
 class _Indexed:
-    """A held side that many frames will pass. If its keys do not repeat, they are indexed once."""
+    """A held side whose keys are indexed once. Results come in the order of the passing rows.
 
-    def __init__(self, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
-        if spec.how in ("semi", "anti"):
+    It leaves to `_Held` the keys that it cannot index, and unless it `indexes_all`, keys that repeat.
+    """
+
+    def __init__(self, spec: JoinSpec, side: int, frame: pl.DataFrame, indexes_all: bool) -> None:
+        if spec.how in ("semi", "anti") and not indexes_all:
             frame = frame.unique(spec.keys[side], maintain_order=True)
-        self._spec, self._side, self._frame = spec, side, frame.rechunk()
+        self._spec, self._side, self._frame, self._indexes_all = spec, side, frame.rechunk(), indexes_all
         self._held = _Held(spec, side, self._frame)
-        self._index = KeyIndex.of(frame, spec.keys[side], spec.nulls_equal)
+        index = KeyIndex.of(self._keys(side, self._frame), spec.nulls_equal)
+        self._index = index if index and (indexes_all or not index.repeats_keys) else None
         self._empty: dict[object, pl.DataFrame] = {}  # The result's columns, for each passing schema.
 
     def join(self, passing: pl.DataFrame) -> Frames:
@@ -134,34 +140,105 @@ class _Indexed:
         if self._index is None or [key.dtype for key in ours] != [key.dtype for key in theirs]:
             yield from self._held.join(passing)
             return
-        for piece in passing.iter_slices(self._held.rows_at_once(passing)) if passing.height else ():
-            yield self._look_up(self._index, piece, empty.columns)
+        allowed_rows = self._held.rows_at_once(passing)
+        for piece in passing.iter_slices(allowed_rows) if passing.height else ():
+            rows, firsts = self._index.find(self._keys(1 - self._side, piece))
+            if self._spec.how in ("semi", "anti"):
+                matched = _mask(piece.height, rows)
+                yield piece.filter(matched if self._spec.how == "semi" else ~matched)
+            elif self._index.repeats_keys:
+                pairs = self._many_partners(self._index, piece, rows, firsts, allowed_rows)
+                yield from (self._side_by_side(*pair, empty.columns) for pair in pairs)
+            else:
+                yield self._side_by_side(*self._one_partner(piece, rows, firsts), empty.columns)
         if not passing.height:
             yield empty
 
     def _keys(self, side: int, frame: pl.DataFrame) -> list[pl.Series]:
         return [frame[name] for name in self._spec.keys[side]]
 
-    def _look_up(self, index: KeyIndex, passing: pl.DataFrame, names: list[str]) -> pl.DataFrame:
-        spec, side = self._spec, self._side
-        rows = pl.Series(index.candidates(hash_keys(passing, spec.keys[1 - side])))
-        partners = self._frame[rows]
-        pairs = zip(self._keys(side, partners), self._keys(1 - side, passing), strict=True)
-        matched = reduce(operator.and_, (a.eq_missing(b) if spec.nulls_equal else a == b for a, b in pairs))
-        if matched.has_nulls():
-            matched = matched.fill_null(False)
-        if spec.how in ("semi", "anti"):
-            return passing.filter(matched if spec.how == "semi" else ~matched)
-        if not matched.all() and spec.how == "inner":
-            passing, partners = passing.filter(matched), partners.filter(matched)
-        elif not matched.all():
-            partners = self._frame.select(pl.all().gather(rows.set(~matched, None)))
-        sides = [partners, passing] if side == LEFT else [passing, partners]
+    def _one_partner(self, passing: pl.DataFrame, rows: Rows, firsts: Rows) -> _Pair:
+        if len(rows) == passing.height:
+            return passing, self._frame[pl.Series(firsts)]
+        matched = _mask(passing.height, rows)
+        if self._spec.how == "inner" and self._indexes_all:
+            return passing.filter(matched), self._frame[pl.Series(firsts)]
+        partners = self._gather(_scattered(passing.height, rows, firsts), matched)
+        # Filtering last gives nested columns the sizes at which older records cut their blocks.
+        return (passing.filter(matched), partners.filter(matched)) if self._spec.how == "inner" else (passing, partners)
+
+    def _many_partners(
+        self, index: KeyIndex, passing: pl.DataFrame, rows: Rows, firsts: Rows, allowed_rows: int
+    ) -> Iterator[_Pair]:
+        counts, matched = index.counts(firsts), None
+        if self._spec.how != "inner" and len(rows) < passing.height:
+            # A row without a partner takes the first held row, which is then made null.
+            matched = _mask(passing.height, rows)
+            firsts, counts = (_scattered(passing.height, rows, each) for each in (firsts, counts))
+            rows, counts = np.arange(passing.height, dtype=np.uint32), np.maximum(counts, 1)
+        for run in _runs_of_rows(counts, allowed_rows):
+            repeated = pl.Series(np.repeat(rows[run], counts[run]))
+            partners = index.partners(firsts[run], counts[run])
+            yield passing[repeated], self._gather(partners, None if matched is None else matched[repeated])
+
+    def _gather(self, rows: Rows, matched: pl.Series | None) -> pl.DataFrame:
+        if matched is None:
+            return self._frame[pl.Series(rows)]
+        return self._frame.select(pl.all().gather(pl.Series(rows).set(~matched, None)))
+
+    def _side_by_side(self, passing: pl.DataFrame, partners: pl.DataFrame, names: list[str]) -> pl.DataFrame:
+        sides = [partners, passing] if self._side == LEFT else [passing, partners]
         # Polars has said what the columns are called. If some are missing, it merged the keys.
-        merged = LEFT if spec.how == "right" else RIGHT
-        dropped = spec.keys[merged] if len(names) < passing.width + partners.width else ()
+        merged = LEFT if self._spec.how == "right" else RIGHT
+        dropped = self._spec.keys[merged] if len(names) < passing.width + partners.width else ()
         columns = [c for at in (LEFT, RIGHT) for c in sides[at] if at != merged or c.name not in dropped]
         return pl.DataFrame(dict(zip(names, columns, strict=True)))
+
+
+def _scattered(height: int, rows: Rows, values: Rows) -> Rows:
+    spread_out = np.zeros(height, np.uint32)
+    spread_out[rows] = values
+    return spread_out
+
+
+def _mask(height: int, rows: Rows) -> pl.Series:
+    mask = np.zeros(height, np.bool_)
+    mask[rows] = True
+    return pl.Series(mask)
+
+
+def _runs_of_rows(partners: NDArray[Any], allowed_rows: int) -> Iterator[slice]:
+    """Runs of rows that have about so many partners together. There is at least one."""
+    cuts = np.flatnonzero(np.diff(np.cumsum(partners, dtype=np.int64) // allowed_rows)) + 1
+    return itertools.starmap(slice, itertools.pairwise([0, *cuts.tolist(), len(partners)]))
+
+
+@dataclass(frozen=True)
+class MakeKeyFilter:
+    """One frame, with the words of a filter that these keys pass."""
+
+    keys: tuple[str, ...]
+    rows: int
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        made = KeyFilter.for_keys(self.rows)
+        for frame in frames:
+            made.add(key_codes([frame[name] for name in self.keys]))
+        yield pl.DataFrame({"words": made.bitmap})
+
+
+@dataclass(frozen=True)
+class ApplyKeyFilter:
+    """Drops most rows that can have no partner, so that they are never stored or shuffled."""
+
+    keys: tuple[str, ...]
+    words: Broadcast
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        others = KeyFilter(self.words.frame(context)["words"].to_numpy())
+        for frame in frames:
+            rows = others.passing(key_codes([frame[name] for name in self.keys]))
+            yield frame if len(rows) == frame.height else frame.filter(_mask(frame.height, rows))
 
 
 @dataclass(frozen=True)
@@ -175,7 +252,7 @@ class BroadcastJoin:
         for frame in frames:
             try:
                 if (key := f"join {id(self)}") not in context.cache:
-                    context.cache[key] = _Indexed(self.spec, self.side, small)
+                    context.cache[key] = _Indexed(self.spec, self.side, small, Feature.INDEXED_JOINS in context.features)
                 yield from context.cache[key].join(frame)
             except pl.exceptions.PolarsError:
                 if frame.height:
@@ -193,7 +270,8 @@ class ShuffleJoin:
         shares = [side.share(context, wanted) for side, wanted in zip(self.sides, ranges, strict=True)]
         for pair in subdivide(shares, self.spec.keys, self._is_easy):
             if (side := self._side_to_hold(pair)) is not None:
-                held = _Held(self.spec, side, pair[side].whole())
+                hold = partial(_Indexed, indexes_all=True) if Feature.INDEXED_JOINS in context.features else _Held
+                held = hold(self.spec, side, pair[side].whole())
                 for frame in pair[1 - side].frames():
                     yield from held.join(frame)
             elif (joined := self._join_at_once(pair)) is not None:
@@ -232,9 +310,9 @@ class ShuffleJoin:
                     yield from self._join_matched(left.filter(in_left), right.filter(in_right))
             if spec.how == "semi":
                 yield left.filter(left_matched)
-            elif spec.how in _KEEPS_UNMATCHED[LEFT]:
+            elif spec.how in KEEPS_UNMATCHED[LEFT]:
                 yield spec.run(LEFT, left.filter(~left_matched), empty[RIGHT])
-        if spec.how in _KEEPS_UNMATCHED[RIGHT]:
+        if spec.how in KEEPS_UNMATCHED[RIGHT]:
             for at, right in enumerate(small_right or pair[RIGHT].frames()):
                 yield spec.run(RIGHT, right.filter(~right_matched[at]), empty[LEFT])
 

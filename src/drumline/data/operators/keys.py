@@ -75,6 +75,14 @@ def hash_keys(frame: pl.DataFrame, keys: Sequence[str] | None) -> Hashes:
     return hashes
 
 
+def key_codes(keys: Sequence[pl.Series]) -> Hashes:
+    """Cheaper than `hash_keys`, but not spread evenly: an integer is its own code."""
+    codes = _hash_column(keys[0])
+    for key in keys[1:]:
+        codes = codes * np.uint64(_GOLDEN) + _hash_column(key)
+    return np.ascontiguousarray(codes)
+
+
 def spread(hashes: Hashes, count: int) -> NDArray[np.uint64]:
     """A number below `count` for each hash. It rises with the hash, so finer counts nest in coarser ones."""
     return (hashes >> np.uint64(32)) * np.uint64(count) >> np.uint64(32)

@@ -1,64 +1,129 @@
-"""An index of a broadcast side. Polars would hash that side anew for every frame that it is joined with."""
+"""Finds a join's partners from the keys alone. Polars would hash the held side anew for every frame."""
 
+import operator
 from collections.abc import Sequence
+from functools import cached_property, reduce
+from typing import Self
 
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from drumline.data.operators.keys import Hashes, hash_keys
+from drumline.data.operators import _lookup
+from drumline.data.operators.keys import Hashes, key_codes
+
+Rows = NDArray[np.uint32]
+
+BITS_PER_KEY = 16  # At most one absent key in this many passes a filter.
+LEAST_BITS = 2**21  # Few keys get a sparser bitmap, as long as it stays in a core's cache.
 
 
-def _sorted(hashes: Hashes) -> tuple[Hashes, NDArray[np.intp]]:
-    """Also gives where each was. Sorting hashes that end in their own place is faster than `argsort`."""
-    low_bits = np.uint64(2 ** len(hashes).bit_length() - 1)
-    marked = hashes & ~low_bits
-    marked |= np.arange(len(hashes), dtype=np.uint32)
-    marked.sort()
-    marked &= low_bits
-    hashes = hashes.take(order := marked.view(np.intp))
-    if (hashes[1:] < hashes[:-1]).any():  # Some differ only in the bits that were given up.
-        mended = np.argsort(hashes, kind="stable")
-        return hashes.take(mended), order.take(mended)
-    return hashes, order
+class KeyFilter:
+    """A Bloom filter with one hash. Every key that was added passes it, and few others."""
+
+    def __init__(self, bitmap: NDArray[np.uint64]) -> None:
+        self.bitmap = bitmap
+
+    @classmethod
+    def for_keys(cls, count: int) -> Self:
+        bits = max(BITS_PER_KEY * count, min(1024 * count, LEAST_BITS), 64)
+        return cls(np.zeros(_power_of_two(bits) // 64, np.uint64))
+
+    def add(self, codes: Hashes) -> None:
+        _lookup.mark(codes, self.bitmap)
+
+    def passing(self, codes: Hashes) -> Rows:
+        rows = np.empty(len(codes), np.uint32)
+        return rows[: _lookup.test(codes, self.bitmap, rows)]
 
 
 class KeyIndex:
-    """Finds the row that has a key's hash, among rows in which no hash comes twice."""
+    """A hash table of one side's keys. Its answers are exact, since keys with equal codes are compared."""
 
-    def __init__(self, hashes: Hashes, rows: NDArray[np.uint32]) -> None:
-        """Every executor builds one before its first row, and each temporary array costs it fresh pages."""
-        hashes, order = _sorted(hashes)
-        # A last entry ends every search. Whatever row it names, the caller compares the keys.
-        self._hashes = np.append(hashes, ~np.uint64(0))
-        self._rows = np.append(rows.take(order), rows[0])
-        bits = len(hashes).bit_length() + 1
-        self._shift = np.uint64(64 - bits)
-        hashes >>= self._shift
-        self._starts = np.zeros(2**bits + 1, np.uint32)  # By a hash's leading bits.
-        np.add.at(self._starts[1:], hashes.view(np.intp), np.uint32(1))
-        np.cumsum(self._starts, dtype=np.uint32, out=self._starts)
+    def __init__(self, keys: Sequence[pl.Series], nulls_equal: bool) -> None:
+        self._keys, self._nulls_equal, self._codes = keys, nulls_equal, key_codes(keys)
+        count = len(self._codes)
+        self._filter = KeyFilter.for_keys(count)
+        self._filter.add(self._codes)
+        self._heads, self._links = np.zeros(_power_of_two(count), np.uint32), np.empty(count, np.uint32)
+        firsts = np.empty(count, np.uint32)
+        # For each row, the first with its code. None if that is always the row itself.
+        self._firsts = firsts if _lookup.build(self._codes, self._heads, self._links, firsts) else None
 
     @classmethod
-    def of(cls, frame: pl.DataFrame, keys: Sequence[str], nulls_equal: bool) -> "KeyIndex | None":
-        """None if no row can match, if a key repeats, or if `==` compares these keys unlike a join."""
-        columns = [frame[name] for name in keys]
-        if any(column.dtype.is_nested() or column.dtype == pl.Null for column in columns):
+    def of(cls, keys: Sequence[pl.Series], nulls_equal: bool) -> Self | None:
+        """None if no row can match, if two keys share a code, or if `==` compares them unlike a join."""
+        if not len(keys[0]) or any(key.dtype.is_nested() or key.dtype == pl.Null for key in keys):
             return None
-        can_match = np.ones(frame.height, np.bool_)
-        for column in () if nulls_equal else columns:
-            can_match &= column.is_not_null().to_numpy()
-        if not can_match.any():
+        index = cls(keys, nulls_equal)
+        if not index._can_match.any():
             return None
-        hashes, rows = hash_keys(frame, keys), np.arange(frame.height, dtype=np.uint32)
-        index = cls(hashes, rows) if can_match.all() else cls(hashes[can_match], rows[can_match])
-        return None if (index._hashes[1:] == index._hashes[:-1]).any() else index
+        if index._firsts is None or _are_their_codes(keys):
+            return index
+        firsts = pl.Series(index._firsts)
+        return index if all(key.eq_missing(key.gather(firsts)).all() for key in keys) else None
 
-    def candidates(self, hashes: Hashes) -> NDArray[np.uint32]:
-        """For each hash, the only row whose key may be equal."""
-        places = self._starts.take((hashes >> self._shift).view(np.intp)).astype(np.intp)
-        behind = np.flatnonzero(self._hashes.take(places) < hashes)
-        while len(behind):
-            places[behind] = further = places.take(behind) + 1
-            behind = behind[self._hashes.take(further) < hashes.take(behind)]
-        return self._rows.take(places)
+    @property
+    def _can_match(self) -> pl.Series:
+        if self._nulls_equal:
+            return pl.repeat(True, len(self._codes), eager=True)
+        return reduce(operator.and_, (key.is_not_null() for key in self._keys))
+
+    @cached_property
+    def repeats_keys(self) -> bool:
+        if self._firsts is None:
+            return False
+        is_repeat = pl.Series(self._firsts != np.arange(len(self._firsts), dtype=np.uint32))
+        return bool((is_repeat & self._can_match).any())
+
+    def find(self, keys: Sequence[pl.Series]) -> tuple[Rows, Rows]:
+        """The rows of these keys that have a partner, in order, and the first partner of each."""
+        codes = key_codes(keys)
+        rows = self._filter.passing(codes)
+        firsts = np.empty_like(rows)
+        count = _lookup.find(self._codes, self._heads, self._links, codes, rows, firsts)
+        rows, firsts = rows[:count], firsts[:count]
+        if _are_their_codes(keys) and _are_their_codes(self._keys):
+            return rows, firsts
+        equal = pl.Series.eq_missing if self._nulls_equal else pl.Series.eq
+        ours, theirs = pl.Series(firsts), pl.Series(rows)
+        tests = (equal(a.gather(ours), b.gather(theirs)) for a, b in zip(self._keys, keys, strict=True))
+        matched = reduce(operator.and_, tests)
+        if matched.all(ignore_nulls=False):
+            return rows, firsts
+        kept = matched.arg_true().to_numpy()
+        return rows.take(kept), firsts.take(kept)
+
+    @cached_property
+    def _by_key(self) -> tuple[Rows, Rows]:
+        """The rows with equal keys together, and for a key's first row, where its rows begin among those."""
+        assert self._firsts is not None
+        # Sorting numbers that end in their own place is faster than `argsort`.
+        marked = self._firsts.astype(np.uint64) << np.uint64(32)
+        marked |= np.arange(len(marked), dtype=np.uint32)
+        marked.sort()
+        starts = np.zeros(len(marked) + 1, np.uint32)
+        np.cumsum(np.bincount(self._firsts, minlength=len(marked)), dtype=np.uint32, out=starts[1:])
+        return marked.astype(np.uint32), starts
+
+    def counts(self, firsts: Rows) -> Rows:
+        """How many rows have the key of each of these. Keys must repeat."""
+        starts = self._by_key[1]
+        return starts[1:].take(firsts) - starts.take(firsts)
+
+    def partners(self, firsts: Rows, counts: Rows) -> Rows:
+        """That many rows of each key, in order."""
+        order, starts = self._by_key
+        shifts = starts.take(firsts) - (np.cumsum(counts, dtype=np.int64) - counts)
+        places = np.repeat(shifts, counts)
+        return order.take(places + np.arange(len(places)))
+
+
+def _are_their_codes(keys: Sequence[pl.Series]) -> bool:
+    [first, *others] = keys
+    is_narrow = first.dtype.is_integer() and first.dtype not in (pl.Int128, pl.UInt128)
+    return is_narrow and not others and not first.has_nulls()
+
+
+def _power_of_two(least: int) -> int:
+    return 1 << (least - 1).bit_length()
