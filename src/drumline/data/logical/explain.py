@@ -47,7 +47,7 @@ def _describe(node: Plan) -> str:
             count = "" if node.partitions is None else f" into {node.partitions}"
             return f"repartition{count}" + (f": shuffle by {', '.join(node.by)}" if node.by else "")
         case nodes.Aggregate():
-            is_split = aggregates.split(node.keys, node.aggregates, node.inputs[0].schema) is not None
+            is_split = aggregates.split(node.keys, node.aggregates, node.inputs[0].schema, combines_more=True)
             return f"group_by {', '.join(node.keys)}: shuffle {'partial aggregates' if is_split else 'rows'}"
         case nodes.Unique():
             return f"unique: shuffle by {', '.join(node.subset or ['all columns'])}"

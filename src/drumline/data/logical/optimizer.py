@@ -6,6 +6,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from operator import is_not
 from typing import Any
 
@@ -16,18 +17,20 @@ from drumline.data.logical.determinism import made_deterministic
 from drumline.data.logical.expressions import column_names, conjuncts
 from drumline.data.logical.lowered import DRAW, Draw, Project, Read
 from drumline.data.logical.plan import Plan, consumers, walk
+from drumline.data.logical.predicates import all_of, cannot_fail, implied
 from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
-from drumline.data.logical.trees import tagged, to_tree
-from drumline.data.planner.features import ALL_FEATURES, Features
+from drumline.data.planner.features import ALL_FEATURES, Feature, Features
 
 # Column names that may be needed, and need not all exist. None is all columns, in their order.
 Wanted = frozenset[str] | None
 MAX_PUSH_DEPTH = 64
+MAX_SCANS = 4  # A columnar source with more uses in a query is read once and stored.
 
 
 def optimize(plan: Plan, wanted: Wanted = None, features: Features = ALL_FEATURES) -> Plan:
     """A rewrite that alters blocks must depend on one of the query's `features`."""
-    return _prune(_push_filters(_lower(plan)), wanted)
+    plan, splits_filters = _lower(plan), Feature.EARLY_FILTERS in features
+    return _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, splits_filters), wanted)
 
 
 def node_keys(optimised: Plan) -> dict[Plan, str]:
@@ -120,27 +123,25 @@ def _as_select(node: nodes.Reshape) -> Plan:
     )
 
 
+def _scan_apart(plan: Plan) -> Plan:
+    """Each use of a columnar source reads its own columns and rows, which costs less than storing them all."""
+    uses = consumers(plan)
+
+    def own(node: Plan) -> Plan:
+        is_cheap = isinstance(node, Read) and node.source.is_columnar and 1 < uses[node] <= MAX_SCANS
+        return copy.copy(node) if is_cheap else node
+
+    def change(_: Plan, node: Plan) -> Plan:
+        inputs = tuple(map(own, node.inputs))
+        return node if inputs == node.inputs else node.with_inputs(*inputs)
+
+    return rebuild(plan, change)
+
+
 # Filters.
 
 
-def _cannot_fail(predicate: pl.Expr) -> bool:
-    """Only such a filter may see rows that an earlier step would have removed."""
-
-    def is_safe(node: Any) -> bool:
-        kind, body = tagged(node)
-        if kind == "BinaryExpr":
-            return is_safe(body["left"]) and is_safe(body["right"])
-        if kind == "Function":
-            return "Boolean" in body["function"] and all(map(is_safe, body["input"]))
-        return kind in ("Column", "Literal")
-
-    try:
-        return is_safe(to_tree(predicate))
-    except RecursionError:
-        return False
-
-
-def _push_filters(plan: Plan) -> Plan:
+def _push_filters(plan: Plan, splits_filters: bool) -> Plan:
     uses = consumers(plan)
     shared: set[Plan] = set()
 
@@ -153,6 +154,9 @@ def _push_filters(plan: Plan) -> Plan:
                 node, predicate=predicate if node.predicate is None else node.predicate & predicate
             )
         if not (sides := _sides_that_decide(node, names)):
+            if splits_filters and isinstance(node, nodes.Join):
+                for weaker in _implied_for_sides(predicate, node):
+                    node = push(weaker, node, depth + 1)
             return nodes.Filter((node,), predicate)
         return node.with_inputs(
             *(
@@ -171,7 +175,14 @@ def _push_filters(plan: Plan) -> Plan:
                 and column_names([predicate])
             ):
                 node = replace(child, predicate=predicate)
-            elif _cannot_fail(predicate):
+            elif splits_filters:
+                parts = all_of(predicate, child.schema)
+                is_safe = list(map(cannot_fail, parts))
+                for part in itertools.compress(parts, is_safe):
+                    child = push(part, child)
+                # The others still see only rows that they would have seen.
+                node = child if all(is_safe) else node.with_inputs(child)
+            elif cannot_fail(predicate, knows_functions=False):
                 for part in conjuncts(predicate):
                     child = push(part, child)
                 node = child
@@ -180,6 +191,14 @@ def _push_filters(plan: Plan) -> Plan:
         return node
 
     return rebuild(plan, change)
+
+
+def _implied_for_sides(predicate: pl.Expr, join: nodes.Join) -> list[pl.Expr]:
+    def is_of(side: int, names: frozenset[str]) -> bool:
+        return side in _sides_that_decide(join, names)
+
+    weaker = (implied(predicate, join.schema, partial(is_of, side)) for side in (0, 1))
+    return [each for each in weaker if each is not None]
 
 
 def _sides_that_decide(node: Plan, names: frozenset[str]) -> Sequence[int]:

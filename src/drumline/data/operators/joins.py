@@ -165,7 +165,11 @@ class _Indexed:
             return passing.filter(matched), self._frame[pl.Series(firsts)]
         partners = self._gather(_scattered(passing.height, rows, firsts), matched)
         # Filtering last gives nested columns the sizes at which older records cut their blocks.
-        return (passing.filter(matched), partners.filter(matched)) if self._spec.how == "inner" else (passing, partners)
+        return (
+            (passing.filter(matched), partners.filter(matched))
+            if self._spec.how == "inner"
+            else (passing, partners)
+        )
 
     def _many_partners(
         self, index: KeyIndex, passing: pl.DataFrame, rows: Rows, firsts: Rows, allowed_rows: int
@@ -252,7 +256,9 @@ class BroadcastJoin:
         for frame in frames:
             try:
                 if (key := f"join {id(self)}") not in context.cache:
-                    context.cache[key] = _Indexed(self.spec, self.side, small, Feature.INDEXED_JOINS in context.features)
+                    context.cache[key] = _Indexed(
+                        self.spec, self.side, small, Feature.INDEXED_JOINS in context.features
+                    )
                 yield from context.cache[key].join(frame)
             except pl.exceptions.PolarsError:
                 if frame.height:
@@ -270,7 +276,11 @@ class ShuffleJoin:
         shares = [side.share(context, wanted) for side, wanted in zip(self.sides, ranges, strict=True)]
         for pair in subdivide(shares, self.spec.keys, self._is_easy):
             if (side := self._side_to_hold(pair)) is not None:
-                hold = partial(_Indexed, indexes_all=True) if Feature.INDEXED_JOINS in context.features else _Held
+                hold = (
+                    partial(_Indexed, indexes_all=True)
+                    if Feature.INDEXED_JOINS in context.features
+                    else _Held
+                )
                 held = hold(self.spec, side, pair[side].whole())
                 for frame in pair[1 - side].frames():
                     yield from held.join(frame)

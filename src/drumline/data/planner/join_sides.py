@@ -1,0 +1,138 @@
+"""Decides how to run a join: which side to broadcast, or failing that, which rows need not be shuffled."""
+
+from dataclasses import dataclass, replace
+from typing import Protocol, TypeVar
+
+from drumline.data.operators import blocks, joins, steps
+from drumline.data.operators.joins import LEFT, RIGHT
+from drumline.data.planner import sizes
+from drumline.data.planner.flow import Branch, Flow, StoredBlocks
+from drumline.data.planner.query import Query, together
+from drumline.data.scheduler.stage import Stage
+
+T = TypeVar("T")
+
+SAMPLED_PARTITIONS = 4
+# A side that is guessed to be this small is stored at once, since a sample would take as long.
+TINY_BYTES = 4 * sizes.MIB
+MAX_FILTER_KEYS = 2**23  # Their filter has 16 MiB.
+
+
+class StageRunner(Protocol):
+    """The planner of the join's node."""
+
+    @property
+    def query(self) -> Query: ...
+
+    @property
+    def key(self) -> str: ...
+
+    def choose(self, name: str, value: T) -> T: ...
+
+    def reread(self, stored: StoredBlocks, role: str) -> Flow: ...
+
+    async def store(self, role: str, flow: Flow) -> StoredBlocks: ...
+
+    async def broadcast(self, flow: Flow, role: str) -> tuple[blocks.Broadcast, Stage | None]: ...
+
+
+@dataclass(frozen=True)
+class SideReducer:
+    """Learns the sizes of a join's sides from samples, and filters the larger by the smaller one's keys."""
+
+    runner: StageRunner
+    spec: joins.JoinSpec
+
+    async def reduce(self, flows: list[Flow]) -> list[Flow]:
+        if not self.runner.choose("samples", self._is_in_doubt(flows)):
+            return flows
+        flows = await together([self._sampled(f"sample {side}", flow) for side, flow in enumerate(flows)])
+        small = min((RIGHT, LEFT), key=lambda side: flows[side].estimated_bytes)
+        if (
+            side := self.runner.choose("filters by", small if self._should_filter(flows, small) else None)
+        ) is None:
+            return flows
+        stored = await self.runner.store(f"input {side}", flows[side])
+        flows[side] = self.runner.reread(stored, f"input {side}")
+        if self.runner.choose("filters", stored.rows <= MAX_FILTER_KEYS):
+            flows[1 - side] = await self._sampled(
+                "filtered sample", await self._filtered(flows, side, stored)
+            )
+        return flows
+
+    def _can_hold(self, side: int) -> bool:
+        return self.spec.how in joins.STREAMS[1 - side]
+
+    def _is_in_doubt(self, flows: list[Flow]) -> bool:
+        if self.spec.how == "full" or not all(flow.schema for flow in flows):
+            return False
+        guesses = [flow.estimated_bytes for flow in flows]
+        return not any(
+            self._can_hold(side)
+            and guesses[side] <= min(max(TINY_BYTES, guesses[1 - side] // 64), sizes.BROADCAST_BYTES)
+            for side in (LEFT, RIGHT)
+        )
+
+    def _should_filter(self, flows: list[Flow], small: int) -> bool:
+        source, target = flows[small], flows[1 - small]
+        if self.spec.how in joins.KEEPS_UNMATCHED[1 - small] or source.estimated_rows is None:
+            return False
+        if self._can_hold(small) and source.estimated_bytes <= sizes.BROADCAST_BYTES:
+            return False
+        # Keys that are as many as the other side's rows are likely to match most of them.
+        most_keys = min(MAX_FILTER_KEYS, (target.estimated_rows or MAX_FILTER_KEYS) // 2)
+        return source.estimated_rows <= most_keys and target.estimated_bytes > 2 * TINY_BYTES
+
+    async def _filtered(self, flows: list[Flow], side: int, stored: StoredBlocks) -> Flow:
+        keys = self.spec.keys[side]
+        if self.runner.choose(
+            "narrows keys", stored.size > sizes.BROADCAST_BYTES > stored.rows * 8 * len(keys)
+        ):
+            only_keys = steps.Operation("join", partial(steps.select_names, keys))
+            stored = await self.runner.store("keys", flows[side].fuse(None, only_keys, schema=None))
+        making = stored.as_one().then("key filter", joins.MakeKeyFilter(keys, stored.rows))
+        words, needs = await self.runner.broadcast(making, "key filter")
+        return flows[1 - side].then(
+            "key filter", joins.ApplyKeyFilter(self.spec.keys[1 - side], words), needs
+        )
+
+    async def _sampled(self, role: str, flow: Flow) -> Flow:
+        """The flow, with its size estimated by running a few of its partitions."""
+        if flow.estimated_rows is not None or not all(map(_can_be_sampled, flow.branches)):
+            return flow
+        samples = [_spread_sample(branch) for branch in flow.branches]
+        sample = replace(flow, branches=tuple(samples))
+        query = self.runner.query
+        stage = await query.add_stage(
+            f"{self.runner.key}.{role}", sample, blocks.weigh_rows, "sample", pack=False
+        )
+        await query.measure(stage, is_last_read=False)
+        shares = [
+            _input_bytes(branch) / _input_bytes(taken)
+            for branch, taken in zip(flow.branches, samples, strict=True)
+            for _ in taken.inputs
+        ]
+        parts = [output.parts[-1] for output in stage.outputs if output]
+        size = sum(int(part.layout) * share for part, share in zip(parts, shares, strict=True))
+        rows = sum(part.rows * share for part, share in zip(parts, shares, strict=True))
+        return replace(flow, estimated_bytes=int(size), estimated_rows=int(rows))
+
+
+def _can_be_sampled(branch: Branch) -> bool:
+    """Text is slow to read, a function may have side effects, and row numbers go by the partitions' places."""
+    is_text = isinstance(branch.reader, blocks.ReadSplit) and not branch.reader.source.is_columnar
+    return not is_text and not any(
+        isinstance(step, steps.CallFunction | steps.AddRowIndex) for step in branch.steps
+    )
+
+
+def _spread_sample(branch: Branch) -> Branch:
+    count = min(len(branch.inputs), SAMPLED_PARTITIONS)
+    return replace(
+        branch,
+        inputs=[branch.inputs[len(branch.inputs) * (2 * at + 1) // (2 * count)] for at in range(count)],
+    )
+
+
+def _input_bytes(branch: Branch) -> int:
+    return sum(each.size + 1 for each in branch.inputs)
