@@ -22,6 +22,7 @@ from drumline.data.io.listing import Piece
 from drumline.data.io.parquet_footer import POLARS_ERRORS, Columns, Footer, byte_range
 from drumline.data.io.parquet_groups import RowGroup, row_groups, runs
 from drumline.data.io.parquet_pages import pages_are_sound
+from drumline.data.io.parquet_statistics import groups_that_may_pass
 from drumline.data.io.parquet_types import times
 from drumline.data.io.ranges import RangeReader
 from drumline.data.io.source import FRAME_BYTES
@@ -151,11 +152,15 @@ class _Reader:
                 scan = _local_scan(footer).select(cs.by_name(columns))
                 rows = scan.slice(run[0].first_row, sum(group.rows for group in run))
                 frame = self._by_polars(rows, footer.file, footer.columns, int96)
-            yield from self._by_arrow(footer, stream, run, columns) if frame is None else [frame]
+            if frame is None:
+                yield from self._by_arrow(footer, stream, self._may_pass(footer, run), columns)
+            else:
+                yield frame
 
     def _read_remote(
         self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]
     ) -> Iterator[pl.DataFrame]:
+        groups = self._may_pass(footer, groups)
         share = _REMOTE_BUFFERS_BYTES // len(footer.columns.leaves(columns))
         buffer_bytes = max(_BUFFER_BYTES, min(_REMOTE_BUFFER_BYTES, share))
         if isinstance(stream.raw, RangeReader):
@@ -163,6 +168,10 @@ class _Reader:
             ranges = (each for group in groups for each in group.ranges)
             stream.raw.expect((start, stop) for start, stop in ranges if stop - start <= buffer_bytes)
         return self._by_arrow(footer, stream, groups, columns, buffer_bytes)
+
+    def _may_pass(self, footer: Footer, groups: list[RowGroup]) -> list[RowGroup]:
+        """Polars skips by statistics itself. Arrow gives frames for each group, so skipping moves no cut."""
+        return groups_that_may_pass(footer, groups, self._request.predicate, self._request.schema)
 
     def _present(self, file: File, columns: Columns) -> list[str]:
         """The needed columns that the file has, or any one that tells how many rows there are."""

@@ -23,10 +23,7 @@ class RowGroup(NamedTuple):
 
 
 def row_groups(footer: Footer, piece: Piece, columns: Sequence[str]) -> Iterator[RowGroup]:
-    """Rows are taken to lie evenly along the file. A group belongs to the piece that has its first.
-
-    No decoder fetches or checks a group that is left out here, so this is the place to skip by statistics.
-    """
+    """Rows are taken to lie evenly along the file. A group belongs to the piece that has its first."""
     leaves = footer.columns.leaves(columns)
     for number, (start, stop) in enumerate(pairwise(footer.first_rows)):
         if start < stop and piece.start <= start * piece.file.size // footer.rows < piece.stop:
