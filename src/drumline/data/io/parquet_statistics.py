@@ -82,4 +82,4 @@ def _is_usable(statistics: Any, dtype: pl.DataType) -> bool:
         return logical.type == "TIMESTAMP" and _TIME_UNITS[dtype.time_unit] in logical.to_json()
     if dtype.is_signed_integer():
         return statistics.physical_type in ("INT32", "INT64")
-    return (dtype, logical.type) in ((pl.Date, "DATE"), (pl.String, "STRING"))
+    return bool(logical.type == {pl.Date: "DATE", pl.String: "STRING"}.get(type(dtype)))

@@ -124,7 +124,7 @@ def _as_select(node: nodes.Reshape) -> Plan:
 
 
 def _scan_apart(plan: Plan) -> Plan:
-    """Each use of a columnar source reads its own columns and rows, which costs less than storing them all."""
+    """Each use of a columnar source reads its own columns and rows, which costs less than storing all."""
     uses = consumers(plan)
 
     def own(node: Plan) -> Plan:

@@ -15,6 +15,11 @@ static inline uint64_t place(uint64_t code, int bits) {
     return (code + (shift >> 32)) & (((uint64_t)1 << bits) - 1);
 }
 
+/* A code's two bits lie in one word, so that testing them takes one read. */
+static inline uint64_t two_bits(uint64_t code, uint64_t at) {
+    return (uint64_t)1 << at % 64 | (uint64_t)1 << (code * 0x9E3779B97F4A7C15 >> 58);
+}
+
 static int bits_of(size_t places) { return 63 - __builtin_clzll(places | 1); }
 
 static PyObject *finish(int ok, size_t result, Py_buffer *buffers, int count) {
@@ -31,7 +36,7 @@ static PyObject *mark(PyObject *module, PyObject *args) {
     int bits = bits_of(64 * ITEMS(b[1], uint64_t)), ok = bits >= 6;
     for (size_t row = 0; ok && row < count; row++) {
         uint64_t at = place(codes[row], bits);
-        words[at / 64] |= (uint64_t)1 << at % 64;
+        words[at / 64] |= two_bits(codes[row], at);
     }
     return finish(ok, count, b, 2);
 }
@@ -46,7 +51,7 @@ static PyObject *test(PyObject *module, PyObject *args) {
     for (size_t row = 0; ok && row < count; row++) { /* Without a branch, which would often be mispredicted. */
         uint64_t at = place(codes[row], bits);
         marked[found] = row;
-        found += words[at / 64] >> at % 64 & 1;
+        found += !(~words[at / 64] & two_bits(codes[row], at));
     }
     return finish(ok, found, b, 3);
 }

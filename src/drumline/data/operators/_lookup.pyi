@@ -5,13 +5,13 @@ _Words = NDArray[np.uint64]
 _Rows = NDArray[np.uint32]
 
 def mark(codes: _Words, bitmap: _Words, /) -> int:
-    """Sets each code's bit."""
+    """Sets each code's bits."""
 
 def test(codes: _Words, bitmap: _Words, marked: _Rows, /) -> int:
-    """Writes the rows whose bit is set, and gives their number."""
+    """Writes the rows whose bits are set, and gives their number."""
 
 def build(held: _Words, heads: _Rows, links: _Rows, firsts: _Rows, /) -> int:
-    """`heads` must be zeros. Writes the first row with each row's code, and gives how many rows repeat one."""
+    """`heads` must be zeros. Writes the first row with each row's code, and counts the repeats."""
 
 def find(held: _Words, heads: _Rows, links: _Rows, codes: _Words, rows: _Rows, firsts: _Rows, /) -> int:
-    """Keeps those of `rows` whose code is held, writes the first held row for each, and gives their number."""
+    """Keeps those of `rows` whose code is held, writes the first held row for each, and counts them."""

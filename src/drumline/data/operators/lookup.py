@@ -14,12 +14,12 @@ from drumline.data.operators.keys import Hashes, key_codes
 
 Rows = NDArray[np.uint32]
 
-BITS_PER_KEY = 16  # At most one absent key in this many passes a filter.
+BITS_PER_KEY = 16  # Then under 2% of absent keys pass a filter.
 LEAST_BITS = 2**21  # Few keys get a sparser bitmap, as long as it stays in a core's cache.
 
 
 class KeyFilter:
-    """A Bloom filter with one hash. Every key that was added passes it, and few others."""
+    """A Bloom filter of key codes. Every key that was added passes it, and few others."""
 
     def __init__(self, bitmap: NDArray[np.uint64]) -> None:
         self.bitmap = bitmap
@@ -116,7 +116,8 @@ class KeyIndex:
         order, starts = self._by_key
         shifts = starts.take(firsts) - (np.cumsum(counts, dtype=np.int64) - counts)
         places = np.repeat(shifts, counts)
-        return order.take(places + np.arange(len(places)))
+        rows: Rows = order.take(places + np.arange(len(places)))
+        return rows
 
 
 def _are_their_codes(keys: Sequence[pl.Series]) -> bool:

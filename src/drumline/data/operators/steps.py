@@ -41,6 +41,10 @@ def aggregate(keys: Sequence[str], expressions: Sequence[pl.Expr], rows: pl.Lazy
     return rows.group_by(keys, maintain_order=True).agg(expressions)
 
 
+def select_names(names: Sequence[str], rows: pl.LazyFrame) -> pl.LazyFrame:
+    return rows.select(pl.selectors.by_name(dict.fromkeys(names)))
+
+
 def first_rows(sort: Operation, count: int, rows: pl.LazyFrame) -> pl.LazyFrame:
     return sort.apply(rows).head(count)
 
@@ -136,6 +140,14 @@ class Limit:
             yield frame.head(left)
             if (left := left - frame.height) <= 0:
                 return
+
+
+def weigh_rows(context: Context, frames: Frames) -> None:
+    """A sink that stores nothing. Its part's layout says how many bytes the rows take."""
+    rows = size = 0
+    for frame in frames:
+        rows, size = rows + frame.height, size + codec.size_of(frame)
+    context.parts.append(Part(rows, 0, "", b"", layout=b"%d" % size))
 
 
 def note_rows(context: Context, frames: Frames) -> Frames:

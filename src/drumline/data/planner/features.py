@@ -15,6 +15,14 @@ class Feature(StrEnum):
     TWO_PASS_SHUFFLE = "two-pass shuffle"
     # The pieces of a wide shuffle stack their columns by type.
     STACKED_COLUMNS = "stacked columns"
+    # The parts of a filter go into scans one by one, and each use of a columnar source has its own scan.
+    EARLY_FILTERS = "early filters"
+    # Every join's held side is indexed, and rows come in the order of the other side.
+    INDEXED_JOINS = "indexed joins"
+    # Samples decide which side of a join is held, and the smaller side's keys may filter the larger.
+    SAMPLED_JOINS = "sampled joins"
+    # Means of times and decimals are begun before the shuffle, and so is all else beside a quantile.
+    MORE_PARTIAL_AGGREGATES = "more partial aggregates"
 
 
 Features = frozenset[Feature]

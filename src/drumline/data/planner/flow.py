@@ -45,6 +45,7 @@ class Flow:
     estimated_bytes: int
     schema: pl.Schema | None = None  # Known after a function, too, once its rows have been stored.
     may_grow: bool = False  # The estimate may be far too low.
+    estimated_rows: int | None = None  # Known only if both estimates come from the rows, or a sample of them.
     properties: Properties = field(default_factory=Properties)  # Of the last node that was planned.
     stored: "StoredBlocks | None" = None  # If the flow only reads these blocks.
 
@@ -59,7 +60,7 @@ class Flow:
     def then(self, label: str | None, step: Step, needs: Stage | None = None, **changes: Any) -> Self:
         branches = tuple(branch.then(step, needs) for branch in self.branches)
         labels = (*self.labels, label) if label and (label,) != self.labels[-1:] else self.labels
-        return replace(self, branches=branches, labels=labels, stored=None, **changes)
+        return replace(self, branches=branches, labels=labels, stored=None, estimated_rows=None, **changes)
 
     def fuse(self, label: str | None, operation: Operation, **changes: Any) -> Self:
         return self.then(label, Fused((operation,)), **changes)
@@ -117,7 +118,7 @@ class StoredBlocks:
             for refs in partitions or [[]]
         ]
         reader = ReadBlocks(self.stage.group, self.schema, keep_frames)
-        return Flow((Branch(reader, inputs),), (), self.size, self.schema)
+        return Flow((Branch(reader, inputs),), (), self.size, self.schema, estimated_rows=self.rows)
 
 
 def _bytes_of(ref: BlockRef) -> int:

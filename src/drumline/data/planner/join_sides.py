@@ -1,6 +1,7 @@
 """Decides how to run a join: which side to broadcast, or failing that, which rows need not be shuffled."""
 
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Protocol, TypeVar
 
 from drumline.data.operators import blocks, joins, steps
@@ -48,10 +49,9 @@ class SideReducer:
             return flows
         flows = await together([self._sampled(f"sample {side}", flow) for side, flow in enumerate(flows)])
         small = min((RIGHT, LEFT), key=lambda side: flows[side].estimated_bytes)
-        if (
-            side := self.runner.choose("filters by", small if self._should_filter(flows, small) else None)
-        ) is None:
+        if not self.runner.choose("stores keys", self._should_filter(flows, small)):
             return flows
+        side = self.runner.choose("keys of", small)
         stored = await self.runner.store(f"input {side}", flows[side])
         flows[side] = self.runner.reread(stored, f"input {side}")
         if self.runner.choose("filters", stored.rows <= MAX_FILTER_KEYS):
@@ -104,7 +104,7 @@ class SideReducer:
         sample = replace(flow, branches=tuple(samples))
         query = self.runner.query
         stage = await query.add_stage(
-            f"{self.runner.key}.{role}", sample, blocks.weigh_rows, "sample", pack=False
+            f"{self.runner.key}.{role}", sample, steps.weigh_rows, "sample", pack=False
         )
         await query.measure(stage, is_last_read=False)
         shares = [
@@ -119,7 +119,7 @@ class SideReducer:
 
 
 def _can_be_sampled(branch: Branch) -> bool:
-    """Text is slow to read, a function may have side effects, and row numbers go by the partitions' places."""
+    """Text is slow to read, a function may have side effects, and row numbers need all partitions."""
     is_text = isinstance(branch.reader, blocks.ReadSplit) and not branch.reader.source.is_columnar
     return not is_text and not any(
         isinstance(step, steps.CallFunction | steps.AddRowIndex) for step in branch.steps
@@ -136,3 +136,10 @@ def _spread_sample(branch: Branch) -> Branch:
 
 def _input_bytes(branch: Branch) -> int:
     return sum(each.size + 1 for each in branch.inputs)
+
+
+def order_to_try(how: str, flows: list[Flow]) -> list[int]:
+    """Which side to try to broadcast first. If the right is tiny, the result keeps the left one's order."""
+    left, right = (flow.estimated_bytes for flow in flows)
+    is_left_smaller = left < right and (flows[LEFT].estimated_rows is not None or left <= TINY_BYTES)
+    return [LEFT, RIGHT] if how == "inner" and is_left_smaller and right > sizes.MIB else [RIGHT, LEFT]

@@ -20,7 +20,7 @@ from drumline.data.operators import blocks, exchange, expansion, groups, joins, 
 from drumline.data.operators.context import Reader, Sink, Step
 from drumline.data.operators.exchange import BucketRange, Shuffled
 from drumline.data.operators.joins import LEFT, RIGHT
-from drumline.data.planner import aggregates, random_split, sizes
+from drumline.data.planner import aggregates, join_sides, random_split, sizes
 from drumline.data.planner.features import Feature
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.planner.query import Query, together
@@ -161,8 +161,8 @@ class _NodePlanner:
     async def _store_input(self, side: int, flow: Flow) -> StoredBlocks:
         return await self.store(f"input {side}", flow)
 
-    async def _broadcast(self, flow: Flow) -> tuple[blocks.Broadcast, Stage | None]:
-        stage = await self._run("broadcast", flow, blocks.write_whole, "broadcast")
+    async def broadcast(self, flow: Flow, role: str = "broadcast") -> tuple[blocks.Broadcast, Stage | None]:
+        stage = await self._run(role, flow, blocks.write_whole, "broadcast")
         [output] = stage.outputs
         assert output is not None
         rows = blocks.Broadcast(stage.group if output.size else None, output.parts[0].schema)
@@ -249,11 +249,13 @@ class _NodePlanner:
 
     async def _aggregate(self, node: nodes.Aggregate, flow: Flow) -> Flow:
         schema = flow.schema
-        halves = aggregates.split(node.keys, node.aggregates, schema)
+        combines_more = Feature.MORE_PARTIAL_AGGREGATES in self.query.features
+        split = partial(aggregates.split, node.keys, node.aggregates, combines_more=combines_more)
+        halves = split(schema)
         if halves is None and schema is None:
             stored = await self._store_input(0, flow)
             self.check(stored.schema)
-            flow, halves = self.reread(stored), aggregates.split(node.keys, node.aggregates, stored.schema)
+            flow, halves = self.reread(stored), split(stored.schema)
         elif schema is None and any(map(depends_on_types, node.aggregates)):
             flow = flow.then(None, groups.CheckTypes(node.aggregates))
         if halves is not None:
@@ -285,7 +287,7 @@ class _NodePlanner:
         step = self.choose("sample step", max(stored.rows // (count * sorting.SAMPLES_PER_BUCKET), 1))
         sample = sorting.Sample(order, step)
         samples = await self.store("samples", flow.then("sample", sample, schema=None))
-        bounds, needs = await self._broadcast(
+        bounds, needs = await self.broadcast(
             samples.as_one().then("sort", sorting.ChooseBounds(order, count))
         )
         if needs is not None:
@@ -297,15 +299,18 @@ class _NodePlanner:
 
     async def _join(self, node: nodes.Join, left: Flow, right: Flow) -> Flow:
         spec = joins.JoinSpec(operation(node), node.how, (node.left_on, node.right_on), node.nulls_equal)
-        flows = [left, right]
-        for side in (RIGHT, LEFT):  # The right one is likelier to be small.
-            if not self.choose(f"measures {side}", _is_worth_measuring(node, flows, side)):
+        flows, order = [left, right], [RIGHT, LEFT]  # The right one is likelier to be small.
+        if is_sampled := Feature.SAMPLED_JOINS in self.query.features:
+            flows = await join_sides.SideReducer(self, spec).reduce(flows)
+            order = self.choose("order", join_sides.order_to_try(node.how, flows))
+        for side in order:
+            if not self.choose(f"measures {side}", _is_worth_measuring(node, flows, side, is_sampled)):
                 continue
             stored = await self._store_input(side, flows[side])
             flows[side] = self.reread(stored, f"input {side}")
             if self.choose(f"broadcasts {side}", stored.size <= sizes.BROADCAST_BYTES):
                 _require_schema(stored.schema)
-                rows, needs = await self._broadcast(stored.as_one())
+                rows, needs = await self.broadcast(stored.as_one())
                 step = joins.BroadcastJoin(spec, side, rows)
                 return flows[1 - side].then(node.operator, step, needs, may_grow=True)
         return await self._shuffle_join(spec, flows)
@@ -356,11 +361,13 @@ def _share_out(how: str, ranges: list[BucketRange]) -> Iterator[tuple[BucketRang
     yield tuple(ranges)
 
 
-def _is_worth_measuring(node: nodes.Join, flows: list[Flow], side: int) -> bool:
+def _is_worth_measuring(node: nodes.Join, flows: list[Flow], side: int, is_sampled: bool) -> bool:
     """Measuring a side means storing it, which is wasted unless it can then be broadcast."""
     estimate = flows[side].estimated_bytes
     if node.how not in joins.STREAMS[1 - side]:
         return False
+    if is_sampled and flows[side].estimated_rows is not None:
+        return estimate <= sizes.BROADCAST_BYTES * 5 // 4
     if node.how == "inner" and side == LEFT and estimate > 4 * sizes.BROADCAST_BYTES:
         return False
     if node.how == "inner" and side == RIGHT and _is_much_smaller(flows[LEFT], flows[RIGHT]):

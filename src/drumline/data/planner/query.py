@@ -131,12 +131,17 @@ class Query:
                 del self._waiters[waiter]
             self._check()
 
-    async def measure(self, stage: Stage) -> None:
-        """Run the tasks that have never run. Their outputs may be lost again, but their records stay."""
+    async def measure(self, stage: Stage, is_last_read: bool = True) -> None:
+        """Run the tasks that have never run. Their outputs may be lost again, but their records stay.
+
+        If this `is_last_read` of its shuffles, stores may evict them before other objects.
+        """
         self.demand(stage, [task for task, output in enumerate(stage.outputs) if output is None])
         await self.until(lambda: not stage.unknown)
         self.withdraw(stage)
-        for shuffle in {s for needs in stage.needs for s in needs.whole if not s.is_broadcast}:
+        for shuffle in {
+            s for needs in stage.needs for s in needs.whole if is_last_read and not s.is_broadcast
+        }:
             self.engine.stores.tell(shuffle.visited, DemoteGroup(shuffle.group))
 
     async def sum_buckets(self, key: str, stage: Stage, count: int, fan_out: int) -> list[int]:
