@@ -10,6 +10,7 @@ import os
 import select
 import socket
 import time
+from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
@@ -17,19 +18,23 @@ import psutil
 
 import drumline as dl
 from benchmarks.harness import print_figures
+from drumline.rpc.sockets import tune
 
 
-def mesh(gang: dl.Gang) -> dict[int, socket.socket]:
+def mesh(gang: dl.Gang, ranks: Sequence[int]) -> dict[int, socket.socket]:
+    """Connect these ranks to each other. All ranks must call it."""
     with socket.create_server((socket.gethostbyname(socket.gethostname()), 0), backlog=1024) as listener:
         addresses = gang.all_gather(listener.getsockname())
-        links = {peer: socket.create_connection(addresses[peer]) for peer in range(gang.rank)}
+        if gang.rank not in ranks:
+            return {}
+        links = {peer: socket.create_connection(addresses[peer]) for peer in ranks if peer < gang.rank}
         for sock in links.values():
             sock.sendall(gang.rank.to_bytes(2))
-        while len(links) < gang.size - 1:
+        while len(links) < len(ranks) - 1:
             sock = listener.accept()[0]
             links[int.from_bytes(sock.recv(2, socket.MSG_WAITALL))] = sock
     for sock in links.values():
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        tune(sock)
     return links
 
 
@@ -67,7 +72,7 @@ def reduce(links: dict, rank: int, vector: np.ndarray, levels: list[str], stride
 
 
 def measure(gang: dl.Gang, schedules: list[str], size: int, calls: int) -> list[dict]:
-    links, cases = mesh(gang), []
+    links, cases = mesh(gang, range(gang.size)), []
     for schedule in schedules:
         case = {"schedule": schedule}
         for waiting in "polling", "blocking":
