@@ -42,6 +42,7 @@ static void combine(int op, int dtype, const char *lower, const char *upper, cha
 /* A call's state. Functions that return an int give 0, or -1 with a Python exception set. */
 
 enum { SEND, RECEIVE, PAYLOAD, WAIT, COMBINE, COPY }; /* As in schedule.py. */
+enum { IS_LONG = 1, LATEST_FIRST = 2 };                /* The argument of a WAIT. */
 enum { BUFFERS = 4, SPANS = 3 };
 
 typedef struct { int64_t buffer, start, size; } Span;
@@ -159,19 +160,18 @@ static int await_any(Call *call, int count) {
     return 0;
 }
 
-/* The peer that was heard last is likely to be the last in the next step too, so it is answered first. */
 static int by_latest_arrival(const void *one, const void *other) {
     const Frame *a = *(Frame *const *)one, *b = *(Frame *const *)other;
     return a->wire->arrival != b->wire->arrival ? b->wire->arrival - a->wire->arrival : (a > b) - (a < b);
 }
 
-static int move_frames(Call *call, int count, int is_long) {
+static int move_frames(Call *call, int count, int manner) {
     Frame **pending = call->pending;
     for (int at = 0; at < count; at++) pending[at] = &call->frames[at];
-    qsort(pending, count, sizeof *pending, by_latest_arrival);
+    if (manner & LATEST_FIRST) qsort(pending, count, sizeof *pending, by_latest_arrival);
     for (int at = 0; at < count; at++)
         if (pending[at]->sending && advance(call, pending[at])) return -1;
-    if (is_long && call->meanwhile != Py_None && IN_PYTHON(call, PyObject_CallNoArgs(call->meanwhile))) return -1;
+    if (manner & IS_LONG && call->meanwhile != Py_None && IN_PYTHON(call, PyObject_CallNoArgs(call->meanwhile))) return -1;
     for (;;) {
         int left = 0;
         for (int at = 0; at < count; at++) {

@@ -13,6 +13,7 @@ import drumline
 from drumline.errors import Error
 from drumline.rpc.channel import Channel
 from drumline.training import collectives
+from drumline.training.member.reporter import until_next_tick_s
 from drumline.training.messages import HEARTBEAT_S, Activity, MemberHeartbeat, Sender
 
 _OURS, _COLLECTIVES = (os.path.join(package.__path__[0], "") for package in (drumline, collectives))
@@ -33,7 +34,7 @@ def send_heartbeats(
             while True:
                 activity, line = _look_at(watched, outer_frames, is_in_step())
                 channel.notify(MemberHeartbeat(sender, activity, line, last != (last := progress())))
-                time.sleep(HEARTBEAT_S)
+                time.sleep(until_next_tick_s(HEARTBEAT_S))
 
     threading.Thread(target=beat, name="drumline-heartbeats", daemon=True).start()
 

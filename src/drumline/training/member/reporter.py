@@ -9,6 +9,11 @@ from drumline.training.messages import MemberProgress
 INTERVAL_S = 0.2
 
 
+def until_next_tick_s(interval_s: float) -> float:
+    """By the wall clock, which machines share. A step waits for its slowest rank, so all should pay in one."""
+    return interval_s - time.time() % interval_s
+
+
 class Reporter:
     def __init__(self, link: DriverLink, group: Group) -> None:
         self.epochs = 0
@@ -28,5 +33,4 @@ class Reporter:
             MemberProgress(self._link.sender, group.epoch, self.epochs, step, self.rows, *times, self.metrics)
         )
         self.rows, self.data_s, self._sent_at, self._waited_s = 0, 0.0, now, group.waited_s
-        # A step waits for its slowest rank, so ranks that share a clock all pay in the same step.
-        self.send_at = (now // INTERVAL_S + 1) * INTERVAL_S
+        self.send_at = now + until_next_tick_s(INTERVAL_S)
