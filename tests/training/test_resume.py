@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from threadpoolctl import threadpool_info
 
 import drumline as dl
 from tests.training.programs import REPOSITORY, order_sensitive
@@ -19,6 +20,20 @@ def test_a_finished_run_goes_on_for_more_epochs():
     assert longer == train(order_sensitive(5), "straight")
     assert train(order_sensitive(5), "longer", resume=True) == longer
     assert dl.load_checkpoint("longer").step == longer.steps == 50
+
+
+@pytest.mark.parametrize(("began_with", "resumed_with", "threads"), [(2, 2, 2), (1, 2, 1), (2, 1, 1)])
+def test_a_run_keeps_its_threads_as_far_as_its_slots_allow(began_with, resumed_with, threads):
+    def make(epochs):
+        def fit(gang):
+            order_sensitive(epochs)(gang)
+            return {pool["num_threads"] for pool in threadpool_info() if pool["user_api"] == "blas"}
+
+        return fit
+
+    name = f"threads-{began_with}-{resumed_with}"
+    assert train(make(1), name, slots_per_worker=began_with).values == [{began_with}] * 2
+    assert train(make(2), name, slots_per_worker=resumed_with, resume=True).values == [{threads}] * 2
 
 
 def test_code_after_the_last_epoch_does_not_run_twice():

@@ -76,6 +76,7 @@ def train(
     When any member is lost, all start `fn` again from the newest saved checkpoint, at most `max_restarts`
     times in a row without a new one. `checkpoint_every` is a number of steps or a time; by default it is
     half a second, stretched to keep its cost under 1%. `resume=True` continues the newest run of `name`.
+    Each member has `slots_per_worker` slots, and as many threads in BLAS and PyTorch.
     A rank that holds up a step or the other ranks for `step_timeout` counts as lost.
     Steps that run again after a restart must give the same numbers, or the run stops;
     `deterministic=False` turns that check off.

@@ -26,6 +26,7 @@ class Recipe(Struct, frozen=True):
     first_checkpoint_s: float
     tickets: dict[str, RowTicket]  # By dataset: "data" and "validation", where they were given.
     deterministic: bool = True
+    threads: int = 1  # In each member's BLAS and PyTorch.
 
 
 class Sender(Struct, frozen=True):

@@ -66,6 +66,7 @@ class RankState(Struct, frozen=True):
     generators: Packed
     value: Packed | None  # What the function returned, in a final checkpoint.
     carried: Carried | None = None  # None in format 1, and if the function had no loop.
+    threads: int = 1  # In its BLAS and PyTorch. Releases that wrote format 1 gave every member one.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()

@@ -169,7 +169,7 @@ class Coordinator:
             session.progress.gangs.remove(self._progress)
 
     async def _train(self, run: Run) -> None:
-        self._session.workers.warm_up(self._order.libraries)
+        self._session.workers.warm_up(self._order.libraries, self._order.slots_per_worker)
         await self._unless_input_fails(self._prepare(run))
         number, loss = run.generations - 1, None
         while True:
@@ -242,6 +242,8 @@ class Coordinator:
 
     def _make_generation(self, placement: Placement, start: OpenCheckpoint | None) -> Generation:
         order = self._order
+        # The bits of a product can depend on the number of threads, so a run keeps that which it began with.
+        threads = start.manifest.ranks[0].threads if start else order.slots_per_worker
         recipe = Recipe(
             order.function,
             order.libraries,
@@ -250,6 +252,7 @@ class Coordinator:
             self.pace.interval_s,
             self._inputs.tickets,
             order.deterministic,
+            min(threads, order.slots_per_worker),
         )
         return Generation(
             self._session, self, placement, start, recipe, order.member_class, order.step_timeout_s

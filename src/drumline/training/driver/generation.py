@@ -74,9 +74,10 @@ class Generation:
         unsubscribe = self._session.routes.subscribe(topic, _NOTICES, self._on_message)
         output_wait_s = OUTPUT_WAIT_S
         try:
-            key, member = os.urandom(32), remote(self._member_class).options(inline=True)
+            key, libraries, threads = os.urandom(32), self._recipe.libraries, self._recipe.threads
+            member = remote(self._member_class).options(inline=True, preload=libraries, threads=threads)
             for rank, lease in enumerate(self._leases):
-                placed = member.options(lease=lease, label=f"rank {rank}", preload=self._recipe.libraries)
+                placed = member.options(lease=lease, label=f"rank {rank}")
                 self._members.append(placed.remote(key))
                 self._supervise(self._follow_member(rank))
             return await self._outcome

@@ -10,7 +10,7 @@ INTERVAL_S = 0.2
 
 
 def until_next_tick_s(interval_s: float) -> float:
-    """By the wall clock, which machines share. A step waits for its slowest rank, so all should pay in one."""
+    """By the wall clock, which machines share. A step waits for its slowest rank, so all pay in one."""
     return interval_s - time.time() % interval_s
 
 

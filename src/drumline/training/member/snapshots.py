@@ -3,6 +3,8 @@
 import math
 import time
 
+from msgspec.structs import replace
+
 from drumline.errors import Error
 from drumline.protocol.node_messages import Part
 from drumline.protocol.store_messages import Keep
@@ -23,7 +25,7 @@ class Snapshots:
         self, launch: Launch, link: DriverLink, group: Group, store: Store, tracker: Tracker
     ) -> None:
         self._link, self._group, self._store, self._tracker = link, group, store, tracker
-        self._store_group = launch.snapshot_group
+        self._store_group, self._threads = launch.snapshot_group, launch.recipe.threads
         self._paces = launch.sender.rank == 0
         self._serial = 0
         self._unanswered: int | None = None
@@ -81,6 +83,7 @@ class Snapshots:
         began, tracker = time.monotonic(), self._tracker
         self._serial += 1
         state, pieces = tracker.capture(value, in_epoch=position.batch is not None)
+        state = replace(state, threads=self._threads)
         has_obstacle = bool(value is NO_VALUE and state.carried and state.carried.obstacle)
         waited_s = self._group.waited_s
         try:
