@@ -30,6 +30,7 @@ class ReadRequest:
     columns: Sequence[str]
     tally: Tally
     guessed: Collection[str] = ()  # The columns whose types the user did not choose.
+    skips_lines: bool = False  # Lines that the predicate rejects need not be parsed.
 
     def finish(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         """From the needed columns to the result."""
@@ -185,19 +186,29 @@ class FileSource:
         return cut(self._listing.pinned_files(pinned), target_bytes)
 
     def read(
-        self, splits: Sequence[Split], columns: Sequence[str] | None, predicate: pl.Expr | None, tally: Tally
+        self,
+        splits: Sequence[Split],
+        columns: Sequence[str] | None,
+        predicate: pl.Expr | None,
+        tally: Tally,
+        skips_lines: bool = False,
     ) -> Iterator[pl.DataFrame]:
         names = list(self.schema if columns is None else columns)
         pieces = [piece for split in splits for piece in split.place]
         is_empty = True
-        for frame in _coalesce(self._read(pieces, names, predicate, tally)):
+        for frame in _coalesce(self._read(pieces, names, predicate, tally, skips_lines)):
             is_empty = False
             yield frame
         if is_empty:
             yield pl.DataFrame(schema={name: self.schema[name] for name in names})
 
     def _read(
-        self, pieces: list[Piece], columns: list[str], predicate: pl.Expr | None, tally: Tally
+        self,
+        pieces: list[Piece],
+        columns: list[str],
+        predicate: pl.Expr | None,
+        tally: Tally,
+        skips_lines: bool,
     ) -> Iterator[pl.DataFrame]:
         used = {*columns, *(() if predicate is None else predicate.meta.root_names())}
         needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
@@ -217,7 +228,15 @@ class FileSource:
             if path and self._path_column:
                 constants.append(pl.lit(path).alias(self._path_column))
             request = ReadRequest(
-                self._storage, self._stored, needed, constants, predicate, columns, tally, self._guessed
+                self._storage,
+                self._stored,
+                needed,
+                constants,
+                predicate,
+                columns,
+                tally,
+                self._guessed,
+                skips_lines,
             )
             yield from self._format.read(list(run), request)
 

@@ -47,7 +47,12 @@ class FrameSource:
         return [Split(size // count, self._frame[start:stop]) for start, stop in _even_ranges(height, count)]
 
     def read(
-        self, splits: Sequence[Split], columns: Sequence[str] | None, predicate: pl.Expr | None, tally: Tally
+        self,
+        splits: Sequence[Split],
+        columns: Sequence[str] | None,
+        predicate: pl.Expr | None,
+        tally: Tally,
+        skips_lines: bool = False,
     ) -> Iterator[pl.DataFrame]:
         for split in splits:
             yield narrow(split.place, columns, predicate)
@@ -75,7 +80,12 @@ class RangeSource:
         return [Split((stop - start) * 8, (start, stop)) for start, stop in _even_ranges(self._rows, count)]
 
     def read(
-        self, splits: Sequence[Split], columns: Sequence[str] | None, predicate: pl.Expr | None, tally: Tally
+        self,
+        splits: Sequence[Split],
+        columns: Sequence[str] | None,
+        predicate: pl.Expr | None,
+        tally: Tally,
+        skips_lines: bool = False,
     ) -> Iterator[pl.DataFrame]:
         step = FRAME_BYTES // 8
         for split in splits:

@@ -56,9 +56,16 @@ class Source(Protocol):
         """
 
     def read(
-        self, splits: Sequence[Split], columns: Sequence[str] | None, predicate: pl.Expr | None, tally: Tally
+        self,
+        splits: Sequence[Split],
+        columns: Sequence[str] | None,
+        predicate: pl.Expr | None,
+        tally: Tally,
+        skips_lines: bool = False,
     ) -> Iterator[pl.DataFrame]:
         """In an executor: the rows that pass `predicate`, in order, as one or more frames of bounded size.
+
+        With `skips_lines`, the same rows may come sooner, and in other frames.
 
         The frames have exactly `columns` (None for all, never empty), which need not include the
         predicate's. The predicate names its columns, and has no selector. Where the frames are cut
