@@ -4,6 +4,7 @@ python -m benchmarks.training.shuffle_window MODE
 
 mixing    Trains on the real epoch plan; needs no cluster.
 labels    The same, by what the plan does about sorted labels.
+chunks    The same, with and without chunks that stay with their ranks.
 reading   Times the loader on a local cluster, by the shape of a buffer.
 dealing   The driver's cost of dealing 100,000 blocks; needs no cluster.
 """
@@ -29,9 +30,10 @@ import drumline as dl
 from benchmarks.harness import local_cluster, status
 from drumline.data import block_stream as feed
 from drumline.training.loader import service
+from drumline.training.loader.assignment import assign
 from drumline.training.loader.blocks import encode, read_note
 from drumline.training.loader.locator import Locator
-from drumline.training.loader.plan import MB, EpochPlan, Rules, WindowAssignment
+from drumline.training.loader.plan import MB, EpochPlan, Rules
 
 # The plan is told that the rows take 1 GB, in partitions of 4 MB. The model sees 16 features of each.
 ROWS, PARTITIONS, FEATURES = 2**20, 256, 16
@@ -54,7 +56,7 @@ class Design(NamedTuple):
 
 
 def narrow(width: int, **settings: int) -> dict:
-    return {"narrowest": width, "wide": width, "window_bytes": 1, **settings}
+    return {"narrowest": width, "wide": width, "window_bytes": 1, "chunk_bytes": 0, **settings}
 
 
 DESIGNS = [
@@ -62,9 +64,20 @@ DESIGNS = [
     Design("dataset order, 8", narrow(8), "dataset"),
     *(Design(f"random order, {width}", narrow(width), "random") for width in (8, 16, 64)),
     *(Design(f"spread, {width}", narrow(width)) for width in (4, 8, 16, 32, 64, 256)),
-    *(Design(f"spread, 256; {runs} runs a buffer", narrow(256, runs_per_hand=runs)) for runs in (1, 8, 128)),
+    *(
+        Design(f"spread, 256; {runs} runs a buffer", narrow(256, ranges_per_buffer=runs))
+        for runs in (1, 8, 128)
+    ),
     Design("labels unseen", {}),
     Design("labels unseen, if the rows take 128 MB", {}, partition_bytes=MB // 2),
+]
+CHUNK_DESIGNS = [
+    DESIGNS[0],
+    Design("strips, labels unseen", {"chunk_bytes": 0}),
+    Design("chunks, labels unseen", {}),
+    Design("strips", {"chunk_bytes": 0}, sees_labels=True),
+    Design("chunks", {}, sees_labels=True),
+    Design("chunks, none traded by choice", {"traded_one_in": 2**62}, sees_labels=True),
 ]
 LABEL_DESIGNS = [
     DESIGNS[0],
@@ -74,7 +87,7 @@ LABEL_DESIGNS = [
         for count in (1, 3)
     ),
     *(
-        Design(f"at most {runs} runs a buffer", {"most_runs_per_hand": runs}, sees_labels=True)
+        Design(f"at most {runs} runs a buffer", {"most_ranges_per_buffer": runs}, sees_labels=True)
         for runs in (32, 128)
     ),
     Design("default", {}, sees_labels=True),
@@ -102,7 +115,7 @@ def epoch_order(
     plan.extend()
     streams, ranges = [[] for _ in range(workers)], 0
     for index, window in enumerate(plan.windows):
-        assignment = WindowAssignment(plan, index)
+        assignment = assign(plan, index)
         for rank, stream in enumerate(streams):
             for buffer in assignment.buffers(rank, rules.rows_below(window.first_index, rank)):
                 runs = [run.partition * block.rows + np.arange(run.start, run.stop) for run in buffer.ranges]
@@ -192,7 +205,7 @@ def read_only(gang: dl.Gang, size: int, work_s: float) -> tuple[float, float, in
 def reading(workers: int) -> None:
     """Each member has a node to itself, so nearly all rows cross a socket."""
     print(
-        "| ShuffleBuffer, MB | Runs | Between steps, µs | Nodes' CPU, s a GB | Flat out, MB/s a rank |\n"
+        "| Buffer, MB | Ranges | Between steps, µs | Nodes' CPU, s a GB | Flat out, MB/s a rank |\n"
         + "|---" * 5
         + "|"
     )
@@ -202,7 +215,9 @@ def reading(workers: int) -> None:
         shapes = [(2, runs) for runs in (1, 8, 32, 128, 512)] + [(size, 32) for size in (0.5, 1, 4, 8)]
         for buffer_mb, runs in shapes:
             with mock.patch.object(
-                service, "Rules", partial(Rules, hand_bytes=int(buffer_mb * MB), runs_per_hand=runs)
+                service,
+                "Rules",
+                partial(Rules, buffer_bytes=int(buffer_mb * MB), ranges_per_buffer=runs, chunk_bytes=0),
             ):
                 cpu_s = -sum(sum(node.cpu_times()[:2]) for node in nodes)
                 paced = dl.train(partial(read_only, size=512, work_s=300e-6), data, workers=workers).values
@@ -238,6 +253,7 @@ if __name__ == "__main__":
     parts = {
         "mixing": partial(mixing, DESIGNS, ["time", "10 labels", "100 labels"]),
         "labels": partial(mixing, LABEL_DESIGNS, ["10 labels", "100 labels", "1000 labels"]),
+        "chunks": partial(mixing, CHUNK_DESIGNS, ["time", "10 labels", "30 labels", "100 labels"]),
         "reading": reading,
         "dealing": dealing,
     }

@@ -27,7 +27,7 @@ PROGRAM = """
 
     if has_hubs:
         api.Member = FarMember
-    service.Rules = functools.partial(service.Rules, hand_bytes=1500, runs_per_hand=4)  # Enough to pair.
+    service.Rules = functools.partial(service.Rules, buffer_bytes=1500, ranges_per_buffer=4)  # Reads pair.
 
     def rows(count):
         ids = dl.range(count, blocks=12)

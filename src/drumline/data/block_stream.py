@@ -15,8 +15,9 @@ from drumline.data.logical import clock_readings, fingerprint
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan
-from drumline.data.operators.blocks import Encoder, WriteEncoded
-from drumline.data.operators.work import Output
+from drumline.data.operators.blocks import Compressor, Encoder, WriteEncoded
+from drumline.data.operators.context import Sink
+from drumline.data.operators.work import Chunking, Output
 from drumline.data.planner import record
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
@@ -24,7 +25,7 @@ from drumline.data.scheduler.stage import Stage
 from drumline.rpc.connection import spawn
 from drumline.runtime.session import Session
 
-__all__ = ["Block", "BlockStream", "Encoder", "Plan", "open_block_stream"]
+__all__ = ["Block", "BlockStream", "Chunking", "Encoder", "Plan", "open_block_stream"]
 __all__ += ["Digester", "clock_readings", "fingerprint", "old_records", "rematerialized", "replay"]
 
 LAST = "last"
@@ -39,10 +40,16 @@ class Block(Struct, frozen=True, gc=False):
     size: int
     digest: str
     layout: bytes
+    chunking: Chunking | None = None  # `size` and `digest` are those of the bytes before compression.
 
 
 async def open_block_stream(
-    session: Session, plan: Plan, encode: Encoder, name: str, saved: bytes | None
+    session: Session,
+    plan: Plan,
+    encode: Encoder,
+    name: str,
+    saved: bytes | None,
+    compress: Compressor | None = None,
 ) -> "BlockStream":
     """Lists the input. `name` is unique in the job.
 
@@ -50,18 +57,23 @@ async def open_block_stream(
     """
     known = None if saved is None else await asyncio.to_thread(record.decode, saved)
     pinned = await asyncio.to_thread(pin, plan, None if known is None else known.pins)
-    return BlockStream(session, pinned, encode, name, known)
+    return BlockStream(session, pinned, partial(WriteEncoded, encode, compress), name, known)
 
 
 class BlockStream(Query):
     """A query that keeps the wanted partitions of its last stage stored, and makes lost ones again."""
 
     def __init__(
-        self, session: Session, pinned: Pinned, encode: Encoder, name: str, saved: record.QueryRecord | None
+        self,
+        session: Session,
+        pinned: Pinned,
+        make_sink: Callable[[bool], Sink],
+        name: str,
+        saved: record.QueryRecord | None,
     ) -> None:
         super().__init__(session, pinned, name, saved)
         self.fingerprint = pinned.fingerprint
-        self._encode = encode
+        self._make_sink = make_sink
         self._starting: asyncio.Task[Stage] | None = None
         self._stage: Stage | None = None
         self._wanted: Sequence[int] = ()
@@ -108,7 +120,9 @@ class BlockStream(Query):
             return None
         source = self.engine.stores.address(holder) if (holder := stage.holders[partition]) else ""
         return [
-            Block(f"{stage.group}/{key}", source, part.rows, part.size, part.digest, part.layout)
+            Block(
+                f"{stage.group}/{key}", source, part.rows, part.size, part.digest, part.layout, part.chunking
+            )
             for key, part in output.objects(partition)
         ]
 
@@ -160,7 +174,7 @@ class BlockStream(Query):
     async def _plan(self) -> Stage:
         try:
             flow = await plan_last_stage(self)
-            sink = WriteEncoded(self._encode, flow.keep_frames)
+            sink = self._make_sink(flow.keep_frames)
             self._stage = await self.add_stage(LAST, flow, sink, "rows", pack=False)
         except Exception as error:
             self.fail(error)

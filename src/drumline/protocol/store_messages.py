@@ -21,8 +21,9 @@ class Keep(IntEnum):
     CACHED = 0  # A copy of another node's object: dropped, not spilled.
     RECOVERY = 1  # Read again only if something is lost.
     INTERMEDIATE = 2
-    VALUE = 3
-    ROWS = 4
+    REPLICA = 3  # Ranges of other nodes' rows that each epoch reads here: dropped, not spilled.
+    VALUE = 4
+    ROWS = 5
 
 
 class UnreadableError(Error):
@@ -132,6 +133,7 @@ class Gather(Request[Place]):
     client: int
     ranges: list[Range]
     is_ahead: bool  # The client will begin another before it needs this one, so there is no hurry.
+    kept: list[int] = []  # The indexes of ranges that it will ask for again.
 
 
 class Release(Request[None]):

@@ -175,13 +175,13 @@ class Store:
         found |= self._buckets.read_ranges([wanted for wanted in ranges if wanted not in found])
         return [found[wanted] for wanted in ranges]
 
-    def gather(self, ranges: Sequence[Range], is_ahead: bool = False) -> Gathering:
+    def gather(self, ranges: Sequence[Range], is_ahead: bool = False, kept: Sequence[int] = ()) -> Gathering:
         """Have the node read these ranges, back to back, into one temporary buffer."""
         for gathering in [gathering for gathering in self._cancelled if gathering.done()]:
             self._cancelled.remove(gathering)
             with contextlib.suppress(Error):
                 gathering.result()
-        request, channel = m.Gather(self._pins.client, list(ranges), is_ahead), self._channel()
+        request, channel = m.Gather(self._pins.client, list(ranges), is_ahead, list(kept)), self._channel()
         try:
             return Gathering(self, channel, channel.begin(request))
         except BaseException:

@@ -13,10 +13,11 @@ import polars as pl
 import drumline as dl
 from tests.faults.scenarios.gates import Gates
 
-WIDTH = 256  # Of float32, so a row takes a kibibyte.
+WIDTH = 256  # Of uint32, so a row takes a kibibyte.
 BLOCK_ROWS = 4000
 BLOCK_S = 0.02
 BATCH_ROWS = 1000
+NOISE = np.random.default_rng(0).integers(0, 2**32, (4096, WIDTH), np.uint32)
 
 
 def widen(frame, gates, doomed_row):
@@ -31,7 +32,8 @@ def widen(frame, gates, doomed_row):
 
 
 def expected_x(ids):
-    return ids.astype(np.float32)[:, None] + np.arange(WIDTH, dtype=np.float32)
+    """Noise, so that the rows take their full size in the stores."""
+    return NOISE[ids % len(NOISE)] ^ NOISE[ids // len(NOISE) + 1][:, ::-1]
 
 
 def fit(gang, gates, rows, epochs, step_s):

@@ -43,14 +43,14 @@ def start_node(tmp_path):
     loop = uvloop.new_event_loop()
     threading.Thread(target=loop.run_forever, daemon=True).start()
 
-    async def start(name, capacity):
-        service = StoreService(tmp_path / name, capacity, KEY, "127.0.0.1", None, lambda caller: None)
+    async def start(name, capacity, host):
+        service = StoreService(tmp_path / name, capacity, KEY, host, None, lambda caller: None)
         service.add_routes(routes := Routes())
         server = serve(Gate(KEY, "127.0.0.1"), routes)
         return service, NodeInfo(name, 1, server.address, service.address, "host", 1, capacity)
 
-    def start_node(name, capacity=4 * MB):
-        service, info = asyncio.run_coroutine_threadsafe(start(name, capacity), loop).result()
+    def start_node(name, capacity=4 * MB, host="127.0.0.1"):
+        service, info = asyncio.run_coroutine_threadsafe(start(name, capacity, host), loop).result()
         return SimpleNamespace(
             service=service, info=info, store=Store(info, KEY, CALLER), dir=tmp_path / name
         )

@@ -12,6 +12,7 @@ from types import SimpleNamespace
 import numpy as np
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
 from drumline.data.block_stream import Block
 from drumline.errors import InputError, PlanError, ResumeError
@@ -19,7 +20,7 @@ from drumline.protocol.store_messages import UnreadableError
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, serve
 from drumline.training.loader import batches as loader
-from drumline.training.loader import version1
+from drumline.training.loader import chunks, version1
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.reader import RowReader
 from drumline.training.loader.service import RowService, open_rows
@@ -31,8 +32,8 @@ KEY = b"k" * 32
 class MemoryBlockStream:
     """Makes demanded partitions one at a time, and notices a loss only when a reader complains."""
 
-    def __init__(self, frames, encode, loop):
-        self.encode = encode
+    def __init__(self, frames, rules, loop):
+        self.rules, self.encode = rules, BLOCK_FORMATS[rules.version].encode
         self.frames, self.loop, self.failed = frames, loop, loop.create_future()
         self.blocks, self.objects, self.live, self.wanted = {}, {}, set(), []
         self.made, self.peak_bytes, self.stalled = Counter(), 0, False
@@ -86,10 +87,11 @@ class MemoryBlockStream:
         for index, frame in enumerate(self.frames[partition]):
             buffers, layout = self.encode(frame)
             source, name = f"store{self.made[partition]}", f"{partition}.{index}"
-            self.objects[source, name] = data = b"".join(buffers)
-            blocks.append(
-                Block(name=name, source=source, rows=frame.height, size=len(data), digest=0, layout=layout)
-            )
+            size, chunking = sum(map(len, buffers)), None
+            if self.rules.chunk_bytes and self.made[partition] != 2:  # It may come back in another form.
+                buffers, chunking = chunks.compress(self.rules, buffers, layout)
+            self.objects[source, name] = b"".join(buffers)
+            blocks.append(Block(name, source, frame.height, size, 0, layout, chunking))
         self.blocks[partition] = blocks
         self.live.add(partition)
         self.peak_bytes = max(self.peak_bytes, sum(map(len, list(self.objects.values()))))
@@ -123,7 +125,7 @@ class Rig:
         stack.callback(lambda: (self.loop.call_soon_threadsafe(self.loop.stop), thread.join()))
         self.readable, writer = map(stack.enter_context, socket.socketpair())
         writer.send(b"x")
-        self.stream = MemoryBlockStream(frames, BLOCK_FORMATS[rules.version].encode, self.loop)
+        self.stream = MemoryBlockStream(frames, rules, self.loop)
         node = SimpleNamespace(store_capacity=capacity, slots=1)
 
         async def start():
@@ -138,7 +140,7 @@ class Rig:
         self.service = self.run(start())
         stack.callback(lambda: self.run(self.service.close()))
         store = SimpleNamespace(
-            gather=lambda runs, is_ahead=False: InstantGathering(self.stream.objects, runs, self.readable)
+            gather=lambda runs, is_ahead, kept: InstantGathering(self.stream.objects, runs, self.readable)
         )
         worker = SimpleNamespace(key=KEY, store=store, node=node, lease=SimpleNamespace(slots=1))
         monkeypatch.setattr(loader, "current_worker", lambda: worker)
@@ -185,8 +187,8 @@ def small_rules(workers, shuffle=True):
         wide=5,
         window_bytes=1,
         small_dataset_bytes=0,
-        hand_bytes=600,
-        runs_per_hand=4,
+        buffer_bytes=600,
+        ranges_per_buffer=4,
     )
 
 
@@ -201,6 +203,9 @@ def random_case(seed):
         for _ in range(rng.choice([0, 1, 2, 12, 30, 30]))
     ]
     rules = small_rules(rng.choice([1, 2, 3, 8]), rng.random() < 0.8)
+    if seed % 2:  # Chunks, and blocks that are large enough to compress.
+        counts = [[rows * 5 for rows in partition] for partition in counts[:12]]
+        rules = replace(rules, chunk_bytes=512, fewest_chunks=rng.choice([1, 1, 1000]))
     return (
         frames_of(counts, text=rng.random() < 0.4),
         rules,
@@ -318,7 +323,7 @@ def test_only_a_short_tail_of_the_current_version_is_spread(rig, rules, total, l
 
 def test_a_record_keeps_its_version_and_sizes_whatever_the_defaults_become():
     for rules in (small_rules(2), Rules(2, 1, True, 1, **version1.SIZES)):
-        today = Rules(2, 1, True, hand_bytes=1, partitions_per_label=1)
+        today = Rules(2, 1, True, buffer_bytes=1, partitions_per_label=1)
         assert read_header(header_of(rules) + b"the\nrest", today) == (rules, b"the\nrest")
     assert header_of(rules) == b"epoch plan 1\n"
 

@@ -79,8 +79,10 @@ WIDE_ROWS = """
 
     rows, epochs, gate = int(sys.argv[1]), int(sys.argv[2]), Path("gate").resolve()
 
-    def widen(frame):  # To 1 KB.
-        return frame.with_columns(x=np.repeat(frame["id"].to_numpy()[:, None], 127, axis=1))
+    def widen(frame):  # To 1 KB that does not compress.
+        x = np.random.default_rng(frame["id"][0]).integers(-(2**63), 2**63, (frame.height, 127))
+        x[:, -1] = frame["id"]
+        return frame.with_columns(x=x)
 
     def fit(gang):
         seen = [[] for _ in range(epochs)]
@@ -174,3 +176,13 @@ def test_resuming_in_mid_epoch_remakes_only_what_is_left(connected, tmp_path):
         path.unlink()
     assert dl.train(fit, data, workers=2, name="r", resume=True).values == clean
     assert len(list(made.iterdir())) == 40  # The second window of two.
+
+
+def test_compressed_blocks_deliver_every_row_once(connected):
+    def fit(gang):
+        return [[(b["id"], b["twice"]) for b in epoch.batches(50_000)] for epoch in gang.epochs(2)]
+
+    data = dl.range(1_500_001, blocks=6).with_columns(twice=2 * pl.col("id"))
+    for ranks in zip(*dl.train(fit, data, workers=2).values, strict=True):
+        ids, twice = np.concatenate([batch for batches in ranks for batch in batches], axis=1)
+        assert (np.sort(ids) == np.arange(1_500_001)).all() and (twice == 2 * ids).all()

@@ -8,8 +8,9 @@ import pytest
 import xxhash
 
 from drumline.training.loader import version1
+from drumline.training.loader.assignment import assign
 from drumline.training.loader.labels import Label
-from drumline.training.loader.plan import MB, VERSION, EpochPlan, Rules, WindowAssignment
+from drumline.training.loader.plan import MB, VERSION, EpochPlan, Rules
 
 Block = namedtuple("Block", "rows size labels", defaults=[()])
 
@@ -32,8 +33,11 @@ def random_case(seed):
         window_bytes=rng.choice([1, 5000, MB]),
         small_dataset_bytes=rng.choice([0, MB]),
         widest=rng.choice([5, 4096]),
-        hand_bytes=rng.choice([500, 4000, MB]),
-        runs_per_hand=rng.choice([1, 5, 32]),
+        buffer_bytes=rng.choice([500, 4000, MB]),
+        ranges_per_buffer=rng.choice([1, 5, 32]),
+        chunk_bytes=rng.choice([0, 1, 100, 700]),
+        fewest_chunks=rng.choice([1, 16]),
+        traded_one_in=rng.choice([1, 4, 16]),
     )
     return rules, dataset, rng.randrange(3)
 
@@ -53,7 +57,7 @@ def streams(plan, dataset):
             first_ids[partition, index], total = total, total + block.rows
     result = [[] for _ in range(rules.workers)]
     for index, window in enumerate(plan.windows):
-        assignment = window.rows and WindowAssignment(plan, index)
+        assignment = window.rows and assign(plan, index)
         for rank, stream in enumerate(result if assignment else []):
             for buffer in assignment.buffers(rank, len(stream)):
                 assert buffer.first_row == len(stream)
@@ -94,12 +98,13 @@ def test_any_row_is_found_in_its_buffer_and_buffers_are_bounded(seed):
     total = plan.forming.first_index
     for row_index in random.Random(seed).sample(range(total), min(total, 20)):
         row, rank = divmod(row_index, rules.workers)
-        assignment = WindowAssignment(plan, index := plan.window_at(row_index))
+        assignment = assign(plan, index := plan.window_at(row_index))
         buffers = list(assignment.buffers(rank, row))
         assert buffers[0].first_row <= row < buffers[0].first_row + buffers[0].rows
         first_row = rules.rows_below(plan.windows[index].first_index, rank)
         assert buffers == list(assignment.buffers(rank, first_row))[-len(buffers) :]
-        assert all(buffer.size <= 2 * rules.hand_bytes or buffer.rows == 1 for buffer in buffers)
+        usual = max(rules.buffer_bytes, rules.chunk_bytes * rules.ranges_per_buffer)
+        assert all(buffer.size <= 2 * usual or buffer.rows == 1 for buffer in buffers)
     assert plan.window_at(total) == len(plan.windows)
 
 
@@ -157,7 +162,7 @@ def test_windows_are_as_wide_as_sorted_labels_need(labels, widths):
 @pytest.mark.parametrize(("per_block", "runs"), [(1, 32), (10, 200), (60, 512)])
 def test_a_buffer_has_a_range_for_each_sorted_label_up_to_a_limit(per_block, runs):
     dataset = [[Block(12_000, 4 * MB, [Label("y", at, per_block)])] for at in range(20)]
-    buffer = next(WindowAssignment(whole_plan(Rules(2, 0, True), dataset, 0), 0).buffers(0, 0))
+    buffer = next(assign(whole_plan(Rules(2, 0, True), dataset, 0), 0).buffers(0, 0))
     assert runs <= len(buffer.ranges) <= runs + len(dataset)  # A run is cut where a block ends.
 
 
@@ -184,3 +189,42 @@ def test_the_plan_changes_only_with_its_version_or_sizes(rules, labels, digest):
     ]
     assigned = [streams(whole_plan(rules, dataset, epoch), dataset) for epoch in (0, 1)]
     assert xxhash.xxh3_64_hexdigest(repr(assigned).encode()) == digest
+
+
+def large_case(workers):
+    """Blocks of about fifty chunks, and ten buffers for each rank in a later window."""
+    dataset = [[Block(rows := 700 + at % 9 * 30, 64 * rows)] for at in range(256)]
+    return Rules(
+        workers, 3, True, chunk_bytes=1024, large_gang=1, buffer_bytes=16_384, window_bytes=1
+    ), dataset
+
+
+@pytest.mark.parametrize("workers", [8, 40])
+def test_ranks_keep_most_of_a_large_dataset_and_trade_the_rest(workers):
+    rules, dataset = large_case(workers)
+    first, second, third = (streams(whole_plan(rules, dataset, epoch), dataset) for epoch in range(3))
+    for before, after in [(first, second), (second, third)]:
+        staying = sum(len(set(one) & set(other)) for one, other in zip(before, after, strict=True))
+        assert 0.75 < staying / sum(map(len, after)) < 0.95
+        assert all(len(set(a[:256]) & set(b[:256])) < 64 for a, b in zip(before, after, strict=True))
+
+
+def test_rows_at_home_are_the_ranks_own_in_every_epoch():
+    rules, dataset = large_case(8)
+    homes = {}
+    for epoch in range(3):
+        assignment, at_home = assign(whole_plan(rules, dataset, epoch), 0), []
+        for rank in range(rules.workers):
+            for rows in (rows for buffer in assignment.buffers(rank, 0) for rows in buffer.ranges):
+                at_home.append(assignment.is_at_home(rank, rows, dataset[rows.partition][0]))
+                assert not at_home[-1] or homes.setdefault((rows.partition, rows.start), rank) == rank
+        assert np.mean(at_home) > 0.85
+
+
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_each_batch_of_each_rank_spans_a_large_sorted_dataset(epoch):
+    rules, dataset = large_case(8)
+    assigned = streams(whole_plan(rules, dataset, epoch), dataset)
+    for stream in assigned:
+        batches = np.reshape(stream[: len(stream) // 128 * 128], (-1, 128))
+        assert min(len(set(each)) for each in (batches * 4 // sum(map(len, assigned))).tolist()) == 4

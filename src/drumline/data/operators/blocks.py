@@ -11,13 +11,15 @@ from drumline.data.io.source import Source, Split
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.work import Part
+from drumline.data.operators.work import Chunking, Part
 from drumline.data.planner import sizes
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
 # Gives a block's stored buffers, which must depend on its values alone, and a small note on their layout.
 Encoder = Callable[[pl.DataFrame], tuple[list[Buffer], bytes]]
+# Turns those into the buffers that are really stored.
+Compressor = Callable[[list[Buffer], bytes], tuple[list[Buffer], Chunking | None]]
 
 
 @dataclass(frozen=True)
@@ -132,6 +134,7 @@ class WriteEncoded:
     """An object for each block, in the consumer's own format."""
 
     encode: Encoder
+    compress: Compressor | None
     keep_small_frames: bool
 
     def __call__(self, context: Context, frames: Frames) -> None:
@@ -146,5 +149,6 @@ class WriteEncoded:
                 if length := memoryview(buffer).nbytes:
                     state.update(buffer)
                     size += length
-            part = Part(frame.height, size, state.hexdigest(), codec.codec_for(frame).id, layout=layout)
+            buffers, chunking = self.compress(buffers, layout) if self.compress else (buffers, None)
+            part = Part(frame.height, size, state.hexdigest(), codec.codec_for(frame).id, 1, layout, chunking)
             context.emit(part, buffers, Keep.ROWS)

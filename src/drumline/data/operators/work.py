@@ -1,11 +1,18 @@
 """What the driver and its executors say to each other."""
 
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
 from drumline.errors import Error
+
+
+class Chunking(NamedTuple):
+    """Each `size` bytes of an object were compressed alone, and padded to `stride`."""
+
+    size: int
+    stride: int
 
 
 class Part(Struct, frozen=True, array_like=True, gc=False):
@@ -17,6 +24,7 @@ class Part(Struct, frozen=True, array_like=True, gc=False):
     schema: bytes
     blocks: int = 1
     layout: bytes = b""  # The sink's own note on how to read it.
+    chunking: Chunking | None = None  # Of the latest attempt. It is neither recorded nor compared.
 
 
 class Output(Struct, frozen=True, array_like=True, gc=False):

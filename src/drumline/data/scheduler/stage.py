@@ -4,6 +4,8 @@ from collections import Counter, deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from drumline.data.operators.work import Output, Part
 
 # The holder of an output that has no objects, and so cannot be lost.
@@ -21,7 +23,7 @@ class Stage:
         self.name = name
         self.needs = needs
         self.is_broadcast = is_broadcast
-        self.outputs: list[Output | None] = [None] * len(needs)  # Never changed once set.
+        self.outputs: list[Output | None] = [None] * len(needs)  # Their contents never change once set.
         self.unknown = len(needs)  # How many of them are None.
         self.holders: list[str | None] = [None] * len(needs)
         self.missing = set(range(len(needs)))  # The tasks that have no holder.
@@ -41,16 +43,18 @@ class Stage:
 
     def record(self, task: int, output: Output) -> bool:
         """Whether the output is the task's first, or equal to its first."""
-        if self.outputs[task] is None:
-            self.outputs[task] = output = Output(tuple(map(self._share, output.parts)), output.bad_records)
+        if (first := self.outputs[task]) is None:
             self.unknown -= 1
             self._recorded_bytes += output.size
-        return self.outputs[task] == output
+        elif first != output and _contents(first) != _contents(output):
+            return False
+        self.outputs[task] = Output(tuple(map(self._share, output.parts)), output.bad_records)
+        return True
 
     def _share(self, part: Part) -> Part:
         """Nearly all parts have the same schema and layout, which are most of their bytes."""
         schema, layout = (self._texts.setdefault(text, text) for text in (part.schema, part.layout))
-        return Part(part.rows, part.size, part.digest, schema, part.blocks, layout)
+        return replace(part, schema=schema, layout=layout)
 
     def move(self, task: int, holder: str | None) -> None:
         if output := self.outputs[task]:
@@ -62,6 +66,10 @@ class Stage:
             self.missing.add(task)
         else:
             self.missing.discard(task)
+
+
+def _contents(output: Output) -> Output:
+    return replace(output, parts=tuple(replace(part, chunking=None) for part in output.parts))
 
 
 TaskId = tuple[Stage, int]

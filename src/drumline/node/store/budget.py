@@ -41,7 +41,7 @@ class Do(Enum):
     GRANT = auto()
     REFUSE = auto()
     SPILL = auto()
-    FORGET = auto()  # A cached copy has been dropped.
+    FORGET = auto()  # A cached copy or a replica has been dropped.
     UNLINK = auto()
 
 
@@ -73,7 +73,9 @@ class Budget:
         """Ends, now or after some spills, in a `GRANT`, or a `REFUSE` if it was for memory only."""
         if not self._waiting:
             self._disk_is_full = False
-        self._waiting.append(extent)
+        # A replica can wait, so it must not hold up anything else while room is made for it.
+        passed = sum(other.keep is Keep.REPLICA is not extent.keep for other in self._waiting)
+        self._waiting.insert(len(self._waiting) - passed, extent)
         return self._advance()
 
     def seal(self, extent: Extent) -> None:
@@ -155,15 +157,18 @@ class Budget:
 
     def _candidates(self, extent: Extent, cached_too: bool) -> Iterator[Extent]:
         for keep, resident in self._resident.items():
+            is_lower = extent.temporary or keep < (extent.keep or 0)
             if keep is Keep.CACHED:
-                if not cached_too:
-                    continue
-            elif self._disk_is_full or not (extent.temporary or keep < (extent.keep or 0)):
-                return
-            yield from (victim for victim in reversed(resident) if not victim.pins)
+                may_leave = cached_too
+            elif keep is Keep.REPLICA:  # It also makes way for a producer whose disk is full.
+                may_leave = is_lower or (extent.memory_only and extent.keep is not keep)
+            else:
+                may_leave = is_lower and not self._disk_is_full
+            if may_leave:
+                yield from (victim for victim in reversed(resident) if not victim.pins)
 
     def _evict(self, victim: Extent) -> Effect:
-        if victim.keep is Keep.CACHED:
+        if victim.keep in (Keep.CACHED, Keep.REPLICA):
             victim.named = False
             self._reclaim(victim)
             return Effect(Do.FORGET, victim)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from drumline.node.store.budget import Extent
 from drumline.node.store.space import Space
-from drumline.protocol.store_messages import ObjectInfo, UnreadableError
+from drumline.protocol.store_messages import Keep, ObjectInfo, UnreadableError
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +44,8 @@ class Catalog:
     def add_copy(self, name: str, extent: Extent) -> None:
         self._copies[name], extent.name = extent, name
         self.space.budget.seal(extent)
-        asyncio.get_running_loop().call_later(CACHE_LIFE_S, self._expire_copy, extent)
+        if extent.keep is Keep.CACHED:
+            asyncio.get_running_loop().call_later(CACHE_LIFE_S, self._expire_copy, extent)
 
     def find(self, name: str) -> Extent | None:
         group, _, key = name.rpartition("/")

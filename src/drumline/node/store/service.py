@@ -14,6 +14,7 @@ from drumline.node.store.catalog import Catalog
 from drumline.node.store.fetcher import Fetcher, part_of
 from drumline.node.store.indexes import sum_buckets
 from drumline.node.store.pacing import Pace
+from drumline.node.store.replicas import Replicas
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
 from drumline.protocol import store_messages as m
@@ -30,6 +31,7 @@ ARRIVAL_S = m.SILENT_SOURCE_S / 3
 @dataclass
 class _Client:
     caller: Caller
+    replicas: Replicas
     pinned: dict[int, Extent] = field(default_factory=dict)
     pace: Pace = field(default_factory=Pace)
 
@@ -97,7 +99,9 @@ class StoreService:
 
     def _open(self, connection: Connection, request: m.OpenStore) -> m.Arena:
         client = next(self._ids)
-        self._clients[client] = _Client(request.caller)
+        self._clients[client] = _Client(
+            request.caller, Replicas(self._catalog, f"{request.caller.job}/replicas-{client}")
+        )
         connection.on_close(partial(self._forget_client, client))
         return m.Arena(client, self._space.arena_path, self._space.label)
 
@@ -107,6 +111,7 @@ class StoreService:
         return self._clients[id]
 
     def _forget_client(self, client: int) -> None:
+        self._clients[client].replicas.close()
         for extent in self._clients.pop(client).pinned.values():
             self._space.unpin(extent)
 
@@ -187,15 +192,17 @@ class StoreService:
         raise failure
 
     async def _gather(self, connection: Connection, request: m.Gather) -> m.Place:
-        ranges, size = request.ranges, sum(wanted.length for wanted in request.ranges)
-        spread = self._client(request.client).pace.begin(request.is_ahead)
+        client, size = self._client(request.client), sum(wanted.length for wanted in request.ranges)
+        spread = client.pace.begin(request.is_ahead)
 
         def fetch(offset: int, target: memoryview) -> Awaitable[None]:
             if len(target) == size:
                 return self._fetcher.gather(ranges, target, spread)
             return self._fetcher.gather(part_of(ranges, offset, len(target)), target)
 
-        extent = await self._space.fill(size, None, fetch)
+        with client.replicas.redirected(request.ranges) as ranges:
+            extent = await self._space.fill(size, None, fetch)
+        client.replicas.keep(request.ranges, request.kept, extent)
         return self._hand_over(connection, request.client, extent)
 
     async def _write(self, _: Connection, request: m.WritePlace) -> bool:

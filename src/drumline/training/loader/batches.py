@@ -102,7 +102,8 @@ class Batches:
         yield taken
 
     def _read_ahead_of(self, batch_bytes: int) -> None:
-        wanted = max(BUFFERS_AHEAD * self._rules.hand_bytes, BATCHES_AHEAD * batch_bytes)
+        buffer_bytes = max(self._rules.buffer_bytes, self._rules.ranges_per_buffer * self._rules.chunk_limit)
+        wanted = max(BUFFERS_AHEAD * buffer_bytes, BATCHES_AHEAD * batch_bytes)
         self._reader.ahead_bytes = min(wanted, self._most_ahead_bytes)
 
 

@@ -1,13 +1,15 @@
 """Turns a position in one epoch's plan into byte ranges in the stores."""
 
 from collections.abc import Callable
+from functools import partial
 from itertools import islice
 
 from drumline.data.block_stream import Block
-from drumline.protocol.store_messages import Range
+from drumline.training.loader import chunks
+from drumline.training.loader.assignment import RowRange, ShuffleBuffer, WindowAssignment, assign
 from drumline.training.loader.blocks import Columns, layout_of
 from drumline.training.loader.messages import LocatedBuffer, NextRows, Segment
-from drumline.training.loader.plan import EpochPlan, ShuffleBuffer, WindowAssignment
+from drumline.training.loader.plan import EpochPlan
 from drumline.training.loader.versions import BLOCK_FORMATS
 
 BUFFERS_PER_ANSWER = 16
@@ -29,10 +31,9 @@ class Locator:
         index = plan.window_at(row * rules.workers + rank)
         buffers = []
         if index < len(plan.windows):
-            buffers = [
-                self._locate(buffer)
-                for buffer in islice(self._assignment(index).buffers(rank, row), BUFFERS_PER_ANSWER)
-            ]
+            assignment = self._assignment(index)
+            next_buffers = islice(assignment.buffers(rank, row), BUFFERS_PER_ANSWER)
+            buffers = [self._locate(buffer, partial(assignment.is_at_home, rank)) for buffer in next_buffers]
             row = buffers[-1].first_row + buffers[-1].rows
         known_rows = plan.forming.first_index
         ended = plan.complete and row >= rules.rows_below(known_rows, rank)
@@ -43,19 +44,23 @@ class Locator:
         if index not in self._assignments:
             if len(self._assignments) == ASSIGNMENTS_KEPT:
                 del self._assignments[next(iter(self._assignments))]
-            self._assignments[index] = WindowAssignment(self._plan, index)
+            self._assignments[index] = assign(self._plan, index)
         return self._assignments[index]
 
-    def _locate(self, buffer: ShuffleBuffer) -> LocatedBuffer:
-        segments: list[Segment] = []
-        for partition, index, start, stop in buffer.ranges:
-            block = self._blocks_of(partition)[index]
+    def _locate(self, buffer: ShuffleBuffer, is_at_home: Callable[[RowRange, Block], bool]) -> LocatedBuffer:
+        segments, at_home = list[Segment](), list[int]()
+        for number, rows in enumerate(buffer.ranges):
+            block = self._blocks_of(rows.partition)[rows.block]
             layout, _ = self._format.read_note(block.layout)
             if not segments or segments[-1].layout != layout:
-                segments.append(Segment(layout, []))
+                segments.append(Segment(layout, [], []))
             width = layout_of(layout).record.itemsize
-            segments[-1].ranges.append(Range(block.source, block.name, start * width, (stop - start) * width))
-        return LocatedBuffer(buffer.first_row, buffer.rows, buffer.size, segments)
+            stored, cut = chunks.locate(block, rows.start * width, (rows.stop - rows.start) * width)
+            segments[-1].ranges.append(stored)
+            segments[-1].cuts.append(cut)
+            if is_at_home(rows, block):
+                at_home.append(number)
+        return LocatedBuffer(buffer.first_row, buffer.rows, buffer.size, segments, at_home)
 
     def _columns_through(self, index: int) -> Columns:
         """Types depend on the plan alone, so that a resumed run gets the same ones."""

@@ -5,6 +5,7 @@ from msgspec import Struct
 from drumline.protocol.store_messages import Range
 from drumline.rpc.frames import Request
 from drumline.training.loader.blocks import Columns
+from drumline.training.loader.chunks import Cut
 from drumline.training.loader.plan import Rules
 
 
@@ -19,6 +20,7 @@ class Segment(Struct, array_like=True):
 
     layout: bytes
     ranges: list[Range]
+    cuts: list[Cut]  # One for each range.
 
 
 class LocatedBuffer(Struct, array_like=True):
@@ -26,6 +28,7 @@ class LocatedBuffer(Struct, array_like=True):
     rows: int
     size: int
     segments: list[Segment]
+    at_home: list[int]  # The ranges, counted over all segments, that the next epoch is likely to read too.
 
 
 class NextRows(Struct):

@@ -2,7 +2,8 @@
 
 An epoch takes the dataset's partitions in *windows*, which the cluster's stores must hold at once.
 A window's rows are assigned to *shuffle buffers*, which a member holds one at a time. A buffer has a few
-*row ranges*, one from each part of the window, and the member shuffles it row by row.
+*row ranges*, one from each part of the window, and the member shuffles it row by row. `assignment.py`
+chooses the ranges.
 
 A rank's buffers, end to end, are its stream, and batches are cut from the stream. Row `j` of rank `r`
 has the *global row index* `j * workers + r`, and a window of `n` rows takes the next `n` indexes. So no two
@@ -15,7 +16,6 @@ change freely. Any other change to what the plan computes needs a new `VERSION`.
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -28,11 +28,10 @@ from drumline.training.loader.labels import Label
 VERSION = 2
 MB = 2**20
 
-_GROUPS, _STRIPS, _RANGES, _ROWS = range(4)  # Separate random streams.
+CHUNK_PARTS = 8
+
+_GROUPS, STRIPS, RANGES, _ROWS, CHUNKS = range(5)  # Separate random streams.
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Its consecutive multiples lie evenly among the 64-bit numbers.
-
-
-Numbers = NDArray[np.int64]
 
 
 def share_of(items: Any, taker: Any, takers: int) -> Any:
@@ -54,11 +53,25 @@ class Rules(Struct, frozen=True):
     first_epoch_windows: int = 20
     window_bytes: int = 16 * MB
     small_dataset_bytes: int = 256 * MB
-    hand_bytes: int = 2 * MB
-    runs_per_hand: int = 32
+    buffer_bytes: int = 2 * MB
+    ranges_per_buffer: int = 32
     partitions_per_label: int = 6  # In each window, if the rows are sorted by label.
-    most_runs_per_hand: int = 512  # Likewise: a buffer needs about one range for each label.
+    most_ranges_per_buffer: int = 512  # Likewise: a buffer needs about one range for each label.
     fewest_batch_rows: int = 2  # Batch normalisation refuses one row.
+    chunk_bytes: int = MB // 8  # The unit in which large windows are assigned, or 0 if they never are.
+    fewest_chunks: int = 16  # For each rank, in such a window.
+    large_gang: int = 16
+    traded_one_in: int = 16  # Chunks that go to any rank, whatever their home.
+
+    @property
+    def chunk_limit(self) -> int:
+        """A small gang reads few chunks at a time, so it needs shorter ones to mix as well."""
+        return self.chunk_bytes // (2 if self.workers < self.large_gang else 1)
+
+    def chunk_rows(self, rows: int, size: int) -> int:
+        """For a block of so many rows and bytes. A chunk can be cut into `CHUNK_PARTS` equal parts."""
+        fitting = self.chunk_limit * rows // max(size, 8 * rows)
+        return fitting - fitting % CHUNK_PARTS or max(1, fitting)
 
     def width(self, epoch: int, partitions: int) -> int:
         """The fewest partitions in a window."""
@@ -71,7 +84,7 @@ class Rules(Struct, frozen=True):
 
     def is_full(self, window: "Window", epoch: int, partitions: int) -> bool:
         count = window.stop - window.start
-        large = window.size >= max(self.window_bytes, 2 * self.workers * self.hand_bytes)
+        large = window.size >= max(self.window_bytes, 2 * self.workers * self.buffer_bytes)
         if large and window.size * partitions > self.small_dataset_bytes * count:
             return True
         # Few bytes may still be slow to make. So the first epoch begins early, and its windows double.
@@ -134,20 +147,6 @@ class Window(NamedTuple):
     @property
     def end_index(self) -> int:
         return self.first_index + self.rows
-
-
-class RowRange(NamedTuple):
-    partition: int
-    block: int  # Within its partition.
-    start: int
-    stop: int
-
-
-class ShuffleBuffer(NamedTuple):
-    first_row: int  # In its rank's stream.
-    rows: int
-    size: int  # An estimate, if rows differ in length.
-    ranges: list[RowRange]
 
 
 class _LabelCounts:
@@ -258,89 +257,3 @@ def _in_groups(rules: Rules, epoch: int, partitions: int) -> tuple[list[int], li
     turns = (rules.draw((-(-partitions // groups), 1), _GROUPS, epoch) % groups).astype(np.intp)
     group_of = spread[(np.arange(groups) + turns) % groups].reshape(-1)[:partitions]
     return np.argsort(group_of, kind="stable").tolist(), np.bincount(group_of).cumsum().tolist()
-
-
-class WindowAssignment:
-    """The buffers of one window that has rows.
-
-    The window's rows form a ring, in the dataset's order. The ring is cut into arcs, each arc into one
-    strip for each rank, and each strip into one range for each of that rank's buffers. So every buffer
-    spans the window, and the buffers that the ranks hold at one time sample it evenly.
-    """
-
-    def __init__(self, plan: EpochPlan, index: int) -> None:
-        self._rules = rules = plan.rules
-        self._stream = plan.epoch, index
-        window = plan.windows[index]
-        blocks = [(partition, at, block.rows, block.size) for partition, at, block in plan.blocks(window)]
-        self._blocks = blocks * 2  # A range may pass the ring's end.
-        self._block_starts = [0, *accumulate(rows for _, _, rows, _ in self._blocks)]
-
-        ranks = np.arange(rules.workers)
-        self._first_rows = share_of(window.first_index, ranks, rules.workers)
-        self._rows = share_of(window.end_index, ranks, rules.workers) - self._first_rows
-        most_rows = int(self._rows.max())
-        size = max(window.size, 8 * window.rows)  # A member's order of the rows takes memory too.
-        self._rounds = min(-(-size // (rules.workers * rules.hand_bytes)), most_rows)
-        self._ranges_by_rank: dict[int, tuple[Numbers, Numbers, Numbers]] = {}
-        if rules.shuffle:
-            ranges = max(rules.runs_per_hand, min(plan.labels_in(window), rules.most_runs_per_hand))
-            self._arcs = min(ranges, most_rows // self._rounds)
-            strips = share_of(self._rows, np.arange(self._arcs)[:, None], self._arcs)
-            bits = rules.draw(strips.shape, _STRIPS, *self._stream)
-            arc_rows = strips.sum(axis=1, keepdims=True)
-            arc_starts = int(bits.sum()) % window.rows + arc_rows.cumsum(axis=0) - arc_rows
-            self._strip_starts = arc_starts + _starts_in_turn(strips, bits)
-
-    def buffers(self, rank: int, row: int) -> Iterator[ShuffleBuffer]:
-        """A rank's buffers, from the one that holds this row of its stream to the end of the window."""
-        if rank not in self._ranges_by_rank:
-            self._ranges_by_rank[rank] = self._ranges(rank)
-        first_rows, starts, ends = self._ranges_by_rank[rank]
-        for round_ in range(int(first_rows.searchsorted(row, "right")) - 1, self._rounds):
-            for buffer in self._cut(
-                int(first_rows[round_]), starts[:, round_].tolist(), ends[:, round_].tolist()
-            ):
-                if buffer.first_row + buffer.rows > row:
-                    yield buffer
-
-    def _ranges(self, rank: int) -> tuple[Numbers, Numbers, Numbers]:
-        """Where a rank's buffers start in its stream, and by arc and buffer, where ranges start and end."""
-        rounds = np.arange(self._rounds + 1)
-        cuts = self._rows[rank] * rounds // self._rounds
-        if self._rules.shuffle:
-            lengths = np.diff(share_of(cuts, np.arange(self._arcs)[:, None], self._arcs))
-            bits = self._rules.draw(lengths.shape, _RANGES, *self._stream, rank)
-            starts = self._strip_starts[:, [rank]] + _starts_in_turn(lengths, bits)
-        else:  # The ranks take turns.
-            all_cuts = self._rows[:, None] * rounds // self._rounds
-            lengths = np.diff(cuts)[None]
-            starts = (all_cuts[:rank, 1:].sum(axis=0) + all_cuts[rank:, :-1].sum(axis=0))[None]
-        return self._first_rows[rank] + cuts, starts, starts + lengths
-
-    def _cut(self, first_row: int, starts: list[int], ends: list[int]) -> Iterator[ShuffleBuffer]:
-        """One buffer, or several if its rows are far longer than the window's average."""
-        limit, rows, size = 2 * self._rules.hand_bytes, 0, 0
-        ranges: list[RowRange] = []
-        for at, end in zip(starts, ends, strict=True):
-            while at < end:
-                which = bisect_right(self._block_starts, at) - 1
-                partition, block, block_rows, block_size = self._blocks[which]
-                fitting = (limit - size) * block_rows // block_size
-                if fitting < 1 and ranges:
-                    yield ShuffleBuffer(first_row, rows, size, ranges)
-                    first_row, rows, size, ranges = first_row + rows, 0, 0, []
-                    continue
-                start = at - self._block_starts[which]
-                count = min(end - at, block_rows - start, max(fitting, 1))
-                ranges.append(RowRange(partition, block, start, start + count))
-                at, rows, size = at + count, rows + count, size + count * block_size // block_rows
-        if ranges:
-            yield ShuffleBuffer(first_row, rows, size, ranges)
-
-
-def _starts_in_turn(lengths: Numbers, bits: NDArray[np.uint64]) -> Numbers:
-    """Lay each row's pieces end to end, in the order of their bits, and return where each starts."""
-    turns, ends = np.argsort(bits), np.empty_like(lengths)
-    np.put_along_axis(ends, turns, np.take_along_axis(lengths, turns, axis=1).cumsum(axis=1), axis=1)
-    return ends - lengths

@@ -1,17 +1,19 @@
 """One rank's rows from a position onward, buffer by buffer, with the node reading ahead."""
 
+import contextlib
 import select
 import time
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterator
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, islice
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from drumline.errors import Error
 from drumline.protocol.store_messages import UnreadableError
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
@@ -19,13 +21,15 @@ from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Gathering, Store
 from drumline.training.loader.arrays import Picker, arrange
 from drumline.training.loader.blocks import Arrays, Columns, Layout
-from drumline.training.loader.buffer_read import BufferRead
+from drumline.training.loader.buffer_read import BufferRead, Scratch
 from drumline.training.loader.messages import AskForRows, RowsAwaited, RowsReached, RowsUnreadable, RowTicket
 
 BUFFERS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
 UNHURRIED_FROM = 2  # Buffers this far down the queue are read only as fast as buffers are used.
 PAIRED_FROM = 4  # Those this far down are read two at a time, which halves the requests.
 MOST_GATHERS = 16  # Each has a connection to the node.
+# All ranks decompress in the same steps, since a step lasts as long as its slowest rank's.
+UNPACK_EVERY_ROWS = 2048
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.005, 0.2
 
 
@@ -64,6 +68,7 @@ class RowReader:
         self._to_ask: tuple[int, int] | None = None  # An epoch and a row, or None after the last epoch.
         self._asked: int | None = None  # The id of the call for `_to_ask`.
         self._pieces: Iterator[Rows] = iter(())  # The rest of the current buffer.
+        self._scratch = Scratch()
         self._picker = lru_cache(maxsize=4)(Picker)
         # An epoch's buffers have few lengths, and drawing an order costs more than applying it.
         self._buffer_order = lru_cache(maxsize=4)(recipient.ticket.rules.buffer_order)
@@ -154,8 +159,15 @@ class RowReader:
         while (read := self.row - first_row) < len(order):
             start = read - self.row % self.piece_rows
             piece = order[max(0, start) : start + self.piece_rows]
+            if self.row % UNPACK_EVERY_ROWS < self.piece_rows:
+                self._unpack_next(max(UNPACK_EVERY_ROWS, self.piece_rows) / (len(order) - read))
             arrays = self._picker(layout, len(piece)).pick(records, piece)
             yield self._unread(arrays, first_row + max(0, start), len(piece))
+
+    def _unpack_next(self, share: float) -> None:
+        with contextlib.suppress(Error):  # It is raised again when that buffer is due.
+            for read in islice((read for read in self._coming if isinstance(read, BufferRead)), 1):
+                read.unpack_ahead(min(1, share))
 
     def _unread(self, arrays: Arrays, first_row: int, rows: int) -> Rows:
         """Sliced only after copying, so that a resumed run's batches are aligned like a clean one's."""
@@ -187,7 +199,9 @@ class RowReader:
         assert self._to_ask is not None
         answer, epoch = channel.finish(AskForRows, call_id), self._to_ask[0]
         self._asked = None
-        self._coming += [BufferRead(buffer, answer) for buffer in answer.buffers]
+        self._coming += [
+            BufferRead(buffer, answer, self._scratch, self._reads_next(epoch)) for buffer in answer.buffers
+        ]
         if answer.epoch_rows is None:
             self._to_ask = epoch, answer.buffers[-1].first_row + answer.buffers[-1].rows
         else:

@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 from drumline.data.block_stream import Block, BlockStream, Plan, open_block_stream
@@ -10,6 +11,7 @@ from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection, spawn
 from drumline.runtime.session import Session
+from drumline.training.loader import chunks
 from drumline.training.loader.locator import Locator
 from drumline.training.loader.messages import (
     AskForRows,
@@ -50,7 +52,8 @@ async def open_blocks(
     if saved is not None:
         rules, saved = read_header(saved, rules)
     encode = BLOCK_FORMATS[rules.version].encode
-    return await open_block_stream(session, plan, encode, name, saved), rules
+    compress = partial(chunks.compress, rules) if rules.chunk_bytes else None
+    return await open_block_stream(session, plan, encode, name, saved, compress), rules
 
 
 class RowService:

@@ -24,11 +24,15 @@ SIZES = {
     "first_window": 64,
     "window_bytes": 16 * MB,
     "small_dataset_bytes": 256 * MB,
-    "hand_bytes": 2 * MB,
-    "runs_per_hand": 32,
+    "buffer_bytes": 2 * MB,
+    "ranges_per_buffer": 32,
     "partitions_per_label": 0,
-    "most_runs_per_hand": 0,
+    "most_ranges_per_buffer": 0,
     "fewest_batch_rows": 0,
+    "chunk_bytes": 0,
+    "fewest_chunks": 0,
+    "large_gang": 0,
+    "traded_one_in": 0,
 }
 
 

@@ -1,0 +1,88 @@
+"""What each way of moving fewer row bytes does to the nightly model's step, on a running cluster.
+
+The designs take turns on the same materialized rows, and every epoch's rows are checked.
+"""
+
+import argparse
+import contextlib
+import json
+import time
+from functools import partial
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+
+import drumline as dl
+from benchmarks.programs.nightly_job import MIXER, SHIFT, Model, feature_rows, rows_of_copies
+from drumline.data.block_stream import open_block_stream
+from drumline.training.loader import service
+from drumline.training.loader.assignment import ChunkAssignment
+from drumline.training.loader.plan import MB, Rules
+
+RAW = mock.patch.object(service, "open_block_stream", lambda *given: open_block_stream(*given[:-1]))
+UNKEPT = mock.patch.object(ChunkAssignment, "is_at_home", lambda *_: False)
+
+
+def chunks_of(size: int) -> contextlib.AbstractContextManager:
+    return mock.patch.object(service, "Rules", partial(Rules, chunk_bytes=size))
+
+
+DESIGNS = {
+    "strips": [chunks_of(0)],
+    "chunks": [RAW, UNKEPT],
+    "compressed": [UNKEPT],
+    "kept": [RAW],
+    "default": [],
+    "larger": [chunks_of(MB // 4)],
+    "smaller": [chunks_of(MB // 16)],
+}
+
+
+def fit(gang: dl.Gang, epochs: int, batch_size: int) -> list[tuple[int, np.ndarray]]:
+    """For each epoch, the rows' fingerprint and the steps' seconds."""
+    model, figures = Model(), []
+    for epoch in gang.epochs(epochs):
+        fingerprint, times = 0, []
+        for batch in epoch.batches(batch_size):
+            model.update(gang.all_reduce(model.backward(batch["x"], batch["y"])))
+            mixed = batch["row_id"].view(np.uint64) * MIXER
+            fingerprint += int((mixed ^ (mixed >> SHIFT)).sum())
+            times.append(time.perf_counter())
+        figures.append((fingerprint, np.diff(times)))
+    return figures
+
+
+def summary(steps_s: np.ndarray) -> str:
+    return " ".join(f"{1e3 * ms:6.2f}" for ms in (steps_s.mean(), *np.percentile(steps_s, [50, 99])))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data", help="as for nightly_job.py")
+    parser.add_argument("--copies", type=int, help="likewise")
+    parser.add_argument("--workers", type=int, default=64)
+    parser.add_argument("--batch", type=int, default=8192)
+    parser.add_argument("--epochs", type=int, default=4)
+    parser.add_argument("--turns", type=int, default=3)
+    parser.add_argument("--designs", nargs="+", choices=DESIGNS, default=list(DESIGNS))
+    args = parser.parse_args()
+    answer = Path(args.data, f"reference-{args.copies}.json" if args.copies else "reference.json")
+    expected = json.loads(answer.read_text())["fingerprint"]
+
+    dl.connect()
+    rows = (rows_of_copies(args.data, args.copies) if args.copies else feature_rows(args.data)).materialize()
+    print("Mean, median and p99 step in ms: of the first epoch, and of the others.")
+    for design in args.designs * args.turns:
+        with contextlib.ExitStack() as patches:
+            for patch in DESIGNS[design]:
+                patches.enter_context(patch)
+            function = partial(fit, epochs=args.epochs, batch_size=args.batch)
+            ranks = dl.train(function, rows, workers=args.workers).values
+        assert all(sum(each for each, _ in epoch) % 2**64 == expected for epoch in zip(*ranks, strict=True))
+        first, *later = (steps_s for _, steps_s in ranks[0])
+        print(f"{design:12}", summary(first), "|", summary(np.concatenate(later)), flush=True)
+
+
+if __name__ == "__main__":
+    main()

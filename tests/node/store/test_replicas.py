@@ -1,0 +1,88 @@
+"""Ranges that a node keeps for a client, on real stores. Each loopback address stands for a host."""
+
+import gc
+import random
+
+import pytest
+
+from drumline.node.store.budget import Budget, Do, Extent
+from drumline.protocol.store_messages import Keep, Range, UnreadableError
+from tests.node.store.test_store import MB, eventually, start_node  # noqa: F401
+
+DATA = random.Random(0).randbytes(3 * MB)
+
+
+@pytest.fixture
+def nodes(start_node):  # noqa: F811
+    holder, reader = start_node("holder", 8 * MB, "127.0.0.2"), start_node("reader")
+    holder.store.put("j1/g/rows", [DATA], Keep.ROWS)
+    return holder, reader
+
+
+def read(holder, reader, spans, kept=()):
+    ranges = [Range(holder.store.address, "j1/g/rows", offset, length) for offset, length in spans]
+    found = bytes(reader.store.gather(ranges, False, kept).result())
+    assert found == b"".join(DATA[offset : offset + length] for offset, length in spans)
+
+
+def test_kept_ranges_and_their_parts_need_no_holder(nodes):
+    holder, _ = nodes
+    read(*nodes, [(5, 1000), (9000, 70), (MB, MB)], kept=[0, 2])
+    read(*nodes, [(9000, 70), (MB + 3, 50), (1000, 10)])
+    holder.store.delete(["j1/g/rows"])
+    read(*nodes, [(MB + 3, 50), (5, 1000), (MB, MB)])
+    for span in [(9000, 70), (4, 10), (1000, 6)]:
+        with pytest.raises(UnreadableError):
+            read(*nodes, [span])
+
+
+def test_a_range_is_kept_once_and_goes_with_its_client(nodes):
+    _, reader = nodes
+    for _ in range(3):
+        read(*nodes, [(0, MB), (0, MB)], kept=[0, 1])
+    eventually(lambda: reader.service.stored_bytes == MB)
+    reader.store.close()
+    gc.collect()
+    eventually(lambda: reader.service.stored_bytes == 0)
+
+
+def test_ranges_from_the_same_host_are_not_kept(start_node):  # noqa: F811
+    holder, reader = start_node("holder"), start_node("reader")
+    holder.store.put("j1/g/rows", [DATA], Keep.ROWS)
+    read(holder, reader, [(0, MB)], kept=[0])
+    eventually(lambda: reader.service.stored_bytes == 0)
+
+
+def test_a_replica_gives_way_to_rows_and_is_then_fetched(nodes):
+    _, reader = nodes
+    read(*nodes, [(0, 2 * MB)], kept=[0])
+    eventually(lambda: reader.service.stored_bytes == 2 * MB)
+    reader.store.put("j1/g/own", [DATA], Keep.ROWS)
+    for _ in range(2):
+        read(*nodes, [(0, MB)], kept=[0])
+        eventually(lambda: reader.service.stored_bytes == 3 * MB)
+    assert reader.service.spilled_bytes == 0
+
+
+def filled_budget(*keeps):
+    budget = Budget(4 * MB)
+    for number, keep in enumerate(keeps):
+        budget.request(extent := Extent(number, MB, keep))
+        budget.seal(extent)
+        budget.unpin(extent)
+    return budget
+
+
+def test_a_read_does_not_wait_while_room_is_made_for_a_replica():
+    budget = filled_budget(*[Keep.RECOVERY] * 3)
+    [(do, victim)] = budget.request(replica := Extent(7, MB, Keep.REPLICA, memory_only=True))
+    assert do is Do.SPILL
+    assert budget.request(gather := Extent(8, MB, None)) == [(Do.GRANT, gather)]
+    assert budget.spill_ended(victim, written=True) == [(Do.GRANT, replica)]
+
+
+def test_replicas_do_not_displace_each_other_but_yield_when_the_disk_is_full():
+    budget = filled_budget(*[Keep.REPLICA] * 3)
+    replica, output = (Extent(7, MB, keep, memory_only=True) for keep in (Keep.REPLICA, Keep.RECOVERY))
+    assert budget.request(replica) == [(Do.REFUSE, replica)]
+    assert [do for do, _ in budget.request(output)] == [Do.FORGET, Do.GRANT]
