@@ -114,7 +114,7 @@ def check(rows, expected, passes, **options):
 # Only the driver's sizes shrink, so that small data is planned as large data is.
 sizes.FRAME_BYTES, sizes.BLOCK_BYTES, sizes.BROADCAST_BYTES, sizes.FEW_PAIRS = 2**13, 2**14, 1, 64
 sizes.bucket_count = lambda *_: 4
-sizes.partition_bytes = lambda _: 2**15
+sizes.partition_bytes = lambda *_: 2**15
 sizes.second_pass_bytes = lambda size: size // 2 + 1
 
 columns = {"k": pl.when(c("id") % 3 > 0).then(c("id").hash(1) % 9000), "f": c("id").sin()}
@@ -127,7 +127,7 @@ for how, few in ("full", c("id") < 50), ("left", c("id") < 0):
     joined = table.join(table.filter(few), on="k", how=how)
     sizes.BROADCAST_BYTES = -1
     check(rows.join(rows.filter(few), on="k", how=how), joined, 1 + (how == "full"), check_row_order=False)
-sizes.partition_bytes = lambda _: 2**14
+sizes.partition_bytes = lambda *_: 2**14
 check(rows.sort("k", descending=True), table.sort("k", descending=True, maintain_order=True), 1)
 """
 

@@ -23,6 +23,8 @@ class Feature(StrEnum):
     SAMPLED_JOINS = "sampled joins"
     # Means of times and decimals are begun before the shuffle, and so is all else beside a quantile.
     MORE_PARTIAL_AGGREGATES = "more partial aggregates"
+    # A plan of built-in operators alone has fewer, larger partitions.
+    COARSE_PARTITIONS = "coarse partitions"
 
 
 Features = frozenset[Feature]

@@ -44,8 +44,8 @@ class SideReducer:
     runner: StageRunner
     spec: joins.JoinSpec
 
-    async def reduce(self, flows: list[Flow]) -> list[Flow]:
-        if not self.runner.choose("samples", self._is_in_doubt(flows)):
+    async def reduce(self, flows: list[Flow], keep_all_rows: list[bool]) -> list[Flow]:
+        if not self.runner.choose("samples", self._is_in_doubt(flows, keep_all_rows)):
             return flows
         flows = await together([self._sampled(f"sample {side}", flow) for side, flow in enumerate(flows)])
         small = min((RIGHT, LEFT), key=lambda side: flows[side].estimated_bytes)
@@ -63,15 +63,21 @@ class SideReducer:
     def _can_hold(self, side: int) -> bool:
         return self.spec.how in joins.STREAMS[1 - side]
 
-    def _is_in_doubt(self, flows: list[Flow]) -> bool:
+    def _is_in_doubt(self, flows: list[Flow], keep_all_rows: list[bool]) -> bool:
         if self.spec.how == "full" or not all(flow.schema for flow in flows):
             return False
-        guesses = [flow.estimated_bytes for flow in flows]
-        return not any(
-            self._can_hold(side)
-            and guesses[side] <= min(max(TINY_BYTES, guesses[1 - side] // 64), sizes.BROADCAST_BYTES)
-            for side in (LEFT, RIGHT)
-        )
+        return not any(self._is_surely_held(flows, keep_all_rows, side) for side in (LEFT, RIGHT))
+
+    def _is_surely_held(self, flows: list[Flow], keep_all_rows: list[bool], side: int) -> bool:
+        """The guess for a side that keeps all rows is seldom too high, and for any other seldom too low."""
+        guess, other = flows[side].estimated_bytes, flows[1 - side].estimated_bytes
+        if not self._can_hold(side):
+            return False
+        if keep_all_rows[side]:
+            return guess <= max(TINY_BYTES, min(other // 64, sizes.BROADCAST_BYTES))
+        if keep_all_rows[1 - side]:
+            return guess <= max(TINY_BYTES, min(other // 4, 4 * sizes.BROADCAST_BYTES))
+        return guess <= max(TINY_BYTES, min(other // 8, sizes.BROADCAST_BYTES))
 
     def _should_filter(self, flows: list[Flow], small: int) -> bool:
         source, target = flows[small], flows[1 - small]
@@ -141,5 +147,7 @@ def _input_bytes(branch: Branch) -> int:
 def order_to_try(how: str, flows: list[Flow]) -> list[int]:
     """Which side to try to broadcast first. If the right is tiny, the result keeps the left one's order."""
     left, right = (flow.estimated_bytes for flow in flows)
-    is_left_smaller = left < right and (flows[LEFT].estimated_rows is not None or left <= TINY_BYTES)
+    is_left_smaller = left < right and (
+        flows[LEFT].estimated_rows is not None or left <= max(TINY_BYTES, right // 4)
+    )
     return [LEFT, RIGHT] if how == "inner" and is_left_smaller and right > sizes.MIB else [RIGHT, LEFT]

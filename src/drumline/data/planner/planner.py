@@ -14,7 +14,7 @@ from drumline.data.logical.expressions import depends_on_types
 from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read, function_label, operation
 from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
-from drumline.data.logical.properties import properties
+from drumline.data.logical.properties import order_depends_on_sizes, properties
 from drumline.data.old_records import old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, joins, sorting, steps
 from drumline.data.operators.context import Reader, Sink, Step
@@ -45,9 +45,12 @@ async def plan_last_stage(
     known, top = properties(plan, is_kept), plan
     while isinstance(top, nodes.Select | nodes.WithColumns | Project) and uses[top.inputs[0]] == 1:
         top = top.inputs[0]
+    is_coarse = Feature.COARSE_PARTITIONS in query.features and not any(map(_needs_fine_cuts, walk(plan)))
 
     async def build(node: Plan) -> Flow:
-        planner = _NodePlanner(query, keys[node], node, limit if node is top else None)
+        planner = _NodePlanner(query, keys[node], node, limit if node is top else None, is_coarse)
+        if isinstance(node, nodes.Join):
+            await planner.broadcast_early(node, await flows[node.inputs[RIGHT]])
         inputs = [await flows[child] for child in node.inputs]
         schema = node.schema or planner.check(*(flow.schema for flow in inputs))
         flow = replace(await planner.build(inputs, schema), schema=schema, properties=known[node])
@@ -63,6 +66,13 @@ async def plan_last_stage(
     return flow if limit is None else flow.then(None, steps.Limit(limit))
 
 
+def _needs_fine_cuts(node: Plan) -> bool:
+    """A function may be slow. And a row's draw or number must not depend on whether one follows it."""
+    if isinstance(node, nodes.WithRowIndex):
+        return order_depends_on_sizes(node)
+    return isinstance(node, nodes.MapBatches | nodes.Repartition | Draw)
+
+
 @dataclass(frozen=True)
 class _NodePlanner:
     """Runs the stages that one node needs, and gives its rows as a flow.
@@ -74,6 +84,7 @@ class _NodePlanner:
     key: str
     node: Plan
     limit: int | None
+    is_coarse: bool
 
     @property
     def _is_bounded(self) -> bool:
@@ -81,13 +92,13 @@ class _NodePlanner:
 
     @property
     def _shuffles(self) -> ShufflePlanner:
-        return ShufflePlanner(self.query, self.key)
+        return ShufflePlanner(self.query, self.key, self.is_coarse)
 
     def choose(self, name: str, value: T) -> T:
         return self.query.choose(f"{self.key}.{name}", value)
 
     def _partition_bytes(self, role: str, total_bytes: int) -> int:
-        return self.choose(f"{role}.partition bytes", sizes.partition_bytes(total_bytes))
+        return self.choose(f"{role}.partition bytes", sizes.partition_bytes(total_bytes, self.is_coarse))
 
     def reread(self, stored: StoredBlocks, role: str = "input 0") -> Flow:
         return stored.flow(self._partition_bytes(role, stored.size))
@@ -148,7 +159,8 @@ class _NodePlanner:
     # Stages.
 
     async def _run(self, role: str, flow: Flow, sink: Sink, label: str) -> Stage:
-        stage = await self.query.add_stage(f"{self.key}.{role}", flow, sink, label)
+        key = f"{self.key}.{role}"
+        stage = self.query.stages.get(key) or await self.query.add_stage(key, flow, sink, label)
         await self.query.measure(stage)
         return stage
 
@@ -180,7 +192,12 @@ class _NodePlanner:
 
         def cut() -> list[Input]:
             splits = source.splits(pinned, sizes.MAX_SPLIT_BYTES)
-            target = self.choose("split bytes", sizes.split_bytes(sum(split.bytes for split in splits)))
+            target = sizes.split_bytes(total := sum(split.bytes for split in splits))
+            if self.is_coarse and source.is_columnar:
+                target = sizes.columnar_split_bytes(
+                    total, len(node.columns or source.schema), len(source.schema)
+                )
+            target = self.choose("split bytes", target)
             if target != sizes.MAX_SPLIT_BYTES and not source.fixed_blocks:
                 splits = source.splits(pinned, target)
             return [Input(split, split.bytes) for split in splits]
@@ -280,7 +297,7 @@ class _NodePlanner:
         if self.choose("in one task", stored.size <= sizes.BLOCK_BYTES // 2):
             return stored.as_one().then(None, sorting.merge_all).fuse(node.operator, sort)
         order = sorting.SortOrder(node.by, node.descending, node.nulls_last)
-        range_bytes = max(sizes.partition_bytes(stored.size), sizes.BLOCK_BYTES // 2)
+        range_bytes = max(sizes.partition_bytes(stored.size, self.is_coarse), sizes.BLOCK_BYTES // 2)
         count = self.choose("buckets", sizes.ceil_div(stored.size, range_bytes))
         offsets = list(itertools.accumulate(_rows_by_partition(flow := self.reread(stored)), initial=0))
         flow = flow.then(node.operator, steps.AddRowIndex(sorting.ROW_NUMBER, offsets, pl.Int64))
@@ -297,11 +314,22 @@ class _NodePlanner:
         reader = partial(sorting.ReadRange, order=order)
         return shuffle.reduce(ranges, node.by, reader).fuse(node.operator, sort)
 
+    async def broadcast_early(self, node: nodes.Join, right: Flow) -> None:
+        """`_join` would begin with a tiny right side, so its stages need not wait for the left one's."""
+        is_tiny = right.schema is not None and right.estimated_bytes <= sizes.MIB
+        is_tried_first = Feature.SAMPLED_JOINS in self.query.features and node.how in joins.STREAMS[LEFT]
+        if is_tried_first and self.choose("stores early", is_tiny):
+            stored = await self._store_input(RIGHT, right)
+            if self.choose(f"broadcasts {RIGHT}", stored.size <= sizes.BROADCAST_BYTES):
+                await self.broadcast(stored.as_one())
+
     async def _join(self, node: nodes.Join, left: Flow, right: Flow) -> Flow:
         spec = joins.JoinSpec(operation(node), node.how, (node.left_on, node.right_on), node.nulls_equal)
         flows, order = [left, right], [RIGHT, LEFT]  # The right one is likelier to be small.
         if is_sampled := Feature.SAMPLED_JOINS in self.query.features:
-            flows = await join_sides.SideReducer(self, spec).reduce(flows)
+            flows = await join_sides.SideReducer(self, spec).reduce(
+                flows, list(map(_keeps_all_rows, node.inputs))
+            )
             order = self.choose("order", join_sides.order_to_try(node.how, flows))
         for side in order:
             if not self.choose(f"measures {side}", _is_worth_measuring(node, flows, side, is_sampled)):

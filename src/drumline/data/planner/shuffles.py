@@ -54,6 +54,7 @@ class Shuffle:
 class ShufflePlanner:
     query: Query
     key: str  # Of the node that shuffles.
+    is_coarse: bool = False
 
     async def by_hash(self, sides: dict[str, tuple[Flow, exchange.ByHash]]) -> list[Shuffle]:
         """Shuffles the sides, which are given by role, into the same buckets.
@@ -62,7 +63,7 @@ class ShufflePlanner:
         """
         flows = [flow for flow, _ in sides.values()]
         estimate, maps = sum(flow.estimated_bytes for flow in flows), sum(flow.partitions for flow in flows)
-        guess = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows))
+        guess = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows), self.is_coarse)
         count = self._choose("buckets", self._first_pass_buckets(guess, maps, estimate))
         firsts = await together([self._first_pass(role, *side, count) for role, side in sides.items()])
         totals = total_sizes(firsts)

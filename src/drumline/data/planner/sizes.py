@@ -17,6 +17,8 @@ PIECE_BYTES = 16 * 2**10
 
 # Data is cut into about this many parts, as long as they stay between their least and largest sizes.
 PARTS = 256
+# Built-in operators pass a megabyte in a millisecond or two, which is less than a task costs.
+COARSE_PARTS = 32
 MAX_BUCKETS = 8192
 # The most buckets in the first of a shuffle's two passes, or when a reducer splits its range.
 MAX_FAN_OUT = 256
@@ -37,13 +39,21 @@ def split_bytes(input_bytes: int) -> int:
     return min(max(2 * input_bytes // PARTS, 4 * MIB), MAX_SPLIT_BYTES)
 
 
-def partition_bytes(total_bytes: int) -> int:
-    return max(min(max(total_bytes // PARTS, MIB), BLOCK_BYTES), total_bytes // MAX_PARTITIONS)
+def columnar_split_bytes(input_bytes: int, columns_read: int, columns: int) -> int:
+    """For a coarse plan. A split pays for its file's footer, however few of the columns it reads."""
+    wanted = BLOCK_BYTES if columns_read == columns else 2 * BLOCK_BYTES * columns // columns_read
+    # A little over a sixteenth, or sixteen files of nearly one size would be halved.
+    return max(split_bytes(input_bytes), min(wanted, input_bytes // 15, MAX_SPLIT_BYTES))
 
 
-def bucket_count(estimated_bytes: int, maps: int, may_grow: bool) -> int:
+def partition_bytes(total_bytes: int, is_coarse: bool = False) -> int:
+    parts = COARSE_PARTS if is_coarse else PARTS
+    return max(min(max(total_bytes // parts, MIB), BLOCK_BYTES), total_bytes // MAX_PARTITIONS)
+
+
+def bucket_count(estimated_bytes: int, maps: int, may_grow: bool, is_coarse: bool = False) -> int:
     """A guess that only affects speed: small buckets are merged, and large ones are split again."""
-    wanted = ceil_div(estimated_bytes, partition_bytes(estimated_bytes))
+    wanted = ceil_div(estimated_bytes, partition_bytes(estimated_bytes, is_coarse))
     affordable = max(estimated_bytes // (maps * PIECE_BYTES), ceil_div(estimated_bytes, BLOCK_BYTES))
     return min(max(min(wanted, affordable), 32 if may_grow else 1), MAX_BUCKETS)
 
