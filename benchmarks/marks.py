@@ -7,6 +7,8 @@ import sys
 from collections.abc import Callable
 from typing import NamedTuple
 
+import numpy as np
+
 _MARK = re.compile(r"mark (\d+) (\d+) ([\d.]+)")
 
 
@@ -38,6 +40,24 @@ def follow_job(
     if job.returncode:
         sys.exit(f"the job exited with {job.returncode}")
     return result, marks, recovery_figures(marks, struck_at) if struck_at else {}
+
+
+def pace_figures(marks: list[Mark], struck_at: float) -> dict:
+    """The gang is back once a whole second's steps are within a tenth of their pace before the fault."""
+    at = np.array([mark.at for mark in marks]) - struck_at
+    steps = np.maximum.accumulate([mark.step for mark in marks])  # A trial repeats some.
+
+    def step_s(start_s: np.ndarray | float, end_s: np.ndarray | float) -> np.ndarray:
+        return (end_s - start_s) / np.maximum(np.interp(end_s, at, steps) - np.interp(start_s, at, steps), 1)
+
+    before_s, starts = step_s(at[0] / 2, 0), at[(at > 0) & (at < at[-1] - 1)]
+    back = starts[step_s(starts, starts + 1) <= 1.1 * before_s]
+    return {
+        "step_before_ms": before_s * 1e3,
+        "step_struck_ms": step_s(0.2, 1.7) * 1e3,
+        "step_at_end_ms": step_s(at[-1] * 0.6, at[-1]) * 1e3,
+        "back_after_s": back[0] if len(back) else None,
+    }
 
 
 def recovery_figures(marks: list[Mark], struck_at: float) -> dict:

@@ -1,7 +1,7 @@
-"""What a slow machine costs a gang. Every run must end with a clean run's bits.
+"""What a slow machine costs the nightly job. Every run must end with the same bits.
 
 `slow` throttles a node that has members, and `far` lengthens its round trips, which needs the right to make
-network namespaces. `none` counts the moves of a run in which nothing is wrong.
+network namespaces. `none` is the clean run, and shows any move that was made for nothing.
 """
 
 import argparse
@@ -9,78 +9,63 @@ import contextlib
 import json
 import sys
 import time
-
-import numpy as np
+from pathlib import Path
 
 from benchmarks.breakable import breakable_cluster
-from benchmarks.harness import PROGRAMS, print_figures
+from benchmarks.harness import nightly_logs, print_figures
+from benchmarks.jobs.nightly import JOB, SIZES
+from benchmarks.marks import marks_in, pace_figures
 from tests.faults.hosts import Hosts
 from tests.support.cluster import Cluster
 from tests.support.throttle import throttled
 
-JOB = PROGRAMS / "gang_job.py"
-PACE_WINDOW_S, NEAR_ENOUGH = 1.0, 1.1
 MOVE_EVENTS = ("trial started", "trial ended", "gang moved", "gang stays")
+LONGEST_RUN_S = 7200
 
 
-def pace_figures(ends: np.ndarray, struck_at: float) -> dict:
-    """The gang is back once a whole second's steps are within a tenth of their pace before the fault."""
-    before, after = ends[ends < struck_at], ends[ends >= struck_at]
-    before = before[len(before) // 4 :]
-    step_s = np.diff(before).mean()
-    steps_in_window = np.searchsorted(after, after + PACE_WINDOW_S) - np.arange(len(after))
-    back = after[steps_in_window * step_s * NEAR_ENOUGH >= PACE_WINDOW_S]
-    return {
-        "step_before_ms": step_s * 1e3,
-        "step_struck_ms": PACE_WINDOW_S / steps_in_window[0] * 1e3,
-        "step_at_end_ms": np.diff(after[-len(after) // 3 :]).mean() * 1e3,
-        "back_after_s": back[0] - struck_at if len(back) else None,
-    }
-
-
-def run(fault: str, args: argparse.Namespace, arguments: list[str]) -> dict:
-    size = {"nodes": args.nodes, "slots": args.slots, "memory": "1GB"}
-    in_namespaces = "far" in args.faults
+def run(fault: str, logs: Path, args: argparse.Namespace) -> dict:
+    size, in_namespaces = SIZES[args.size], "far" in args.faults
+    shape = {"nodes": size.nodes, "slots": size.slots, "memory": size.memory}
     with (
-        breakable_cluster(Hosts, **size) if in_namespaces else breakable_cluster(Cluster) as cluster,
+        breakable_cluster(Hosts, **shape) if in_namespaces else breakable_cluster(Cluster) as cluster,
         contextlib.ExitStack() as faults,
     ):
         if in_namespaces:
             cluster.delay(0)
-        cluster.up() if in_namespaces else cluster.up(**size)
-        job = cluster.start(JOB, *arguments)
-        gang = cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["step"]])[0]
+        cluster.up() if in_namespaces else cluster.up(**shape)
+        job = cluster.start(JOB, logs.absolute(), f"--workers={size.workers}", f"--epochs={args.epochs}")
+        job.wait_for_output("mark")
         time.sleep(args.after_s)
-        node, struck_at = gang["members"][args.rank]["node"], time.time()
+        node, struck_at = cluster.status()["gangs"][0]["members"][args.rank]["node"], time.time()
         if fault == "slow":
             faults.enter_context(throttled(cluster.pid(node), args.slowness))
         elif fault == "far":
             cluster.move_away(node, args.farther_ms / 1e3)
-        result = json.loads(job.wait(args.timeout_s).stdout.splitlines()[-1])
+        result = json.loads(job.wait(LONGEST_RUN_S).stdout.splitlines()[-1])
         faults.close()
         events = [event for event in cluster.json("events") if event["kind"] in MOVE_EVENTS]
     for event in events:
         print(f"{event['time'] - struck_at:6.2f} s  {event['kind']}: {event['text']}", file=sys.stderr)
-    figures = {"fault": fault, "total_s": result["ended"] - result["began"], "weights": result["weights"]}
+    figures = {"fault": fault, "total_s": result["total_s"], "weights": result["weights"]}
     figures["moves"] = sum(event["kind"] == "gang moved" for event in events)
-    return figures | pace_figures(np.array(result["ends"]), struck_at)
+    return figures | pace_figures(marks_in(job.stdout), struck_at)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to gang_job.py.")
+    parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", nargs="+", choices=["none", "slow", "far"], default=["none", "slow"])
-    parser.add_argument("--nodes", type=int, default=8)
-    parser.add_argument("--slots", type=int, default=4)
+    parser.add_argument("--size", choices=SIZES, default="small")
+    parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
+    parser.add_argument("--epochs", type=int, default=20)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--rank", type=int, default=-1, help="whose node is struck")
-    parser.add_argument("--after-s", type=float, default=4)
+    parser.add_argument("--after-s", type=float, default=6, help="from the first step")
     parser.add_argument("--slowness", type=float, default=3)
     parser.add_argument("--farther-ms", type=float, default=5)
-    parser.add_argument("--timeout-s", type=float, default=7200)
-    args, arguments = parser.parse_known_args()
-    weights = set()
+    args = parser.parse_args()
+    logs, weights = nightly_logs(args.data, SIZES[args.size].gb, 0), set()
     for fault in args.faults * args.repeats:
-        print_figures(figures := run(fault, args, arguments))
+        print_figures(figures := run(fault, logs, args))
         weights.add(figures["weights"])
         if len(weights) > 1:
             sys.exit("the runs did not end with the same bits")

@@ -58,11 +58,11 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int) -> dict:
     model, audit, clock = Model(), Audit(batch_size), time.perf_counter
     gang.track(weights=model.weights, velocity=model.velocity)
     gang.track(epochs=audit.epochs, now=audit.now, mixed_ids=audit.mixed_ids, x_sums=audit.x_sums)
-    times, first_epoch_steps, generation, first_step_at = [], 0, None, None
+    times, epoch_starts, generation, first_step_at = [], [], None, None
     for epoch in gang.epochs(epochs):
         for batch in epoch.batches(batch_size):
             if generation != gang.generation:  # Another process has another clock.
-                times, first_epoch_steps, generation = [], 0, gang.generation
+                times, epoch_starts, generation = [], [clock()], gang.generation
                 first_step_at = first_step_at or time.time()
             given = clock()
             sums = model.backward(batch["x"], batch["y"])
@@ -75,9 +75,9 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int) -> dict:
                 print("mark", gang.generation, gang.step, time.time(), flush=True)
             times += given, computed, reduced, clock()
         audit.end_epoch()
-        first_epoch_steps = first_epoch_steps or len(times) // 4
+        epoch_starts.append(clock())
     weights = hashlib.sha256(model.weights.tobytes()).hexdigest()[:16]
-    figures = step_figures(times, first_epoch_steps) | {"first_step_at": first_step_at or time.time()}
+    figures = step_figures(times, epoch_starts) | {"first_step_at": first_step_at or time.time()}
     return {"weights": weights, "epochs": audit.epochs, "times": figures}
 
 
@@ -87,12 +87,13 @@ def rows_of_copies(data: str, copies: int) -> dl.Dataset:
     return feature_rows(data, logs.with_columns(pl.col("trip_id") + pl.col("copy") * TRIPS_APART))
 
 
-def step_figures(times: list[float], first_epoch_steps: int) -> dict:
+def step_figures(times: list[float], epoch_starts: list[float]) -> dict:
     """Figures of the last generation. The shares leave out its first epoch, if it has a second."""
     if len(times) < 12:
         return {}
     given, computed, reduced, ended = np.reshape(times, (-1, 4)).T
     steps, inputs = np.diff(ended), given[1:] - ended[:-1]
+    first_epoch_steps = np.searchsorted(given, epoch_starts[1])
     later = slice(first_epoch_steps - 1 if first_epoch_steps < len(given) else 0, None)
     return {
         "median_step_ms": np.median(steps) * 1e3,
