@@ -49,7 +49,7 @@ class Checkers:
                 case Assign(leases=leases):
                     self._on_assign(receiver.info, leases)
                 case messages.GenerationAborted(run, generation):
-                    self._over[run] = max(self._over[run], generation)
+                    self._note_over(run, generation)
 
     def on_record(self, key, value):
         if value and key.startswith("run/"):
@@ -96,6 +96,9 @@ class Checkers:
         for key, since in self._partial_since.items():
             self.require(now - since <= PARTIAL_HOLD_S, "partial hold", f"{key} since {since:.1f}")
 
+    def _note_over(self, run, generation):
+        self._over[run] = max(self._over[run], generation)
+
     def _is_on_two(self, artifact, or_same):
         return any(
             other.owner == artifact.owner
@@ -112,7 +115,7 @@ class Checkers:
                 newest = self.acknowledged.setdefault(artifact.owner, artifact)
                 self.acknowledged[artifact.owner] = max(newest, artifact, key=lambda artifact: artifact.order)
             case messages.AbortGeneration(_, run, generation):
-                self._over[run] = max(self._over[run], generation)
+                self._note_over(run, generation)
             case messages.AdmitGang(_, run):
                 first = self._placements.setdefault((run, value.generation), value.leases)
                 self.require(first == value.leases, "one generation", f"{run} got {value.generation} twice")

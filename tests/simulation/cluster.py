@@ -14,11 +14,13 @@ CALM_LIMIT_S = 180.0
 
 
 class Cluster:
+    driver_class, checkers_class = Driver, Checkers
+
     def __init__(self, seed, trace=False):
         self.world = World(seed, trace)
         self.random = random = self.world.random
         self.lone = random.random() < 0.5
-        self.checkers = Checkers(self)
+        self.checkers = self.checkers_class(self)
         self.disk = Disk()
         self.restarts = frozenset()  # One for each time that three controllers formed their quorum anew.
         self.leaders, self.drivers, self.nodes, self.workloads = [], [], {}, {}
@@ -69,7 +71,7 @@ class Cluster:
         if workload.submitted:
             self.operator.start(self.operator.submit(workload))
         else:
-            Driver(self, workload)
+            self.driver_class(self, workload)
 
     def _unfinished_business(self):
         """What is still to happen, judged from the records and from the nodes themselves."""

@@ -19,7 +19,6 @@ from drumline.protocol.control_messages import (
 from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit, PruneArtifacts, UnnotedCopies
 from drumline.rpc.frames import FencedError
 from tests.simulation.leaders import Client
-from tests.simulation.programs import Driver
 
 HEARTBEAT_S = 0.5
 UNNOTED_REPORT_S = 2.0
@@ -117,7 +116,7 @@ class Node(Client):
             if caller not in self.drivers:
                 self.cluster.checkers.on_driver_started(caller)
                 workload = self.cluster.workloads[order.program.script]
-                self.drivers[caller] = Driver(self.cluster, workload, caller, self)
+                self.drivers[caller] = self.cluster.driver_class(self.cluster, workload, caller, self)
 
     def _beat(self):
         for id in self.leases.expired(self.world.now):

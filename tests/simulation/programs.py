@@ -76,7 +76,7 @@ class Driver(Client):
         self._want = self._lend = None
         self._tasks_left = 0
         self._granted, self._revoked, self._busy = {}, [], set()
-        self._aborted = -1
+        self._aborted, self._newest = set(), -1
         cluster.drivers.append(self)
         self.start(self._main())
 
@@ -94,7 +94,7 @@ class Driver(Client):
             case messages.JobEnded():
                 self._exit(1)
             case messages.GenerationAborted(_, generation):
-                self._aborted = max(self._aborted, generation)
+                self._aborted.add(generation)
             case messages.LeasesChanged(_, leases, self._revoked):
                 self._granted = {lease.id: lease for lease in leases}
                 for lease in leases:
@@ -156,20 +156,20 @@ class Driver(Client):
         workload = self.workload
         shape = workload.workers, workload.slots_per_worker
         run = yield messages.OpenRun(self.caller, 0, workload.name, *shape, {}, False)
-        generation, is_over = run.generations - 1, run.state == "finished"
+        self._newest, is_over = run.generations - 1, run.state == "finished"
         while not is_over:
-            placement = yield messages.AdmitGang(self.caller, run.id, generation, None, lent=workload.lends)
-            generation = placement.generation
+            placement = yield messages.AdmitGang(self.caller, run.id, self._newest, None, lent=workload.lends)
+            self._newest = placement.generation
             try:
                 is_over = yield from self._run_generation(run.id, placement)
             except FencedError as error:
                 self.world.log(workload.name, "restarts:", error)
             if not is_over and self.world.random.random() < 0.5:
-                yield messages.AbortGeneration(self.caller, run.id, generation, "a member is lost")
+                yield messages.AbortGeneration(self.caller, run.id, self._newest, "a member is lost")
 
     def _run_generation(self, run, placement):
         def is_whole():
-            return self._aborted < placement.generation and all(map(self._is_held, placement.leases))
+            return placement.generation not in self._aborted and all(map(self._is_held, placement.leases))
 
         yield 0.3
         for lease in placement.leases:
@@ -190,7 +190,13 @@ class Driver(Client):
                 pass
             if artifact.final:
                 return True
+            placement = yield from self._after_checkpoint(run, placement)
         return False
+
+    def _after_checkpoint(self, run, placement):
+        """Return the placement to go on with."""
+        yield from ()
+        return placement
 
     def _save(self, artifact):
         holders = store_on_two(self.cluster, artifact)

@@ -4,7 +4,11 @@ from tests.simulation.cluster import Cluster
 from tests.simulation.engine import Engine
 from tests.simulation.fleet import Fleet
 from tests.simulation.generation import Generation
+from tests.simulation.moves import Moves
+from tests.simulation.moving_cluster import MovingCluster
 from tests.simulation.store import Store
+
+MOVING_EVERY = 3  # A cluster is most of a seed's time.
 
 
 def simulate(seed, trace=False):
@@ -14,6 +18,9 @@ def simulate(seed, trace=False):
     Generation(seed).run()
     Engine(seed).run()
     Cluster(seed, trace).run()
+    Moves(seed).run()
+    if seed % MOVING_EVERY == 0:
+        MovingCluster(seed, trace).run()
 
 
 def failure_of(seed):

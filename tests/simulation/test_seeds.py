@@ -5,6 +5,7 @@ import pytest
 from drumline.control import controller, gang_queue, measurements, membership, placement
 from drumline.control.copies import Copies
 from drumline.control.jobs import Jobs
+from drumline.control.moves import Moves
 from drumline.control.outbox import Outbox
 from drumline.control.pools import Pools
 from drumline.control.runs import Runs
@@ -14,6 +15,9 @@ from drumline.node.store import budget
 from drumline.node.store.free_space import FreeSpace
 from drumline.training.driver import generation_state
 from drumline.training.driver.generation_state import GenerationState, Phase
+from drumline.training.driver.moves import diagnosis
+from drumline.training.driver.moves import state as move_state
+from drumline.training.driver.moves.state import MoveState
 from tests.simulation.seeds import failure_of, simulate
 
 SHARES, SEEDS_PER_SHARE = 4, 250
@@ -104,7 +108,42 @@ def keep_running(end, generation, outcome):
     return instructions
 
 
+def excuse_every_difference(on_new_paused, moves, attempt):
+    if attempt.first_try:
+        attempt.first_try = attempt.old
+    return on_new_paused(moves, attempt)
+
+
+def never_go_on(stay, *arguments):
+    return [each for each in stay(*arguments) if each != move_state.GoOn()]
+
+
+def end_old_members_at_once(finish, moves, request):
+    finish(moves, request)
+    if (gang := moves._runs.all[request.run]).standby and not gang.trial:
+        moves._runs.abort(gang, gang.standby.generation, "the gang has moved")
+
+
+def let_trials_commit(commit, runs, call, request):
+    gang = runs.get(request.artifact.owner)
+    if gang.trial and gang.trial.generation == request.artifact.generation:
+        runs._record_commit(gang, request)
+    commit(runs, call, request)
+
+
 DEFECTS = {
+    "lost state passes for a clock": (
+        "same result",
+        wrapped(MoveState, "_on_new_paused", excuse_every_difference),
+    ),
+    "a failed move leaves all paused": ("move pause", wrapped(MoveState, "_stay", never_go_on)),
+    "moves never back off": ("flapping", (MoveState, "_wait_longer", lambda _: None)),
+    "a rank's own code is chased": ("needless move", (diagnosis, "SLOW_NODE", 1)),
+    "a trial's pace is ignored": ("needless move", (move_state, "LEAST_GAIN", -0.2)),
+    "far nodes are not found": ("move progress", (diagnosis, "_far_nodes", lambda *_: {})),
+    "a move is not waited for": ("durable move", wrapped(Moves, "finish", end_old_members_at_once)),
+    "a trial commits": ("fencing", wrapped(Runs, "commit", let_trials_commit)),
+    "a trial has no limit": ("bounded trial", (Moves, "end_overdue", lambda _: None)),
     "launches too early": ("exact members", wrapped(GenerationState, "_on_started", launch_without_one)),
     "a saved end is lost": ("saved end", wrapped(GenerationState, "_lose", lose_while_finishing)),
     "a generation ends twice": ("one end", wrapped(GenerationState, "_end", keep_running)),
