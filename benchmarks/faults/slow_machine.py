@@ -43,12 +43,13 @@ def run(fault: str, logs: Path, args: argparse.Namespace) -> dict:
             cluster.move_away(node, args.farther_ms / 1e3)
         result = json.loads(job.wait(LONGEST_RUN_S).stdout.splitlines()[-1])
         faults.close()
+        marks = marks_in(job.stdout)
         events = [event for event in cluster.json("events") if event["kind"] in MOVE_EVENTS]
     for event in events:
         print(f"{event['time'] - struck_at:6.2f} s  {event['kind']}: {event['text']}", file=sys.stderr)
     figures = {"fault": fault, "total_s": result["total_s"], "weights": result["weights"]}
     figures["moves"] = sum(event["kind"] == "gang moved" for event in events)
-    return figures | pace_figures(marks_in(job.stdout), struck_at)
+    return figures | pace_figures(marks, struck_at)
 
 
 def main() -> None:

@@ -53,6 +53,16 @@ class Evidence:
         return dict(sorted((began.generation, began.state.step) for began in self.record[Began]))
 
     @cached_property
+    def dropped(self):
+        """The generations that were tried for a move, never went past their trial, and saved nothing."""
+        limits = {b.generation: b.state.step + b.trial_steps for b in self.record[Began] if b.trial_steps}
+        went_on = {
+            each.generation for each in self.record[Stepped] if each.step >= limits.get(each.generation, 0)
+        }
+        saved = {generation for _, _, state in self.checkpoints for generation, _ in state.lineage}
+        return limits.keys() - went_on - saved
+
+    @cached_property
     def checkpoints(self):
         """Every state that came out of a checkpoint: where it was seen, its rank, and the state."""
         record = self.record
@@ -93,7 +103,7 @@ def exact_members(evidence):
     for where, _, state in evidence.checkpoints:
         for generation, steps in _stretches(state):
             for later, start in evidence.starts.items():
-                if later > generation and start < steps.stop:
+                if later > generation and start < steps.stop and later not in evidence.dropped:
                     yield (
                         f"{where} holds the work of generation {generation} up to step {steps.stop}, "
                         f"which was aborted: {later} began at step {start}"
@@ -142,7 +152,7 @@ def saved_for_good(evidence):
     floors = [*saved_by.items(), *evidence.starts.items()]
     for began in record[Began]:
         floor = max((step for generation, step in floors if generation < began.generation), default=0)
-        if began.state.step < floor:
+        if began.state.step < floor and began.generation not in evidence.dropped:
             yield f"generation {began.generation} began at step {began.state.step}, after {floor} was saved"
         if began.state.step != evidence.starts[began.generation]:
             yield f"the members of generation {began.generation} began at different steps"

@@ -16,14 +16,16 @@ import psutil
 from tests.faults import outside
 from tests.faults.hosts import CLIENT
 from tests.faults.record import Began, Called, Shown, Stepped
-from tests.faults.schedule import END, NODES
+from tests.faults.schedule import END, MOVE, NODES, THROTTLED_FROM_STEP
 from tests.support.processes import is_running, kill_group
+from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
 POLL_S = 0.02
 STALL_S = 120  # Without a step that no member has taken before.
 # A program that was not submitted has 10 s to report to a new leader, or its job is ended.
 LONGEST_CLIENT_ABSENCE_S = 6
+SLOWNESS = 12
 LOSES_DISK = ("wipe", "old disk", "corrupt")
 
 
@@ -47,6 +49,9 @@ class Injector:
             for later in faults[index : index + 2]:  # So an old disk is one fault old, or as old as the job.
                 if later.kind == "old disk" and later not in self._old_disks:
                     self._old_disks[later] = self._copy_disk(later)
+            if fault.point == MOVE:
+                self._strike_in_a_move(fault)
+                continue
             if fault.point is not None:
                 self._wait(lambda: trial.has_reached(fault.point), f"step {fault.point}")  # noqa: B023
             # Choosing takes a while, and the final commit does not.
@@ -60,6 +65,22 @@ class Injector:
             self._inject(fault, victims if fault.point == END else self._victims(fault))
         trial.release(END)
         self._wait(lambda: not self._cures and trial.program.returncode is not None, "the end")
+
+    def _strike_in_a_move(self, fault):
+        trial = self._trial
+        self._wait(lambda: trial.has_reached(THROTTLED_FROM_STEP), "the first steps")
+        member = random.Random(fault.pick).choice(trial.record.refresh()[Began]).pid
+        node = next(id for id in NODES if member in outside.descendants(self._cluster.pid(id)))
+
+        def is_moving_or_over():
+            return any(began.trial_steps for began in trial.record.refresh()[Began]) or trial.has_reached(END)
+
+        with throttled(self._cluster.pid(node), SLOWNESS):
+            trial.release(THROTTLED_FROM_STEP)
+            self._wait(is_moving_or_over, "a move")
+            due = time.monotonic() + fault.delay_s
+            self._wait(lambda: time.monotonic() >= due, "the delay", due)
+        self._inject(fault, self._victims(fault))
 
     def _wait(self, condition, what, due=math.inf):
         deadline = time.monotonic() + STALL_S

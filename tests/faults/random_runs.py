@@ -27,7 +27,7 @@ import msgspec
 from tests.faults.hosts import Hosts
 from tests.faults.injector import Injector
 from tests.faults.record import Began, Called, Injected, Sampled, Stepped, Trained
-from tests.faults.schedule import draw
+from tests.faults.schedule import draw, draw_with_move
 from tests.faults.trial import SMALL, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 from tests.support.network import namespaces_work
@@ -51,7 +51,7 @@ class Outcome:
         return bool(self.problems) or self.longest_stall_s > NOTABLE_STALL_S
 
 
-def run_seed(seed, job, folder):
+def run_seed(seed, job, folder, draw=draw):
     schedule, outcome, began = draw(seed, job.steps, job.epochs), Outcome(seed), time.monotonic()
     shape = SMALL | {"memory": schedule.memory, "controllers": schedule.controllers}
     options = {"submitted": schedule.submitted, "load": schedule.load, "every": schedule.checkpoint_every}
@@ -98,6 +98,10 @@ def _phase(record, job, fault):
         return TOO_LATE
     if not before:
         return "gang start" if record[Began] and record[Began][0].at < fault.at else "preprocessing"
+    for began in record[Began]:  # Until the gang is past the steps that its members compare.
+        is_past = before.step >= began.state.step + began.trial_steps
+        if began.trial_steps and began.at < fault.at and not is_past:
+            return "a move"
     follows_fault = any(before.at - 0.05 < other.at < fault.at for other in record[Injected])
     if follows_fault and after and after.generation != before.generation:
         return "recovery"
@@ -117,11 +121,11 @@ def _tell_story(trial):
         print(f"--- {command}", trial.cluster.cli(command, check=False).output, sep="\n")
 
 
-def _run_quietly(seed, job, scratch):
+def _run_quietly(seed, job, scratch, draw):
     folder = Path(tempfile.mkdtemp(prefix=f"seed-{seed}-", dir=scratch))
     with open(folder / "story.txt", "w") as story, contextlib.redirect_stdout(story):
         try:
-            outcome = run_seed(seed, job, folder)
+            outcome = run_seed(seed, job, folder, draw)
         except Exception:
             outcome = Outcome(seed, {"set-up": [traceback.format_exc()]})
     if not outcome.is_notable:
@@ -184,7 +188,9 @@ def main():
     parser.add_argument("--jobs", type=int, default=1, help="runs at once; each keeps about 1.5 cores busy")
     parser.add_argument("--data", type=Path, help="from examples/nightly/generate.py; made if not given")
     parser.add_argument("--epochs", type=int, default=20, help="3 meets as many faults for half the CPU")
+    parser.add_argument("--moves", action="store_true", help="throttle a node, and strike as the gang moves")
     args = parser.parse_args()
+    drawing = draw_with_move if args.moves else draw
 
     scratch, began, outcomes = Path(tempfile.mkdtemp(prefix="drumline-faults-")), time.monotonic(), []
     print(f"Runs that fail or stall are kept in {scratch}", flush=True)
@@ -192,12 +198,12 @@ def main():
         with open(Path(shared, "clean.txt"), "w") as story, contextlib.redirect_stdout(story):
             data = args.data.absolute() if args.data else generate_logs(Path(shared, "data"))
             job = prepare(data, shared, epochs=args.epochs)
-        schedules = [draw(seed, job.steps, job.epochs) for seed in args.seeds]
+        schedules = [drawing(seed, job.steps, job.epochs) for seed in args.seeds]
         if any(schedule.namespaces for schedule in schedules) and not namespaces_work():
             sys.exit("Some of these seeds need iproute2, nftables and the right to make network namespaces.")
         with _pool(args.jobs) as pool:
             for future in as_completed(
-                [pool.submit(_run_quietly, seed, job, scratch) for seed in args.seeds]
+                [pool.submit(_run_quietly, seed, job, scratch, drawing) for seed in args.seeds]
             ):
                 outcomes.append(outcome := future.result())
                 verdict = "FAILED" if outcome.problems else "ok"

@@ -1,10 +1,11 @@
 """A seed's cluster, job and faults. No I/O: the same seed always draws the same."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-END = "end"
+END, MOVE = "end", "move"
 ROOMY, TIGHT = "256MB", "16MB"  # The feature rows take 41 MB, and each shuffle about as much.
+THROTTLED_FROM_STEP = 50
 NODES = ("n0", "n1", "n2", "n3")
 # With their weights: too short to be noticed, about as long as it takes to notice, longer, and longer than
 # a reservation, a silent link or a leader without a quorum may last.
@@ -43,7 +44,7 @@ IN_NAMESPACES = {
 class Fault:
     kind: str
     target: str
-    point: int | str | None  # The step or END from which `delay_s` counts. None: from the last fault.
+    point: int | str | None  # The step, END or MOVE from which `delay_s` counts. None: from the last fault.
     delay_s: float
     duration_s: float
     for_good: bool  # A wish, which is granted if the design tolerates it.
@@ -63,7 +64,8 @@ class Schedule:
     @property
     def holds(self):
         """END is always one, so that no fault before it comes too late."""
-        return {fault.point for fault in self.faults} - {None} | {END}
+        points = {fault.point for fault in self.faults}
+        return points - {None, MOVE} | {END} | ({THROTTLED_FROM_STEP} if MOVE in points else set())
 
 
 def draw(seed, steps, epochs):
@@ -101,3 +103,15 @@ def draw(seed, steps, epochs):
         checkpoint_every=rng.choice((None, None, 40, 262)),
         faults=tuple(faults),
     )
+
+
+def draw_with_move(seed, steps, epochs):
+    """The seed's cluster, and the first of its faults, which now count from the start of a move's trial."""
+    schedule, rng = draw(seed, steps, epochs), random.Random(f"move {seed}")
+    faults = [
+        replace(
+            fault, point=None if index else MOVE, delay_s=round(rng.uniform(0, rng.choice((0.3, 1.5))), 3)
+        )
+        for index, fault in enumerate(schedule.faults[: rng.randint(1, 3)])
+    ]
+    return replace(schedule, faults=tuple(faults))

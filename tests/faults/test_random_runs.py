@@ -3,7 +3,7 @@
 import pytest
 
 from tests.faults.random_runs import run_seed
-from tests.faults.schedule import draw
+from tests.faults.schedule import draw, draw_with_move
 from tests.support.network import namespaces_work
 
 
@@ -15,3 +15,9 @@ def test_random_faults_break_no_promise(seed, short_job, tmp_path):
     outcome = run_seed(seed, short_job, tmp_path)
     assert outcome.problems == {}
     assert outcome.faults
+
+
+def test_a_fault_beside_a_move_breaks_no_promise(job, tmp_path):
+    outcome = run_seed(0, job, tmp_path, draw_with_move)
+    assert outcome.problems == {}
+    assert outcome.generations > 1

@@ -47,7 +47,8 @@ def fit(gang, job, folder, epochs, holds):
     tracked = {"weights": model.weights, "velocity": model.velocity, "eaten": eaten}
     tracked |= {"lineage": lineage, "last": last}
     gang.track(**tracked)
-    recorder.add(Began(generation, rank, os.getpid(), token, state_of(gang.step, **tracked)))
+    trial_steps = gang._steps._orders.steps_to_compare  # The one thing that a user could not see.
+    recorder.add(Began(generation, rank, os.getpid(), token, state_of(gang.step, **tracked), trial_steps))
     sent = np.zeros(2 * size + len(model.sums), np.float32)
     sent[rank] = token
     for epoch in gang.epochs(epochs):

@@ -53,9 +53,39 @@ print(json.dumps([result.values, result.generations]))
 """
 
 
-def run_throttled(cluster, kind, awaited):
-    """Return the run's values and generations, a clean run's values, the slow node and the awaited event."""
-    program, released = cluster.write(PROGRAM), cluster.work / "released"
+TORCH_PROGRAM = """
+import json, os, sys
+import torch
+import drumline as dl
+import drumline.torch
+
+def fit(gang):
+    model = torch.nn.Sequential(torch.nn.Linear(1, 8), torch.nn.Dropout(0.1), torch.nn.Linear(8, 1))
+    optimiser = torch.optim.Adam(model.parameters())
+    schedule, losses = torch.optim.lr_scheduler.StepLR(optimiser, 100, 0.9), []
+    if kind == "tracked":
+        gang.track(model=model, optimiser=optimiser)
+    for epoch in gang.epochs(2):
+        for index, batch in enumerate(epoch.batches(2)):
+            if not os.path.exists(released):
+                sum(range(1_000_000))
+            x = torch.from_numpy(batch["id"]).float().sin()[:, None]
+            (loss := (model(x) - x).square().mean()).backward()
+            losses.append(loss.item())
+            if index % 3 == 0:
+                drumline.torch.average_gradients(gang, model)
+                optimiser.step(), schedule.step(), optimiser.zero_grad()
+    return [each.tolist() for each in model.parameters()], sum(losses)
+
+kind, released = sys.argv[1:]
+result = dl.train(fit, dl.range(8_000), workers=2, max_restarts=0)
+print(json.dumps([result.values, result.generations]))
+"""
+
+
+def run_throttled(cluster, kind, awaited, program=PROGRAM):
+    """Check the result against a clean run's. Return the generations, the slow node and the event's text."""
+    program, released = cluster.write(program), cluster.work / "released"
     job = cluster.start(program, kind, released)
     gang = cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])[0]
     node = gang["members"][1]["node"]
@@ -76,6 +106,14 @@ def test_a_gang_leaves_a_slow_node_with_the_same_bits_and_no_restart(make_cluste
     generations, node, text = run_throttled(cluster, "plain", "gang moved")
     assert generations > 1 and f"because node {node} is" in text
     assert node not in [member["node"] for member in cluster.status()["gangs"][0]["members"]]
+
+
+@pytest.mark.parametrize("kind", ["tracked", "untracked"])
+def test_a_pytorch_gang_moves_after_one_trial(make_cluster, kind):
+    pytest.importorskip("torch")
+    cluster = make_cluster(nodes=3, slots=1)
+    run_throttled(cluster, kind, "gang moved", TORCH_PROGRAM)
+    assert not [event for event in cluster.json("events") if "a second trial" in event["text"]]
 
 
 @pytest.mark.parametrize(

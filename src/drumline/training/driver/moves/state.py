@@ -271,7 +271,7 @@ class MoveState:
                 return self._stay(attempt, f"new members got other values for {_some_of(differing)}")
             # A clock reading differs between two trials too. State that was not saved is lost alike in both.
             attempt.first_try = attempt.new
-            reason = f"it runs once more, to see whether {_some_of(differing)} ever repeats"
+            reason = f"a second trial will show whether {_some_of(differing)} differ every time"
             return [EndTrial(reason), self._start_trial(attempt)]
         self.phase = Phase.SWITCHING
         step = attempt.old[0].start.step + attempt.steps
