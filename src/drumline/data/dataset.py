@@ -310,15 +310,16 @@ def concat(items: Iterable[Dataset], *, how: ConcatKind = "vertical") -> Dataset
     for dataset in datasets:
         _check_dataset("concat", dataset)
     if how != "vertical":
+        schemas = [dataset.schema for dataset in datasets]
         with plan_errors("concat"):
-            empties = [pl.LazyFrame(schema=dataset.schema) for dataset in datasets]
+            empties = [pl.LazyFrame(schema=schema) for schema in schemas]
             common = pl.concat(empties, how=how).collect().schema
         datasets = [
             dataset.select(
-                (pl.col(name) if name in dataset.schema else pl.lit(None)).cast(dtype).alias(name)
+                (pl.col(name) if name in schema else pl.lit(None)).cast(dtype).alias(name)
                 for name, dtype in common.items()
             )
-            for dataset in datasets
+            for dataset, schema in zip(datasets, schemas, strict=True)
         ]
     return Dataset(nodes.Concat(tuple(dataset.plan for dataset in datasets)))
 

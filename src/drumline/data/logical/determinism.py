@@ -57,7 +57,7 @@ def check_deterministic(tree: Tree, text: str, schema: pl.Schema | None, may_dra
     has_categories = schema is not None and (
         _MAY_MAKE_CATEGORIES.search(text) or any(map(_holds_categories, schema.values()))
     )
-    _check(tree, Scope(schema) if schema and has_categories else None, may_draw)
+    _check(tree, Scope(schema) if schema is not None and has_categories else None, may_draw)
 
 
 def needs_types(node: Tree) -> bool:

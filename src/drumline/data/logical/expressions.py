@@ -110,8 +110,9 @@ def check_row_wise(operator: str, expressions: Iterable[pl.Expr], schema: pl.Sch
     """
     varying = []
     for expression in expressions:
-        with _checking(operator, expression, schema, may_draw=False) as tree:
-            if _varies(tree, None if schema is None else Scope(schema)):
+        used = narrowed(schema, expression)
+        with _checking(operator, expression, used, may_draw=False) as tree:
+            if _varies(tree, None if used is None else Scope(used)):
                 varying.append(expression)
     return varying
 
@@ -119,7 +120,7 @@ def check_row_wise(operator: str, expressions: Iterable[pl.Expr], schema: pl.Sch
 def check_aggregates(operator: str, expressions: Iterable[pl.Expr], schema: pl.Schema | None) -> None:
     """An aggregate sees whole groups, so it need only give the same answer in every process."""
     for expression in expressions:
-        with _checking(operator, expression, schema, may_draw=True):
+        with _checking(operator, expression, narrowed(schema, expression), may_draw=True):
             pass
 
 
@@ -153,6 +154,13 @@ def column_names(expressions: Iterable[pl.Expr]) -> frozenset[str] | None:
             return None
         names.update(meta.root_names())
     return frozenset(names)
+
+
+def narrowed(schema: pl.Schema | None, expression: pl.Expr, keys: Sequence[str] = ()) -> pl.Schema | None:
+    """The keys and the columns that it reads. Giving Polars them all for each expression is quadratic."""
+    if schema is None or (names := column_names([expression])) is None:
+        return schema
+    return pl.Schema({name: schema[name] for name in (*keys, *sorted(names)) if name in schema})
 
 
 def conjuncts(predicate: pl.Expr) -> list[pl.Expr]:
