@@ -18,6 +18,8 @@ from drumline.training.member.rebinding import Holders
 
 Point = Literal["track", "epochs", "batches"]  # The places in the user's function where state returns.
 NO_VALUE = object()
+# These cannot be saved, but between two steps they hold nothing that set-up does not give them again.
+STATELESS = ("(lock)", "(RLock)", "(Struct)")
 WATCHED_ARRAYS = 3  # For each tracked name.
 
 
@@ -142,8 +144,8 @@ class Tracker:
         state = StateDigests(self.carrier.baseline, passed_over=described)
         state.add(states)
         state.add(self.carrier.live_variables() | {"the random generators": generator_states()})
-        unsaved = f"{', '.join(self.unsaved)} cannot be saved" if self.unsaved else None
-        return state.digests, unsaved or state.obstacle
+        unsaved = ", ".join(each for each in self.unsaved if not each.endswith(STATELESS))
+        return state.digests, f"{unsaved} cannot be saved" if unsaved else state.obstacle
 
     def watched_arrays(self) -> dict[str, Any]:
         """A few tracked arrays of numbers, to stand for the model in a step's summary."""

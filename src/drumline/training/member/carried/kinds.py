@@ -9,10 +9,8 @@ import io
 import pathlib
 import random
 import site
-import struct
 import sys
 import sysconfig
-import threading
 import types
 from collections import deque
 from collections.abc import Mapping
@@ -42,8 +40,6 @@ _VALUES = (
 )
 _LINKS = (tuple, frozenset, types.MethodType, types.BuiltinMethodType, functools.partial)
 _DESCRIPTORS = (staticmethod, classmethod, property)
-# These cannot be pickled, and between two steps they hold nothing that set-up does not give them again.
-_STATELESS = (struct.Struct, type(threading.Lock()), type(threading.RLock()))
 _LIBRARY_FOLDERS = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
 _users_packages: set[str] = set()
 
@@ -82,7 +78,6 @@ def _kind_of_instances(cls: Any) -> Kind:
         ((types.SimpleNamespace, types.CellType, Globals), "attributes"),
         ((io.StringIO, io.BytesIO), "whole"),
         (io.IOBase, "fixed"),
-        (_STATELESS, "fixed"),
     ]
     for bases, kind in by_base:
         if issubclass(cls, bases):
