@@ -9,7 +9,7 @@ from tests.faults.record import Sampled
 
 def test_3_a_checkpoint_on_one_disk(planted, short_job):
     cluster = planted(
-        ("node/artifact_client.py", "COPIES = 2", "COPIES = 1"),
+        ("storage/artifact_client.py", "COPIES = 2", "COPIES = 1"),
         ("control/membership.py", "COPIES_REQUIRED = 2", "COPIES_REQUIRED = 1"),
         ("control/copies.py", "COPIES_WANTED = 3", "COPIES_WANTED = 1"),
     )
@@ -19,12 +19,18 @@ def test_3_a_checkpoint_on_one_disk(planted, short_job):
 
 
 def test_3_a_restart_that_quietly_begins_afresh(planted, short_job):
-    cluster = planted(("gang/run.py", "self._open_start(number, saved)", "self._open_start(number, None)"))
+    cluster = planted(
+        (
+            "training/driver/coordinator.py",
+            "self._open_start(number, placement.saved)",
+            "self._open_start(number, None)",
+        )
+    )
     assert "began at step 0, after 200 was saved" in with_a_restart(cluster, short_job)["saved_for_good"][0]
 
 
 def test_3_a_rank_that_gets_another_ranks_state(planted, short_job):
-    cluster = planted(("gang/generation.py", "start.resumption(rank)", "start.resumption(0)"))
+    cluster = planted(("training/driver/generation.py", "start.resumption(rank)", "start.resumption(0)"))
     assert "a state that it never had" in with_a_restart(cluster, short_job)["saved_for_good"][0]
 
 

@@ -79,7 +79,7 @@ def edit_and_keep_the_time(path):
 def test_a_changed_input_file_followed_by_a_loss(cluster, change):
     error = lose_rows(cluster, ["shuffled"], lambda paths: list(map(change, paths)))
     assert "DataLostError" in error
-    assert ("read_csv" if change is edit_and_keep_the_time else "/in/day-") in error
+    assert "input file" in error and "/in/day-" in error
 
 
 MISTAKES = {

@@ -164,7 +164,8 @@ def _session() -> Any:
         """The general parser would take most of a listing's time."""
         return datetime.fromisoformat(text) if text[:1].isdigit() and "T" in text else parse_timestamp(text)
 
-    session = Session()
+    # The settings have been read from the profile already, and this session would keep its first view of it.
+    session = Session(session_vars={"profile": (None, None, None, None)})
     session.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=parse_time)
     return session
 
