@@ -83,7 +83,13 @@ def frame_digest(frame):
 
 
 def bulk_rows(blocks):
-    columns = {f"c{n}": pl.col("id") * n for n in range(2, BULK_COLUMNS + 2)}
+    """Noise keeps them from being compressed. It cancels in each pair of rows."""
+    row = pl.col("id")
+
+    def noise(seed):
+        return ((row // 2).hash(seed) % 2**42).cast(pl.Int64) * (1 - row % 2 * 2)
+
+    columns = {f"c{n}": row * n + noise(n) for n in range(2, BULK_COLUMNS + 2)}
     return dl.range(BULK_ROWS, blocks=blocks).with_columns(**columns)
 
 

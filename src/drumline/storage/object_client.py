@@ -132,9 +132,12 @@ class Store:
             f"disk has refused writes for {FULL_DISK_TIMEOUT_S:.0f} s. Free some disk space, or add nodes."
         )
 
-    def put_buckets(self, name: str, buckets: Mapping[int, Buffer], keep: Keep) -> ObjectInfo:
+    def put_buckets(
+        self, name: str, buckets: Mapping[int, Buffer], keep: Keep, compresses: bool = True
+    ) -> ObjectInfo:
         """Store an indexed object, which `read_buckets` can read by range. Give the buckets in order."""
-        return self._put(name, pack({bucket: _as_bytes(piece) for bucket, piece in buckets.items()}), keep)
+        pieces = {bucket: _as_bytes(piece) for bucket, piece in buckets.items()}
+        return self._put(name, pack(pieces, compresses), keep)
 
     def annotate(self, name: str, note: bytes) -> None:
         """Leave a note on an object, for whoever lists it. Does not wait."""

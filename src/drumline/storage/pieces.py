@@ -8,11 +8,11 @@ LEAST_COMPRESSED_BYTES = 1024
 _PADDING = memoryview(bytes(8))
 
 
-def pack(pieces: Mapping[int, memoryview]) -> list[memoryview]:
+def pack(pieces: Mapping[int, memoryview], compresses: bool = True) -> list[memoryview]:
     """The buffers of an object that has these pieces, which are given by bucket and in order."""
     views, entries = [], []
     for bucket, piece in pieces.items():
-        views.append(stored := _smaller(piece))
+        views.append(stored := _smaller(piece) if compresses else piece)
         entries.append((bucket, len(piece), len(stored)))
         if len(stored) % 8:
             views.append(_PADDING[: -len(stored) % 8])

@@ -1,4 +1,4 @@
-from drumline.data.scheduler.capacity import useful_slots
+from drumline.data.scheduler.capacity import room_for_plain_rows, useful_slots
 from drumline.protocol.types import NodeInfo
 
 
@@ -8,6 +8,11 @@ def nodes(count, slots, cores, host=None):
 
 def test_machines_of_their_own_keep_every_slot_however_few_their_cores():
     assert useful_slots(nodes(300, slots=100, cores=2)) == 30_000
+
+
+def test_rows_stay_uncompressed_only_on_one_host_with_room_to_spare():
+    assert room_for_plain_rows(nodes(8, slots=1, cores=8, host="one")) == 4 * 2**25
+    assert room_for_plain_rows(nodes(8, slots=1, cores=8)) == 0
 
 
 def test_a_crowded_host_is_held_to_what_its_cores_can_run():

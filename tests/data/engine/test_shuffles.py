@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 import decimal
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -13,8 +14,11 @@ from polars.testing import assert_frame_equal
 import drumline as dl
 from drumline.data.operators import codec
 from drumline.data.operators.exchange import ByHash, WriteBuckets
+from drumline.data.operators.groups import Combine, Recombine
 from drumline.data.operators.pieces import Locations, MapOutput
+from drumline.data.operators.steps import Fused, Operation, aggregate
 from drumline.data.planner import sizes
+from drumline.data.planner.aggregates import recombining
 from drumline.data.planner.features import ALL_FEATURES
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Stage
@@ -135,6 +139,69 @@ check(rows.sort("k", descending=True), table.sort("k", descending=True, maintain
 def test_operators_give_polars_answers_after_a_second_pass(make_cluster):
     cluster = make_cluster(nodes=2, slots=1)
     cluster.start(PRELUDE + SPLIT, cluster.work).wait()
+
+
+RECOMBINED = """
+from polars.testing import assert_frame_equal
+from drumline.data.planner import sizes
+
+sizes.MANY_TASKS, sizes.bucket_count, sizes.split_factor = 4, lambda *_: 2, lambda *_: 3
+columns = {"k": c("id").hash(1) % 100, "f": pl.when(c("id") % 7 > 0).then(c("id").sin())}
+rows = dl.range(64_000, 32).with_columns(**columns)
+table = pl.DataFrame({"id": range(64_000)}).with_columns(**columns)
+
+def shuffled_rows(query):
+    before = len(session.progress.stages)
+    assert_frame_equal(query(rows).collect(), query(table), check_row_order=False)
+    return [stage.rows for stage in session.progress.stages[before:] if stage.name.endswith("shuffle")]
+
+names = "sum mean min nan_max first last count null_count".split()
+every = [pl.len(), *(getattr(c("f"), name)().alias(name) for name in names)]
+assert shuffled_rows(lambda rows: rows.group_by("k").agg(every))[0] == 4 * 100
+assert shuffled_rows(lambda rows: rows.unique("k", keep="last"))[0] == 4 * 100
+for unmergeable in c("f").std(), c("id").sort_by("f", "id").last():
+    assert shuffled_rows(lambda rows: rows.group_by("k").agg(pl.len(), unmergeable))[0] == 32 * 100
+"""
+
+
+def test_partial_aggregates_are_combined_across_a_tasks_partitions(make_cluster):
+    cluster = make_cluster(nodes=2, slots=1)
+    cluster.start(PRELUDE + RECOMBINED, cluster.work).wait()
+
+
+def test_a_second_pass_combines_the_partial_aggregates_of_many_maps():
+    partials, merges = recombining([pl.len().alias("n"), pl.col("id").last().alias("last")])
+    shrink = Fused((Operation("group_by", partial(aggregate, ["k"], merges)),))
+    rows = pl.DataFrame({"id": range(1000)}).with_columns(k=pl.col("id") % 10)
+    frames = (aggregate(["k"], partials, part.lazy()).collect() for part in rows.iter_slices(50))
+    [combined] = Recombine(Combine(("k",), shrink, Fused(())))(None, frames)
+    assert combined.rows() == [(k, 100, 990 + k) for k in range(10)]
+    assert combined["n"].dtype == pl.UInt64, "a hot key can have over 2**32 rows"
+
+
+SORT = """
+rows = dl.range(2_400_000, 48).map_batches(scanned).select(noise=c("id").hash()).sort("noise")
+batches = rows.iter_batches()
+first = next(batches)
+wait_for_fault()
+assert pl.concat([first, *batches])["noise"].equals(pl.int_range(2_400_000, eager=True).hash().sort())
+"""
+
+
+def test_a_sort_keeps_its_input_once_and_a_loss_still_costs_a_share(make_cluster):
+    cluster = make_cluster(nodes=4, slots=1)
+    program = cluster.start(PRELUDE + SORT, cluster.work)
+    program.wait_for_output("ready")
+    size, before = 8 * 2_400_000, scans(cluster)
+
+    def is_kept_once():
+        return size < sum(node["store_bytes"] for node in cluster.status()["nodes"]) < 1.7 * size
+
+    wait_for(is_kept_once, "the sort's input to be deleted")
+    cluster.wipe("n3")
+    go(cluster)
+    program.wait()
+    assert 0 < scans(cluster) - before <= before * 2 / 4
 
 
 MAPS = 96

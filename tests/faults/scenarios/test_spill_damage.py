@@ -48,7 +48,7 @@ def test_a_gang_gets_its_rows_unchanged(make_cluster):
 
 def test_blocks_and_shuffles_are_made_again(make_cluster):
     program = """
-rows = dl.range(5_000_000).with_columns(key=pl.col("id") * 7919 % 5_000_000).materialize()
+rows = dl.range(5_000_000).with_columns(key=pl.col("id").hash()).materialize()
 expected = rows.collect()
 damage_all()
 assert rows.collect().equals(expected)

@@ -18,11 +18,17 @@ Frames = Iterator[pl.DataFrame]
 
 class Context:
     def __init__(
-        self, store: Store, task: Task, cache: dict[str, Any], features: Features = ALL_FEATURES
+        self,
+        store: Store,
+        task: Task,
+        cache: dict[str, Any],
+        features: Features = ALL_FEATURES,
+        compresses: bool = True,
     ) -> None:
         self.features = features
         self.store = store
         self.task = task
+        self.compresses = compresses  # Its pieces. That changes no part, so attempts may differ in it.
         self.position = 0  # Of the partition in hand, within its branch.
         self.tally = Tally()
         self.parts: list[Part] = []
@@ -46,7 +52,7 @@ class Context:
         self.store.put(self._next_name(part), buffers, keep)
 
     def emit_buckets(self, part: Part, buckets: Mapping[int, Buffer], keep: Keep) -> None:
-        self.store.put_buckets(self._next_name(part), buckets, keep)
+        self.store.put_buckets(self._next_name(part), buckets, keep, self.compresses)
 
     def _next_name(self, part: Part) -> str:
         self.parts.append(part)

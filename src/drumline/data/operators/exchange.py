@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
 from drumline.data.operators.batching import rebatched
-from drumline.data.operators.context import Context, Frames
+from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.keys import hash_keys, scramble, spread
 from drumline.data.operators.pieces import Locations, MapOutput, Pieces
 from drumline.data.operators.work import Part
@@ -57,8 +57,10 @@ def _scatter(
 class WriteBuckets:
     count: int
     route: Route
+    combine: Step | None = None  # Over all frames of the task.
 
     def __call__(self, context: Context, frames: Frames) -> None:
+        frames = frames if self.combine is None else self.combine(context, frames)
         for frame in rebatched(frames, sizes.FRAME_BYTES):
             part, buckets = _scatter(context, *self.route(context, frame, self.count), self.count)
             context.emit_buckets(part, buckets, Keep.INTERMEDIATE)
@@ -228,7 +230,7 @@ def rewrite(
             part, buckets = _scatter(side.context, frame, route(frame, keys), count)
             outputs.append(MapOutput(key := f"scratch.{uuid.uuid4().hex}", store.address, part.schema))
             names.append(f"{group}/{key}")
-            store.put_buckets(names[-1], buckets, Keep.INTERMEDIATE)
+            store.put_buckets(names[-1], buckets, Keep.INTERMEDIATE, side.context.compresses)
             by_bucket[list(buckets)] += [piece.size for piece in buckets.values()]
     return replace(side, locations=Locations(group, outputs), is_partial=False), by_bucket
 

@@ -54,17 +54,17 @@ class Executor:
             return error
         return None
 
-    def run(self, task: Task, program: bytes | None, forget: list[str]) -> Output | Error:
+    def run(self, task: Task, program: bytes | None, forget: list[str], compresses: bool) -> Output | Error:
         """`program` comes with the first task of each stage, and `forget` names stages that are over.
 
         Drumline's own errors are returned, so that they reach the program as they are.
         """
         try:
-            return self._run(task, program, forget)
+            return self._run(task, program, forget, compresses)
         except Error as error:
             return error
 
-    def _run(self, task: Task, program: bytes | None, forget: list[str]) -> Output:
+    def _run(self, task: Task, program: bytes | None, forget: list[str], compresses: bool) -> Output:
         for group in forget:
             self._programs.pop(group, None)
         if program is not None:
@@ -72,7 +72,7 @@ class Executor:
         if task.group != self._cached_for:
             self._cached_for, self._cache = task.group, {}
         loaded = self._programs[task.group]
-        context = Context(self._store, task, self._cache, loaded.features)
+        context = Context(self._store, task, self._cache, loaded.features, compresses)
         try:
             loaded.sink(context, _frames_with_rows(context, loaded))
         except UnreadableError as error:

@@ -10,6 +10,7 @@ import polars as pl
 
 from drumline.data.logical.expressions import check_aggregates, column_names
 from drumline.data.operators import codec
+from drumline.data.operators.batching import batched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import BucketRange, Keys, Share, Shuffled, subdivide
 from drumline.data.operators.keys import hash_keys
@@ -42,6 +43,21 @@ class Combine:
         repeats = sampled - pl.Series(hash_keys(sample, self.keys)).n_unique()
         # Each repeat among the sample's pairs of rows stands for this many in the frame's.
         return repeats * (frame.height / sampled) ** 2 < frame.height / 8
+
+
+@dataclass(frozen=True)
+class Recombine:
+    """Shrinks what `Combine` made of several frames again, a frame's worth at a time.
+
+    It sees all partitions of a task, or in a shuffle's second pass one bucket of many maps. The plan fixes
+    both, so no placement changes a sum.
+    """
+
+    combine: Combine
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        for batch in batched(frames, sizes.FRAME_BYTES):
+            yield from self.combine(context, iter([codec.merge(batch)])) if len(batch) > 1 else batch
 
 
 @dataclass(frozen=True)

@@ -62,6 +62,30 @@ def split(
     return Halves(tuple(splitter.partials.values()), merge, splitter.by_passes)
 
 
+def recombining(partials: Sequence[pl.Expr]) -> tuple[tuple[pl.Expr, ...], tuple[pl.Expr, ...]] | None:
+    """The partials with wide counts, and aggregates that make one row of several. None if one cannot."""
+    widened, again = [], []
+    for partial in partials:
+        tree, column = to_tree(partial)["Alias"][0], pl.col(partial.meta.output_name())
+        match tree:
+            case "Len" | {"Agg": {"Count": _}} | {"Function": {"function": "NullCount"}}:
+                partial, merged = partial.cast(pl.UInt64), column.sum()
+            case {"Agg": {"First": {"SortBy": _}} | {"Last": {"SortBy": _}}}:
+                return None
+            case {"Agg": aggregate} if tagged(aggregate)[0] in _SELF_MERGING:
+                merged = _applied_to(aggregate, column)
+            case _:
+                return None
+        widened.append(partial)
+        again.append(merged)
+    return tuple(widened), tuple(again)
+
+
+def _applied_to(aggregate: Tree, values: pl.Expr) -> pl.Expr:
+    (name, body), operand = tagged(aggregate), to_tree(values)
+    return from_tree({"Agg": {name: body | {"input": operand} if "input" in body else operand}})
+
+
 def _substitute(node: Tree, kind: str, replacement: Tree, found: list[Tree]) -> Tree:
     if isinstance(node, list):
         return [_substitute(item, kind, replacement, found) for item in node]
@@ -278,8 +302,7 @@ class _Splitter:
         values = self._values(operand)
         # A filter may leave a block with no rows of the group, which looks like a first value of null.
         if name in _SELF_MERGING and not (name in ("First", "Last") and "Filter" in operand):
-            partial = to_tree(self._partial(from_tree(node)))
-            return from_tree({"Agg": {name: body | {"input": partial} if "input" in body else partial}})
+            return _applied_to(node["Agg"], self._partial(from_tree(node)))
         if name not in ("Mean", "Var", "Std"):
             raise _IndivisibleError
         given, result = self._type_of(values), self._type_of(from_tree(node))

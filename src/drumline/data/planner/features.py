@@ -25,6 +25,10 @@ class Feature(StrEnum):
     MORE_PARTIAL_AGGREGATES = "more partial aggregates"
     # A plan of built-in operators alone has fewer, larger partitions.
     COARSE_PARTITIONS = "coarse partitions"
+    # A CSV scan does not parse the lines that its filter rejects, which changes the sizes of its frames.
+    SKIPPED_LINES = "skipped lines"
+    # The partitions of a large stage share tasks, and partial aggregates are combined across them.
+    RECOMBINED = "recombined"
 
 
 Features = frozenset[Feature]

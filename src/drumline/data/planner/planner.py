@@ -91,6 +91,10 @@ class _NodePlanner:
         return Feature.BOUNDED_FRAMES in self.query.features
 
     @property
+    def _recombines(self) -> bool:
+        return Feature.RECOMBINED in self.query.features
+
+    @property
     def _shuffles(self) -> ShufflePlanner:
         return ShufflePlanner(self.query, self.key, self.is_coarse)
 
@@ -144,12 +148,7 @@ class _NodePlanner:
             case nodes.Aggregate():
                 return await self._aggregate(node, *inputs)
             case nodes.Unique():
-                [flow] = inputs
-                if node.keep != "none":
-                    shrink = steps.Fused((operation(node),))
-                    flow = flow.then(None, groups.Combine(node.subset, shrink, steps.Fused(())))
-                flow = await self._by_key(flow, node.subset, groups.ReadCandidates)
-                return flow.fuse(node.operator, operation(node))
+                return await self._unique(node, *inputs)
             case nodes.Sort():
                 return await self._sort(node, *inputs)
             case nodes.Join():
@@ -171,7 +170,10 @@ class _NodePlanner:
         return StoredBlocks(stage, schema_of(stage) or flow.schema, flow.keep_frames)
 
     async def _store_input(self, side: int, flow: Flow) -> StoredBlocks:
-        return await self.store(f"input {side}", flow)
+        stored = await self.store(f"input {side}", flow)
+        if flow.stored is None:
+            self.query.read_once.add(stored.stage)
+        return stored
 
     async def broadcast(self, flow: Flow, role: str = "broadcast") -> tuple[blocks.Broadcast, Stage | None]:
         stage = await self._run(role, flow, blocks.write_whole, "broadcast")
@@ -237,8 +239,14 @@ class _NodePlanner:
         offsets = list(itertools.accumulate(rows, initial=node.offset))
         return flow.then(node.operator, steps.AddRowIndex(node.name, offsets, pl.get_index_type()))
 
-    async def _by_key(self, flow: Flow, keys: exchange.Keys, reader_of: Callable[[Shuffled], Reader]) -> Flow:
-        [shuffle] = await self._shuffles.by_hash(
+    async def _by_key(
+        self,
+        flow: Flow,
+        keys: exchange.Keys,
+        reader_of: Callable[[Shuffled], Reader],
+        combine: Step | None = None,
+    ) -> Flow:
+        [shuffle] = await replace(self._shuffles, combine=combine).by_hash(
             {"shuffle": (flow, exchange.ByHash(self.node.operator, keys))}
         )
         runs = sizes.runs(shuffle.bucket_sizes, self._partition_bytes("shuffle", shuffle.size))
@@ -264,6 +272,14 @@ class _NodePlanner:
             flow = shuffle.reduce((range(at, at + 1) for at in range(count)), node.by, reader)
         return replace(flow, labels=(node.operator,))
 
+    async def _unique(self, node: nodes.Unique, flow: Flow) -> Flow:
+        again = None
+        if node.keep != "none":
+            combine = groups.Combine(node.subset, steps.Fused((operation(node),)), steps.Fused(()))
+            flow, again = flow.then(None, combine), groups.Recombine(combine) if self._recombines else None
+        flow = await self._by_key(flow, node.subset, groups.ReadCandidates, again)
+        return flow.fuse(node.operator, operation(node))
+
     async def _aggregate(self, node: nodes.Aggregate, flow: Flow) -> Flow:
         schema = flow.schema
         combines_more = Feature.MORE_PARTIAL_AGGREGATES in self.query.features
@@ -275,16 +291,19 @@ class _NodePlanner:
             flow, halves = self.reread(stored), split(stored.schema)
         elif schema is None and any(map(depends_on_types, node.aggregates)):
             flow = flow.then(None, groups.CheckTypes(node.aggregates))
+        again = None
         if halves is not None:
-            shrink, otherwise = (
-                steps.Fused((steps.Operation(node.operator, partial(function, node.keys, halves.partial)),))
-                for function in (steps.aggregate, groups.aggregate_each_row)
-            )
-            flow = flow.then(node.operator, groups.Combine(node.keys, shrink, otherwise))
+            partials = halves.partial
+            if self._recombines and (recombining := aggregates.recombining(partials)):
+                partials, merges = recombining
+                shrink = _by_group(node, steps.aggregate, merges)
+                again = groups.Recombine(groups.Combine(node.keys, shrink, steps.Fused(())))
+            ways = (_by_group(node, each, partials) for each in (steps.aggregate, groups.aggregate_each_row))
+            flow = flow.then(node.operator, groups.Combine(node.keys, *ways))
         reader = partial(
             groups.ReadAggregates, expressions=node.aggregates if halves is None else halves.merge
         )
-        return replace(await self._by_key(flow, node.keys, reader), labels=(node.operator,))
+        return replace(await self._by_key(flow, node.keys, reader, again), labels=(node.operator,))
 
     async def _sort(self, node: nodes.Sort, flow: Flow) -> Flow:
         sort = operation(node)
@@ -372,6 +391,12 @@ def _by_row(node: Plan, flow: Flow, after: pl.Schema | None, step: Step) -> Flow
         estimated_bytes=estimate // FILTER_GUESS if isinstance(node, nodes.Filter) else estimate,
         may_grow=flow.may_grow or node.operator in ("explode", "with_columns", "select"),
     )
+
+
+def _by_group(
+    node: nodes.Aggregate, aggregate: Callable[..., pl.LazyFrame], expressions: tuple[pl.Expr, ...]
+) -> steps.Fused:
+    return steps.Fused((steps.Operation(node.operator, partial(aggregate, node.keys, expressions)),))
 
 
 def _rows_by_partition(stored: Flow) -> list[int]:

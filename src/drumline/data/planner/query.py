@@ -1,6 +1,7 @@
 """One run of a plan: its pinned inputs, its stages, and its first error."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar, cast
 
@@ -12,10 +13,11 @@ from drumline.data.operators.blocks import write_whole
 from drumline.data.operators.context import Sink, StageProgram
 from drumline.data.operators.work import Partition
 from drumline.data.planner import sizes
-from drumline.data.planner.flow import Flow
+from drumline.data.planner.features import Feature
+from drumline.data.planner.flow import Branch, Flow
 from drumline.data.planner.record import QueryRecord
 from drumline.data.scheduler.executors import Work, engine_of
-from drumline.data.scheduler.stage import NOWHERE, Needs, Stage
+from drumline.data.scheduler.stage import NOWHERE, Needs, Stage, TaskId
 from drumline.data.scheduler.stores import GROUP_PREFIX
 from drumline.errors import Error, ResumeError
 from drumline.protocol.status_messages import StageProgress
@@ -58,6 +60,7 @@ class Query:
         self.saved.pins = list(pinned.pins.values())
         self.features = self.saved.features
         self.stages: dict[str, Stage] = {}  # By a key that depends on the plan alone.
+        self.read_once: set[Stage] = set()  # The stages whose blocks only one operator reads.
         self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         self.watchers: list[Callable[[Stage, list[int]], None]] = []
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
@@ -85,10 +88,7 @@ class Query:
     async def add_stage(self, key: str, flow: Flow, sink: Sink, label: str, pack: bool = True) -> Stage:
         """Runs nothing. With `pack`, tiny partitions share tasks."""
         self._check()
-        steps = [
-            sizes.partitions_per_task(len(inputs), sum(each.size for each in inputs)) if pack else 1
-            for inputs in (branch.inputs for branch in flow.branches)
-        ]
+        steps = [self._partitions_per_task(branch) if pack else 1 for branch in flow.branches]
         partitions, needs, input_bytes = _cut_into_tasks(flow, self.choose(f"{key}.per task", steps))
         labels = [*flow.labels, label]
         name = " > ".join(labels if len(labels) <= 8 else _shortened(labels))
@@ -109,6 +109,11 @@ class Query:
         if self.engine.session.caller.attempt > FIRST_ATTEMPT:
             await self.engine.stores.adopt(stage.group)
         return stage
+
+    def _partitions_per_task(self, branch: Branch) -> int:
+        shape = len(branch.inputs), sum(each.size for each in branch.inputs)
+        more = sizes.partitions_per_large_task(*shape) if Feature.RECOMBINED in self.features else 1
+        return max(sizes.partitions_per_task(*shape), more)
 
     def demand(self, stage: Stage, tasks: Sequence[int]) -> None:
         if not self._closed and not self.failed.done():
@@ -143,6 +148,20 @@ class Query:
             s for needs in stage.needs for s in needs.whole if is_last_read and not s.is_broadcast
         }:
             self.engine.stores.tell(shuffle.visited, DemoteGroup(shuffle.group))
+
+    def release_inputs(self, shuffle: Stage) -> None:
+        """Deletes the blocks that were stored only to be measured, now that the shuffle holds their rows.
+
+        A block stays if its readers are on several nodes, since the loss of any one would have it made again.
+        """
+        readers: dict[TaskId, set[str | None]] = defaultdict(set)
+        for needs, holder in zip(shuffle.needs, shuffle.holders, strict=True):
+            for task in needs.tasks:
+                readers[task].add(holder)
+        for (stage, index), nodes in readers.items():
+            if stage in self.read_once and len(nodes) == 1 and None not in nodes:
+                self.engine.scheduler.release(stage, index)
+        self.engine.wake()
 
     async def sum_buckets(self, key: str, stage: Stage, count: int, fan_out: int) -> list[int]:
         """The bytes in each bucket of a map stage, whose objects have up to `fan_out` pieces each.

@@ -13,7 +13,7 @@ from typing import Any
 import polars as pl
 
 from drumline.data.operators import exchange
-from drumline.data.operators.context import Reader
+from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.exchange import BucketRange, Route, Shuffled
 from drumline.data.planner import sizes
 from drumline.data.planner.features import Feature
@@ -56,6 +56,8 @@ class ShufflePlanner:
     key: str  # Of the node that shuffles.
     is_coarse: bool = False
 
+    combine: Step | None = None  # For the maps of both passes.
+
     async def by_hash(self, sides: dict[str, tuple[Flow, exchange.ByHash]]) -> list[Shuffle]:
         """Shuffles the sides, which are given by role, into the same buckets.
 
@@ -97,7 +99,7 @@ class ShufflePlanner:
         return sizes.first_pass_buckets(count, maps, estimated_bytes) if self._has_two_passes else count
 
     async def _first_pass(self, role: str, flow: Flow, route: Route, count: int) -> Shuffle:
-        key, sink = f"{self.key}.{role}", exchange.WriteBuckets(count, route)
+        key, sink = f"{self.key}.{role}", exchange.WriteBuckets(count, route, self.combine)
         stage = await self.query.add_stage(key, flow, sink, "shuffle")
         return await self._run(key, stage, [len(stage.needs)], count)
 
@@ -116,7 +118,7 @@ class ShufflePlanner:
         reader = Shuffled(first.stage.group, first.schema, None).read
         flow = Flow((Branch(reader, inputs, whole=(first.stage,)),), ("split buckets",), first.size)
         stage = await self.query.add_stage(
-            key, flow, exchange.WriteBuckets(count, route), "shuffle", pack=False
+            key, flow, exchange.WriteBuckets(count, route, self.combine), "shuffle", pack=False
         )
         return await self._run(key, stage, tasks, factor)
 
@@ -128,6 +130,7 @@ class ShufflePlanner:
             bucket_sizes = await self.query.sum_buckets(key, stage, count, span)
         else:
             bucket_sizes = [sum(output.size for output in outputs)]
+        self.query.release_inputs(stage)
         objects = [0, *itertools.accumulate(sum(part.size > 0 for part in each.parts) for each in outputs)]
         bounds = [objects[task] for task in itertools.accumulate(tasks, initial=0)]
         return Shuffle(stage, schema_of(stage), bucket_sizes, bounds, span)

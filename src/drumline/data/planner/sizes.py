@@ -28,6 +28,8 @@ MAX_PARTITIONS = 100_000
 MAX_TASKS = 10_000
 # Partitions smaller than a megabyte share tasks once there are more than this many.
 TINY_TASKS = 1024
+# And others once there are more than this many, up to so many bytes for a task.
+MANY_TASKS, TASK_BYTES = 2048, 128 * MIB
 
 
 def ceil_div(a: int, b: int) -> int:
@@ -80,6 +82,11 @@ def second_pass_bytes(total_bytes: int) -> int:
 def partitions_per_task(partitions: int, total_bytes: int) -> int:
     tiny = min(partitions // TINY_TASKS, MIB * partitions // max(total_bytes, 1))
     return max(ceil_div(partitions, MAX_TASKS), tiny, 1)
+
+
+def partitions_per_large_task(partitions: int, total_bytes: int) -> int:
+    """More once a stage has thousands, since one driver starts every task, and larger tasks combine more."""
+    return min(partitions // MANY_TASKS, TASK_BYTES * partitions // max(total_bytes, 1))
 
 
 def runs(sizes: Sequence[int], limit: int) -> Iterator[range]:

@@ -1,7 +1,7 @@
-"""How many executors are worth running at once."""
+"""How many executors are worth running at once, and how many bytes are worth leaving uncompressed."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from drumline.protocol.types import NodeInfo
 
@@ -18,6 +18,12 @@ def useful_slots(nodes: Iterable[NodeInfo]) -> int:
     for node in nodes:
         by_host[node.host].append(node)
     return max(sum(map(_useful_on_host, by_host.values())), 1)
+
+
+def room_for_plain_rows(nodes: Collection[NodeInfo]) -> int:
+    """Compression costs more than it saves while rows neither cross a network nor come near to spilling."""
+    is_one_host = len({node.host for node in nodes}) == 1
+    return sum(node.store_capacity for node in nodes) // 2 if is_one_host else 0
 
 
 def _useful_on_host(nodes: list[NodeInfo]) -> int:

@@ -12,7 +12,7 @@ from weakref import WeakKeyDictionary
 from drumline.data.operators.executor import Executor
 from drumline.data.operators.work import MissingInputError, Output, Partition, SharedObject, Task
 from drumline.data.scheduler import scheduler as decisions
-from drumline.data.scheduler.capacity import useful_slots
+from drumline.data.scheduler.capacity import room_for_plain_rows, useful_slots
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Stage
 from drumline.data.scheduler.stores import Stores, object_names
@@ -144,6 +144,7 @@ class Engine:
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         self.scheduler.slots = useful_slots(self.session.nodes.values())
+        self._plain_bytes = room_for_plain_rows(self.session.nodes.values())
         for node in died:
             self._locations.forget_source(node.store_address)
         self.stores.on_nodes(joined, died)
@@ -222,7 +223,7 @@ class Engine:
                 task.shared[group] = location
             forget = [group for group in worker.programs if group not in self._work]
             program = None if task.group in worker.programs else work.program
-            output = await worker.actor.run.remote(task, program, forget)
+            output = await worker.actor.run.remote(task, program, forget, self._should_compress())
             if isinstance(output, Error):
                 raise output
             worker.programs.difference_update(forget)
@@ -244,6 +245,10 @@ class Engine:
         if task.group not in self._work:
             self._delete_groups({node}, [work.stage])
         self.wake()
+
+    def _should_compress(self) -> bool:
+        expected = sum(stage.usual_bytes * len(stage.needs) for stage in self._stages.values())
+        return expected >= self._plain_bytes
 
     def _count(self, work: Work, task: int, output: Output) -> None:
         progress = work.progress
