@@ -13,6 +13,7 @@ from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.work import Chunking, Part
 from drumline.data.planner import sizes
+from drumline.data.planner.features import Feature
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
@@ -32,7 +33,8 @@ class ReadSplit:
         return ReadSplit, (self.source.for_executors(), self.columns, self.predicate)
 
     def __call__(self, context: Context, split: Split) -> Frames:
-        return self.source.read([split], self.columns, self.predicate, context.tally)
+        skips_lines = Feature.SKIPPED_LINES in context.features
+        return self.source.read([split], self.columns, self.predicate, context.tally, skips_lines)
 
 
 @dataclass(frozen=True)
