@@ -167,3 +167,37 @@ def test_a_long_log_keeps_its_newest_part_and_can_be_followed(cluster):
     whole = "first\n" + "".join(f"{number:0999}\n" for number in range(100_000)) + "flooded\nlast\n"
     assert len(late.stdout) >= 32 * 2**20 and whole.endswith(late.stdout)
     assert f"{len(whole) - len(late.stdout):,} bytes" in late.stderr
+
+
+def test_variables_reach_the_program_and_its_workers_and_are_shown_nowhere(make_cluster):
+    cluster = make_cluster(nodes=2, slots=2)
+    program = cluster.write(
+        """
+        import os, time
+        import drumline as dl
+
+        def seen(_=None):
+            return os.environ["KEY"][::-1], os.environ["MINE"][::-1], time.tzname[0]
+
+        in_task, in_members = dl.get(dl.remote(seen).remote()), dl.train(seen, workers=2).values
+        print(seen(), in_task == seen(), in_members == [seen()] * 2)
+        """,
+        "app/main.py",
+    )
+    cluster.env["MINE"] = "own-secret"
+    run = cluster.cli("submit", program, "--env", "KEY=a=b c$secret", "--env", "MINE", "--env", "TZ=XYZ3")
+    assert "('terces$c b=a', 'terces-nwo', 'XYZ') True True" in run.stdout
+    shown = [cluster.cli(*words).stdout for words in (["status", "--json"], ["events"], ["logs", "j1"])]
+    logs = [path.read_text() for path in cluster.dir.glob("**/*.log")]
+    assert logs and not [text for text in shown + logs if "secret" in text]
+    later = cluster.run(
+        "import os, drumline as dl; print(dl.get(dl.remote(lambda: 'KEY' in os.environ).remote()))"
+    )
+    assert later.stdout == "False\n"
+
+
+@pytest.mark.parametrize("given", ["=secret", "UNSET_HERE", "DRUMLINE_JOB=secret", "A B=secret"])
+def test_a_variable_that_cannot_be_sent_is_refused_without_its_value(given):
+    with pytest.raises(InputError) as caught:
+        jobs.variables_from([given])
+    assert "secret" not in str(caught.value)

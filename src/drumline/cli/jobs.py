@@ -17,8 +17,8 @@ from drumline.cli.common import ClusterLink, Dir, Json, ask, connected
 from drumline.cli.follow import find_job, relay_output
 from drumline.cli.output import note, print_json, print_table
 from drumline.cli.status import show_jobs
-from drumline.errors import ClusterUnavailableError, Error
-from drumline.protocol.control_messages import CancelJob, ListNodes, Submit
+from drumline.errors import ClusterUnavailableError, Error, InputError
+from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE, CancelJob, ListNodes, Submit
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.node_messages import Part
 from drumline.protocol.status_messages import GetEvents, GetStatus, JobStatus
@@ -35,6 +35,10 @@ def submit(
     include: Annotated[
         list[Path] | None, Option(metavar="PATH", help="Send this file or folder along too. Repeatable.")
     ] = None,
+    env: Annotated[
+        list[str] | None,
+        Option(metavar="NAME[=VALUE]", help="Set a variable for the program and its workers. Repeatable."),
+    ] = None,
     dir: Dir = None,
 ) -> None:
     """Run a program on the cluster, stream its output, and exit with its code.
@@ -45,8 +49,23 @@ def submit(
     packed = archive.pack(script, include or [])
     # The owner is random because the job has no id yet. It also makes a repeated request harmless.
     artifact = Artifact(secrets.token_hex(16), 0, 0, True, digest_of(packed))
-    order = Program(artifact, script.name, arguments or [], os.getcwd())
+    order = Program(artifact, script.name, arguments or [], os.getcwd(), variables_from(env or []))
     raise typer.Exit(asyncio.run(_submit(dir, order, packed, detach)))
+
+
+def variables_from(options: list[str]) -> dict[str, str]:
+    """A name alone takes its value from this environment. No message shows a value."""
+    variables = {}
+    for option in options:
+        name, equals, value = option.partition("=")
+        if not name.isidentifier():
+            raise InputError("--env takes NAME=VALUE, with a name of letters, digits and underscores")
+        if name.startswith("DRUMLINE_") and name != DATASET_VERSION_VARIABLE:
+            raise InputError(f"--env cannot set {name}: the cluster sets Drumline's own variables")
+        if not equals and name not in os.environ:
+            raise InputError(f"--env {name} has no value, and {name} is not set here")
+        variables[name] = value if equals else os.environ[name]
+    return variables
 
 
 async def _submit(dir: Path | None, program: Program, packed: bytes, detach: bool) -> int:

@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
+from msgspec.structs import replace
+
 from drumline.control import schema
 from drumline.control.copies import Copies
 from drumline.control.effects import RequestId
@@ -213,6 +215,8 @@ class Jobs:
         if record.state != "running":
             return
         record.state, record.error = state, None if state == "finished" else reason
+        if record.program:
+            record.program = replace(record.program, variables={})
         del self.running[record.id]
         self._close_attempt(job, _describe_end(record))
         self._events.add(f"job {state}", record.id, reason)

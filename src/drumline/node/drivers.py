@@ -127,7 +127,7 @@ class Drivers:
             driver.process = self._processes.start(
                 [sys.executable, str(unpacked / program.script), *program.arguments],
                 cwd=program.working_dir if _may_enter(program.working_dir) else unpacked,
-                env=driver_environment(self._config.controllers, self._config.id, caller),
+                env=driver_environment(self._config.controllers, self._config.id, caller, program.variables),
                 stdout=output,
                 stderr=output,
                 preexec_fn=linux.adopt_orphans,

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Sequence
 
-from drumline.protocol.types import Caller
+from drumline.protocol.types import SENT_VARIABLES, Caller
 
 # A recomputed block, or a successor's plan, must not depend on the order of a set of strings.
 _REPEATABLE = {"PYTHONHASHSEED": "0"}
@@ -25,11 +25,14 @@ def worker_environment(threads: int) -> dict[str, str]:
     return _REPEATABLE | _ALLOCATORS | dict(os.environ) | _PLAIN_OUTPUT | counts
 
 
-def driver_environment(controllers: Sequence[str], node: str, caller: Caller) -> dict[str, str]:
+def driver_environment(
+    controllers: Sequence[str], node: str, caller: Caller, variables: dict[str, str]
+) -> dict[str, str]:
     job = {
         "DRUMLINE_ADDRESS": ",".join(controllers),
         "DRUMLINE_JOB": caller.job,
         "DRUMLINE_ATTEMPT": str(caller.attempt),
         "DRUMLINE_NODE": node,
+        SENT_VARIABLES: " ".join(variables),
     }
-    return _REPEATABLE | dict(os.environ) | _PLAIN_OUTPUT | job
+    return _REPEATABLE | dict(os.environ) | variables | _PLAIN_OUTPUT | job

@@ -67,3 +67,8 @@ class Program(Struct, frozen=True):
     script: str
     arguments: list[str]
     working_dir: str
+    variables: dict[str, str] = {}  # For its environment. They may be secrets, so they end with the job.
+
+
+# Names the variables that a submitted program passes on to its workers.
+SENT_VARIABLES = "DRUMLINE_SENT_VARIABLES"

@@ -1,5 +1,6 @@
 """A job's progress on stderr: redrawn in place on a terminal, and in sparse plain lines elsewhere."""
 
+import contextvars
 import sys
 import time
 from collections import deque
@@ -81,6 +82,27 @@ def _gang_line(gang: GangProgress, meter: _Meter) -> _Line:
     return _Line(f"train {gang.name or gang.run}", gang.epoch, gang.epochs, details)
 
 
+class _Cell:
+    """Jupyter picks the cell for a write by its context, and that of Drumline's own thread never changes."""
+
+    def __init__(self) -> None:
+        self._context = contextvars.copy_context()
+
+    @property
+    def context(self) -> contextvars.Context:
+        return self._context.copy()  # One context cannot be entered by two threads.
+
+    def on_begun(self, _: object) -> None:
+        self._context = contextvars.copy_context()
+
+
+def _running_cell() -> _Cell:
+    cell = _Cell()
+    if (ipython := sys.modules.get("IPython")) and (shell := ipython.get_ipython()):
+        shell.events.register("pre_run_cell", cell.on_begun)
+    return cell
+
+
 class ProgressDisplay:
     """Draws `progress`, which others change in place. Call `refresh` a few times a second."""
 
@@ -91,6 +113,7 @@ class ProgressDisplay:
         self._plain_after_s = PLAIN_AFTER_S
         self._plain_lines: set[str] = set()
         self._live: Live | None = None
+        self._cell = _running_cell()
 
     def refresh(self) -> None:
         now = self._clock()
@@ -109,7 +132,7 @@ class ProgressDisplay:
     def print(self, stream: str, text: str) -> None:
         """Write lines to "stdout" or "stderr", above the live display if there is one."""
         target = sys.stdout if stream == "stdout" else sys.stderr
-        target.write(text if text.endswith("\n") else text + "\n")
+        self._cell.context.run(target.write, text if text.endswith("\n") else text + "\n")
         target.flush()
 
     def close(self) -> None:

@@ -14,6 +14,7 @@ class Environment(Struct, frozen=True):
     shadowing: list[str]  # The user's modules that are named like a standard one.
     script: tuple[str, str] | None  # Path and text, for tracebacks.
     argv: list[bytes] = []  # A module that reads it as it is imported must find the program's.
+    variables: dict[str, str] = {}  # From `submit --env`.
 
 
 class Setup(Request[None]):

@@ -9,6 +9,7 @@ import os
 import site
 import sys
 import sysconfig
+import time
 from collections.abc import Callable, Iterator, Sequence
 from importlib.abc import MetaPathFinder
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
@@ -16,6 +17,7 @@ from importlib.util import decode_source, find_spec
 from pathlib import Path
 from types import CodeType, ModuleType
 
+from drumline.protocol.types import SENT_VARIABLES
 from drumline.rpc.channel import Channel
 from drumline.runtime.messages import Environment, FindModule, Module
 
@@ -58,6 +60,11 @@ class ModuleLibrary(MetaPathFinder):
             [name for name in self._modules if name in sys.stdlib_module_names],
             script,
             [os.fsencode(str(word)) for word in sys.argv],
+            {
+                name: os.environ[name]
+                for name in os.environ.get(SENT_VARIABLES, "").split()
+                if name in os.environ
+            },
         )
 
     def find(self, name: str) -> Module | None:
@@ -178,6 +185,9 @@ def adopt_environment(environment: Environment, key: bytes) -> None:
         with contextlib.suppress(OSError):
             os.chdir(environment.working_dir)
     sys.argv = [os.fsdecode(word) for word in environment.argv] or [""]
+    if environment.variables:
+        os.environ.update(environment.variables)
+        time.tzset()
     if environment.script:
         _remember_lines(*environment.script)
     sys.path += [entry for entry in environment.import_path if entry not in sys.path]
