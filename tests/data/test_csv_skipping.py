@@ -6,7 +6,7 @@ from polars.testing import assert_frame_equal
 
 import drumline as dl
 from drumline.data.io import csv, csv_skipping
-from drumline.data.io.source import Tally
+from drumline.data.io.source import ScanOptions, Tally
 from tests.data.reading import write
 
 c = pl.col
@@ -37,7 +37,9 @@ def logs(folder, odd_line=None, eol="\n"):
 def outcome(dataset, predicate, skips_lines):
     source, tally = dataset.plan.source, Tally()
     try:
-        frames = list(source.read(source.splits(source.pin(), 2**20), None, predicate, tally, skips_lines))
+        frames = list(
+            source.read(source.splits(source.pin(), 2**20), None, predicate, tally, ScanOptions(skips_lines))
+        )
     except dl.InputError as error:
         return pl.DataFrame(), str(error)
     return pl.concat(frames), tally.bad_records

@@ -195,7 +195,7 @@ class CsvFormat:
                 yield Chunk(piece.file, start, data, layout)
 
     def _parse_wanted(self, data: bytes, layout: Layout, request: ReadRequest) -> pl.DataFrame:
-        if request.skips_lines:
+        if request.options.skips_lines:
             nulls = self.null_values.values() if isinstance(self.null_values, Mapping) else self.null_values
             if (fewer := without_rejected_lines(data, layout, request, list(nulls))) is not data:
                 with suppress(RecordError):  # Only the whole chunk tells the error's line.

@@ -12,7 +12,7 @@ import polars.selectors as cs
 from drumline.data.io.drift import ColumnRules, spelled_as
 from drumline.data.io.hive import check_dates, partition_schema, partition_values
 from drumline.data.io.listing import Listing, Piece, cut
-from drumline.data.io.source import FRAME_BYTES, Split, Tally
+from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
 from drumline.data.io.storage import File, Storage
 from drumline.data.logical.expressions import conjuncts
 from drumline.errors import InputError, PlanError
@@ -30,12 +30,13 @@ class ReadRequest:
     columns: Sequence[str]
     tally: Tally
     guessed: Collection[str] = ()  # The columns whose types the user did not choose.
-    skips_lines: bool = False  # Lines that the predicate rejects need not be parsed.
+    options: ScanOptions = PLAIN_SCAN
 
     def finish(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         """From the needed columns to the result."""
         rows = rows.with_columns(self.constants) if self.constants else rows
         rows = rows if self.predicate is None else rows.filter(self.predicate)
+        rows = rows if self.options.key_test is None else rows.filter(self.options.key_test)
         return rows.select(cs.by_name(self.columns))
 
 
@@ -191,12 +192,12 @@ class FileSource:
         columns: Sequence[str] | None,
         predicate: pl.Expr | None,
         tally: Tally,
-        skips_lines: bool = False,
+        options: ScanOptions = PLAIN_SCAN,
     ) -> Iterator[pl.DataFrame]:
         names = list(self.schema if columns is None else columns)
         pieces = [piece for split in splits for piece in split.place]
         is_empty = True
-        for frame in _coalesce(self._read(pieces, names, predicate, tally, skips_lines)):
+        for frame in _coalesce(self._read(pieces, names, predicate, tally, options)):
             is_empty = False
             yield frame
         if is_empty:
@@ -208,7 +209,7 @@ class FileSource:
         columns: list[str],
         predicate: pl.Expr | None,
         tally: Tally,
-        skips_lines: bool,
+        options: ScanOptions,
     ) -> Iterator[pl.DataFrame]:
         used = {*columns, *(() if predicate is None else predicate.meta.root_names())}
         needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
@@ -236,7 +237,7 @@ class FileSource:
                 columns,
                 tally,
                 self._guessed,
-                skips_lines,
+                options,
             )
             yield from self._format.read(list(run), request)
 

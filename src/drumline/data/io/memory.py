@@ -9,7 +9,7 @@ import msgspec
 import polars as pl
 import xxhash
 
-from drumline.data.io.source import FRAME_BYTES, Split, Tally, narrow
+from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally, narrow
 from drumline.errors import ResumeError
 
 
@@ -52,7 +52,7 @@ class FrameSource:
         columns: Sequence[str] | None,
         predicate: pl.Expr | None,
         tally: Tally,
-        skips_lines: bool = False,
+        options: ScanOptions = PLAIN_SCAN,
     ) -> Iterator[pl.DataFrame]:
         for split in splits:
             yield narrow(split.place, columns, predicate)
@@ -85,7 +85,7 @@ class RangeSource:
         columns: Sequence[str] | None,
         predicate: pl.Expr | None,
         tally: Tally,
-        skips_lines: bool = False,
+        options: ScanOptions = PLAIN_SCAN,
     ) -> Iterator[pl.DataFrame]:
         step = FRAME_BYTES // 8
         for split in splits:

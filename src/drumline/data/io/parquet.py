@@ -27,6 +27,7 @@ from drumline.data.io.parquet_types import times
 from drumline.data.io.ranges import RangeReader
 from drumline.data.io.source import FRAME_BYTES
 from drumline.data.io.storage import File, Storage
+from drumline.data.operators import codec
 from drumline.errors import InputError
 
 # These two decide where frames are cut, and so the blocks of saved runs. They must stay as they are.
@@ -146,7 +147,12 @@ class _Reader:
         self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]
     ) -> Iterator[pl.DataFrame]:
         int96 = footer.columns.int96.intersection(columns)
-        for run in runs(groups, FRAME_BYTES):
+        options = self._request.options
+        # A call into Polars costs as much as decoding a megabyte, and a filter leaves less than it reads.
+        is_joined = options.joins_groups and not (
+            self._request.predicate is None and options.key_test is None
+        )
+        for run in runs(groups, GROUP_BYTES if is_joined else FRAME_BYTES):
             frame = None
             if footer.suits_polars and run[0].decoded_bytes <= GROUP_BYTES and _is_sound(footer, stream, run):
                 scan = _local_scan(footer).select(cs.by_name(columns))
@@ -155,7 +161,7 @@ class _Reader:
             if frame is None:
                 yield from self._by_arrow(footer, stream, self._may_pass(footer, run), columns)
             else:
-                yield frame
+                yield from codec.slices(frame, 2 * FRAME_BYTES) if is_joined else [frame]
 
     def _read_remote(
         self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]

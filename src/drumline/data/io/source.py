@@ -1,7 +1,7 @@
 """What the engine needs from any source of rows."""
 
 from collections.abc import Iterator, Sequence
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import polars as pl
 from msgspec import Struct
@@ -20,6 +20,18 @@ class Tally(Struct):
     """What a read did besides yielding rows. The caller owns it, and `read` adds to it."""
 
     bad_records: int = 0  # Skipped, or with a value set to null, because the user asked for that.
+
+
+class ScanOptions(NamedTuple):
+    """Ways to read sooner, which a source may ignore. They change where frames are cut."""
+
+    skips_lines: bool = False  # Lines that the predicate rejects need not be parsed.
+    joins_groups: bool = False  # A filter's row groups are decoded several at once.
+    # Rows that fail it will find no partner in a join. It calls Python, so it is costly to inspect.
+    key_test: pl.Expr | None = None
+
+
+PLAIN_SCAN = ScanOptions()
 
 
 class Source(Protocol):
@@ -61,11 +73,9 @@ class Source(Protocol):
         columns: Sequence[str] | None,
         predicate: pl.Expr | None,
         tally: Tally,
-        skips_lines: bool = False,
+        options: ScanOptions = PLAIN_SCAN,
     ) -> Iterator[pl.DataFrame]:
         """In an executor: the rows that pass `predicate`, in order, as one or more frames of bounded size.
-
-        With `skips_lines`, the same rows may come sooner, and in other frames.
 
         The frames have exactly `columns` (None for all, never empty), which need not include the
         predicate's. The predicate names its columns, and has no selector. Where the frames are cut

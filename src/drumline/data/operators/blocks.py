@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import Protocol
 
 import polars as pl
 import xxhash
 from msgspec import Struct
 
-from drumline.data.io.source import Source, Split
+from drumline.data.io.source import ScanOptions, Source, Split
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
@@ -23,18 +24,30 @@ Encoder = Callable[[pl.DataFrame], tuple[list[Buffer], bytes]]
 Compressor = Callable[[list[Buffer], bytes], tuple[list[Buffer], Chunking | None]]
 
 
+class KeyTests(Protocol):
+    def key_tests(self, context: Context, schema: pl.Schema) -> tuple[pl.Expr | None, pl.Expr | None]:
+        """Filters that every row with a partner passes: the keys' range, and a finer test of each key."""
+
+
 @dataclass(frozen=True)
 class ReadSplit:
     source: Source
     columns: tuple[str, ...] | None
     predicate: pl.Expr | None
+    join: "KeyTests | None" = None  # The one that the rows go to next.
 
     def __reduce__(self) -> tuple[object, ...]:
-        return ReadSplit, (self.source.for_executors(), self.columns, self.predicate)
+        return ReadSplit, (self.source.for_executors(), self.columns, self.predicate, self.join)
 
     def __call__(self, context: Context, split: Split) -> Frames:
-        skips_lines = Feature.SKIPPED_LINES in context.features
-        return self.source.read([split], self.columns, self.predicate, context.tally, skips_lines)
+        predicate, key_test = self.predicate, None
+        if self.join is not None:
+            in_range, key_test = self.join.key_tests(context, self.source.schema)
+            if in_range is not None:
+                predicate = in_range if predicate is None else predicate & in_range
+        features = context.features
+        options = ScanOptions(Feature.SKIPPED_LINES in features, Feature.FILTERED_SCANS in features, key_test)
+        return self.source.read([split], self.columns, predicate, context.tally, options)
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import polars as pl
@@ -16,7 +16,7 @@ from drumline.data.operators.blocks import Broadcast
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import BucketRange, Share, Shuffled, subdivide
 from drumline.data.operators.keys import Hashes, hash_keys, key_codes, spread
-from drumline.data.operators.lookup import KeyFilter, KeyIndex, Rows
+from drumline.data.operators.lookup import KeyFilter, KeyIndex, Rows, as_mask
 from drumline.data.operators.steps import Operation, collect
 from drumline.data.planner import sizes
 from drumline.data.planner.features import Feature
@@ -144,7 +144,7 @@ class _Indexed:
         for piece in passing.iter_slices(allowed_rows) if passing.height else ():
             rows, firsts = self._index.find(self._keys(1 - self._side, piece))
             if self._spec.how in ("semi", "anti"):
-                matched = _mask(piece.height, rows)
+                matched = as_mask(piece.height, rows)
                 yield piece.filter(matched if self._spec.how == "semi" else ~matched)
             elif self._index.repeats_keys:
                 pairs = self._many_partners(self._index, piece, rows, firsts, allowed_rows)
@@ -154,13 +154,21 @@ class _Indexed:
         if not passing.height:
             yield empty
 
+    def key_tests(self, schema: pl.Schema) -> tuple[pl.Expr | None, pl.Expr | None]:
+        if self._index is None:
+            return None, None
+        names, test = self._spec.keys[1 - self._side], self._index.filter.as_test
+        if schema[names[0]] != self._frame.schema[self._spec.keys[self._side][0]] or not self._index.ends:
+            return None, test(names)
+        return pl.col(names[0]).is_between(*self._index.ends), test(names)
+
     def _keys(self, side: int, frame: pl.DataFrame) -> list[pl.Series]:
         return [frame[name] for name in self._spec.keys[side]]
 
     def _one_partner(self, passing: pl.DataFrame, rows: Rows, firsts: Rows) -> _Pair:
         if len(rows) == passing.height:
             return passing, self._frame[pl.Series(firsts)]
-        matched = _mask(passing.height, rows)
+        matched = as_mask(passing.height, rows)
         if self._spec.how == "inner" and self._indexes_all:
             return passing.filter(matched), self._frame[pl.Series(firsts)]
         partners = self._gather(_scattered(passing.height, rows, firsts), matched)
@@ -177,7 +185,7 @@ class _Indexed:
         counts, matched = index.counts(firsts), None
         if self._spec.how != "inner" and len(rows) < passing.height:
             # A row without a partner takes the first held row, which is then made null.
-            matched = _mask(passing.height, rows)
+            matched = as_mask(passing.height, rows)
             firsts, counts = (_scattered(passing.height, rows, each) for each in (firsts, counts))
             rows, counts = np.arange(passing.height, dtype=np.uint32), np.maximum(counts, 1)
         for run in _runs_of_rows(counts, allowed_rows):
@@ -203,12 +211,6 @@ def _scattered(height: int, rows: Rows, values: Rows) -> Rows:
     spread_out = np.zeros(height, np.uint32)
     spread_out[rows] = values
     return spread_out
-
-
-def _mask(height: int, rows: Rows) -> pl.Series:
-    mask = np.zeros(height, np.bool_)
-    mask[rows] = True
-    return pl.Series(mask)
 
 
 def _runs_of_rows(partners: NDArray[Any], allowed_rows: int) -> Iterator[slice]:
@@ -238,11 +240,17 @@ class ApplyKeyFilter:
     keys: tuple[str, ...]
     words: Broadcast
 
+    def key_tests(self, context: Context, schema: pl.Schema) -> tuple[None, pl.Expr]:
+        return None, self._filter(context).as_test(self.keys)
+
+    def _filter(self, context: Context) -> KeyFilter:
+        return KeyFilter(self.words.frame(context)["words"].to_numpy())
+
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        others = KeyFilter(self.words.frame(context)["words"].to_numpy())
+        others = self._filter(context)
         for frame in frames:
             rows = others.passing(key_codes([frame[name] for name in self.keys]))
-            yield frame if len(rows) == frame.height else frame.filter(_mask(frame.height, rows))
+            yield frame if len(rows) == frame.height else frame.filter(as_mask(frame.height, rows))
 
 
 @dataclass(frozen=True)
@@ -251,15 +259,20 @@ class BroadcastJoin:
     side: int  # The one that is broadcast.
     rows: Broadcast
 
+    def key_tests(self, context: Context, schema: pl.Schema) -> tuple[pl.Expr | None, pl.Expr | None]:
+        return self._indexed(context).key_tests(schema)
+
+    def _indexed(self, context: Context) -> _Indexed:
+        if (key := f"join {id(self)}") not in context.cache:
+            indexes_all = Feature.INDEXED_JOINS in context.features
+            context.cache[key] = _Indexed(self.spec, self.side, self.rows.frame(context), indexes_all)
+        return cast(_Indexed, context.cache[key])
+
     def __call__(self, context: Context, frames: Frames) -> Frames:
         small = self.rows.frame(context)
         for frame in frames:
             try:
-                if (key := f"join {id(self)}") not in context.cache:
-                    context.cache[key] = _Indexed(
-                        self.spec, self.side, small, Feature.INDEXED_JOINS in context.features
-                    )
-                yield from context.cache[key].join(frame)
+                yield from self._indexed(context).join(frame)
             except pl.exceptions.PolarsError:
                 if frame.height:
                     with plan_errors("join"):

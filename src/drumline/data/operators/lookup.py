@@ -32,6 +32,14 @@ class KeyFilter:
     def add(self, codes: Hashes) -> None:
         _lookup.mark(codes, self.bitmap)
 
+    def as_test(self, names: Sequence[str]) -> pl.Expr:
+        """For a Parquet scan, which then decodes the other columns only for the rows that pass."""
+
+        def passes(keys: Sequence[pl.Series]) -> pl.Series:
+            return as_mask(len(keys[0]), self.passing(key_codes(keys)))
+
+        return pl.map_batches(list(names), passes, pl.Boolean, is_elementwise=True)
+
     def passing(self, codes: Hashes) -> Rows:
         rows = np.empty(len(codes), np.uint32)
         return rows[: _lookup.test(codes, self.bitmap, rows)]
@@ -43,8 +51,8 @@ class KeyIndex:
     def __init__(self, keys: Sequence[pl.Series], nulls_equal: bool) -> None:
         self._keys, self._nulls_equal, self._codes = keys, nulls_equal, key_codes(keys)
         count = len(self._codes)
-        self._filter = KeyFilter.for_keys(count)
-        self._filter.add(self._codes)
+        self.filter = KeyFilter.for_keys(count)
+        self.filter.add(self._codes)
         self._heads, self._links = np.zeros(_power_of_two(count), np.uint32), np.empty(count, np.uint32)
         firsts = np.empty(count, np.uint32)
         # For each row, the first with its code. None if that is always the row itself.
@@ -76,10 +84,20 @@ class KeyIndex:
         is_repeat = pl.Series(self._firsts != np.arange(len(self._firsts), dtype=np.uint32))
         return bool((is_repeat & self._can_match).any())
 
+    @cached_property
+    def ends(self) -> tuple[pl.Expr, pl.Expr] | None:
+        """The least and greatest of the first key, if it is of a type whose statistics files keep exactly."""
+        key = self._keys[0]
+        if key.has_nulls() or not (key.dtype.is_signed_integer() or key.dtype in (pl.Date, pl.Datetime)):
+            return None
+        numbers = key.to_physical()
+        low, high = (pl.lit(end, numbers.dtype).cast(key.dtype) for end in (numbers.min(), numbers.max()))
+        return low, high
+
     def find(self, keys: Sequence[pl.Series]) -> tuple[Rows, Rows]:
         """The rows of these keys that have a partner, in order, and the first partner of each."""
         codes = key_codes(keys)
-        rows = self._filter.passing(codes)
+        rows = self.filter.passing(codes)
         firsts = np.empty_like(rows)
         count = _lookup.find(self._codes, self._heads, self._links, codes, rows, firsts)
         rows, firsts = rows[:count], firsts[:count]
@@ -118,6 +136,12 @@ class KeyIndex:
         places = np.repeat(shifts, counts)
         rows: Rows = order.take(places + np.arange(len(places)))
         return rows
+
+
+def as_mask(height: int, rows: Rows) -> pl.Series:
+    mask = np.zeros(height, np.bool_)
+    mask[rows] = True
+    return pl.Series(mask)
 
 
 def _are_their_codes(keys: Sequence[pl.Series]) -> bool:

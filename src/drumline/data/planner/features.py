@@ -25,6 +25,8 @@ class Feature(StrEnum):
     MORE_PARTIAL_AGGREGATES = "more partial aggregates"
     # A plan of built-in operators alone has fewer, larger partitions.
     COARSE_PARTITIONS = "coarse partitions"
+    # Parquet scans test the keys of the join that follows, and decode more at once where they filter.
+    FILTERED_SCANS = "filtered scans"
     # A CSV scan does not parse the lines that its filter rejects, which changes the sizes of its frames.
     SKIPPED_LINES = "skipped lines"
     # The partitions of a large stage share tasks, and partial aggregates are combined across them.

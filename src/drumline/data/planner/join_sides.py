@@ -4,9 +4,12 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import Protocol, TypeVar
 
+import polars as pl
+
 from drumline.data.operators import blocks, joins, steps
 from drumline.data.operators.joins import LEFT, RIGHT
 from drumline.data.planner import sizes
+from drumline.data.planner.features import Feature
 from drumline.data.planner.flow import Branch, Flow, StoredBlocks
 from drumline.data.planner.query import Query, together
 from drumline.data.scheduler.stage import Stage
@@ -98,8 +101,9 @@ class SideReducer:
             stored = await self.runner.store("keys", flows[side].fuse(None, only_keys, schema=None))
         making = stored.as_one().then("key filter", joins.MakeKeyFilter(keys, stored.rows))
         words, needs = await self.runner.broadcast(making, "key filter")
-        return flows[1 - side].then(
-            "key filter", joins.ApplyKeyFilter(self.spec.keys[1 - side], words), needs
+        step = joins.ApplyKeyFilter(self.spec.keys[1 - side], words)
+        return tested_in_scans(self.runner.query, flows[1 - side], step, step.keys).then(
+            "key filter", step, needs
         )
 
     async def _sampled(self, role: str, flow: Flow) -> Flow:
@@ -122,6 +126,20 @@ class SideReducer:
         size = sum(int(part.layout) * share for part, share in zip(parts, shares, strict=True))
         rows = sum(part.rows * share for part, share in zip(parts, shares, strict=True))
         return replace(flow, estimated_bytes=int(size), estimated_rows=int(rows))
+
+
+def tested_in_scans(query: Query, flow: Flow, join: blocks.KeyTests, keys: tuple[str, ...]) -> Flow:
+    """Columnar scans whose rows go straight to the join test their keys first. The join must come next."""
+    if Feature.FILTERED_SCANS not in query.features or not all(pl.col(key).meta.is_column() for key in keys):
+        return flow
+
+    def tested(branch: Branch) -> Branch:
+        scan = branch.reader
+        if isinstance(scan, blocks.ReadSplit) and scan.source.is_columnar and not branch.steps:
+            return replace(branch, reader=replace(scan, join=join))
+        return branch
+
+    return replace(flow, branches=tuple(map(tested, flow.branches)))
 
 
 def _can_be_sampled(branch: Branch) -> bool:

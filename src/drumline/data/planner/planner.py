@@ -359,7 +359,11 @@ class _NodePlanner:
                 _require_schema(stored.schema)
                 rows, needs = await self.broadcast(stored.as_one())
                 step = joins.BroadcastJoin(spec, side, rows)
-                return flows[1 - side].then(node.operator, step, needs, may_grow=True)
+                passing = flows[1 - side]
+                # A whole table is likely to have a partner for every row.
+                if not (node.how in joins.KEEPS_UNMATCHED[1 - side] or _keeps_all_rows(node.inputs[side])):
+                    passing = join_sides.tested_in_scans(self.query, passing, step, spec.keys[1 - side])
+                return passing.then(node.operator, step, needs, may_grow=True)
         return await self._shuffle_join(spec, flows)
 
     async def _shuffle_join(self, spec: joins.JoinSpec, flows: list[Flow]) -> Flow:
