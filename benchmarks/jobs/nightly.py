@@ -74,6 +74,25 @@ def run_job(arguments: list[str], fault: str | None = None, at_step: int = 0, jo
     return figures | recovery
 
 
+@contextlib.contextmanager
+def peak_bytes(figures: dict) -> Iterator[None]:
+    """Samples what the stores and their spill files hold. It takes a core, so times are then not fair."""
+    has_ended = threading.Event()
+
+    def sample() -> None:
+        while not has_ended.wait(0.1):
+            held = sum(node["store_bytes"] + node["spilled_bytes"] for node in status()["nodes"])
+            figures["peak_gb"] = max(figures.get("peak_gb", 0), held / 1e9)
+
+    with ThreadPoolExecutor(1) as pool:
+        sampling = pool.submit(sample)
+        try:
+            yield
+        finally:
+            has_ended.set()
+        sampling.result()
+
+
 def stage_figures() -> dict:
     stages = max(status()["jobs"], key=lambda job: int(job["id"][1:]))["stages"]
     return {
@@ -90,6 +109,7 @@ def main() -> None:
     parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
     parser.add_argument("--epochs", type=int, default=20, help="0 only preprocesses")
     parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
+    parser.add_argument("--peak", action="store_true", help="also report the most bytes stored or spilled")
     for field, kind in Size.__annotations__.items():
         parser.add_argument(f"--{field}", type=kind, help="instead of the size's")
     args = parser.parse_args()
@@ -106,8 +126,10 @@ def main() -> None:
             yield up_s
 
     with used_cluster() as up_s:
-        clean, runs = run_job(arguments), []
-        print_figures({"size": args.size, "up_s": up_s} | clean | stage_figures())
+        peak = {}
+        with peak_bytes(peak) if args.peak else contextlib.nullcontext():
+            clean, runs = run_job(arguments), []
+        print_figures({"size": args.size, "up_s": up_s} | clean | peak | stage_figures())
     if args.size == "rough":
         with used_cluster(), ThreadPoolExecutor(2) as pool:
             started = time.time()
