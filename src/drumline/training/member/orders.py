@@ -3,9 +3,7 @@
 import sys
 from time import monotonic
 
-import psutil
-
-from drumline.cgroups import usable_memory_bytes
+from drumline.cgroups import available_memory_bytes, private_memory_bytes, usable_memory_bytes
 from drumline.rpc.channel import Channel
 from drumline.rpc.idle import is_readable
 from drumline.training.checkpoints.format import Position
@@ -83,10 +81,10 @@ class Orders:
         """Old and new members share the machines that the gang keeps."""
         if self._launch.trial_steps:
             return None
-        peers, memory = self._launch.peers, psutil.Process().memory_info()
+        peers = self._launch.peers
         neighbours = sum(peer.host == peers[self._group.rank].host for peer in peers)
-        needed = neighbours * (memory.rss - memory.shared)
-        if needed > min(psutil.virtual_memory().available, usable_memory_bytes() - needed):
+        needed = neighbours * private_memory_bytes()
+        if needed > min(available_memory_bytes(), usable_memory_bytes() - needed):
             return "its machine has no memory for a second set of members"
         return None
 
