@@ -1,10 +1,7 @@
 """Commits, generations, copies and resuming."""
 
-import itertools
-
 import pytest
 
-from drumline.control.history import POINTS_KEPT, MetricHistory
 from drumline.control.jobs import ENDED_JOBS_KEPT
 from drumline.errors import ClusterUnavailableError, Error, GangRefusedError, ResumeError
 from drumline.protocol import control_messages as messages
@@ -160,14 +157,3 @@ def test_records_stay_bounded_and_a_last_checkpoint_stays_until_deleted():
     bench.register("n0")
     assert bench.send(messages.FindCheckpoint("nightly")).result() is None
     assert steps_on_disk(bench) == []
-
-
-def test_metric_history_spans_the_run_in_bounded_room():
-    history = MetricHistory()
-    for step in [*range(20_000), *range(19_000, 19_500)]:
-        history.add(step, {"loss": 1.0})
-    steps = [step for step, _ in history.points["loss"]]
-    assert steps == sorted(set(steps))
-    assert (steps[0], steps[-1]) == (0, 19_499)
-    assert POINTS_KEPT / 3 < len(steps) <= POINTS_KEPT
-    assert max(b - a for a, b in itertools.pairwise(steps)) < 400

@@ -20,6 +20,7 @@ from drumline.protocol.status_messages import (
     NodeStatus,
     Status,
 )
+from drumline.runtime.display import duration, epoch_of
 
 MAX_ROWS = 32
 RECENT_ENDED = 5
@@ -142,26 +143,36 @@ def _show_stages(jobs: Sequence[JobStatus]) -> None:
         print_table(["job", "stage", "tasks", "rows", "redone"], rows, "Stages")
 
 
+def state_of(gang: GangStatus) -> str:
+    return "stalled" if gang.stall else gang.state
+
+
+def last_values(gang: GangStatus) -> str:
+    return " ".join(f"{name}={value:.4g}" for name, value in gang.metrics.items())
+
+
 def _show_gangs(gangs: Sequence[GangStatus]) -> None:
     rows = [
         (
             gang.run,
             gang.name,
-            gang.state,
+            state_of(gang),
             f"{gang.slots_held}/{gang.slots_needed}",
             gang.generation,
-            gang.epoch,
+            epoch_of(gang.epoch, gang.epochs),
             gang.step,
+            gang.rows_per_s and f"{gang.rows_per_s:,.0f}",
+            None if gang.left_s is None else duration(gang.left_s),
             None
             if gang.saved_step is None
             else f"{gang.saved_step} on {','.join(gang.saved_on) or 'no live node'}",
-            " ".join(f"{name}={value:.4g}" for name, value in gang.metrics.items()),
+            last_values(gang),
         )
         for gang in gangs
     ]
     if rows:
-        columns = ["run", "name", "state", "slots", "generation", "epoch", "step", "saved", "metrics"]
-        print_table(columns, rows, "Gangs")
+        columns = ["run", "name", "state", "slots", "generation", "epoch", "step", "rows/s", "left"]
+        print_table([*columns, "saved", "metrics"], rows, "Gangs")
     for gang in gangs:
         if gang.move:
             print(f"Run {gang.name or gang.run} {gang.move}.")

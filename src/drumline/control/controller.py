@@ -6,6 +6,7 @@ from typing import Any
 
 from drumline.control import schema
 from drumline.control.allocator import Allocator
+from drumline.control.archive import Archive
 from drumline.control.calls import CallNotes
 from drumline.control.copies import Copies
 from drumline.control.effects import (
@@ -85,11 +86,14 @@ class Controller:
         job_records = schema.load(stored, JobRecord)
         self._jobs = jobs = Jobs(outbox, events, cluster, membership, copies, job_records)
         run_records = schema.load(stored, RunRecord)
-        self._runs = runs = Runs(outbox, events, cluster, membership, allocator, copies, jobs, run_records)
+        self._archive = archive = Archive(outbox, stored)
+        self._runs = runs = Runs(
+            outbox, events, cluster, membership, allocator, copies, jobs, archive, run_records
+        )
         self._moves = Moves(outbox, events, membership, allocator, runs)
         self._calls = CallNotes(outbox, jobs, runs, schema.load(stored, CallRecord))
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, runs.forget_job
-        self.board = StatusBoard(membership, allocator, copies, jobs, runs)
+        self.board = StatusBoard(membership, allocator, copies, jobs, runs, archive)
         self._program_handlers = ProgramService(
             outbox, events, membership, allocator, jobs, runs, self._moves, self._calls, self.board
         ).handlers
@@ -231,7 +235,8 @@ class Controller:
         if previous := membership.live.get(id):
             self._outbox.at_once(HangUp(previous.peer))
         if not is_continuing and (previous or id in membership.expected):
-            self._node_died(id, "it has started again")
+            was_stopped = request.was_stopped and not previous
+            self._node_died(id, "it was shut down" if was_stopped else "it has started again", was_stopped)
         if not is_continuing:
             self._jobs.check_newcomer(id, request.versions)
         info = request.node if is_continuing else membership.join(request)
@@ -306,8 +311,8 @@ class Controller:
         else:
             self._allocator.pools.end(held)
 
-    def _node_died(self, id: str, cause: str) -> None:
-        self._membership.declare_dead(id, cause)
+    def _node_died(self, id: str, cause: str, was_stopped: bool = False) -> None:
+        self._membership.declare_dead(id, cause, was_stopped)
         self._unwritten_deaths.append(id)
         self._outbox.when_durable(self._unwritten_deaths.pop)
         self._jobs.tell_all(NodesChanged([], [id]))
@@ -322,6 +327,7 @@ class Controller:
         self._runs.attempt_over(job, reason)
         if job.state != "running":
             self._calls.forget(job.id)
+            self._archive.store_stages(job.id)
 
     def _disconnect(self, peer: int) -> None:
         if member := self._membership.by_peer.get(peer):

@@ -1,4 +1,4 @@
-"""Bounded histories for people: the cluster's events, and the numbers that a run reports."""
+"""Bounded histories for people: the cluster's events, and errors cut to size."""
 
 import heapq
 from collections import deque
@@ -13,22 +13,21 @@ CHECKPOINT_SAVED = "checkpoint saved"
 EVENTS_KEPT = 1500
 SAVES_KEPT = 500
 MAX_TEXT_LENGTH = 500
-POINTS_KEPT = 400
-METRICS_KEPT = 32
+MAX_ERROR_LENGTH, ERROR_START_LENGTH = 8000, 200
 
 
 class EventLog:
     """Saves are kept apart from the rest: at two a second they would soon push everything else out."""
 
     def __init__(self, outbox: Outbox, records: list[EventRecord], wall_clock: Callable[[], float]) -> None:
-        self._outbox, self._wall_clock = outbox, wall_clock
+        self._outbox, self.wall_clock = outbox, wall_clock
         self._saves = deque(record for record in records if record.kind == CHECKPOINT_SAVED)
         self._others = deque(record for record in records if record.kind != CHECKPOINT_SAVED)
         self._serial = number_of(records[-1].id) if records else 0
 
     def add(self, kind: str, subject: str, text: str) -> None:
         self._serial += 1
-        record = EventRecord(f"e{self._serial}", self._wall_clock(), kind, subject, text[:MAX_TEXT_LENGTH])
+        record = EventRecord(f"e{self._serial}", self.wall_clock(), kind, subject, text[:MAX_TEXT_LENGTH])
         kept, limit = (self._saves, SAVES_KEPT) if kind == CHECKPOINT_SAVED else (self._others, EVENTS_KEPT)
         kept.append(record)
         schema.save(self._outbox, record)
@@ -41,23 +40,14 @@ class EventLog:
         return [event for event in events if event.serial > serial]
 
 
-class MetricHistory:
-    """Evenly thinned points that span the whole run, and always end with the newest."""
+def shortened(error: str) -> str:
+    """Its start names the error's class, and its end the cause."""
+    if len(error) <= MAX_ERROR_LENGTH:
+        return error
+    return f"{error[:ERROR_START_LENGTH]} ... {error[ERROR_START_LENGTH + 5 - MAX_ERROR_LENGTH :]}"
 
-    def __init__(self) -> None:
-        self.points: dict[str, list[tuple[int, float]]] = {}
-        self._spacing: dict[str, int] = {}
 
-    def add(self, step: int, metrics: dict[str, float]) -> None:
-        for name, value in metrics.items():
-            if name not in self.points and len(self.points) >= METRICS_KEPT:
-                continue
-            points = self.points.setdefault(name, [])
-            while points and points[-1][0] >= step:  # A restart went back to its checkpoint.
-                points.pop()
-            if len(points) > 1 and points[-1][0] - points[-2][0] < self._spacing.get(name, 0):
-                points.pop()
-            points.append((step, value))
-            if len(points) > POINTS_KEPT:
-                del points[1::2]
-                self._spacing[name] = (step - points[0][0]) // len(points)
+def summary_of(error: str) -> str:
+    """Of a traceback, where it was raised and what."""
+    lines = error.strip().splitlines()
+    return " ".join([*lines[:1], *lines[1:][-1:]])[:MAX_TEXT_LENGTH]

@@ -160,14 +160,14 @@ class Membership:
                 overdue.append(id)
         return overdue
 
-    def declare_dead(self, id: str, cause: str) -> None:
+    def declare_dead(self, id: str, cause: str, was_stopped: bool = False) -> None:
         record = self.records[id]
         record.state, record.last_told = "dead", self.last_told(record)
         if self._in_doubt and id in self.expected:
             record.state = "unheard"
             self.unheard.add(id)
         schema.save(self._outbox, record)
-        self._events.add("node died", id, cause)
+        self._events.add("node stopped" if was_stopped else "node died", id, cause)
         self._forget(id)
 
     def await_the_dead(self) -> None:

@@ -8,10 +8,11 @@ from msgspec.structs import replace
 
 from drumline.control import schema
 from drumline.control.allocator import Allocator
+from drumline.control.archive import Archive
 from drumline.control.copies import Copies
 from drumline.control.effects import NotYet, Reply, RequestId
 from drumline.control.gang_queue import Ticket, misfit
-from drumline.control.history import CHECKPOINT_SAVED, EventLog, MetricHistory
+from drumline.control.history import CHECKPOINT_SAVED, EventLog, shortened, summary_of
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
@@ -36,11 +37,8 @@ from drumline.protocol.control_messages import (
     Saved,
     has_raised,
 )
-from drumline.protocol.status_messages import GangProgress
 from drumline.protocol.types import Artifact, Caller, Lease
 from drumline.rpc.frames import FencedError
-
-MAX_ERROR_LENGTH, ERROR_START_LENGTH = 8000, 200
 
 
 @dataclass(eq=False, slots=True)
@@ -64,8 +62,6 @@ class GangRun:
     nodes: frozenset[str] = frozenset()  # Of the newest generation that this leader has started.
     standby: Standby | None = None
     abort_reason: str = "it was aborted while another controller led"
-    progress: GangProgress | None = None
-    metrics: MetricHistory = field(default_factory=MetricHistory)
     resumed: str = field(init=False)  # The run whose checkpoint stands until its own first commit is durable.
 
     def __post_init__(self) -> None:
@@ -99,10 +95,12 @@ class Runs:
         allocator: Allocator,
         copies: Copies,
         jobs: Jobs,
+        archive: Archive,
         records: list[RunRecord],
     ) -> None:
         self._outbox, self._events, self._cluster, self._membership = outbox, events, cluster, membership
         self._table, self._queue, self._copies, self._jobs = allocator.table, allocator.queue, copies, jobs
+        self._archive = archive
         self.all = {record.id: GangRun(record) for record in records}
         self._by_job: dict[str, dict[int, GangRun]] = {}
         for gang in self.all.values():
@@ -174,7 +172,7 @@ class Runs:
         self._cluster.runs += 1
         shape = request.workers, request.slots_per_worker, request.terms
         record = RunRecord(f"r{self._cluster.runs}", job, request.index, request.name, *shape, saved)
-        record.processor = processor
+        record.processor, record.started_at = processor, self._events.wall_clock()
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
         schema.save(self._outbox, self._cluster)
         schema.save(self._outbox, record)
@@ -263,10 +261,11 @@ class Runs:
                 self._record_commit(gang, request)
         self._outbox.when_durable(lambda: self._copies.reply_when_saved(record.id, call))
 
-    def fail(self, gang: GangRun, error: str) -> None:
+    def fail(self, gang: GangRun, error: str, cancelled: bool = False) -> None:
         if gang.record.state == "open":
-            gang.record.state, gang.record.error = "failed", _shortened(error)
-            self._close(gang, error.strip().rpartition("\n")[2])
+            gang.record.state, gang.record.error = "failed", shortened(error)
+            gang.record.cancelled = cancelled
+            self._close(gang, summary_of(error))
 
     def finish_unchanged(self, gang: GangRun) -> None:
         """End a run that saved nothing: a plain group, or one whose resumed checkpoint stays its result."""
@@ -315,14 +314,14 @@ class Runs:
     def attempt_over(self, job: JobRecord, reason: str) -> None:
         for gang in self.of_job(job.id):
             if job.state != "running":
-                self.fail(gang, reason)
+                self.fail(gang, reason, cancelled=job.state == "cancelled")
             elif gang.record.state == "open":
                 self._leave_queue(gang.record.id, FencedError(reason))
                 self.abort(gang, gang.record.current, reason)
 
     def forget_job(self, job: str) -> None:
+        self._archive.forget_job(job)
         for gang in self.of_job(job):
-            gang.progress, gang.metrics = None, MetricHistory()
             if not gang.owns_checkpoint:
                 self._forget(gang)
 
@@ -390,6 +389,7 @@ class Runs:
             raise ClusterUnavailableError(
                 f"the checkpoint of step {artifact.step} is on too few live machines"
             )
+        self._archive.store_run(record.id, has_ended=False)
         record.saved = artifact
         if artifact.final:  # One write both saves the result and ends the run.
             record.state, record.live = "finished", False
@@ -409,9 +409,11 @@ class Runs:
 
     def _close(self, gang: GangRun, summary: str) -> None:
         record = gang.record
+        record.ended_at = self._events.wall_clock()
+        self._archive.store_run(record.id, has_ended=True)
         self._end_generation(gang)
         self._leave_queue(record.id, FencedError(f"run {record.id} has {record.state}"))
-        self._events.add(f"run {record.state}", record.id, summary)
+        self._events.add("run cancelled" if record.cancelled else f"run {record.state}", record.id, summary)
         self._outbox.when_durable(lambda: self._copies.end(record.id))
 
     def _end_standby(self, gang: GangRun, reason: str) -> None:
@@ -447,6 +449,7 @@ class Runs:
 
     def _forget(self, gang: GangRun) -> None:
         record = gang.record
+        self._archive.forget_run(record.id)
         schema.delete(self._outbox, record)
         del self.all[record.id], self._by_job[record.job][record.index]
         if not self._by_job[record.job]:
@@ -455,13 +458,6 @@ class Runs:
 
 def is_run_id(owner: str) -> bool:
     return owner.startswith("r") and owner[1:].isdecimal()
-
-
-def _shortened(error: str) -> str:
-    """Its start names the error's class, and its end the cause."""
-    if len(error) <= MAX_ERROR_LENGTH:
-        return error
-    return f"{error[:ERROR_START_LENGTH]} ... {error[ERROR_START_LENGTH + 5 - MAX_ERROR_LENGTH :]}"
 
 
 def _is_old(record: RunRecord, request: OpenRun) -> bool:

@@ -8,6 +8,8 @@ from msgspec import Struct
 
 from drumline.control.outbox import Outbox
 from drumline.control.records import RecordsError
+from drumline.protocol.metric_history import MetricHistory
+from drumline.protocol.status_messages import GangProgress, StageProgress
 from drumline.protocol.types import Artifact, Caller, NodeInfo, Program
 
 FORMAT_VERSION = 1
@@ -50,6 +52,9 @@ class JobRecord(Record):
     exit_code: int | None = None
     error: str | None = None
     versions: dict[str, str] = {}  # Its driver's, which its nodes must share.
+    started_at: float | None = None
+    ended_at: float | None = None
+    traceback: str = ""
 
     @property
     def caller(self) -> Caller:
@@ -76,6 +81,9 @@ class RunRecord(Record):
     error: str | None = None
     processor: str | None = None  # The kind that it began on, if all of its members had the same.
     running: int | None = None  # Set if the generations after this one were only on trial, for a move.
+    started_at: float | None = None
+    ended_at: float | None = None
+    cancelled: bool = False  # Why it failed.
 
     @property
     def current(self) -> int:
@@ -98,6 +106,29 @@ class EventRecord(Record):
     text: str
 
 
+class ProgressRecord(Record):
+    """Where the run with this id stood."""
+
+    folder = "progress"
+    progress: GangProgress
+    has_ended: bool
+
+
+class MetricsRecord(Record):
+    """One of a run's changes, which apply in the order of their ids: r1.0, r1.1 and so on."""
+
+    folder = "metrics"
+    run: str
+    change: MetricHistory
+
+
+class StagesRecord(Record):
+    """Of the job with this id."""
+
+    folder = "stages"
+    stages: list[StageProgress]
+
+
 Kind = TypeVar("Kind", bound=Record)
 
 
@@ -116,7 +147,11 @@ def confirm_term(outbox: Outbox, cluster: ClusterRecord) -> None:
 
 
 def delete(outbox: Outbox, record: Record) -> None:
-    outbox.store(f"{record.folder}/{record.id}", None)
+    delete_id(outbox, type(record), record.id)
+
+
+def delete_id(outbox: Outbox, kind: type[Record], id: str) -> None:
+    outbox.store(f"{kind.folder}/{id}", None)
 
 
 def load(stored: Mapping[str, bytes], kind: type[Kind]) -> list[Kind]:

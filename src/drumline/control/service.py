@@ -8,7 +8,7 @@ import msgspec
 from drumline.control.allocator import Allocator
 from drumline.control.calls import CallNotes
 from drumline.control.effects import Reply, RequestId
-from drumline.control.history import EventLog
+from drumline.control.history import EventLog, shortened
 from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
 from drumline.control.moves import Moves
@@ -19,7 +19,13 @@ from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.call_messages import ListCalls, NoteCall
 from drumline.protocol.move_messages import BeginTrial, ExplainStay, FinishMove, PlanMove
-from drumline.protocol.status_messages import GetEvents, GetMetrics, ReportProgress
+from drumline.protocol.status_messages import (
+    GetEvents,
+    GetMetrics,
+    GetTraceback,
+    RecordMetrics,
+    ReportProgress,
+)
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already.
 NEEDS_CURRENT_RECORDS = (
@@ -96,7 +102,9 @@ class ProgramService:
             messages.ListNodes: answering(lambda _: membership.infos()),
             ReportProgress: answering(board.report),
             GetEvents: answering(lambda request: events.after(request.after)),
-            GetMetrics: answering(lambda request: runs.get(request.run).metrics.points),
+            GetMetrics: answering(board.metrics),
+            RecordMetrics: answering(board.record_metrics),
+            GetTraceback: answering(board.traceback),
         }
 
     def _attach(self, call: RequestId, request: messages.Attach) -> None:
@@ -108,6 +116,7 @@ class ProgramService:
         job = self._jobs.running.get(request.caller.job)
         if job and not job.record.program:  # A submitted job ends with its program's exit code.
             self._jobs.detach_driver(job)
+            job.record.traceback = shortened(request.traceback)
             self._jobs.end(job, request.state, request.why or f"its program closed it as {request.state}")
 
     def _cancel_job(self, request: messages.CancelJob) -> None:
@@ -135,7 +144,7 @@ class ProgramService:
         self._runs.abort(self._runs.checked(request.caller, request.run), request.generation, request.reason)
 
     def _fail_run(self, request: messages.FailRun) -> None:
-        self._runs.fail(self._runs.checked(request.caller, request.run), request.error)
+        self._runs.fail(self._runs.checked(request.caller, request.run), request.error, request.cancelled)
 
     def _finish_unchanged(self, request: messages.FinishUnchanged) -> None:
         self._runs.finish_unchanged(self._runs.checked(request.caller, request.run))

@@ -1,22 +1,27 @@
 """The cluster as people see it."""
 
-from statistics import median_high
-from typing import Literal
+from statistics import median_high, median_low
 
 from drumline.control.allocator import Allocator
+from drumline.control.archive import Archive
 from drumline.control.copies import Copies
+from drumline.control.history import summary_of
 from drumline.control.jobs import Job, Jobs
 from drumline.control.membership import Membership
 from drumline.control.runs import GangRun, Runs
 from drumline.control.schema import NodeRecord
 from drumline.control.step_model import Candidate
+from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import (
     ControllerStatus,
-    GangProgress,
+    GangState,
     GangStatus,
+    GetMetrics,
+    GetTraceback,
     JobStatus,
     MemberStatus,
     NodeStatus,
+    RecordMetrics,
     ReportProgress,
     Status,
 )
@@ -25,25 +30,46 @@ SHORTAGES = {
     "disk": "disk space on node {node}, whose store is full",
     "store": "room in the store of node {node}, which is spilling",
 }
+# A rank is named as the slowest if its own work is this much over the median rank's, as a share of its time.
+SLOWEST_MARGIN = 0.1
 
 
 class StatusBoard:
     """Builds the cluster's status from the other parts, and takes programs' progress reports."""
 
     def __init__(
-        self, membership: Membership, allocator: Allocator, copies: Copies, jobs: Jobs, runs: Runs
+        self,
+        membership: Membership,
+        allocator: Allocator,
+        copies: Copies,
+        jobs: Jobs,
+        runs: Runs,
+        archive: Archive,
     ) -> None:
         self._membership, self._allocator, self._copies = membership, allocator, copies
-        self._jobs, self._runs = jobs, runs
+        self._jobs, self._runs, self._archive = jobs, runs, archive
         self.controllers: list[ControllerStatus] = []
 
     def report(self, request: ReportProgress) -> None:
-        self._jobs.current(request.caller).progress = request.progress
+        self._jobs.current(request.caller).waiting_for = request.progress.waiting_for
+        self._archive.note_stages(request.caller.job, request.progress.stages)
         for progress in request.progress.gangs:
             gang = self._runs.all.get(progress.run)
             if gang and gang.record.job == request.caller.job:
-                gang.progress = progress
-                gang.metrics.add(progress.step, progress.metrics)
+                self._archive.note_progress(progress, has_ended=gang.record.state != "open")
+
+    def record_metrics(self, request: RecordMetrics) -> None:
+        record = self._runs.checked(request.caller, request.run).record
+        self._archive.note_metrics(record.id, request.change, has_ended=record.state != "open")
+
+    def metrics(self, request: GetMetrics) -> MetricHistory:
+        return self._archive.metrics(self._runs.get(request.run).record.id)
+
+    def traceback(self, request: GetTraceback) -> str:
+        if not (job := self._jobs.all.get(request.id)):
+            return self._runs.get(request.id).record.error or ""
+        errors = [gang.record.error for gang in self._runs.of_job(request.id) if gang.record.error]
+        return job.record.traceback or (errors[-1] if errors else "")
 
     def status(self, all_wait_for: str | None) -> Status:
         lacking = {
@@ -93,8 +119,10 @@ class StatusBoard:
             attempt_nodes=list(record.attempt_nodes),
             exit_code=record.exit_code,
             waiting_for=(obstacle or self._waiting_for(job)) if record.state == "running" else None,
-            stages=job.progress.stages,
+            stages=self._archive.stages(record.id),
             error=record.error,
+            started_at=record.started_at,
+            ended_at=record.ended_at,
         )
 
     def _waiting_for(self, job: Job) -> str | None:
@@ -104,24 +132,25 @@ class StatusBoard:
         for gang in self._runs.of_job(record.id):
             if ticket := queue.tickets.get(gang.record.id):
                 return queue.waiting_for(ticket)
-        return self._allocator.pools.waiting_for(record.id) or job.progress.waiting_for
+        return self._allocator.pools.waiting_for(record.id) or job.waiting_for
 
     def _gang(self, gang: GangRun) -> GangStatus:
         record, queue = gang.record, self._allocator.queue
         generation, ticket = max(record.current, 0), queue.tickets.get(record.id)
-        progress = gang.progress or GangProgress(record.id)
+        progress = self._archive.progress(record.id)
         is_fresh = progress.generation == generation
         reported = {member.rank: member for member in progress.members if is_fresh}
         members = [
             reported.get(rank, MemberStatus(rank, held.lease.node))
             for rank, held in sorted(gang.members.items())
         ]
-        state: Literal["queued", "reserving", "running", "finished", "failed"]
+        state: GangState
         if record.state != "open":
-            state, members = record.state, list(reported.values())
+            state, members = "cancelled" if record.cancelled else record.state, list(reported.values())
         else:
             state = "running" if record.live else "reserving" if ticket and ticket.machines else "queued"
         artifact = record.saved and (self._copies.recorded(record.id) or self._copies.recorded(gang.resumed))
+        is_moving = state == "running" and is_fresh and not progress.stall
         return GangStatus(
             run=record.id,
             job=record.job,
@@ -137,4 +166,21 @@ class StatusBoard:
             members=members,
             metrics=progress.metrics,
             move=progress.move,
+            epochs=progress.epochs,
+            started_at=record.started_at,
+            ended_at=record.ended_at,
+            error=record.error and summary_of(record.error),
+            stall=progress.stall if state == "running" and is_fresh else None,
+            rows_per_s=progress.rows_per_s if is_moving else None,
+            left_s=progress.left_s if is_moving else None,
+            slowest_rank=slowest_rank(members) if is_moving else None,
         )
+
+
+def slowest_rank(members: list[MemberStatus]) -> int | None:
+    if not members:
+        return None
+    work_s = [member.data_s + member.compute_s for member in members]
+    slowest = members[work_s.index(most_s := max(work_s))]
+    is_clear = most_s - median_low(work_s) > SLOWEST_MARGIN * (most_s + slowest.all_reduce_s)
+    return slowest.rank if is_clear else None

@@ -154,6 +154,7 @@ class Node:
             copies=self._checkpoints.copies,
             witness=self._folder.allegiance.witness,
             processor=Processor(linux.processor_kind(), linux.has_hyperthreads()),
+            was_stopped=self._folder.was_stopped,
         )
 
     def on_registered(self, request: Register, incarnation: int) -> None:

@@ -1,6 +1,7 @@
 """A node's folder: its lock, its layout, and the record of which cluster, term and commit it has seen."""
 
 import asyncio
+import contextlib
 import fcntl
 import logging
 import os
@@ -51,6 +52,15 @@ class NodeFolder:
         self._writing, self._next_witness_write = asyncio.Lock(), 0.0
         self._jobs_with_scratch: set[str] = set()
         self.clear_scratch()
+        self._stopped_marker = path / "stopped"
+        self.was_stopped = self._stopped_marker.exists()
+        with contextlib.suppress(OSError):
+            self._stopped_marker.unlink()
+
+    def note_stopping(self) -> None:
+        """So that the next process can tell the controller that this one did not crash."""
+        with contextlib.suppress(OSError):
+            self._stopped_marker.touch()
 
     def clear_scratch(self) -> None:
         shutil.rmtree(self._scratch, ignore_errors=True)

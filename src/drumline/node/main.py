@@ -50,13 +50,15 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
     if (lifeline := config.lifeline_fd) is not None:
         loop.add_reader(lifeline, stop.set)
     keep_log_short(config.log_file)
-    node = Node(config, NodeFolder(Path(config.dir).resolve()), key, versions, stop)
+    folder = NodeFolder(Path(config.dir).resolve())
+    node = Node(config, folder, key, versions, stop)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop.set())
     await stop.wait()
     if lifeline is not None:
         loop.remove_reader(lifeline)
     if running.cancel():
+        folder.note_stopping()
         await asyncio.wait([running], timeout=SHUTDOWN_S)
     else:
         running.result()

@@ -73,6 +73,7 @@ class Register(Request[int]):
     copies: list[Replica]
     witness: Witness | None = None
     processor: Processor = Processor()
+    was_stopped: bool = False  # The node's last process was told to end, and did not crash.
 
 
 # What a producer waits for: a disk that takes its object, or spills that are making room in the store.
@@ -150,6 +151,7 @@ class CloseJob(Request[None]):
     caller: Caller
     state: Literal["finished", "failed", "cancelled"]
     why: str = ""
+    traceback: str = ""
 
 
 class NodesChanged(Request[None]):
@@ -320,6 +322,7 @@ class FailRun(Request[None]):
     caller: Caller
     run: str
     error: str
+    cancelled: bool = False
 
 
 class FinishUnchanged(Request[None]):

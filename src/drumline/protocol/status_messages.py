@@ -4,8 +4,11 @@ from typing import Literal
 
 from msgspec import Struct
 
+from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import Request
+
+GangState = Literal["queued", "reserving", "running", "finished", "failed", "cancelled"]
 
 
 class StageProgress(Struct):
@@ -41,6 +44,9 @@ class GangProgress(Struct):
     members: list[MemberStatus] = []
     metrics: dict[str, float] = {}
     move: str | None = None
+    stall: str | None = None
+    rows_per_s: float | None = None
+    left_s: float | None = None
 
 
 class Progress(Struct):
@@ -52,6 +58,12 @@ class Progress(Struct):
 class ReportProgress(Request[None]):
     caller: Caller
     progress: Progress
+
+
+class RecordMetrics(Request[None]):
+    caller: Caller
+    run: str
+    change: MetricHistory
 
 
 class ControllerStatus(Struct):
@@ -89,15 +101,17 @@ class JobStatus(Struct):
     waiting_for: str | None
     stages: list[StageProgress]
     error: str | None = None  # Why it failed or was cancelled, as the controller saw it.
+    started_at: float | None = None  # Seconds since 1970. Releases up to 0.2.0 kept no times.
+    ended_at: float | None = None
 
 
 class GangStatus(Struct):
     run: str
     job: str
     name: str | None
-    state: Literal["queued", "reserving", "running", "finished", "failed"]
+    state: GangState
     generation: int
-    epoch: int
+    epoch: int  # From 0, like `Epoch.index`.
     step: int
     saved_step: int | None
     saved_on: list[str]
@@ -106,6 +120,19 @@ class GangStatus(Struct):
     members: list[MemberStatus]
     metrics: dict[str, float]
     move: str | None = None  # Why it last moved, is moving, or stays on a slow node.
+    epochs: int = 0
+    started_at: float | None = None
+    ended_at: float | None = None
+    error: str | None = None  # In one line.
+    # These four are set only while it runs.
+    stall: str | None = None  # The ranks that seem to hang.
+    rows_per_s: float | None = None
+    left_s: float | None = None
+    slowest_rank: int | None = None  # If one clearly keeps the others waiting.
+
+    @property
+    def has_ended(self) -> bool:
+        return self.state in ("finished", "failed", "cancelled")
 
 
 class Status(Struct):
@@ -131,7 +158,11 @@ class GetEvents(Request[list[Event]]):
     after: int = 0
 
 
-class GetMetrics(Request[dict[str, list[tuple[int, float]]]]):
-    """A thinned history of a run's reported numbers, by step."""
-
+class GetMetrics(Request[MetricHistory]):
     run: str
+
+
+class GetTraceback(Request[str]):
+    """The whole error that ended a run or job, or "" if none is kept."""
+
+    id: str

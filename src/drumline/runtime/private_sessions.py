@@ -97,7 +97,7 @@ def _join(endpoint: Endpoint) -> Session:
 async def _delete_unnamed_runs(session: Session) -> None:
     """Those that earlier programs left in a folder that stays."""
     for gang in (await session.leader.call(GetStatus())).gangs:
-        if gang.name is None and gang.saved_step is not None and gang.state in ("finished", "failed"):
+        if gang.name is None and gang.saved_step is not None and gang.has_ended:
             await session.leader.call(DeleteCheckpoint(gang.run))
 
 

@@ -22,7 +22,7 @@ from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.collector import ObjectCollector
 from drumline.runtime.context import WorkerContext
 from drumline.runtime.display import ProgressDisplay
-from drumline.runtime.failures import in_one_line
+from drumline.runtime.failures import in_one_line, user_traceback
 from drumline.runtime.leases import LeasePools
 from drumline.runtime.loans import Loans
 from drumline.runtime.local_store import LocalStore
@@ -204,9 +204,9 @@ class Session(ClusterLink):
 def _farewell(caller: Caller, error: BaseException | None) -> CloseJob:
     if error is None or (isinstance(error, SystemExit) and not error.code):
         return CloseJob(caller, "finished")
-    return CloseJob(
-        caller, "cancelled" if isinstance(error, KeyboardInterrupt) else "failed", in_one_line(error)
-    )
+    if isinstance(error, KeyboardInterrupt):
+        return CloseJob(caller, "cancelled", in_one_line(error))
+    return CloseJob(caller, "failed", in_one_line(error), user_traceback(error))
 
 
 def _program_name() -> str:

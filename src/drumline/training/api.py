@@ -2,9 +2,11 @@
 
 import sys
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Any, Generic, Literal, TypeVar
+
+import polars as pl
 
 from drumline.data.api import Dataset
 from drumline.data.block_stream import Plan
@@ -32,11 +34,15 @@ TORCH_MODULES = ("torch", "torch._dynamo")
 
 @dataclass(frozen=True)
 class Result(Generic[T]):
-    """Each rank's return value, the steps taken (before a resume too), and the generations (1 if clean)."""
+    """Each rank's return value, the steps taken (before a resume too), and the generations (1 if clean).
+
+    `metrics` has what was given to `gang.report`: a `step` column, and a column for each name.
+    """
 
     values: list[T]
     steps: int
     generations: int
+    metrics: pl.DataFrame = field(default_factory=pl.DataFrame, compare=False, repr=False)
 
 
 @dataclass(frozen=True)
@@ -121,7 +127,9 @@ def train(
     with session_for_run(name, is_new=not resume) as session:
         ending = session.run(coordinate(*identify(session, fn, order)))
     values = [unpack(value, ending.pieces) for value in ending.values]
-    return Result(values, ending.artifact.step, ending.artifact.generation + 1)
+    table = ending.metrics.columns()
+    metrics = pl.DataFrame(table, dict.fromkeys(table, pl.Float64) | {"step": pl.Int64})
+    return Result(values, ending.artifact.step, ending.artifact.generation + 1, metrics)
 
 
 def load_checkpoint(name: str) -> Checkpoint:

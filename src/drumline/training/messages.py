@@ -72,7 +72,14 @@ class MemberProgress(FromMember[None]):
     data_s: float
     compute_s: float
     all_reduce_s: float
-    metrics: dict[str, float]
+    metrics: dict[str, bytes]  # As in `MemberMetrics`.
+    batch: int = 0  # In this epoch.
+    batch_size: int = 0
+
+
+class MemberMetrics(FromMember[None]):
+    # By name, pairs of a step and a value as float64. The driver need not decode those of most ranks.
+    metrics: dict[str, bytes]
 
 
 class MemberHeartbeat(FromMember[None]):

@@ -22,6 +22,7 @@ from drumline.protocol.control_messages import (
     Run,
     Saved,
 )
+from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, ReportProgress
 from drumline.protocol.types import Artifact
 from drumline.runtime.groups import admit
@@ -33,6 +34,7 @@ from drumline.training.driver.generation import Generation
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.moves.mover import Mover
 from drumline.training.driver.old_runs import check_rows, old_terms
+from drumline.training.driver.recorder import Recorder
 from drumline.training.failures import (
     AlreadyFinishedError,
     GenerationLostError,
@@ -86,6 +88,7 @@ class Ending:
     artifact: Artifact
     values: list[Packed]
     pieces: dict[str, bytes]
+    metrics: MetricHistory
 
 
 class Coordinator:
@@ -101,6 +104,7 @@ class Coordinator:
         self._inputs = Inputs(
             session, f"train{call.index}", order.plans, order.workers, order.seed, order.shuffle
         )
+        self._recorder = Recorder(session, self._progress, self._inputs, self.warn_once)
 
     async def run(self) -> Ending:
         try:
@@ -108,9 +112,10 @@ class Coordinator:
             self._progress.run = run.id
             if run.state == "failed":
                 raise rebuild_error(run.error or "the run has failed")
+            await self._recorder.load(run)
             if run.state == "open":
                 await self._train_or_fail(run)
-            return await read_patiently(self._session, self._newest_saved, _read_ending)
+            return await read_patiently(self._session, self._newest_saved, self._read_ending)
         finally:
             await self._inputs.close()
 
@@ -154,6 +159,7 @@ class Coordinator:
     async def _train_or_fail(self, run: Run) -> None:
         session = self._session
         session.progress.gangs.append(self._progress)
+        session.on_new_leader.append(self._recorder.tell_leader)
         try:
             await self._train(run)
         except AlreadyFinishedError:
@@ -161,12 +167,16 @@ class Coordinator:
         except BaseException as error:
             cause = error if isinstance(error, Error) else GangFailedError(f"train was ended by {error!r}")
             with contextlib.suppress(Error, TimeoutError):
-                failing = session.leader.call(FailRun(session.caller, run.id, describe_error(cause)))
+                cancelled = isinstance(error, asyncio.CancelledError)
+                failing = session.leader.call(
+                    FailRun(session.caller, run.id, describe_error(cause), cancelled)
+                )
                 await asyncio.wait_for(failing, FAIL_RUN_TIMEOUT_S)
             raise
         finally:
             session.leader.notify(ReportProgress(session.caller, session.progress))
             session.progress.gangs.remove(self._progress)
+            session.on_new_leader.remove(self._recorder.tell_leader)
 
     async def _train(self, run: Run) -> None:
         self._session.workers.warm_up(self._order.libraries, self._order.slots_per_worker)
@@ -201,7 +211,7 @@ class Coordinator:
                 rules = Rules(self._order.workers, self._order.seed, self._order.shuffle)
                 await check_rows(self._session, plan, f"check{self._call.index}", rules, records["data"])
             await self._inputs.open(records)
-            self._progress.saved_step = position.step
+            self._show_position(position, is_saved=True)
             self._tell(f"resumes from step {position.step}")
         with self._session.waiting_for("the first rows to train on"):
             await self._inputs.near(position)
@@ -233,12 +243,18 @@ class Coordinator:
 
     def _begin_at(self, start: OpenCheckpoint | None, loss: GenerationLostError | None) -> None:
         position = start.manifest.position if start else Position()
-        self._progress.epoch, self._progress.step = position.epoch, position.step
-        self._progress.saved_step = position.step if start else None
+        self._show_position(position, is_saved=start is not None)
+        self._recorder.rewind(self._progress.saved_step)
         self.replays.forget_up_to(position.step if start else math.inf)
         if loss:
             self._inputs.rewind(position)
             self._tell(f"restarts from step {position.step}: {loss.reason}")
+
+    def _show_position(self, position: Position, is_saved: bool) -> None:
+        progress = self._progress
+        progress.epoch, progress.step = position.epoch, position.step
+        progress.epochs = progress.epochs or position.epochs or 0
+        progress.saved_step = position.step if is_saved else None
 
     def _make_generation(self, placement: Placement, start: OpenCheckpoint | None) -> Generation:
         order = self._order
@@ -255,7 +271,14 @@ class Coordinator:
             min(threads, order.slots_per_worker),
         )
         return Generation(
-            self._session, self, placement, start, recipe, order.member_class, order.step_timeout_s
+            self._session,
+            self,
+            self._recorder,
+            placement,
+            start,
+            recipe,
+            order.member_class,
+            order.step_timeout_s,
         )
 
     async def _unless_input_fails(self, work: Awaitable[T]) -> T:
@@ -279,8 +302,7 @@ class Coordinator:
     def _tell(self, text: str) -> None:
         self._session.print("stderr", f"drumline: run {self._order.name or self._progress.run} {text}")
 
-
-async def _read_ending(checkpoint: OpenCheckpoint) -> Ending:
-    values = [rank.value for rank in checkpoint.manifest.ranks if rank.value]
-    pieces = await checkpoint.read(digest for value in values for digest in value.digests())
-    return Ending(checkpoint.saved.artifact, values, pieces)
+    async def _read_ending(self, checkpoint: OpenCheckpoint) -> Ending:
+        values = [rank.value for rank in checkpoint.manifest.ranks if rank.value]
+        pieces = await checkpoint.read(digest for value in values for digest in value.digests())
+        return Ending(checkpoint.saved.artifact, values, pieces, self._recorder.history)

@@ -3,25 +3,28 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from typing import Any
 
-from drumline.errors import ActorDiedError, GangFailedError
+from drumline.errors import ActorDiedError, Error, GangFailedError
 from drumline.protocol.control_messages import AbortGeneration, GenerationAborted, Placement, generation_topic
 from drumline.protocol.status_messages import GangProgress, MemberStatus
 from drumline.protocol.types import Artifact
 from drumline.rpc.connection import Connection, spawn
 from drumline.runtime.api import ActorHandle, exit_of, kill, remote
+from drumline.runtime.failures import in_one_line
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.reader import OpenCheckpoint
 from drumline.training.checkpoints.saver import Saver, SavingRun
 from drumline.training.collectives.group import Peer
 from drumline.training.driver import generation_state as state
+from drumline.training.driver.recorder import Recorder
 from drumline.training.driver.stalls import TICK_S
 from drumline.training.failures import GenerationLostError
 from drumline.training.messages import (
     FromMember,
     Launch,
+    MemberMetrics,
     MemberProgress,
     Recipe,
     Sender,
@@ -46,6 +49,7 @@ class Generation:
         self,
         session: Session,
         owner: SavingRun,
+        recorder: Recorder,
         placement: Placement,
         start: OpenCheckpoint | None,
         recipe: Recipe,
@@ -65,7 +69,8 @@ class Generation:
         self._members: list[ActorHandle] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._stall_shown = contextlib.ExitStack()
-        self._metric_ranks: dict[str, int] = {}
+        self._recorder = recorder
+        self._trial_metrics: list[tuple[int, Mapping[str, bytes]]] = []
 
     async def run(self, on_move_message: Callable[[MoveMessage], object], trial_steps: int) -> Artifact:
         """Return the final artifact. Raises `GenerationLostError` if the gang should start again."""
@@ -84,6 +89,10 @@ class Generation:
         except GenerationLostError:
             output_wait_s = 0
             raise
+        except BaseException as error:
+            # Before the members end, or the controller would blame the first whose end it hears of.
+            self._abort(in_one_line(error) if isinstance(error, Error) else "its driver ended it")
+            raise
         finally:
             unsubscribe()
             await self._stop(output_wait_s)
@@ -98,6 +107,9 @@ class Generation:
             new.data_s, new.compute_s, new.all_reduce_s = old.data_s, old.compute_s, old.all_reduce_s
         progress.generation, progress.members = self.number, members
         self._progress, self._is_on_trial = progress, False
+        self._recorder.begin_generation()
+        for rank, metrics in self._trial_metrics:
+            self._recorder.add(rank, metrics)
 
     def _handle(self, event: state.Event) -> None:
         if self._outcome.done():
@@ -111,12 +123,14 @@ class Generation:
                 case state.ShowStall(description):
                     self._show_stall(description)
                 case state.AbortAtController(reason):
-                    abort = AbortGeneration(self._session.caller, self._run, self.number, reason)
-                    self._session.leader.notify(abort)
+                    self._abort(reason)
                 case state.End(Artifact() as artifact):
                     self._outcome.set_result(artifact)
                 case state.End(BaseException() as error):
                     self._outcome.set_exception(error)
+
+    def _abort(self, reason: str) -> None:
+        self._session.leader.notify(AbortGeneration(self._session.caller, self._run, self.number, reason))
 
     def _supervise(self, work: Coroutine[Any, Any, None]) -> None:
         def on_done(task: asyncio.Task[None]) -> None:
@@ -168,7 +182,7 @@ class Generation:
         for member in self._members:
             kill(member)
         self._saver.close()
-        self._stall_shown.close()
+        self._show_stall(None)
         if output_wait_s and not self._session.thread.failure:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(output_wait_s):
@@ -176,12 +190,15 @@ class Generation:
                         await ended
 
     def _on_message(
-        self, _: Connection, message: state.Event | SnapshotTaken | StepSummary | MoveMessage
+        self, _: Connection, message: state.Event | SnapshotTaken | StepSummary | MemberMetrics | MoveMessage
     ) -> object:
         if isinstance(message, SnapshotTaken):
             return self._on_snapshot(message)
         if isinstance(message, StepSummary):
             self._on_summary(message)
+            return None
+        if isinstance(message, MemberMetrics):
+            self._record(message)
             return None
         if isinstance(message, AwaitOrder | Probed | Paused):
             return self._on_move_message(message)
@@ -211,6 +228,7 @@ class Generation:
 
     def _show_stall(self, description: str | None) -> None:
         self._stall_shown.close()
+        self._progress.stall = description
         if description:
             self._owner.warn_once(f"stall {self.number}", f"is waiting for {description}")
             self._stall_shown.enter_context(self._session.waiting_for(description))
@@ -224,6 +242,12 @@ class Generation:
         progress.rows += report.rows
         if report.step >= progress.step:
             progress.epoch, progress.epochs, progress.step = report.epoch, report.epochs, report.step
-        for name, number in report.metrics.items():
-            if rank <= self._metric_ranks.get(name, rank):  # Each comes from the lowest rank that has it.
-                self._metric_ranks[name], progress.metrics[name] = rank, number
+        if rank == 0 and not self._is_on_trial:
+            self._recorder.measure_speed(report)
+        self._record(report)
+
+    def _record(self, report: MemberProgress | MemberMetrics) -> None:
+        if self._is_on_trial:
+            self._trial_metrics.append((report.sender.rank, report.metrics))
+        else:
+            self._recorder.add(report.sender.rank, report.metrics)

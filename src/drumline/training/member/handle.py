@@ -90,13 +90,16 @@ class Gang:
         self._steps.collective(self._group.barrier)
 
     def report(self, **numbers: SupportsFloat) -> None:
-        """Show these numbers in the progress display and the dashboard. Cheap enough for every step."""
-        reporter = self._steps.reporter
+        """Record these numbers in the run's history, and show them. Cheap enough for every step."""
+        steps, reporter = self._steps, self._steps.reporter
+        is_in_step = steps.batch_rows is not None and not steps.is_validating
+        step = steps.step + is_in_step  # Its own step counts, as it will in the next checkpoint.
         for name, number in numbers.items():
             # PyTorch warns about float() of a tensor that has a gradient.
-            reporter.metrics[name] = float(number.item() if hasattr(number, "item") else number)
-        if self.batch_rows is None and monotonic() >= reporter.send_at:
-            reporter.send(self.step)
+            value = float(number.item() if hasattr(number, "item") else number)
+            reporter.metrics[name] += step, value
+        if not is_in_step and monotonic() >= reporter.send_at:
+            reporter.send(steps.step)
 
     def _gradient_weight(self, module: object) -> tuple[int, bool]:
         """Return this rank's weight in an averaging of gradients, and whether no earlier step had one."""

@@ -164,7 +164,7 @@ class StepController:
             self._link.halt_for(
                 ResumeError(f"the batch size is {size}, but the saved run's was {self._batch_size}")
             )
-        self._batches_begun, self._batch_size = True, size
+        self._batches_begun, self._batch_size, self.reporter.batch_size = True, size, size
         self.guarded(self._tracker.enter, "batches", True, epoch._batches)
         group.batch = self._next_batch = self._next_batch or 0
         for batch, rows in self._read("data", epoch.index, self.reporter.epochs, size, group.batch):
@@ -253,6 +253,7 @@ class StepController:
         self._is_snapshot_owed = self._orders.compared_from is not None
         if self._is_snapshot_owed:
             return
+        self.reporter.send_metrics()
         self._snapshots.take(position := self._position())
         self._summariser.begin_at(self.step)
         if self._orders.steps_to_compare and not self._snapshots.is_put_off:

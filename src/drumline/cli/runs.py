@@ -1,0 +1,62 @@
+"""Commands that show what training runs did."""
+
+import math
+import time
+from datetime import datetime
+from typing import Annotated
+
+from typer import Argument
+
+from drumline.cli.common import Dir, Json, ask
+from drumline.cli.output import print_json, print_table
+from drumline.cli.status import last_values, state_of
+from drumline.errors import Error
+from drumline.protocol.status_messages import GetMetrics, GetStatus
+from drumline.runtime.display import duration, epoch_of
+
+
+def runs(json: Json = False, dir: Dir = None) -> None:
+    """List the training runs: when each began, how long it took, how it ended and what it last reported."""
+    gangs = ask(dir, GetStatus()).gangs
+    if json:
+        return print_json(gangs)
+    if not gangs:
+        return print("No run has begun yet.")
+    rows = [
+        (
+            *(gang.run, gang.name, gang.job, state_of(gang)),
+            gang.started_at and f"{datetime.fromtimestamp(gang.started_at):%F %T}",
+            gang.started_at and duration((gang.ended_at or time.time()) - gang.started_at),
+            *(epoch_of(gang.epoch, gang.epochs), gang.step, gang.generation, last_values(gang), gang.error),
+        )
+        for gang in gangs
+    ]
+    print_table(
+        ["run", "name", "job", "state", "started", "took", "epoch", "step", "generation", "metrics", "error"],
+        rows,
+    )
+
+
+def metrics(
+    name: Annotated[str, Argument(metavar="NAME", help="A name, for its newest run, or a run's id.")],
+    json: Json = False,
+    dir: Dir = None,
+) -> None:
+    """Print what a run gave to gang.report, with a row for each step."""
+    gangs = ask(dir, GetStatus()).gangs
+    found = [gang for gang in gangs if gang.name == name] or [gang for gang in gangs if gang.run == name]
+    if not found:
+        raise Error(f"there is no run named {name!r}: `drumline runs` lists them")
+    table = ask(dir, GetMetrics(found[-1].run)).columns()
+    rows = list(zip(*table.values(), strict=True))
+    if json:
+        print_json([dict(zip(table, map(_for_json, row), strict=True)) for row in rows])
+    elif rows:
+        print_table(list(table), [(step, *(v and f"{v:.6g}" for v in values)) for step, *values in rows])
+    else:
+        print(f"Run {found[-1].run} has no reported numbers.")
+
+
+def _for_json(value: float | None) -> float | str | None:
+    """JSON has no NaN or infinity, and null means that nothing was reported."""
+    return value if value is None or math.isfinite(value) else str(value)

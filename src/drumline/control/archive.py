@@ -1,0 +1,140 @@
+"""Keeps what programs report in the records, so that it outlasts this leader.
+
+A run's metrics are stored as a log of changes, so that a checkpoint adds only the points since the last.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from drumline.control import schema
+from drumline.control.outbox import Outbox
+from drumline.control.schema import MetricsRecord, ProgressRecord, StagesRecord
+from drumline.protocol.metric_history import MetricHistory
+from drumline.protocol.status_messages import GangProgress, StageProgress
+
+STORE_INTERVAL_S = 10.0
+CHANGES_PER_LOG = 60  # Then the log is written anew, as one record.
+POINTS_OF_ENDED_RUNS = 500_000
+STAGES_KEPT, MAX_STAGE_NAME_LENGTH = 200, 200
+MEMBERS_KEPT = 2048
+
+
+@dataclass(slots=True)
+class _Run:
+    progress: GangProgress
+    metrics: MetricHistory = field(default_factory=MetricHistory)
+    log: list[str] = field(default_factory=list)  # The ids of its stored changes.
+    changed_from: int | None = None  # The lowest step at which `metrics` differs from the log.
+    stored_at: float = 0
+    has_ended: bool = False
+
+
+class Archive:
+    """Owns each run's metrics and last progress, and each job's stages.
+
+    A run's are stored with each of its checkpoints and at its end, so a resumed run has no gap. What goes on
+    is also stored every `STORE_INTERVAL_S`. The oldest ended runs lose their metrics first.
+    """
+
+    def __init__(self, outbox: Outbox, stored: Mapping[str, bytes]) -> None:
+        self._outbox = outbox
+        progress = schema.load(stored, ProgressRecord)
+        self._runs = {each.id: _Run(each.progress, has_ended=each.has_ended) for each in progress}
+        for record in schema.load(stored, MetricsRecord):
+            run = self._run(record.run)
+            run.metrics.apply(record.change)
+            run.log.append(record.id)
+        self._stages = {record.id: record.stages for record in schema.load(stored, StagesRecord)}
+        self._unstored_stages: dict[str, float] = {}  # Since when, by job.
+
+    def progress(self, run: str) -> GangProgress:
+        return self._runs[run].progress if run in self._runs else GangProgress(run)
+
+    def metrics(self, run: str) -> MetricHistory:
+        return self._runs[run].metrics if run in self._runs else MetricHistory()
+
+    def stages(self, job: str) -> list[StageProgress]:
+        return self._stages.get(job, [])
+
+    def note_progress(self, progress: GangProgress, has_ended: bool) -> None:
+        run = self._run(progress.run)
+        is_news, run.progress = run.progress != progress, progress
+        if is_news and (has_ended or self._outbox.now - run.stored_at > STORE_INTERVAL_S):
+            self.store_run(progress.run, has_ended)
+
+    def note_metrics(self, id: str, change: MetricHistory, has_ended: bool) -> None:
+        run = self._run(id)
+        run.metrics.apply(change)
+        run.changed_from = change.start if run.changed_from is None else min(run.changed_from, change.start)
+        if has_ended:
+            self.store_run(id, has_ended)
+
+    def note_stages(self, job: str, stages: list[StageProgress]) -> None:
+        now = self._outbox.now
+        if stages != self.stages(job):
+            self._stages[job] = stages
+            self._unstored_stages.setdefault(job, now)
+        if now - self._unstored_stages.get(job, now) > STORE_INTERVAL_S:
+            self.store_stages(job)
+
+    def store_run(self, id: str, has_ended: bool) -> None:
+        if not (run := self._runs.get(id)):
+            return
+        run.stored_at, run.has_ended = self._outbox.now, has_ended
+        brief = replace(
+            run.progress,
+            members=run.progress.members[:MEMBERS_KEPT] if has_ended else [],
+            metrics=run.metrics.latest(),
+            name=None,
+        )
+        schema.save(self._outbox, ProgressRecord(id, brief, has_ended))
+        if len(run.log) >= (2 if has_ended else CHANGES_PER_LOG):
+            run.changed_from = 0
+        if run.changed_from is not None:
+            self._store_change(id, run, run.metrics.since(run.changed_from))
+        if has_ended:
+            self._drop_oldest_metrics()
+
+    def store_stages(self, job: str) -> None:
+        if self._unstored_stages.pop(job, None) is not None:
+            kept = [replace(s, name=s.name[:MAX_STAGE_NAME_LENGTH]) for s in self._stages[job][-STAGES_KEPT:]]
+            schema.save(self._outbox, StagesRecord(job, kept))
+
+    def forget_run(self, id: str) -> None:
+        if run := self._runs.pop(id, None):
+            self._delete_log(run)
+            schema.delete_id(self._outbox, ProgressRecord, id)
+
+    def forget_job(self, job: str) -> None:
+        self._unstored_stages.pop(job, None)
+        if self._stages.pop(job, None) is not None:
+            schema.delete_id(self._outbox, StagesRecord, job)
+
+    def _run(self, id: str) -> _Run:
+        if id not in self._runs:
+            self._runs[id] = _Run(GangProgress(id), stored_at=self._outbox.now)
+        return self._runs[id]
+
+    def _store_change(self, id: str, run: _Run, change: MetricHistory) -> None:
+        number = int(run.log[-1].partition(".")[2]) + 1 if run.log else 0
+        record = MetricsRecord(f"{id}.{number}", id, change)
+        schema.save(self._outbox, record)
+        if not change.start:  # Only now, since the disk may hold any prefix of these writes.
+            self._delete_log(run)
+        run.log.append(record.id)
+        run.changed_from = None
+
+    def _delete_log(self, run: _Run) -> None:
+        while run.log:
+            schema.delete_id(self._outbox, MetricsRecord, run.log.pop(0))
+
+    def _drop_oldest_metrics(self) -> None:
+        points = 0
+        for run in reversed(self._runs.values()):
+            if run.has_ended and run.log:
+                points += run.metrics.count_points()
+                if points > POINTS_OF_ENDED_RUNS:
+                    run.metrics = MetricHistory()
+                    self._delete_log(run)
