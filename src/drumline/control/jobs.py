@@ -17,7 +17,6 @@ from drumline.control.schema import ClusterRecord, JobRecord, NodeRecord
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.control_messages import Attach, DriverEnded, JobEnded, OpenJob, Submit
 from drumline.protocol.node_messages import DriverOrder
-from drumline.protocol.status_messages import Progress
 from drumline.protocol.types import Caller, Program
 from drumline.rpc.frames import FencedError, Request
 
@@ -36,7 +35,7 @@ class Job:
     waiting_since: float  # For its driver to attach, or for a machine to run it on.
     driver: int | None = None
     peers: dict[int, None] = field(default_factory=dict)
-    progress: Progress = field(default_factory=Progress)
+    waiting_for: str | None = None  # As its driver says.
     kept_out: set[str] = field(default_factory=set)  # Nodes with other versions, which keep asking.
 
 
@@ -217,6 +216,7 @@ class Jobs:
         record.state, record.error = state, None if state == "finished" else reason
         if record.program:
             record.program = replace(record.program, variables={})
+        record.ended_at = self._events.wall_clock()
         del self.running[record.id]
         self._close_attempt(job, _describe_end(record))
         self._events.add(f"job {state}", record.id, reason)
@@ -242,6 +242,7 @@ class Jobs:
     def _create(self, key: str, name: str, program: Program | None, versions: dict[str, str]) -> None:
         self._cluster.jobs += 1
         record = JobRecord(f"j{self._cluster.jobs}", key, name, program, versions=versions)
+        record.started_at = self._events.wall_clock()
         job = Job(record, self._outbox.now)
         self.all[record.id] = self.running[record.id] = self._by_key[key] = job
         schema.save(self._outbox, self._cluster)

@@ -69,7 +69,7 @@ class _Snapshot:
                 ((k, getattr(s, field)) for k, s in stages),
             )
         labels = ["run", "name"]
-        gangs = [([g.run, g.name or ""], g) for g in status.gangs if g.state not in ("finished", "failed")]
+        gangs = [([g.run, g.name or ""], g) for g in status.gangs if not g.has_ended]
         for field, text in GANG_FIELDS.items():
             yield _gauge(f"gang_{field}", text, labels, ((key, getattr(gang, field)) for key, gang in gangs))
         reported = (([*key, name], value) for key, gang in gangs for name, value in gang.metrics.items())

@@ -59,6 +59,11 @@ def make_app(token: str, ask: Callable[[Request[Any]], Awaitable[Any]]) -> web.A
 
         return answer
 
+    async def run_metrics(request: web.Request) -> web.Response:
+        history = await ask(GetMetrics(request.match_info["run"]))
+        body = msgspec.json.encode({name: list(series.points()) for name, series in history.series.items()})
+        return web.Response(body=body, content_type="application/json")
+
     async def prometheus(_: web.Request) -> web.Response:
         body = metrics.render(await ask(GetStatus()))
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
@@ -71,9 +76,7 @@ def make_app(token: str, ask: Callable[[Request[Any]], Awaitable[Any]]) -> web.A
     app.router.add_get("/", page)
     app.router.add_get("/api/status", as_json(lambda _: GetStatus()))
     app.router.add_get("/api/events", as_json(lambda _: GetEvents()))
-    app.router.add_get(
-        "/api/runs/{run}/metrics", as_json(lambda request: GetMetrics(request.match_info["run"]))
-    )
+    app.router.add_get("/api/runs/{run}/metrics", run_metrics)
     app.router.add_get("/metrics", prometheus)
     app.router.add_static("/static", STATIC)
     return app

@@ -56,6 +56,19 @@ def _rounded(count: float) -> str:
     return f"{count:.0f}"
 
 
+def duration(seconds: float) -> str:
+    minutes, seconds = divmod(round(seconds), 60)
+    hours, minutes = divmod(minutes, 60)
+    return (
+        f"{hours} h {minutes} min" if hours else f"{minutes} min {seconds} s" if minutes else f"{seconds} s"
+    )
+
+
+def epoch_of(index: int, epochs: int) -> str:
+    """People count from 1. After its last epoch, a run's index is `epochs`."""
+    return f"{min(index + 1, epochs)}/{epochs}" if epochs else ""
+
+
 def _joined(*details: str) -> str:
     return ", ".join(filter(None, details))
 
@@ -72,9 +85,10 @@ def _stage_line(stage: StageProgress, meter: _Meter) -> _Line:
 
 def _gang_line(gang: GangProgress, meter: _Meter) -> _Line:
     details = _joined(
-        f"epoch {gang.epoch + 1}/{gang.epochs}" if gang.epochs else "",
+        f"epoch {epoch_of(gang.epoch, gang.epochs)}" if gang.epochs else "",
         f"step {gang.step:,}",
         meter.rate(),
+        "stalled" if gang.stall else "" if gang.left_s is None else f"{duration(gang.left_s)} left",
         *(f"{name} {value:.4g}" for name, value in gang.metrics.items()),
         "" if gang.saved_step is None else f"saved step {gang.saved_step:,}",
         f"{gang.generation} restart{'s' * (gang.generation > 1)}" if gang.generation else "",
