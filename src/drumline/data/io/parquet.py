@@ -4,6 +4,7 @@ Polars decodes what it can, since it is the faster. Arrow decodes the rest, to t
 """
 
 import io
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -25,7 +26,7 @@ from drumline.data.io.parquet_pages import pages_are_sound
 from drumline.data.io.parquet_statistics import groups_that_may_pass
 from drumline.data.io.parquet_types import times
 from drumline.data.io.ranges import RangeReader
-from drumline.data.io.source import FRAME_BYTES
+from drumline.data.io.source import FRAME_BYTES, Split
 from drumline.data.io.storage import File, Storage
 from drumline.data.operators import codec
 from drumline.errors import InputError
@@ -63,6 +64,19 @@ class ParquetFormat:
             else:
                 for piece in run:
                     yield from reader.read_piece(piece)
+
+
+def one_group_of(split: Split, storage: Storage) -> Split:
+    """A split of one row group, from where this one begins. Its `bytes` are that group's part of the file."""
+    if not split.place or _is_small(piece := max(split.place, key=lambda each: each.stop - each.start)):
+        return split
+    with blamed(file := piece.file), storage.open(file) as stream:
+        footer = _footer(file, stream)
+    if not footer.rows:
+        return split
+    at = bisect_right(footer.first_rows, piece.start * footer.rows // file.size)
+    start, stop = (row * file.size // footer.rows for row in footer.first_rows[at - 1 : at + 1])
+    return Split(stop - start, [Piece(file, start, start + 1)])
 
 
 class _SmallFile(NamedTuple):

@@ -15,9 +15,9 @@ static inline uint64_t place(uint64_t code, int bits) {
     return (code + (shift >> 32)) & (((uint64_t)1 << bits) - 1);
 }
 
-/* A code's two bits lie in one word, so that testing them takes one read. */
+/* A code has a bit in each half of one word. The low one alone is exact for a dense range of codes. */
 static inline uint64_t two_bits(uint64_t code, uint64_t at) {
-    return (uint64_t)1 << at % 64 | (uint64_t)1 << (code * 0x9E3779B97F4A7C15 >> 58);
+    return (uint64_t)1 << at % 32 | (uint64_t)1 << (32 + (code * 0x9E3779B97F4A7C15 >> 59));
 }
 
 static int bits_of(size_t places) { return 63 - __builtin_clzll(places | 1); }
@@ -33,10 +33,10 @@ static PyObject *mark(PyObject *module, PyObject *args) {
     const uint64_t *codes = b[0].buf;
     uint64_t *words = b[1].buf;
     size_t count = ITEMS(b[0], uint64_t);
-    int bits = bits_of(64 * ITEMS(b[1], uint64_t)), ok = bits >= 6;
+    int bits = bits_of(32 * ITEMS(b[1], uint64_t)), ok = bits >= 5;
     for (size_t row = 0; ok && row < count; row++) {
         uint64_t at = place(codes[row], bits);
-        words[at / 64] |= two_bits(codes[row], at);
+        words[at / 32] |= two_bits(codes[row], at);
     }
     return finish(ok, count, b, 2);
 }
@@ -47,11 +47,11 @@ static PyObject *test(PyObject *module, PyObject *args) {
     const uint64_t *codes = b[0].buf, *words = b[1].buf;
     uint32_t *marked = b[2].buf;
     size_t count = ITEMS(b[0], uint64_t), found = 0;
-    int bits = bits_of(64 * ITEMS(b[1], uint64_t)), ok = bits >= 6 && ITEMS(b[2], uint32_t) >= count;
+    int bits = bits_of(32 * ITEMS(b[1], uint64_t)), ok = bits >= 5 && ITEMS(b[2], uint32_t) >= count;
     for (size_t row = 0; ok && row < count; row++) { /* Without a branch, which would often be mispredicted. */
         uint64_t at = place(codes[row], bits);
         marked[found] = row;
-        found += !(~words[at / 64] & two_bits(codes[row], at));
+        found += !(~words[at / 32] & two_bits(codes[row], at));
     }
     return finish(ok, found, b, 3);
 }

@@ -1,7 +1,9 @@
 """Reading sources, and writing and reading blocks that are not shuffled."""
 
+import operator
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import reduce
 from typing import Protocol
 
 import polars as pl
@@ -34,20 +36,23 @@ class ReadSplit:
     source: Source
     columns: tuple[str, ...] | None
     predicate: pl.Expr | None
-    join: "KeyTests | None" = None  # The one that the rows go to next.
+    joins: tuple[KeyTests, ...] = ()  # Later ones, which would drop the rows that have no partner.
 
     def __reduce__(self) -> tuple[object, ...]:
-        return ReadSplit, (self.source.for_executors(), self.columns, self.predicate, self.join)
+        return ReadSplit, (self.source.for_executors(), self.columns, self.predicate, self.joins)
 
     def __call__(self, context: Context, split: Split) -> Frames:
-        predicate, key_test = self.predicate, None
-        if self.join is not None:
-            in_range, key_test = self.join.key_tests(context, self.source.schema)
-            if in_range is not None:
-                predicate = in_range if predicate is None else predicate & in_range
+        tests = [join.key_tests(context, self.source.schema) for join in self.joins]
+        predicate = _all([self.predicate, *(in_range for in_range, _ in tests)])
+        key_test = _all([each for _, each in tests])
         features = context.features
         options = ScanOptions(Feature.SKIPPED_LINES in features, Feature.FILTERED_SCANS in features, key_test)
         return self.source.read([split], self.columns, predicate, context.tally, options)
+
+
+def _all(tests: Sequence[pl.Expr | None]) -> pl.Expr | None:
+    given = [test for test in tests if test is not None]
+    return reduce(operator.and_, given) if given else None
 
 
 @dataclass(frozen=True)

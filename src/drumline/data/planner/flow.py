@@ -1,6 +1,6 @@
 """Rows that a stage would make, while steps can still be fused onto it."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, Self
 
@@ -30,12 +30,15 @@ class Branch:
     steps: tuple[Step, ...] = ()
     whole: tuple[Stage, ...] = ()
     is_raw: bool = False  # Its inputs are a source's splits.
+    # Columns that still hold a columnar scan's values, after steps that treat each row alone.
+    scanned: frozenset[str] = frozenset()
 
-    def then(self, step: Step, needs: Stage | None = None) -> Self:
+    def then(self, step: Step, needs: Stage | None = None, unchanged: Collection[str] = ()) -> Self:
         steps = (*self.steps, step)
         if isinstance(step, Fused) and self.steps and isinstance(last := self.steps[-1], Fused):
             steps = (*self.steps[:-1], Fused(last.operations + step.operations))
-        return replace(self, steps=steps, whole=self.whole if needs is None else (*self.whole, needs))
+        whole = self.whole if needs is None else (*self.whole, needs)
+        return replace(self, steps=steps, whole=whole, scanned=self.scanned.intersection(unchanged))
 
 
 @dataclass(frozen=True)
@@ -57,8 +60,16 @@ class Flow:
     def partitions(self) -> int:
         return sum(len(branch.inputs) for branch in self.branches)
 
-    def then(self, label: str | None, step: Step, needs: Stage | None = None, **changes: Any) -> Self:
-        branches = tuple(branch.then(step, needs) for branch in self.branches)
+    def then(
+        self,
+        label: str | None,
+        step: Step,
+        needs: Stage | None = None,
+        unchanged: Collection[str] = (),
+        **changes: Any,
+    ) -> Self:
+        """A step that names `unchanged` columns must let rows be dropped before it as well as after."""
+        branches = tuple(branch.then(step, needs, unchanged) for branch in self.branches)
         labels = (*self.labels, label) if label and (label,) != self.labels[-1:] else self.labels
         return replace(self, branches=branches, labels=labels, stored=None, estimated_rows=None, **changes)
 

@@ -1,16 +1,19 @@
 """Decides how to run a join: which side to broadcast, or failing that, which rows need not be shuffled."""
 
+import asyncio
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Protocol, TypeVar
 
 import polars as pl
 
+from drumline.data.io.files import FileSource
+from drumline.data.io.parquet import one_group_of
 from drumline.data.operators import blocks, joins, steps
 from drumline.data.operators.joins import LEFT, RIGHT
 from drumline.data.planner import sizes
 from drumline.data.planner.features import Feature
-from drumline.data.planner.flow import Branch, Flow, StoredBlocks
+from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.query import Query, together
 from drumline.data.scheduler.stage import Stage
 
@@ -50,7 +53,7 @@ class SideReducer:
     async def reduce(self, flows: list[Flow], keep_all_rows: list[bool]) -> list[Flow]:
         if not self.runner.choose("samples", self._is_in_doubt(flows, keep_all_rows)):
             return flows
-        flows = await together([self._sampled(f"sample {side}", flow) for side, flow in enumerate(flows)])
+        flows = await self._sample_both(flows)
         small = min((RIGHT, LEFT), key=lambda side: flows[side].estimated_bytes)
         if not self.runner.choose("stores keys", self._should_filter(flows, small)):
             return flows
@@ -62,6 +65,16 @@ class SideReducer:
                 "filtered sample", await self._filtered(flows, side, stored)
             )
         return flows
+
+    async def _sample_both(self, flows: list[Flow]) -> list[Flow]:
+        """A scan's sample is quicker than a reducer's, and may settle the matter alone."""
+        scans = [side for side, flow in enumerate(flows) if all(each.is_raw for each in flow.branches)]
+        if len(scans) == 1 and self._can_hold(side := scans[0]):
+            flows = [*flows]
+            flows[side] = await self._sampled(f"sample {side}", flows[side])
+            if flows[side].estimated_bytes <= TINY_BYTES:
+                return flows
+        return await together([self._sampled(f"sample {side}", flow) for side, flow in enumerate(flows)])
 
     def _can_hold(self, side: int) -> bool:
         return self.spec.how in joins.STREAMS[1 - side]
@@ -86,7 +99,7 @@ class SideReducer:
         source, target = flows[small], flows[1 - small]
         if self.spec.how in joins.KEEPS_UNMATCHED[1 - small] or source.estimated_rows is None:
             return False
-        if self._can_hold(small) and source.estimated_bytes <= sizes.BROADCAST_BYTES:
+        if self._can_hold(small) and may_pay_to_broadcast(source, target):
             return False
         # Keys that are as many as the other side's rows are likely to match most of them.
         most_keys = min(MAX_FILTER_KEYS, (target.estimated_rows or MAX_FILTER_KEYS) // 2)
@@ -102,15 +115,14 @@ class SideReducer:
         making = stored.as_one().then("key filter", joins.MakeKeyFilter(keys, stored.rows))
         words, needs = await self.runner.broadcast(making, "key filter")
         step = joins.ApplyKeyFilter(self.spec.keys[1 - side], words)
-        return tested_in_scans(self.runner.query, flows[1 - side], step, step.keys).then(
-            "key filter", step, needs
-        )
+        tested = tested_in_scans(self.runner.query, flows[1 - side], step, step.keys)
+        return tested.then("key filter", step, needs, unchanged=tested.schema or ())
 
     async def _sampled(self, role: str, flow: Flow) -> Flow:
         """The flow, with its size estimated by running a few of its partitions."""
         if flow.estimated_rows is not None or not all(map(_can_be_sampled, flow.branches)):
             return flow
-        samples = [_spread_sample(branch) for branch in flow.branches]
+        samples = await asyncio.to_thread(list, map(_spread_sample, flow.branches))
         sample = replace(flow, branches=tuple(samples))
         query = self.runner.query
         stage = await query.add_stage(
@@ -128,15 +140,23 @@ class SideReducer:
         return replace(flow, estimated_bytes=int(size), estimated_rows=int(rows))
 
 
+def may_pay_to_broadcast(held: Flow, passing: Flow) -> bool:
+    """One task gathers the held side and every executor indexes it, whereas they all share a shuffle."""
+    size = held.estimated_bytes
+    if size > sizes.BLOCK_BYTES and passing.estimated_rows is not None and passing.estimated_bytes < 8 * size:
+        return False
+    return size <= sizes.BROADCAST_BYTES * (4 if held.stored else 5) // 4  # A sample may be off.
+
+
 def tested_in_scans(query: Query, flow: Flow, join: blocks.KeyTests, keys: tuple[str, ...]) -> Flow:
-    """Columnar scans whose rows go straight to the join test their keys first. The join must come next."""
+    """Has the columnar scans that the keys come from test them. The join must be the flow's next step."""
     if Feature.FILTERED_SCANS not in query.features or not all(pl.col(key).meta.is_column() for key in keys):
         return flow
 
     def tested(branch: Branch) -> Branch:
         scan = branch.reader
-        if isinstance(scan, blocks.ReadSplit) and scan.source.is_columnar and not branch.steps:
-            return replace(branch, reader=replace(scan, join=join))
+        if isinstance(scan, blocks.ReadSplit) and branch.scanned.issuperset(keys):
+            return replace(branch, reader=replace(scan, joins=(*scan.joins, join)))
         return branch
 
     return replace(flow, branches=tuple(map(tested, flow.branches)))
@@ -151,11 +171,12 @@ def _can_be_sampled(branch: Branch) -> bool:
 
 
 def _spread_sample(branch: Branch) -> Branch:
-    count = min(len(branch.inputs), SAMPLED_PARTITIONS)
-    return replace(
-        branch,
-        inputs=[branch.inputs[len(branch.inputs) * (2 * at + 1) // (2 * count)] for at in range(count)],
-    )
+    count, scan = min(len(branch.inputs), SAMPLED_PARTITIONS), branch.reader
+    inputs = [branch.inputs[len(branch.inputs) * (2 * at + 1) // (2 * count)] for at in range(count)]
+    if isinstance(scan, blocks.ReadSplit) and isinstance(scan.source, FileSource):
+        groups = [one_group_of(each.value, scan.source.storage) for each in inputs]
+        inputs = [Input(group, group.bytes) for group in groups]
+    return replace(branch, inputs=inputs)
 
 
 def _input_bytes(branch: Branch) -> int:

@@ -206,7 +206,10 @@ class _NodePlanner:
 
         inputs = await asyncio.to_thread(cut)
         estimate = sum(each.size for each in inputs) * len(node.schema or ()) // max(len(source.schema), 1)
-        branch = Branch(blocks.ReadSplit(source, node.columns, node.predicate), inputs, is_raw=True)
+        scanned = frozenset(node.columns or source.schema if source.is_columnar else ())
+        branch = Branch(
+            blocks.ReadSplit(source, node.columns, node.predicate), inputs, is_raw=True, scanned=scanned
+        )
         estimate //= 1 if node.predicate is None else FILTER_GUESS
         return Flow((branch,), (node.operator,), estimate)
 
@@ -363,7 +366,9 @@ class _NodePlanner:
                 # A whole table is likely to have a partner for every row.
                 if not (node.how in joins.KEEPS_UNMATCHED[1 - side] or _keeps_all_rows(node.inputs[side])):
                     passing = join_sides.tested_in_scans(self.query, passing, step, spec.keys[1 - side])
-                return passing.then(node.operator, step, needs, may_grow=True)
+                # Where both sides have a name, it stays with the left one's column.
+                unchanged = set(passing.schema or ()).difference(stored.schema or () if side == LEFT else ())
+                return passing.then(node.operator, step, needs, unchanged, may_grow=True)
         return await self._shuffle_join(spec, flows)
 
     async def _shuffle_join(self, spec: joins.JoinSpec, flows: list[Flow]) -> Flow:
@@ -392,6 +397,7 @@ def _by_row(node: Plan, flow: Flow, after: pl.Schema | None, step: Step) -> Flow
     return flow.then(
         None if isinstance(node, Project) else node.operator,
         step,
+        unchanged=(after or ()) if isinstance(node, Project | nodes.Filter) else (),
         estimated_bytes=estimate // FILTER_GUESS if isinstance(node, nodes.Filter) else estimate,
         may_grow=flow.may_grow or node.operator in ("explode", "with_columns", "select"),
     )
@@ -424,7 +430,7 @@ def _is_worth_measuring(node: nodes.Join, flows: list[Flow], side: int, is_sampl
     if node.how not in joins.STREAMS[1 - side]:
         return False
     if is_sampled and flows[side].estimated_rows is not None:
-        return estimate <= sizes.BROADCAST_BYTES * 5 // 4
+        return join_sides.may_pay_to_broadcast(flows[side], flows[1 - side])
     if node.how == "inner" and side == LEFT and estimate > 4 * sizes.BROADCAST_BYTES:
         return False
     if node.how == "inner" and side == RIGHT and _is_much_smaller(flows[LEFT], flows[RIGHT]):
