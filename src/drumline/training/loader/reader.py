@@ -1,6 +1,5 @@
 """One rank's rows from a position onward, buffer by buffer, with the node reading ahead."""
 
-import contextlib
 import select
 import time
 from bisect import bisect_right
@@ -13,7 +12,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from drumline.errors import Error
 from drumline.protocol.store_messages import UnreadableError
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
@@ -76,8 +74,11 @@ class RowReader:
     def take(self, may_wait: bool = True) -> Rows | EpochEnd | None:
         """None if it would have to wait and may not. The driver ends the gang if rows cannot be had."""
         pause_s = FIRST_RETRY_S
-        while not (rows := next(self._pieces, None)):
+        while True:
             try:
+                if rows := next(self._pieces, None):
+                    self.row += rows.length
+                    return rows
                 if not may_wait and not self._is_ready():
                     return None
                 if end := self._take_buffer(self._channel or self._connect()):
@@ -91,8 +92,6 @@ class RowReader:
             if may_wait:
                 time.sleep(pause_s)
             pause_s = min(2 * pause_s, LONGEST_RETRY_S)
-        self.row += rows.length
-        return rows
 
     def close(self) -> None:
         self._pieces = iter(())
@@ -160,14 +159,18 @@ class RowReader:
             start = read - self.row % self.piece_rows
             piece = order[max(0, start) : start + self.piece_rows]
             if self.row % UNPACK_EVERY_ROWS < self.piece_rows:
-                self._unpack_next(max(UNPACK_EVERY_ROWS, self.piece_rows) / (len(order) - read))
+                self._work_ahead(max(UNPACK_EVERY_ROWS, self.piece_rows) / (len(order) - read))
             arrays = self._picker(layout, len(piece)).pick(records, piece)
             yield self._unread(arrays, first_row + max(0, start), len(piece))
 
-    def _unpack_next(self, share: float) -> None:
-        with contextlib.suppress(Error):  # It is raised again when that buffer is due.
-            for read in islice((read for read in self._coming if isinstance(read, BufferRead)), 1):
-                read.unpack_ahead(min(1, share))
+    def _work_ahead(self, share: float) -> None:
+        """Decompress this share of what is left of the next buffer."""
+        assert self._channel is not None
+        # An answer may hold a single buffer, so a short queue would never grow if asked for once a buffer.
+        if len(self._coming) < BUFFERS_KNOWN_AHEAD // 2 and is_readable(self._channel.sock):
+            self._read_ahead(self._channel)
+        for read in islice((read for read in self._coming if isinstance(read, BufferRead)), 1):
+            read.unpack_ahead(min(1, share))
 
     def _unread(self, arrays: Arrays, first_row: int, rows: int) -> Rows:
         """Sliced only after copying, so that a resumed run's batches are aligned like a clean one's."""
