@@ -20,6 +20,7 @@ from drumline.training.loader import service
 from drumline.training.loader.assignment import ChunkAssignment
 from drumline.training.loader.plan import MB, Rules
 
+FLOOR_STEPS = 200
 RAW = mock.patch.object(service, "open_block_stream", lambda *given: open_block_stream(*given[:-1]))
 UNKEPT = mock.patch.object(ChunkAssignment, "is_at_home", lambda *_: False)
 
@@ -29,6 +30,7 @@ def chunks_of(size: int) -> contextlib.AbstractContextManager:
 
 
 DESIGNS = {
+    "no rows": [],
     "strips": [chunks_of(0)],
     "chunks": [RAW, UNKEPT],
     "compressed": [UNKEPT],
@@ -53,6 +55,16 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int) -> list[tuple[int, np.ndarr
     return figures
 
 
+def fit_one_batch(gang: dl.Gang, batch_size: int) -> np.ndarray:
+    """The floor: no rows move."""
+    model, times = Model(), []
+    x = np.random.default_rng(0).random((batch_size, 16), np.float32)
+    for _ in range(FLOOR_STEPS):
+        model.update(gang.all_reduce(model.backward(x, x[:, 0])))
+        times.append(time.perf_counter())
+    return np.diff(times)
+
+
 def summary(steps_s: np.ndarray) -> str:
     return " ".join(f"{1e3 * ms:6.2f}" for ms in (steps_s.mean(), *np.percentile(steps_s, [50, 99])))
 
@@ -74,6 +86,10 @@ def main() -> None:
     rows = (rows_of_copies(args.data, args.copies) if args.copies else feature_rows(args.data)).materialize()
     print("Mean, median and p99 step in ms: of the first epoch, and of the others.")
     for design in args.designs * args.turns:
+        if design == "no rows":
+            ranks = dl.train(partial(fit_one_batch, batch_size=args.batch), workers=args.workers).values
+            print(f"{design:12}", summary(ranks[0]), flush=True)
+            continue
         with contextlib.ExitStack() as patches:
             for patch in DESIGNS[design]:
                 patches.enter_context(patch)

@@ -109,7 +109,8 @@ class Space:
 
     def write(self, extent: Extent, offset: int, data: bytes | memoryview) -> None:
         if extent.offset is not None:
-            self.in_arena(extent, offset, len(data))[:] = data
+            assert offset + len(data) <= extent.size
+            spill_files.write_all(self._fd, extent.offset + offset, [memoryview(data)])
             return
         spill_files.write(self.file_of(extent), extent.size, offset, [memoryview(data)])
 
