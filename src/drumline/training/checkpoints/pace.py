@@ -21,10 +21,12 @@ class CheckpointPace:
         self._needed_s: deque[float] = deque(maxlen=3)
         self._last_digests: set[str] = set()
         self._new_bytes = 0
+        self.last_s = 0.0  # To take and save the last checkpoint.
 
     def on_saved(self, snapshot: Snapshot, saving_s: float) -> None:
         # The shortest wait is the network's. The rest of a wait is for a slower rank, as in any step.
         cost_s = max(rank.cost_s for rank in snapshot.ranks) + min(rank.waited_s for rank in snapshot.ranks)
+        self.last_s = cost_s + saving_s
         needed_s = max(cost_s / SNAPSHOT_SHARE, saving_s / MAX_SAVING_SHARE)
         self._needed_s.append(needed_s if self._needed_s else needed_s / COLD_FACTOR)
         sizes = {part.digest: part.size for rank in snapshot.ranks for part in rank.parts}

@@ -28,7 +28,6 @@ class Orders:
     def __init__(self, launch: Launch, link: DriverLink, group: Group, tracker: Tracker, key: bytes) -> None:
         self.steps_to_compare = launch.trial_steps  # From the next snapshot, or a trial's start.
         self._launch, self._link, self._group, self._tracker, self._key = launch, link, group, tracker, key
-        self._takes_orders = launch.sender.rank == 0 and launch.recipe.deterministic
         self._channel: Channel | None = None
         self._call_id = 0
         self.compared_from: Position | None = None
@@ -37,7 +36,7 @@ class Orders:
 
     def has_arrived(self) -> bool:
         """True on rank 0 if an order is waiting."""
-        if not self._takes_orders:
+        if self._group.rank:
             return False
         if self._channel is None:
             self._channel = Channel.open(self._launch.driver, self._key, timeout_s=None)
@@ -69,6 +68,8 @@ class Orders:
             self.compared_from, self.steps_to_compare = None, 0
 
     def _digests(self) -> tuple[dict[str, str], str | None]:
+        if not self._launch.recipe.deterministic:
+            return {}, "with deterministic=False, the steps of new members cannot be checked"
         try:
             digests, obstacle = self._tracker.digests()
             libraries = library_digests(self._known_packages)

@@ -107,6 +107,7 @@ class Mover:
             return self._next_order(started)
         go_on = started.go_on
         if started in (self._running, self._trial):
+            self._state.checkpoint_s = started.generation.checkpoint_s
             self._handle(message)
         return go_on if isinstance(message, Paused) else None
 

@@ -140,6 +140,7 @@ class MoveState:
 
     def __init__(self) -> None:
         self.phase = Phase.WATCHING
+        self.checkpoint_s = 0.0  # What saving one takes, and so about what loading one does.
         self._generation = -1
         self._nodes: list[str] = []
         self._detector = SlowdownDetector(0)
@@ -218,7 +219,8 @@ class MoveState:
         return steps_left * (slowdown.step_s - slowdown.sound_step_s)
 
     def _trial_s(self, attempt: _Attempt) -> float:
-        return START_S + self._detector.set_up_s + attempt.steps * attempt.slowdown.sound_step_s
+        start_s = START_S + self.checkpoint_s + self._detector.set_up_s
+        return start_s + attempt.steps * attempt.slowdown.sound_step_s
 
     def _on_probed(self, attempt: _Attempt, probe: Probed) -> list[Instruction]:
         attempt.probes[probe.sender.rank] = probe

@@ -72,9 +72,12 @@ class StateDigests:
 
     def _position_in(self, name: str, file: Any) -> int | None:
         """A new member opens the file again, which is harmless only if it reads or appends."""
-        if file.closed or file in (sys.stdout, sys.stderr) or "a" in str(getattr(file, "mode", "")):
+        if file.closed:
             return None
         try:
+            if file in (sys.stdout, sys.stderr) or "a" in str(getattr(file, "mode", "")):
+                file.flush()  # A member that is replaced has no chance to.
+                return None
             if not file.writable():
                 return int(file.tell())
         except OSError:
