@@ -23,6 +23,7 @@ from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
 from drumline.data.scheduler.stage import Stage
 from drumline.rpc.connection import spawn
+from drumline.rpc.sockets import split_address
 from drumline.runtime.session import Session
 
 __all__ = ["Block", "BlockStream", "Chunking", "Encoder", "Plan", "open_block_stream"]
@@ -31,6 +32,7 @@ __all__ += ["Digester", "clock_readings", "fingerprint", "old_records", "remater
 LAST = "last"
 PARTITIONS_PER_PIECE = 8192
 PARTITIONS_PER_CHECK = 256
+RAW_SHARE = 1 / 4  # Of one host's stores. Rows that take less stay uncompressed.
 
 
 class Block(Struct, frozen=True, gc=False):
@@ -67,7 +69,7 @@ class BlockStream(Query):
         self,
         session: Session,
         pinned: Pinned,
-        make_sink: Callable[[bool], Sink],
+        make_sink: Callable[..., Sink],
         name: str,
         saved: record.QueryRecord | None,
     ) -> None:
@@ -174,13 +176,20 @@ class BlockStream(Query):
     async def _plan(self) -> Stage:
         try:
             flow = await plan_last_stage(self)
-            sink = self._make_sink(flow.keep_frames)
+            partitions = sum(len(branch.inputs) for branch in flow.branches)
+            sink = self._make_sink(flow.keep_frames, self._raw_bytes() // max(1, partitions))
             self._stage = await self.add_stage(LAST, flow, sink, "rows", pack=False)
         except Exception as error:
             self.fail(error)
             raise
         self.want(self._wanted)
         return self._stage
+
+    def _raw_bytes(self) -> int:
+        """Decompressing costs the consumer time, which only a network or a disk would repay."""
+        nodes = self.engine.session.nodes.values()
+        is_one_host = len({split_address(node.store_address)[0] for node in nodes}) == 1
+        return int(sum(node.store_capacity for node in nodes) * RAW_SHARE) if is_one_host else 0
 
     def _piece(self, number: int, state: object, encode: Callable[[], bytes]) -> bytes:
         if number not in self._pieces or self._pieces[number][0] != state:

@@ -20,6 +20,7 @@ IDS = np.arange(10_001)
     [
         ({"id": IDS, "x": np.stack([IDS % 7] * 5, axis=1).astype("f4")}, True),
         ({"id": IDS, "label": IDS // 5000}, True),
+        ({"id": IDS, "label": IDS // 1000}, False),
         ({"x": np.tile(np.arange(700, dtype="f4"), (101, 1))}, True),
         ({"x": np.zeros((20, 9000), "u1")}, True),
         ({"noise": np.random.default_rng(0).integers(0, 2**64, len(IDS), "u8")}, False),

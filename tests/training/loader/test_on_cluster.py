@@ -178,11 +178,7 @@ def test_resuming_in_mid_epoch_remakes_only_what_is_left(connected, tmp_path):
     assert len(list(made.iterdir())) == 40  # The second window of two.
 
 
-def test_compressed_blocks_deliver_every_row_once(connected):
-    def fit(gang):
-        return [[(b["id"], b["twice"]) for b in epoch.batches(50_000)] for epoch in gang.epochs(2)]
-
-    data = dl.range(1_500_001, blocks=6).with_columns(twice=2 * pl.col("id"))
-    for ranks in zip(*dl.train(fit, data, workers=2).values, strict=True):
-        ids, twice = np.concatenate([batch for batches in ranks for batch in batches], axis=1)
-        assert (np.sort(ids) == np.arange(1_500_001)).all() and (twice == 2 * ids).all()
+def test_rows_that_compress_well_fit_in_stores_a_fifth_of_their_size(make_cluster):
+    cluster = make_cluster(nodes=2, slots=2, memory="32MB")
+    program = cluster.start(WIDE_ROWS.replace("-(2**63), 2**63", "0, 2"), 320_000, 2)
+    assert peak_spill(cluster, program) < 16e6

@@ -13,6 +13,7 @@ from drumline.training.loader.labels import Label
 from drumline.training.loader.plan import MB, VERSION, EpochPlan, Rules
 
 Block = namedtuple("Block", "rows size labels", defaults=[()])
+CHUNK_SIZES = {"chunk_bytes": MB // 8, "fewest_chunks": 16, "large_gang": 16, "traded_one_in": 16}
 
 
 def random_case(seed):
@@ -181,6 +182,7 @@ def test_the_last_window_has_every_label_in_proportion(seed):
     [
         (Rules(3, 5, True, 1, **version1.SIZES), 1, "c184c434318e2889"),
         (Rules(3, 5, True, VERSION, **(version1.SIZES | {"partitions_per_label": 6})), 4, "18e21c412ab977bf"),
+        (Rules(3, 5, True, VERSION, **(version1.SIZES | CHUNK_SIZES)), 1, "d557f51634514903"),
     ],
 )
 def test_the_plan_changes_only_with_its_version_or_sizes(rules, labels, digest):

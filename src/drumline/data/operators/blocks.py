@@ -156,12 +156,14 @@ class WriteEncoded:
     encode: Encoder
     compress: Compressor | None
     keep_small_frames: bool
+    raw_bytes: int  # A task's blocks are compressed once it has made more than this.
 
     def __call__(self, context: Context, frames: Frames) -> None:
         if self.keep_small_frames:
             frames = (piece for frame in frames for piece in codec.slices(frame, sizes.BLOCK_BYTES))
         else:
             frames = rebatched(frames, sizes.BLOCK_BYTES)
+        made = 0
         for frame in frames:
             buffers, layout = self.encode(frame)
             state, size = xxhash.xxh3_64(), 0
@@ -169,6 +171,8 @@ class WriteEncoded:
                 if length := memoryview(buffer).nbytes:
                     state.update(buffer)
                     size += length
-            buffers, chunking = self.compress(buffers, layout) if self.compress else (buffers, None)
+            made, chunking = made + size, None
+            if self.compress and made > self.raw_bytes:
+                buffers, chunking = self.compress(buffers, layout)
             part = Part(frame.height, size, state.hexdigest(), codec.codec_for(frame).id, 1, layout, chunking)
             context.emit(part, buffers, Keep.ROWS)

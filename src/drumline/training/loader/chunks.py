@@ -15,8 +15,9 @@ from drumline.storage import compression
 from drumline.training.loader.blocks import layout_of, read_note
 from drumline.training.loader.plan import CHUNK_PARTS, Rules
 
-FEWEST_CHUNKS = 8  # Smaller blocks are mostly read in ranges that are shorter than a chunk.
 LEAST_GAIN = 1.2
+FEWEST_CHUNKS = 8  # Smaller blocks are mostly read in ranges that are shorter than a chunk.
+MOST_LABELS = 2  # So are blocks with more sorted labels than this.
 
 
 class Cut(Struct, array_like=True, frozen=True, gc=False):
@@ -32,6 +33,8 @@ def compress(rules: Rules, buffers: list[Any], note: bytes) -> tuple[list[Any], 
     columns, labels = read_note(note)
     layout, records = layout_of(columns), buffers[0]
     if layout.heap_columns or len(records) < FEWEST_CHUNKS * rules.chunk_limit:
+        return buffers, None
+    if any(label.values > MOST_LABELS for label in labels):
         return buffers, None
     width = layout.record.itemsize
     rows = rules.chunk_rows(len(records) // width, len(records))
