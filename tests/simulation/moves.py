@@ -108,7 +108,7 @@ class Moves:
             match instruction:
                 case state.ProbeMachines(times_arithmetic):
                     self.probe(times_arithmetic)
-                case state.Plan(diagnosis):
+                case state.CheckForRoom(diagnosis):
                     self.plan(diagnosis)
                 case state.CompareSteps(steps):
                     self.world.after(steps * self.step_s(self.nodes), self.pause)

@@ -6,10 +6,10 @@ import pytest
 from drumline.errors import GangFailedError, ResumeError
 from drumline.protocol.node_messages import Part
 from drumline.runtime.node_health import NodeHealth
-from drumline.training.checkpoints.collector import Collector, Snapshot
+from drumline.training.checkpoints.assembler import Snapshot, SnapshotAssembler
 from drumline.training.checkpoints.format import Packed, Position, RankState, decode_manifest
 from drumline.training.checkpoints.pace import CheckpointPace
-from drumline.training.checkpoints.sharing import duties_of
+from drumline.training.checkpoints.sharing import uploads_of
 from drumline.training.messages import Sender, SnapshotTaken
 
 
@@ -22,13 +22,13 @@ def taken(rank, serial=1, batch_size=8, cost_s=0.0, waited_s=0.0):
 
 
 def test_a_snapshot_needs_every_rank_at_one_step():
-    collector = Collector(2)
+    collector = SnapshotAssembler(2)
     assert [collector.add(each) for each in (taken(1), taken(1), taken(0, serial=2))] == [None] * 3
     assert collector.add(taken(0)) == Snapshot([taken(0), taken(1)])
 
 
 def test_ranks_with_different_batch_sizes_are_named():
-    collector = Collector(2)
+    collector = SnapshotAssembler(2)
     collector.add(taken(0))
     with pytest.raises(GangFailedError, match=r"rank 0 .* size 8, but rank 1 .* size 9"):
         collector.add(taken(1, batch_size=9))
@@ -46,9 +46,9 @@ def test_equal_models_are_stored_once():
 def test_each_piece_is_handed_over_once_by_a_rank_that_has_it_and_the_work_is_even(size):
     model = [f"model{piece}" for piece in range(48)]
     held = [[*model, f"own{rank}", f"pair{rank // 2}"] for rank in range(size)]
-    duties = [[duty.digest for duty in duties_of(rank, held)] for rank in range(size)]
-    assert sorted(digest for own in duties for digest in own) == sorted(set().union(*held))
-    for own, digests in zip(duties, held, strict=True):
+    uploads = [[upload.digest for upload in uploads_of(rank, held)] for rank in range(size)]
+    assert sorted(digest for own in uploads for digest in own) == sorted(set().union(*held))
+    for own, digests in zip(uploads, held, strict=True):
         assert set(own) <= set(digests)
         assert len(set(own) & set(model)) == len(model) // size
 

@@ -106,9 +106,7 @@ def test_training_goes_on_while_no_controller_leads(cluster, clean):
 @pytest.mark.parametrize("returns", [True, False])
 def test_with_no_copy_in_reach_the_run_waits_and_then_fails(make_cluster, clean, returns):
     cluster = make_cluster(nodes=5, slots=2)
-    patience = (
-        f"import drumline.training.checkpoints.reader as reader; reader.PATIENCE_S = {600 if returns else 2}"
-    )
+    patience = f"import drumline.training.checkpoints.reader as reader; reader.READ_TIMEOUT_S = {600 if returns else 2}"
     program = cluster.start(
         PROGRAM.replace("gate = ", f"{patience}\n    gate = "), gate := cluster.work / "go"
     )
@@ -191,7 +189,7 @@ def test_a_damaged_copy_is_never_resumed_from(cluster):
         import drumline as dl
         import drumline.training.checkpoints.reader as reader
 
-        reader.PATIENCE_S = 1
+        reader.READ_TIMEOUT_S = 1
 
         def fit(gang):
             gang.track(weights=np.arange(500_000.0))

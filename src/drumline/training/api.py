@@ -16,9 +16,9 @@ from drumline.runtime.arguments import seconds, whole_number
 from drumline.runtime.connecting import session_for_run
 from drumline.runtime.serialization import dumps
 from drumline.training.checkpoints.packing import unpack
-from drumline.training.checkpoints.reader import OpenCheckpoint, read_patiently
+from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
 from drumline.training.driver.calls import identify, runs_ahead
-from drumline.training.driver.coordinator import Coordinator, Ending, TrainCall, TrainOrder
+from drumline.training.driver.coordinator import Coordinator, FinishedRun, TrainCall, TrainSpec
 from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.member.actor import Member
 from drumline.training.member.handle import Epoch, Gang, Pending
@@ -100,7 +100,7 @@ def train(
     if resume and name is None:
         raise ResumeError("resume=True needs the name of the run to continue")
     every_steps, every_s = _checkpoint_interval(checkpoint_every)
-    order = TrainOrder(
+    spec = TrainSpec(
         member_class=Member,
         function=dumps(fn, "the training function"),
         # Settled once, so that every generation's members begin alike.
@@ -120,16 +120,16 @@ def train(
         deterministic=bool(deterministic),
     )
 
-    async def coordinate(call: TrainCall, order: TrainOrder) -> Ending:
-        async with naming_misread_file(order.plans.get("data")):
-            return await Coordinator(session, call, order).run()
+    async def coordinate(call: TrainCall, spec: TrainSpec) -> FinishedRun:
+        async with naming_misread_file(spec.plans.get("data")):
+            return await Coordinator(session, call, spec).run()
 
     with session_for_run(name, is_new=not resume) as session:
-        ending = session.run(coordinate(*identify(session, fn, order)))
-    values = [unpack(value, ending.pieces) for value in ending.values]
-    table = ending.metrics.columns()
+        finished = session.run(coordinate(*identify(session, fn, spec)))
+    values = [unpack(value, finished.pieces) for value in finished.values]
+    table = finished.metrics.columns()
     metrics = pl.DataFrame(table, dict.fromkeys(table, pl.Float64) | {"step": pl.Int64})
-    return Result(values, ending.artifact.step, ending.artifact.generation + 1, metrics)
+    return Result(values, finished.artifact.step, finished.artifact.generation + 1, metrics)
 
 
 def load_checkpoint(name: str) -> Checkpoint:
@@ -144,13 +144,13 @@ def load_checkpoint(name: str) -> Checkpoint:
             return saved
         raise ResumeError(f"there is no saved checkpoint named {name!r}")
 
-    async def read(checkpoint: OpenCheckpoint) -> tuple[OpenCheckpoint, dict[str, bytes]]:
+    async def read(checkpoint: CheckpointReader) -> tuple[CheckpointReader, dict[str, bytes]]:
         tracked = checkpoint.manifest.ranks[0].tracked.values()
         return checkpoint, await checkpoint.read(d for packed in tracked for d in packed.digests())
 
     with session_for_run(name, is_new=False) as session:
         passed_over = runs_ahead(session)
-        checkpoint, pieces = session.run(read_patiently(session, find, read))
+        checkpoint, pieces = session.run(read_with_retries(session, find, read))
         manifest, artifact = checkpoint.manifest, checkpoint.saved.artifact
         run = session.run(session.leader.call(GetRun(artifact.owner)))
     state = {key: unpack(packed, pieces) for key, packed in manifest.ranks[0].tracked.items()}

@@ -16,7 +16,7 @@ HEARTBEAT_S = 2.0
 Activity = Literal["peers", "drumline", "step", "outside steps"]
 
 
-class Recipe(Struct, frozen=True):
+class MemberSpec(Struct, frozen=True):
     """What every member of every generation is told."""
 
     function: bytes
@@ -46,7 +46,7 @@ class Resumption(Struct, frozen=True):
 
 class Launch(Struct, frozen=True):
     sender: Sender
-    recipe: Recipe
+    spec: MemberSpec
     driver: str
     peers: list[Peer]
     snapshot_group: str  # Where in its node's store the member puts its snapshots.

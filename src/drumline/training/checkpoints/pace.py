@@ -2,7 +2,7 @@
 
 from collections import deque
 
-from drumline.training.checkpoints.collector import Snapshot
+from drumline.training.checkpoints.assembler import Snapshot
 
 DEFAULT_INTERVAL_S = 0.5
 # Of 1% in all. The rest is for the nodes' copying, which competes with the members for cores.

@@ -15,12 +15,12 @@ from drumline.training.messages import Resumption
 
 T = TypeVar("T")
 
-PATIENCE_S = 30.0
+READ_TIMEOUT_S = 30.0
 RETRY_INTERVAL_S = 0.25
 
 
 @dataclass(frozen=True)
-class OpenCheckpoint:
+class CheckpointReader:
     """Its reads raise `DataLostError` if no holder has a good copy."""
 
     session: Session
@@ -49,18 +49,18 @@ class OpenCheckpoint:
         return await read_part(self.session.pool, self.saved.holders, self.saved.artifact, digest)
 
 
-async def open_checkpoint(session: Session, saved: Saved) -> OpenCheckpoint:
+async def open_checkpoint(session: Session, saved: Saved) -> CheckpointReader:
     if not saved.holders:
         raise DataLostError("no live node holds it")
     root = await read_part(session.pool, saved.holders, saved.artifact, saved.artifact.root)
-    return OpenCheckpoint(session, saved, decode_manifest(root))
+    return CheckpointReader(session, saved, decode_manifest(root))
 
 
-async def read_patiently(
-    session: Session, find: Callable[[], Awaitable[Saved]], read: Callable[[OpenCheckpoint], Awaitable[T]]
+async def read_with_retries(
+    session: Session, find: Callable[[], Awaitable[Saved]], read: Callable[[CheckpointReader], Awaitable[T]]
 ) -> T:
     """Read the checkpoint that `find` names, waiting a while for a holder to return."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + READ_TIMEOUT_S
     while True:
         saved = await find()
         try:
@@ -69,7 +69,7 @@ async def read_patiently(
             if time.monotonic() > deadline:
                 raise DataLostError(
                     f"no copy of the newest saved checkpoint (step {saved.artifact.step} of run "
-                    f"{saved.artifact.owner}) could be read in {PATIENCE_S:.0f} s: {error}. It can be "
+                    f"{saved.artifact.owner}) could be read in {READ_TIMEOUT_S:.0f} s: {error}. It can be "
                     "resumed once a node that holds it is back"
                 ) from None
         with session.waiting_for(f"a copy of the checkpoint of step {saved.artifact.step}"):

@@ -12,14 +12,14 @@ from drumline.protocol.types import Artifact
 from drumline.rpc.frames import FencedError
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import store_artifact
-from drumline.training.checkpoints.collector import Collector, Snapshot
+from drumline.training.checkpoints.assembler import Snapshot, SnapshotAssembler
 from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.failures import GenerationLostError
 from drumline.training.messages import SnapshotTaken
 from drumline.training.replays import Replays
 
 COMMIT_STALL_S = 1.0
-FINAL_PATIENCE_S = 120.0
+FINAL_SAVE_TIMEOUT_S = 120.0
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.25, 30.0
 
 
@@ -40,24 +40,24 @@ class Saver:
     def __init__(self, session: Session, owner: SavingRun, member_nodes: list[str], group: str) -> None:
         self.has_final = False
         self._session, self._owner, self._member_nodes, self._group = session, owner, member_nodes, group
-        self._collector = Collector(len(member_nodes))
+        self._assembler = SnapshotAssembler(len(member_nodes))
         self._waiting: asyncio.Queue[Snapshot] = asyncio.Queue()
-        self._question: tuple[int, asyncio.Future[float]] | None = None
+        self._awaited_answer: tuple[int, asyncio.Future[float]] | None = None
         self._stalled = False
         self._retry_at = self._retry_delay_s = 0.0
         self._holders: list[str] = []
 
     def add(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
         """Returns the answer for the member. Raises `GangFailedError` if the ranks disagree."""
-        if snapshot := self._collector.add(taken):
+        if snapshot := self._assembler.add(taken):
             if not self._waiting.empty():
                 self._delete(self._waiting.get_nowait())
             self._waiting.put_nowait(snapshot)
             self.has_final = snapshot.final
         if taken.sender.rank or taken.state.value or self._stalled:
             return self._owner.pace.interval_s
-        self._question = taken.serial, asyncio.get_running_loop().create_future()
-        return self._question[1]
+        self._awaited_answer = taken.serial, asyncio.get_running_loop().create_future()
+        return self._awaited_answer[1]
 
     async def run(self) -> Artifact:
         """Return the final artifact once it is saved. Raises `GenerationLostError` if a commit is refused."""
@@ -97,7 +97,7 @@ class Saver:
             self._retry_at = time.monotonic() + self._retry_delay_s
 
     async def _save_final(self, snapshot: Snapshot) -> Artifact:
-        deadline = time.monotonic() + FINAL_PATIENCE_S
+        deadline = time.monotonic() + FINAL_SAVE_TIMEOUT_S
         made = snapshot.to_artifact(
             self._owner.records()
         )  # Once, since a refused commit may yet be accepted.
@@ -136,9 +136,9 @@ class Saver:
         self._answer()
 
     def _answer(self, serial: int | None = None) -> None:
-        if self._question and (serial is None or serial >= self._question[0]):
-            self._question[1].set_result(self._owner.pace.interval_s)
-            self._question = None
+        if self._awaited_answer and (serial is None or serial >= self._awaited_answer[0]):
+            self._awaited_answer[1].set_result(self._owner.pace.interval_s)
+            self._awaited_answer = None
 
     def _warn_of_obstacle(self, snapshot: Snapshot) -> None:
         if snapshot.obstacle and not snapshot.final:

@@ -9,7 +9,7 @@ from drumline.training.checkpoints.format import MAX_INLINE_BYTES
 MOST_SHARES_INLINE = 16
 
 
-class Duty(NamedTuple):
+class Upload(NamedTuple):
     digest: str
     ranks: int  # How many have this piece.
 
@@ -22,14 +22,14 @@ class Duty(NamedTuple):
         return size <= MAX_INLINE_BYTES * min(shares, MOST_SHARES_INLINE)
 
 
-def duties_of(rank: int, digests_by_rank: Sequence[Sequence[str]]) -> list[Duty]:
+def uploads_of(rank: int, digests_by_rank: Sequence[Sequence[str]]) -> list[Upload]:
     """Each piece falls to one of the ranks that have it, in turn, so that they share the copying."""
     having: dict[str, list[int]] = defaultdict(list)
     for each, digests in enumerate(digests_by_rank):
         for digest in digests:
             having[digest].append(each)
     return [
-        Duty(digest, len(ranks))
+        Upload(digest, len(ranks))
         for turn, (digest, ranks) in enumerate(having.items())
         if ranks[turn % len(ranks)] == rank
     ]

@@ -12,7 +12,7 @@ from drumline.data.block_stream import clock_readings as clock
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.call_log import CallLog, call_log_of
 from drumline.runtime.session import Session
-from drumline.training.driver.coordinator import TrainCall, TrainOrder
+from drumline.training.driver.coordinator import TrainCall, TrainSpec
 
 
 class TrainNote(Struct, frozen=True, tag="train 1"):
@@ -26,32 +26,32 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     kept: replay.Kept
 
 
-def identify(session: Session, fn: Callable[..., object], order: TrainOrder) -> tuple[TrainCall, TrainOrder]:
-    """The call's place in the job, and its order, which has the earlier attempt's data if it goes on."""
+def identify(session: Session, fn: Callable[..., object], spec: TrainSpec) -> tuple[TrainCall, TrainSpec]:
+    """The call's place in the job, and its spec, which has the earlier attempt's data if it goes on."""
     log = call_log_of(session)
     if not log.is_kept:
-        return TrainCall(log.new_index()), order
-    note = _describe(fn, order)
-    if (found := log.claim(_candidates(log, order, note))) is None:
-        if any(call.state == "open" and call.name == order.name is not None for call in log.unclaimed):
+        return TrainCall(log.new_index()), spec
+    note = _describe(fn, spec)
+    if (found := log.claim(_candidates(log, spec, note))) is None:
+        if any(call.state == "open" and call.name == spec.name is not None for call in log.unclaimed):
             session.print(
                 "stderr",
-                f"drumline: run {order.name} does not go on from before the program was restarted, because "
+                f"drumline: run {spec.name} does not go on from before the program was restarted, because "
                 "its data, its options, or a value that its function uses is not the same",
             )
         log.has_trained_anew = True
         log.note(index := log.new_index(), lambda: msgspec.msgpack.encode(note))
-        return TrainCall(index), order
+        return TrainCall(index), spec
     call, earlier = found
     if earlier is None:
-        return TrainCall(call.index), order
+        return TrainCall(call.index), spec
     if call.state != "open":
-        return TrainCall(call.index, ended_run=call.run), order
+        return TrainCall(call.index, ended_run=call.run), spec
     if earlier.digest == note.digest:
         if earlier.readings == note.readings:
             earlier.kept.settings.clear()
-        order = replace(order, plans=replay.as_before(order.plans, earlier.kept))
-    return TrainCall(call.index), order
+        spec = replace(spec, plans=replay.as_before(spec.plans, earlier.kept))
+    return TrainCall(call.index), spec
 
 
 def runs_ahead(session: Session) -> list[str]:
@@ -59,21 +59,21 @@ def runs_ahead(session: Session) -> list[str]:
     return [call.run for call in call_log_of(session).unclaimed if call.run]
 
 
-def _describe(fn: Callable[..., object], order: TrainOrder) -> TrainNote:
-    plans = {name: replay.request_form(plan) for name, plan in order.plans.items()}
+def _describe(fn: Callable[..., object], spec: TrainSpec) -> TrainNote:
+    plans = {name: replay.request_form(plan) for name, plan in spec.plans.items()}
     digester = clock.ClockDigester()
-    digest = digester.digest([fn, plans, order.workers, str(order.seed), order.shuffle])
+    digest = digester.digest([fn, plans, spec.workers, str(spec.seed), spec.shuffle])
     unstable = Digester().digest(digester.unstable)
     on_main_thread = threading.current_thread() is threading.main_thread()
-    kept = replay.keep(order.plans.values())
+    kept = replay.keep(spec.plans.values())
     return TrainNote(digest, digester.readings, unstable, clock.Interval.until_now(), on_main_thread, kept)
 
 
 def _candidates(
-    log: CallLog, order: TrainOrder, note: TrainNote
+    log: CallLog, spec: TrainSpec, note: TrainNote
 ) -> Iterator[tuple[LoggedCall, TrainNote | None]]:
     """The earlier calls that this one may be, surest first."""
-    named = [call for call in log.unclaimed if call.run and call.name == order.name]
+    named = [call for call in log.unclaimed if call.run and call.name == spec.name]
     noted = [(call, msgspec.msgpack.decode(call.note, type=TrainNote)) for call in named if call.note]
     similar = [(call, old) for call, old in noted if old.digest == note.digest]
     alike = [(call, old) for call, old in similar if old.unstable == note.unstable]
@@ -87,7 +87,7 @@ def _candidates(
         pairs = zip(old.readings, note.readings, strict=True)
         if all(clock.follows_clock(*pair, old.interval, note.interval, may_be_rounded) for pair in pairs):
             yield call, old
-    if order.resume:  # It asks for the run of that name, whatever its function.
+    if spec.resume:  # It asks for the run of that name, whatever its function.
         yield from ((call, old) for call, old in noted if call.state == "open")
     # Releases 0.1.0 and 0.2.0 kept no notes, and went by order.
     yield from ((call, None) for call in named if call.note is None)

@@ -29,7 +29,7 @@ from drumline.runtime.groups import admit
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.format import Packed, Position
 from drumline.training.checkpoints.pace import CheckpointPace
-from drumline.training.checkpoints.reader import OpenCheckpoint, open_checkpoint, read_patiently
+from drumline.training.checkpoints.reader import CheckpointReader, open_checkpoint, read_with_retries
 from drumline.training.driver.generation import Generation
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.moves.mover import Mover
@@ -43,7 +43,7 @@ from drumline.training.failures import (
     rebuild_error,
 )
 from drumline.training.loader.plan import Rules
-from drumline.training.messages import Recipe
+from drumline.training.messages import MemberSpec
 from drumline.training.replays import Replays
 
 T = TypeVar("T")
@@ -52,7 +52,7 @@ FAIL_RUN_TIMEOUT_S = 3.0
 
 
 @dataclass(frozen=True)
-class TrainOrder:
+class TrainSpec:
     """The checked arguments of `train`."""
 
     member_class: type  # The actor that runs `function`.
@@ -82,7 +82,7 @@ class TrainCall:
 
 
 @dataclass(frozen=True)
-class Ending:
+class FinishedRun:
     """A finished run, with its return values still packed."""
 
     artifact: Artifact
@@ -92,21 +92,21 @@ class Ending:
 
 
 class Coordinator:
-    def __init__(self, session: Session, call: TrainCall, order: TrainOrder) -> None:
-        self.pace = CheckpointPace(order.checkpoint_s)
+    def __init__(self, session: Session, call: TrainCall, spec: TrainSpec) -> None:
+        self.pace = CheckpointPace(spec.checkpoint_s)
         self.replays = Replays()
-        self._session, self._order = session, order
-        self._restarts = Restarts(order.max_restarts)
-        self._progress = GangProgress("", order.name)
+        self._session, self._spec = session, spec
+        self._restarts = Restarts(spec.max_restarts)
+        self._progress = GangProgress("", spec.name)
         self._mover = Mover(session, self._progress, self._make_generation, self._tell)
         self._warned: set[str] = set()
         self._call, self._is_old = call, False
         self._inputs = Inputs(
-            session, f"train{call.index}", order.plans, order.workers, order.seed, order.shuffle
+            session, f"train{call.index}", spec.plans, spec.workers, spec.seed, spec.shuffle
         )
         self._recorder = Recorder(session, self._progress, self._inputs, self.warn_once)
 
-    async def run(self) -> Ending:
+    async def run(self) -> FinishedRun:
         try:
             run = await self._find_run()
             self._progress.run = run.id
@@ -115,7 +115,7 @@ class Coordinator:
             await self._recorder.load(run)
             if run.state == "open":
                 await self._train_or_fail(run)
-            return await read_patiently(self._session, self._newest_saved, self._read_ending)
+            return await read_with_retries(self._session, self._newest_saved, self._read_finished)
         finally:
             await self._inputs.close()
 
@@ -146,10 +146,10 @@ class Coordinator:
         return await self._open_run()
 
     async def _open_run(self) -> Run:
-        order, session = self._order, self._session
-        options = {"seed": str(order.seed), "shuffle": str(order.shuffle)}
-        size, terms = (order.workers, order.slots_per_worker), await self._inputs.terms() | options
-        request = partial(OpenRun, session.caller, self._call.index, order.name, *size, terms, order.resume)
+        spec, session = self._spec, self._session
+        options = {"seed": str(spec.seed), "shuffle": str(spec.shuffle)}
+        size, terms = (spec.workers, spec.slots_per_worker), await self._inputs.terms() | options
+        request = partial(OpenRun, session.caller, self._call.index, spec.name, *size, terms, spec.resume)
         try:
             return await session.leader.call(request())
         except OldRunError:
@@ -179,7 +179,7 @@ class Coordinator:
             session.on_new_leader.remove(self._recorder.tell_leader)
 
     async def _train(self, run: Run) -> None:
-        self._session.workers.warm_up(self._order.libraries, self._order.slots_per_worker)
+        self._session.workers.warm_up(self._spec.libraries, self._spec.slots_per_worker)
         await self._unless_input_fails(self._prepare(run))
         number, loss = run.generations - 1, None
         while True:
@@ -198,17 +198,19 @@ class Coordinator:
             if loss.silent_pair:
                 self._session.health.note_broken_link(loss.silent_pair)
             if loss.checkpoint_unreadable:
-                await read_patiently(self._session, self._newest_saved, OpenCheckpoint.verify)
+                await read_with_retries(self._session, self._newest_saved, CheckpointReader.verify)
             await asyncio.sleep(self._restarts.on_lost(loss))
 
     async def _prepare(self, run: Run) -> None:
         """Leave the gang's slots to batch work until its first rows are near."""
         position = Position()
         if run.saved:
-            position, records = await read_patiently(self._session, self._newest_saved, self._read_beginning)
+            position, records = await read_with_retries(
+                self._session, self._newest_saved, self._read_beginning
+            )
             await self._inputs.close()
             if self._is_old and (plan := self._inputs.training_plan):
-                rules = Rules(self._order.workers, self._order.seed, self._order.shuffle)
+                rules = Rules(self._spec.workers, self._spec.seed, self._spec.shuffle)
                 await check_rows(self._session, plan, f"check{self._call.index}", rules, records["data"])
             await self._inputs.open(records)
             self._show_position(position, is_saved=True)
@@ -216,10 +218,10 @@ class Coordinator:
         with self._session.waiting_for("the first rows to train on"):
             await self._inputs.near(position)
 
-    async def _read_beginning(self, checkpoint: OpenCheckpoint) -> tuple[Position, dict[str, bytes]]:
+    async def _read_beginning(self, checkpoint: CheckpointReader) -> tuple[Position, dict[str, bytes]]:
         if not checkpoint.manifest.resumable:
             raise ResumeError(
-                f"run {self._order.name!r} cannot be continued: its checkpoint does not hold its model, "
+                f"run {self._spec.name!r} cannot be continued: its checkpoint does not hold its model, "
                 "since the function tracked nothing that ever changed"
             )
         records = await checkpoint.records()
@@ -228,12 +230,12 @@ class Coordinator:
         return checkpoint.manifest.position, records
 
     async def _admit(self, after: int) -> Placement:
-        session, timeout_s = self._session, self._order.queue_timeout_s
-        lent = bool(self._order.plans)  # Its own rows are being made in those slots.
-        slots = self._order.workers * self._order.slots_per_worker
+        session, timeout_s = self._session, self._spec.queue_timeout_s
+        lent = bool(self._spec.plans)  # Its own rows are being made in those slots.
+        slots = self._spec.workers * self._spec.slots_per_worker
         return await admit(session, self._progress.run, after, slots, timeout_s, lent)
 
-    async def _open_start(self, number: int, saved: Saved | None) -> OpenCheckpoint | None:
+    async def _open_start(self, number: int, saved: Saved | None) -> CheckpointReader | None:
         try:
             return await open_checkpoint(self._session, saved) if saved else None
         except DataLostError as error:
@@ -241,7 +243,7 @@ class Coordinator:
             await self._session.leader.call(abort)
             raise GenerationLostError(str(error), checkpoint_unreadable=True) from None
 
-    def _begin_at(self, start: OpenCheckpoint | None, loss: GenerationLostError | None) -> None:
+    def _begin_at(self, start: CheckpointReader | None, loss: GenerationLostError | None) -> None:
         position = start.manifest.position if start else Position()
         self._show_position(position, is_saved=start is not None)
         self._recorder.rewind(self._progress.saved_step)
@@ -256,19 +258,19 @@ class Coordinator:
         progress.epochs = progress.epochs or position.epochs or 0
         progress.saved_step = position.step if is_saved else None
 
-    def _make_generation(self, placement: Placement, start: OpenCheckpoint | None) -> Generation:
-        order = self._order
+    def _make_generation(self, placement: Placement, start: CheckpointReader | None) -> Generation:
+        spec = self._spec
         # The bits of a product can depend on the number of threads, so a run keeps that which it began with.
-        threads = start.manifest.ranks[0].threads if start else order.slots_per_worker
-        recipe = Recipe(
-            order.function,
-            order.libraries,
-            order.seed,
-            order.checkpoint_steps,
+        threads = start.manifest.ranks[0].threads if start else spec.slots_per_worker
+        member_spec = MemberSpec(
+            spec.function,
+            spec.libraries,
+            spec.seed,
+            spec.checkpoint_steps,
             self.pace.interval_s,
             self._inputs.tickets,
-            order.deterministic,
-            min(threads, order.slots_per_worker),
+            spec.deterministic,
+            min(threads, spec.slots_per_worker),
         )
         return Generation(
             self._session,
@@ -276,9 +278,9 @@ class Coordinator:
             self._recorder,
             placement,
             start,
-            recipe,
-            order.member_class,
-            order.step_timeout_s,
+            member_spec,
+            spec.member_class,
+            spec.step_timeout_s,
         )
 
     async def _unless_input_fails(self, work: Awaitable[T]) -> T:
@@ -300,9 +302,9 @@ class Coordinator:
         return run.saved
 
     def _tell(self, text: str) -> None:
-        self._session.print("stderr", f"drumline: run {self._order.name or self._progress.run} {text}")
+        self._session.print("stderr", f"drumline: run {self._spec.name or self._progress.run} {text}")
 
-    async def _read_ending(self, checkpoint: OpenCheckpoint) -> Ending:
+    async def _read_finished(self, checkpoint: CheckpointReader) -> FinishedRun:
         values = [rank.value for rank in checkpoint.manifest.ranks if rank.value]
         pieces = await checkpoint.read(digest for value in values for digest in value.digests())
-        return Ending(checkpoint.saved.artifact, values, pieces, self._recorder.history)
+        return FinishedRun(checkpoint.saved.artifact, values, pieces, self._recorder.history)

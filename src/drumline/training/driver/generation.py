@@ -14,7 +14,7 @@ from drumline.rpc.connection import Connection, spawn
 from drumline.runtime.api import ActorHandle, exit_of, kill, remote
 from drumline.runtime.failures import in_one_line
 from drumline.runtime.session import Session
-from drumline.training.checkpoints.reader import OpenCheckpoint
+from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.checkpoints.saver import Saver, SavingRun
 from drumline.training.collectives.group import Peer
 from drumline.training.driver import generation_state as state
@@ -26,7 +26,7 @@ from drumline.training.messages import (
     Launch,
     MemberMetrics,
     MemberProgress,
-    Recipe,
+    MemberSpec,
     Sender,
     SnapshotTaken,
     StepSummary,
@@ -51,15 +51,15 @@ class Generation:
         owner: SavingRun,
         recorder: Recorder,
         placement: Placement,
-        start: OpenCheckpoint | None,
-        recipe: Recipe,
+        start: CheckpointReader | None,
+        spec: MemberSpec,
         member_class: type,
         step_timeout_s: float | None,
     ) -> None:
         self.number = placement.generation
         self.nodes = nodes = [lease.node for lease in placement.leases]
         self._session, self._owner, self._leases = session, owner, placement.leases
-        self._start, self._recipe, self._member_class = start, recipe, member_class
+        self._start, self._spec, self._member_class = start, spec, member_class
         self._run, self._is_on_trial = placement.leases[0].pool, True
         self._progress = GangProgress(self._run, members=[MemberStatus(*each) for each in enumerate(nodes)])
         self._state = state.GenerationState(nodes, step_timeout_s)
@@ -79,7 +79,7 @@ class Generation:
         unsubscribe = self._session.routes.subscribe(topic, _NOTICES, self._on_message)
         output_wait_s = OUTPUT_WAIT_S
         try:
-            key, libraries, threads = os.urandom(32), self._recipe.libraries, self._recipe.threads
+            key, libraries, threads = os.urandom(32), self._spec.libraries, self._spec.threads
             member = remote(self._member_class).options(inline=True, preload=libraries, threads=threads)
             for rank, lease in enumerate(self._leases):
                 placed = member.options(lease=lease, label=f"rank {rank}")
@@ -162,7 +162,7 @@ class Generation:
         resumption = self._start.resumption(rank) if self._start else None
         launch = Launch(
             sender,
-            self._recipe,
+            self._spec,
             self._session.address,
             peers,
             self._snapshot_group,

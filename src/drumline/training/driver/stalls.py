@@ -57,7 +57,7 @@ class StallDetector:
         self._now_s += TICK_S
         still_s = self._now_s - self._advanced_at_s
         is_overdue = self._timeout_s is not None and still_s >= self._timeout_s + HEARTBEAT_S
-        if still_s < self._patience_s() and not is_overdue:
+        if still_s < self._report_after_s() and not is_overdue:
             return None
         busy = [rank for rank, state in enumerate(self._ranks) if not self._waits_for_peers(state)]
         others_wait = len(busy) < len(self._ranks)
@@ -68,7 +68,7 @@ class StallDetector:
         usual = f"; a step usually takes {self._usual_step_s:.2g} s" if self._usual_step_s else ""
         return Stall(f"{names}{more}, with no progress for {still_s:.0f} s{usual}", is_overdue)
 
-    def _patience_s(self) -> float:
+    def _report_after_s(self) -> float:
         if (usual_s := self._usual_step_s) is None:
             return GREATEST_DELAY_S
         return usual_s + min(max(USUAL_STEPS * usual_s, LEAST_DELAY_S), GREATEST_DELAY_S)

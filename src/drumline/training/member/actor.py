@@ -53,8 +53,8 @@ class Member:
             lambda: steps.batch_rows is not None,
         )
         try:
-            function = loads(launch.recipe.function)
-            seed_generators(launch.recipe.seed, rank, launch.recipe.tickets.get("data"))
+            function = loads(launch.spec.function)
+            seed_generators(launch.spec.seed, rank, launch.spec.tickets.get("data"))
             tracker.call_from(sys._getframe())
             value = function(Gang(launch, group, tracker, steps))
             final = snapshots.take_final(steps.finish(), value)

@@ -24,7 +24,7 @@ class Gang:
     def __init__(self, launch: Launch, group: Group, tracker: Tracker, steps: StepController) -> None:
         self.rank, self.size = launch.sender.rank, len(launch.peers)
         self.generation = launch.sender.generation
-        data = launch.recipe.tickets.get("data")
+        data = launch.spec.tickets.get("data")
         self._weighs_last_batch = data is not None and data.rules.version == 1  # As that run began.
         self._group, self._tracker, self._steps = group, tracker, steps
 

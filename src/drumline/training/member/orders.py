@@ -68,7 +68,7 @@ class Orders:
             self.compared_from, self.steps_to_compare = None, 0
 
     def _digests(self) -> tuple[dict[str, str], str | None]:
-        if not self._launch.recipe.deterministic:
+        if not self._launch.spec.deterministic:
             return {}, "with deterministic=False, the steps of new members cannot be checked"
         try:
             digests, obstacle = self._tracker.digests()

@@ -11,7 +11,7 @@ from drumline.protocol.store_messages import Keep
 from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Store
 from drumline.training.checkpoints.format import MAX_INLINE_BYTES, Position
-from drumline.training.checkpoints.sharing import Duty, duties_of
+from drumline.training.checkpoints.sharing import Upload, uploads_of
 from drumline.training.collectives.group import Group
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.tracking import NO_VALUE, Tracker
@@ -25,13 +25,13 @@ class Snapshots:
         self, launch: Launch, link: DriverLink, group: Group, store: Store, tracker: Tracker
     ) -> None:
         self._link, self._group, self._store, self._tracker = link, group, store, tracker
-        self._store_group, self._threads = launch.snapshot_group, launch.recipe.threads
+        self._store_group, self._threads = launch.snapshot_group, launch.spec.threads
         self._paces = launch.sender.rank == 0
         self._serial = 0
         self._unanswered: int | None = None
-        self._taken_at, self._interval_s = time.monotonic(), launch.recipe.first_checkpoint_s
+        self._taken_at, self._interval_s = time.monotonic(), launch.spec.first_checkpoint_s
         self.is_put_off = False  # Whether a rank could not be saved in mid-epoch, so that all try at its end.
-        self.every_steps = launch.recipe.checkpoint_steps
+        self.every_steps = launch.spec.checkpoint_steps
         self.ask_at = math.inf  # Until then there is no need to call `is_due`.
         self._schedule()
 
@@ -87,25 +87,25 @@ class Snapshots:
         has_obstacle = bool(value is NO_VALUE and state.carried and state.carried.obstacle)
         waited_s = self._group.waited_s
         try:
-            duties = self._share_out(pieces, has_obstacle)
-            parts = [self._place(duty, pieces[duty.digest]) for duty in duties or ()]
+            uploads = self._share_out(pieces, has_obstacle)
+            parts = [self._place(upload, pieces[upload.digest]) for upload in uploads or ()]
         except Error as error:
             self._link.halt_for(error)
         waited_s = self._group.waited_s - waited_s
         times = time.monotonic() - began - waited_s, waited_s
-        self.is_put_off = duties is None and position.batch is not None
+        self.is_put_off = uploads is None and position.batch is not None
         return SnapshotTaken(self._link.sender, self._serial, position, state, parts, *times)
 
-    def _share_out(self, pieces: dict[str, memoryview], has_obstacle: bool) -> list[Duty] | None:
+    def _share_out(self, pieces: dict[str, memoryview], has_obstacle: bool) -> list[Upload] | None:
         """Agree on who hands over each large piece. Returns None if any rank cannot be saved."""
         large = [digest for digest, piece in pieces.items() if len(piece) > MAX_INLINE_BYTES]
-        small = [Duty(digest, 1) for digest, piece in pieces.items() if len(piece) <= MAX_INLINE_BYTES]
+        small = [Upload(digest, 1) for digest, piece in pieces.items() if len(piece) <= MAX_INLINE_BYTES]
         offers = self._group.all_gather(None if has_obstacle else large, "snapshot")
-        return None if None in offers else small + duties_of(self._group.rank, offers)
+        return None if None in offers else small + uploads_of(self._group.rank, offers)
 
-    def _place(self, duty: Duty, piece: memoryview) -> Part:
-        if duty.travels_inline(len(piece), self._group.size):
-            return Part(duty.digest, len(piece), inline=bytes(piece))
-        name = f"{self._store_group}/{self._serial}-{duty.digest}"
+    def _place(self, upload: Upload, piece: memoryview) -> Part:
+        if upload.travels_inline(len(piece), self._group.size):
+            return Part(upload.digest, len(piece), inline=bytes(piece))
+        name = f"{self._store_group}/{self._serial}-{upload.digest}"
         self._store.put(name, [piece], Keep.VALUE)
-        return Part(duty.digest, len(piece), objects=[(self._store.address, name)])
+        return Part(upload.digest, len(piece), objects=[(self._store.address, name)])

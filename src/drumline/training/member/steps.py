@@ -87,7 +87,7 @@ class StepController:
         self.batch_rows: int | None = None
         self.is_validating = False
         self.reporter = Reporter(link, group)
-        self.loaders = {name: Loader(ticket, group.rank) for name, ticket in launch.recipe.tickets.items()}
+        self.loaders = {name: Loader(ticket, group.rank) for name, ticket in launch.spec.tickets.items()}
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
         self._orders, self._is_snapshot_owed = orders, False
         self._start, self._batch_size = start, start.batch_size
@@ -95,7 +95,7 @@ class StepController:
         self._epoch: Epoch | None = None
         self._epochs_called = self._batches_begun = False
         self._had_finished = bool(launch.resumption and launch.resumption.saved.artifact.final)
-        self._summariser = Summariser(link, tracker, launch.recipe.deterministic)
+        self._summariser = Summariser(link, tracker, launch.spec.deterministic)
         if launch.resumption:
             self._summariser.begin_at(start.step)
             orders.at_checkpoint(start)

@@ -15,7 +15,7 @@ from drumline.protocol.types import Artifact
 from drumline.rpc.connection import may_go_unread, spawn
 from drumline.runtime.groups import admission
 from drumline.runtime.session import Session
-from drumline.training.checkpoints.reader import OpenCheckpoint, open_checkpoint
+from drumline.training.checkpoints.reader import CheckpointReader, open_checkpoint
 from drumline.training.driver.generation import Generation, MoveMessage
 from drumline.training.driver.moves import state
 from drumline.training.failures import GenerationLostError
@@ -47,7 +47,7 @@ class Mover:
         self,
         session: Session,
         progress: GangProgress,
-        make_generation: Callable[[Placement, OpenCheckpoint | None], Generation],
+        make_generation: Callable[[Placement, CheckpointReader | None], Generation],
         tell: Callable[[str], None],
     ) -> None:
         self.newest_generation = -1
@@ -64,7 +64,7 @@ class Mover:
         self._request: asyncio.Task[None] | None = None  # The work of the last instruction.
         self._tasks: set[asyncio.Task[Any]] = set()
 
-    async def run(self, placement: Placement, start: OpenCheckpoint | None) -> Artifact:
+    async def run(self, placement: Placement, start: CheckpointReader | None) -> Artifact:
         """Run this generation and those that moves put in its place. Raises whatever the last one does."""
         self._running = self._start(placement, start, trial_steps=0)
         self._running.generation.show_in(self._progress)
@@ -88,7 +88,7 @@ class Mover:
         for started in filter(None, (self._running, self._trial)):
             started.generation.lend(lent)
 
-    def _start(self, placement: Placement, start: OpenCheckpoint | None, trial_steps: int) -> _Started:
+    def _start(self, placement: Placement, start: CheckpointReader | None, trial_steps: int) -> _Started:
         self.newest_generation = placement.generation
         generation = self._make_generation(placement, start)
         generation.lend(self._is_lent)
@@ -123,7 +123,7 @@ class Mover:
             match instruction:
                 case state.ProbeMachines(times_arithmetic):
                     running.order.set_result(Probe(self._addresses(running), times_arithmetic))
-                case state.Plan(diagnosis):
+                case state.CheckForRoom(diagnosis):
                     self._ask(self._plan(running, diagnosis))
                 case state.CompareSteps(steps):
                     running.order.set_result(Compare(steps))

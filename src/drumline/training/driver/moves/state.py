@@ -71,7 +71,7 @@ class ProbeMachines:
 
 
 @dataclass(frozen=True)
-class Plan:
+class CheckForRoom:
     diagnosis: Diagnosis
 
 
@@ -109,7 +109,7 @@ class Stay:
     reason: str
 
 
-Instruction = ProbeMachines | Plan | CompareSteps | StartTrial | EndTrial | Switch | GoOn | Stay
+Instruction = ProbeMachines | CheckForRoom | CompareSteps | StartTrial | EndTrial | Switch | GoOn | Stay
 Outcome = dict[int, Paused]  # A generation's, by rank.
 
 
@@ -234,7 +234,7 @@ class MoveState:
         if self._trial_s(attempt) > LONGEST_TRIAL_S / 2:
             return self._stay(attempt, "new members would take too long to start and be checked")
         self.phase = Phase.PLANNING
-        return [Plan(attempt.diagnosis)]
+        return [CheckForRoom(attempt.diagnosis)]
 
     def _collect(
         self,

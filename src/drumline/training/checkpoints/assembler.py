@@ -78,7 +78,7 @@ class Snapshot:
         return artifact, [Part(artifact.root, len(root), inline=root), *parts.values()]
 
 
-class Collector:
+class SnapshotAssembler:
     """Serves one generation, so the snapshots of two attempts never mix."""
 
     def __init__(self, size: int) -> None:
