@@ -1,1 +1,5 @@
-"""A checkpoint's path: members snapshot, the driver collects, two nodes hold, the controller commits."""
+"""Saving and reading checkpoints.
+
+A snapshot is the ranks' state in memory. The driver joins it into an artifact, which two nodes store.
+That is a saved checkpoint once the controller has committed it.
+"""

@@ -43,7 +43,7 @@ class Snapshot:
 
     @property
     def resumable(self) -> bool:
-        """A final obstacle is left for a member to report, since a resume may have no epochs left to run."""
+        """A final snapshot counts despite an obstacle, which matters only if a resume has epochs to run."""
         has_state = any(rank.state.tracked or rank.state.carried for rank in self.ranks)
         return has_state and (self.final or not self.obstacle)
 

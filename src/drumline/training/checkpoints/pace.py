@@ -5,7 +5,7 @@ from collections import deque
 from drumline.training.checkpoints.assembler import Snapshot
 
 DEFAULT_INTERVAL_S = 0.5
-# Of 1% in all. The rest is for the nodes' copying, which competes with the members for cores.
+# Checkpoints may cost 1% of the time. Snapshots get this much, and the nodes' copying gets the rest.
 SNAPSHOT_SHARE = 0.006
 MAX_SAVING_SHARE = 0.25  # Leaves the holders' disks and links mostly to the rows.
 # Storing a megabyte holds up a gang that has every core for 1 to 2 ms, and its own clock does not show that.
@@ -39,5 +39,5 @@ class CheckpointPace:
             return self._fixed_s
         if not self._needed_s:
             return DEFAULT_INTERVAL_S
-        # The least, because one rank that was once descheduled says nothing of the next snapshot.
+        # Use the cheapest recent snapshot, so that one delayed rank does not stretch the interval.
         return max(DEFAULT_INTERVAL_S, min(self._needed_s), self._new_bytes / STORED_BYTES_PER_S)

@@ -35,7 +35,11 @@ class SavingRun(Protocol):
 
 
 class Saver:
-    """Saves one generation's snapshots, one at a time. A newer snapshot replaces one that is waiting."""
+    """Owns one generation's snapshots from their arrival until they are deleted from the members' stores.
+
+    It saves one at a time, and a newer snapshot replaces one that is waiting. A failure to save never stops
+    training, unless the snapshot is the final one or the generation is over.
+    """
 
     def __init__(self, session: Session, owner: SavingRun, member_nodes: list[str], group: str) -> None:
         self.has_final = False
@@ -90,7 +94,7 @@ class Saver:
         except FencedError:
             raise
         except Error as error:
-            if self._retry_delay_s:  # A single failure is usually a node's death, which is its own news.
+            if self._retry_delay_s:  # One failure usually means a dead node, which is reported elsewhere.
                 step = snapshot.position.step
                 self._owner.warn_once("unsaved", f"could not save step {step}, and trains on: {error}")
             self._retry_delay_s = min(2 * self._retry_delay_s or FIRST_RETRY_S, LONGEST_RETRY_S)
@@ -98,9 +102,8 @@ class Saver:
 
     async def _save_final(self, snapshot: Snapshot) -> Artifact:
         deadline = time.monotonic() + FINAL_SAVE_TIMEOUT_S
-        made = snapshot.to_artifact(
-            self._owner.records()
-        )  # Once, since a refused commit may yet be accepted.
+        # Every try sends the same artifact, because a commit that timed out may still have been recorded.
+        made = snapshot.to_artifact(self._owner.records())
         try:
             while True:
                 try:

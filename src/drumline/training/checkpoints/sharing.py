@@ -14,9 +14,10 @@ class Upload(NamedTuple):
     ranks: int  # How many have this piece.
 
     def travels_inline(self, size: int, gang_size: int) -> bool:
-        """The driver gets no more than if each rank of a gang of 16 or more sent a small piece.
+        """Whether the piece goes to the driver inside a message, and not through the node's store.
 
-        Ranks pool their allowances, and a smaller gang divides those of 16 ranks.
+        Each rank may send `MAX_INLINE_BYTES` that way. Ranks that have the same piece add up their limits,
+        and a gang of under 16 ranks gets the limits of 16.
         """
         shares = self.ranks * max(MOST_SHARES_INLINE // gang_size, 1)
         return size <= MAX_INLINE_BYTES * min(shares, MOST_SHARES_INLINE)

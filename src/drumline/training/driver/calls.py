@@ -55,7 +55,7 @@ def identify(session: Session, fn: Callable[..., object], spec: TrainSpec) -> tu
 
 
 def runs_ahead(session: Session) -> list[str]:
-    """The runs of calls that this attempt has not come to. They did not exist when the first one was here."""
+    """The runs of later calls in an earlier attempt. That attempt could not see them at this point."""
     return [call.run for call in call_log_of(session).unclaimed if call.run]
 
 

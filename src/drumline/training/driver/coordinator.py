@@ -92,6 +92,12 @@ class FinishedRun:
 
 
 class Coordinator:
+    """Owns one run's inputs, its count of restarts, and through `Mover` its generations.
+
+    Each generation starts from the newest saved checkpoint. `run` returns only once the final one is saved,
+    and if it raises, it has first tried to record the run as failed.
+    """
+
     def __init__(self, session: Session, call: TrainCall, spec: TrainSpec) -> None:
         self.pace = CheckpointPace(spec.checkpoint_s)
         self.replays = Replays()
@@ -134,7 +140,7 @@ class Coordinator:
             self._tell(text)
 
     async def _find_run(self) -> Run:
-        if self._call.ended_run:  # Its inputs may be gone by now.
+        if self._call.ended_run:  # The inputs are not opened, since their files may have been deleted.
             return await self._session.leader.call(GetRun(self._call.ended_run))
         await self._inputs.open({})
         for version in old_records.FEATURES_BY_VERSION:
@@ -231,7 +237,7 @@ class Coordinator:
 
     async def _admit(self, after: int) -> Placement:
         session, timeout_s = self._session, self._spec.queue_timeout_s
-        lent = bool(self._spec.plans)  # Its own rows are being made in those slots.
+        lent = bool(self._spec.plans)  # The tasks that make the gang's rows may be using those slots.
         slots = self._spec.workers * self._spec.slots_per_worker
         return await admit(session, self._progress.run, after, slots, timeout_s, lent)
 

@@ -21,9 +21,9 @@ from drumline.training.messages import (
     NoEpochsLeft,
 )
 
-# A member's own node says more about its end than the controller can, so the controller's notice waits.
+# A member's node reports its end in more detail than the controller, so wait this long for the node.
 DETAIL_WAIT_S = 0.05
-# Some signs name a member but not the cause. The cause is on its way, unless a link was merely reset.
+# A closed socket or an ended lease names a member but no cause. Wait this long for a report that has one.
 CAUSE_WAIT_S = 2.0
 
 
@@ -208,7 +208,7 @@ class GenerationState:
         return self._lose(reason, (one, other) if one != other else None)
 
     def _lose(self, reason: str, silent_pair: tuple[str, str] | None = None) -> list[Instruction]:
-        # The final commit itself ends the members, so from then on only the saver can tell a loss.
+        # The final commit ends the members, so their exits are then expected. The saver reports a real loss.
         return [] if self.phase is Phase.FINISHING else self._end(GenerationLostError(reason, silent_pair))
 
     def _end(self, outcome: Artifact | BaseException) -> list[Instruction]:

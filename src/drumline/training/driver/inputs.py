@@ -14,11 +14,14 @@ from drumline.training.checkpoints.format import Position
 from drumline.training.loader.messages import RowTicket
 from drumline.training.loader.service import RowService, open_rows
 
-_REWINDING = "rewinding"  # Starves like a dataset, before any rank has asked for rows.
+_REWINDING = "rewinding"  # Counts as a wait for rows in a restart, before any rank has asked for them.
 
 
 class Inputs:
-    """`failed` gets the first error of either pipeline as its result."""
+    """Owns a row service for each dataset, and says when the gang's slots can be lent to the tasks behind it.
+
+    `failed` gets the first error of either pipeline as its result.
+    """
 
     def __init__(
         self, session: Session, name: str, plans: Mapping[str, Plan], workers: int, seed: int, shuffle: bool
@@ -86,7 +89,7 @@ class Inputs:
         """For a restart, which does not wait: lost rows are remade while the members start."""
 
         async def lend_until_near() -> None:
-            with contextlib.suppress(Error):  # It comes through `failed` too.
+            with contextlib.suppress(Error):  # `failed` reports the same error.
                 await self.near(position)
             self._on_starved(_REWINDING, False)
 
