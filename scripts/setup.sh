@@ -37,6 +37,25 @@ install_program() {
     fi
 }
 
+# Debian 12 has promtool only in the server's package, which would start a service. So it is only unpacked.
+install_promtool() {
+    command -v promtool >/dev/null && return
+    if ! command -v apt-get >/dev/null || apt-cache show promtool >/dev/null 2>&1; then
+        install_program promtool promtool ""
+        return
+    fi
+    echo "Installing promtool" >&2
+    local work
+    work=$(mktemp -d)
+    mkdir -p "$work/lists/partial"
+    # Lists of its own need no root, and are there even where apt has never been updated.
+    local apt=(apt-get -qq -o "Dir::State::Lists=$work/lists" -o "Dir::Cache=$work" -o APT::Sandbox::User="$(id -un)")
+    (cd "$work" && "${apt[@]}" update && "${apt[@]}" download prometheus && dpkg-deb --extract ./*.deb .) &&
+        install "$work/usr/bin/promtool" .venv/bin/promtool ||
+        echo "Cannot install promtool here, so the test that needs it will be skipped." >&2
+    rm -rf "$work"
+}
+
 install_for_tests() {
     install_python --constraint requirements-dev.txt --editable '.[dev]' torch==2.13.0 &
     local python=$!
@@ -45,5 +64,6 @@ install_for_tests() {
     install_program chromium chromium ""
     install_program ip iproute2 ""
     install_program nft nftables ""
+    install_promtool
     wait $python
 }

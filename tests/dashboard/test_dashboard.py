@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 import urllib.error
 import urllib.request
 
@@ -28,6 +29,19 @@ PROGRAM = f"""
                 time.sleep(0.01)
 
     dl.train(fit, dl.range(1000), workers=2, name={NAME!r})
+"""
+FAILING = """
+    import drumline as dl
+
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                gang.report(**{"<b>loss</b>": float("nan") if gang.step == 5 else 2})
+                if gang.step == 5:
+                    raise ValueError("<img src=x>")
+
+    print("<img src=y>")
+    dl.train(fit, dl.range(100), workers=1, name="failing")
 """
 QUIET_BROWSER = [
     "--disable-gpu",
@@ -89,8 +103,10 @@ def test_the_page_shows_the_run_as_text_and_loads_nothing_from_elsewhere(link, p
     page.on("request", lambda request: requested.append(request.url))
     page.on("pageerror", lambda error: errors.append(error))
     page.goto(link[0].strip())
-    expect(page.locator("#gangs button")).to_have_text(NAME)
+    expect(page.locator("#gangs a")).to_have_text(f"r1 {NAME}")
     expect(page.locator("#plots")).to_contain_text("<b>loss</b>: 0.")
+    expect(page.locator("#plots")).to_contain_text("broken: NaN")
+    expect(page.locator("#gangs tbody")).to_contain_text(re.compile(r"\d{4}-\d\d-\d\d .* of 1,000,000.*\d h"))
     expect(page.locator("#timeline circle").first).to_be_attached()
     expect(page.locator("#timeline rect")).to_have_count(1)
     expect(page.locator("#nodes tr")).to_have_count(4)
@@ -104,7 +120,7 @@ def test_a_queued_gang_says_why_and_can_be_chosen(link, page, shared_cluster):
     page.goto(link[0].strip())
     expect(page.locator("#jobs")).to_contain_text("waits for 6 slots for a gang; 4 are available")
     expect(page.locator("#stages")).to_contain_text("range(1000)")
-    page.get_by_role("button", name="wide").click()
+    page.get_by_role("link", name="wide").click()
     expect(page.locator("#run-title")).to_contain_text("Run wide")
     expect(page.locator("#stages")).to_contain_text("No dataset")
     program.kill()
@@ -122,3 +138,79 @@ def test_a_thousand_nodes_stay_readable(link, page):
     assert page.locator("#nodes tr").count() <= 51
     page.fill("#node-filter", "n999")
     expect(page.locator("#nodes tr")).to_have_count(2)
+
+
+def test_promtool_finds_no_fault(link):
+    if not shutil.which("promtool"):
+        pytest.skip("needs promtool")
+    text = get(link[1] + "/metrics", link[2])
+    checked = subprocess.run(["promtool", "check", "metrics"], input=text, capture_output=True, text=True)
+    assert (checked.returncode, checked.stdout + checked.stderr) == (0, "")
+
+
+def test_a_failed_job_shows_its_traceback_and_log_and_its_run_can_be_compared(link, page, shared_cluster):
+    shared_cluster.cli("submit", shared_cluster.write(FAILING), check=False)
+    run = shared_cluster.json("runs")[-1]
+    page.goto(f"{link[0].strip()}#run={run['run']}")
+    expect(page.locator("#traceback")).to_contain_text('raise ValueError("<img src=x>")')
+    expect(page.locator("#log")).to_contain_text("<img src=y>")
+    expect(page.locator("#plots")).to_contain_text("<b>loss</b>: NaN")
+    expect(page.locator("#plots .not-finite")).to_have_count(1)
+    page.locator("[data-compare=r1]").click()
+    expect(page.locator("#plots")).to_contain_text("<b>loss</b>: NaN 0.")
+    page.reload()
+    expect(page.locator("#compared")).to_contain_text(f"failing ■ r1 {NAME}")
+    assert page.locator("img").count() == 0
+
+
+def test_every_job_and_event_can_be_reached_and_a_refresh_keeps_focus_and_selection(link, page):
+    status = msgspec.json.decode(get(link[1] + "/api/status", link[2]))
+    jobs = [status["jobs"][0] | {"id": f"j{i}", "state": "finished"} for i in range(70)]
+    events = [{"serial": i, "time": 1, "kind": "k", "subject": "s", "text": f"event {i}."} for i in range(70)]
+    page.route("**/api/status", lambda route: route.fulfill(json=status | {"jobs": jobs}))
+    page.route("**/api/events", lambda route: route.fulfill(json=events))
+    page.goto(link[0].strip())
+    for table, oldest in (("jobs", "j0 "), ("events", "event 0.")):
+        page.locator(f"#{table}-pages").get_by_text("Next").click()
+        expect(page.locator(f"#{table} tr").last).to_contain_text(oldest)
+    page.locator("#jobs a").last.focus()
+    page.get_by_text("event 0.").evaluate("node => getSelection().selectAllChildren(node)")
+    jobs.append(jobs[0] | {"id": "j70"})
+    events.append(events[0] | {"serial": 70, "text": "new"})
+    expect(page.locator("#events tbody tr")).to_have_count(21)
+    assert page.evaluate("[document.activeElement.hash, String(getSelection())]") == ["#job=j0", "event 0."]
+
+
+@pytest.mark.parametrize("scheme", ["light", "dark"])
+def test_a_stall_and_its_reason_are_readable_on_a_phone(link, page, scheme):
+    status = msgspec.json.decode(get(link[1] + "/api/status", link[2]))
+    status["gangs"][0]["stall"] = status["jobs"][0]["waiting_for"] = "rank 1 on node n1 at fit.py:9, " * 4
+    for state in ("finished", "failed", "cancelled"):
+        status["jobs"].append(status["jobs"][0] | {"id": state, "state": state})
+    page.route("**/api/status", lambda route: route.fulfill(json=status))
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.emulate_media(color_scheme=scheme)
+    page.goto(link[0].strip())
+    expect(page.locator("#gangs .state").first).to_have_text("stalled")
+    too_wide = "all => all.filter((each) => each.scrollWidth > each.clientWidth).map((each) => each.id)"
+    assert page.locator("html, .scroll, #plots").evaluate_all(too_wide) == []
+    card = luminance(page.locator("section").first.evaluate("each => getComputedStyle(each).backgroundColor"))
+    for colour in page.locator(".state, a").evaluate_all(
+        "all => all.map((each) => getComputedStyle(each).color)"
+    ):
+        darker, lighter = sorted([card, luminance(colour)])
+        assert (lighter + 0.05) / (darker + 0.05) >= 4.5
+
+
+def luminance(colour):
+    """As WCAG 2 defines it."""
+    shares = [int(part) / 255 for part in re.findall(r"\d+", colour)]
+    red, green, blue = (s / 12.92 if s <= 0.04045 else ((s + 0.055) / 1.055) ** 2.4 for s in shares)
+    return 0.2126 * red + 0.7152 * green + 0.0722 * blue
+
+
+def test_the_page_says_when_it_is_out_of_date(link, page):
+    page.goto(link[0].strip())
+    expect(page.locator("#nodes tr")).to_have_count(4)
+    page.route("**/api/status", lambda route: None)  # No answer ever comes.
+    expect(page.locator("#problem")).to_contain_text("the controller does not answer")

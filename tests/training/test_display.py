@@ -36,12 +36,20 @@ def test_plain_lines_are_sparse(capsys):
     def step():
         gang.step += 1
         gang.rows += 500
+        gang.left_s = 4000
 
     play(Progress(gangs=[gang]), seconds=600, change=step)
     out, err = capsys.readouterr()
     assert out == ""
     assert 5 < len(err.splitlines()) < 20
-    for detail in ("nightly", "epoch 3/20", "2.0k rows/s", "loss 0.25", "saved step 50", "1 restart"):
+    for detail in (
+        "nightly",
+        "epoch 3/20",
+        "2.0k rows/s, 1 h 6 min left",
+        "loss 0.25",
+        "saved step 50",
+        "1 restart",
+    ):
         assert detail in err.splitlines()[0]
 
 

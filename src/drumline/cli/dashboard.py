@@ -5,12 +5,14 @@ import contextlib
 import socket
 import ssl
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 from typer import Option
 
 from drumline.cli.common import Dir, connected, endpoint_of
+from drumline.cli.follow import read_tail
 from drumline.launch.discovery import Endpoint
 from drumline.launch.folder import ClusterFolder
 from drumline.rpc.handshake import encrypts
@@ -40,7 +42,8 @@ async def _serve(dir: Path | None, host: str, port: int) -> None:
     is_encrypted = any(encrypts(endpoint.token.encode(), ip) for ip in ips)
     tls = _tls_for(host, endpoint, dir) if is_encrypted else None
     async with connected(dir) as client:
-        runner = web.AppRunner(make_app(endpoint.token, client.ask), access_log=None, shutdown_timeout=1)
+        app = make_app(endpoint.token, client.ask, partial(read_tail, client))
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=1)
         await runner.setup()
         try:
             await web.TCPSite(runner, host, port, ssl_context=tls).start()

@@ -14,6 +14,7 @@ from drumline.protocol.types import Caller
 POLL_INTERVAL_S = 0.1
 NODE_SILENCE_S = 3.0
 LAST_READ_TRIES = 3
+TAIL_BYTES = 64 * 1024
 
 
 def find_job(status: Status, id: str) -> JobStatus:
@@ -54,6 +55,18 @@ async def relay_output(
             note(f"drumline: job {id} was started again, as attempt {attempt}")
         else:
             await asyncio.sleep(POLL_INTERVAL_S * (1 + len(status.nodes) / 100))
+
+
+async def read_tail(client: ClusterLink, id: str) -> str:
+    """The end of a job's output, over all of its attempts."""
+    tail = bytearray()
+
+    def keep(_attempt: int, chunk: bytes) -> None:
+        tail.extend(chunk)
+        del tail[:-TAIL_BYTES]
+
+    await relay_output(client, id, keep, follow=False)
+    return tail.decode(errors="replace") or "It printed nothing, or its node is out of reach."
 
 
 async def _read(client: ClusterLink, address: str, request: ReadLog) -> LogChunk | None:

@@ -1,6 +1,5 @@
 """Commands that show what training runs did."""
 
-import math
 import time
 from datetime import datetime
 from typing import Annotated
@@ -11,6 +10,7 @@ from drumline.cli.common import Dir, Json, ask
 from drumline.cli.output import print_json, print_table
 from drumline.cli.status import last_values, state_of
 from drumline.errors import Error
+from drumline.protocol.metric_history import for_json
 from drumline.protocol.status_messages import GetMetrics, GetStatus
 from drumline.runtime.display import duration, epoch_of
 
@@ -50,13 +50,8 @@ def metrics(
     table = ask(dir, GetMetrics(found[-1].run)).columns()
     rows = list(zip(*table.values(), strict=True))
     if json:
-        print_json([dict(zip(table, map(_for_json, row), strict=True)) for row in rows])
+        print_json([dict(zip(table, map(for_json, row), strict=True)) for row in rows])
     elif rows:
         print_table(list(table), [(step, *(v and f"{v:.6g}" for v in values)) for step, *values in rows])
     else:
         print(f"Run {found[-1].run} has no reported numbers.")
-
-
-def _for_json(value: float | None) -> float | str | None:
-    """JSON has no NaN or infinity, and null means that nothing was reported."""
-    return value if value is None or math.isfinite(value) else str(value)

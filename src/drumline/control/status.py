@@ -68,8 +68,8 @@ class StatusBoard:
     def traceback(self, request: GetTraceback) -> str:
         if not (job := self._jobs.all.get(request.id)):
             return self._runs.get(request.id).record.error or ""
-        errors = [gang.record.error for gang in self._runs.of_job(request.id) if gang.record.error]
-        return job.record.traceback or (errors[-1] if errors else "")
+        runs = self._runs.of_job(request.id)
+        return job.record.traceback or (runs[-1].record.error if runs else None) or ""
 
     def status(self, all_wait_for: str | None) -> Status:
         lacking = {
@@ -173,7 +173,7 @@ class StatusBoard:
             stall=progress.stall if state == "running" and is_fresh else None,
             rows_per_s=progress.rows_per_s if is_moving else None,
             left_s=progress.left_s if is_moving else None,
-            slowest_rank=slowest_rank(members) if is_moving else None,
+            slowest_rank=None if progress.stall else slowest_rank(members),
         )
 
 

@@ -1,47 +1,60 @@
 """The cluster's status as Prometheus metrics."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from prometheus_client import generate_latest
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from drumline.protocol.status_messages import Status
 
-NODE_FIELDS = {
-    "slots": "Slots of the node.",
-    "slots_used": "Slots that are leased.",
-    "store_capacity": "Bytes that the node's store may hold in memory.",
-    "store_bytes": "Bytes in the store's memory.",
-    "spilled_bytes": "Bytes of the store that are on disk.",
-}
-STAGE_FIELDS = {
-    "tasks": "Tasks of the stage.",
-    "done": "Tasks that have finished.",
-    "rows": "Rows that the stage has made.",
-    "redone_tasks": "Tasks that ran again after a loss.",
-}
-GANG_FIELDS = {
-    "generation": "The current generation, from 0.",
-    "step": "Steps finished.",
-    "saved_step": "The step of the newest saved checkpoint.",
-    "slots_held": "Slots that the gang holds.",
-}
+# Each is a metric's name, the field that it shows, and its help. A name that ends in _total is a counter's.
+NODE_METRICS = [
+    ("slots", "slots", "Slots of the node."),
+    ("slots_used", "slots_used", "Slots that are leased."),
+    ("store_capacity_bytes", "store_capacity", "Bytes that the node's store may hold in memory."),
+    ("store_bytes", "store_bytes", "Bytes in the store's memory."),
+    ("spilled_bytes", "spilled_bytes", "Bytes of the store that are on disk."),
+]
+STAGE_METRICS = [
+    ("tasks", "tasks", "Tasks of the stage."),
+    ("done_tasks", "done", "Tasks that have finished."),
+    ("rows", "rows", "Rows that the stage has made."),
+    ("redone_tasks_total", "redone_tasks", "Tasks that ran again after a loss."),
+]
+GANG_METRICS = [
+    ("generation", "generation", "The current generation, from 0."),
+    ("step", "step", "Steps finished. A restart goes back to the saved step."),
+    ("saved_step", "saved_step", "The step of the newest saved checkpoint."),
+    ("slots_held", "slots_held", "Slots that the gang holds."),
+    ("remaining_seconds", "left_s", "The estimated time until the last epoch ends."),
+]
 
 
-def _gauge(
+def _family(
     name: str, text: str, labels: list[str], samples: Iterable[tuple[list[str], float | None]]
-) -> GaugeMetricFamily:
-    family = GaugeMetricFamily(f"drumline_{name}", text, labels=labels)
+) -> Metric:
+    kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    family = kind(f"drumline_{name}", text, labels=labels)
     for values, number in samples:
         if number is not None:
             family.add_metric(values, number)
     return family
 
 
-def _by_state(name: str, counts: Mapping[str, int]) -> GaugeMetricFamily:
-    return _gauge(
+def _of_fields(
+    prefix: str,
+    metrics: list[tuple[str, str, str]],
+    labels: list[str],
+    items: Sequence[tuple[list[str], object]],
+) -> Iterator[Metric]:
+    for name, field, text in metrics:
+        yield _family(f"{prefix}_{name}", text, labels, ((key, getattr(item, field)) for key, item in items))
+
+
+def _by_state(name: str, counts: Mapping[str, int]) -> Metric:
+    return _family(
         name, f"How many {name} are in each state.", ["state"], (([s], n) for s, n in counts.items())
     )
 
@@ -50,37 +63,33 @@ def _by_state(name: str, counts: Mapping[str, int]) -> GaugeMetricFamily:
 class _Snapshot:
     status: Status
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
+    def collect(self) -> Iterator[Metric]:
         status = self.status
         yield _by_state("nodes", {s: sum(n.state == s for n in status.nodes) for s in ("alive", "dead")})
         yield _by_state("jobs", Counter[str](job.state for job in status.jobs))
         yield _by_state("gangs", Counter[str](gang.state for gang in status.gangs))
-        for field, text in NODE_FIELDS.items():
-            yield _gauge(f"node_{field}", text, ["node"], (([n.id], getattr(n, field)) for n in status.nodes))
+        yield from _of_fields("node", NODE_METRICS, ["node"], [([node.id], node) for node in status.nodes])
 
         # Only running work has series of its own, so that their number stays bounded.
         jobs = [job for job in status.jobs if job.state == "running"]
         stages = [([job.id, str(i), stage.name], stage) for job in jobs for i, stage in enumerate(job.stages)]
-        for field, text in STAGE_FIELDS.items():
-            yield _gauge(
-                f"stage_{field}",
-                text,
-                ["job_id", "stage", "name"],
-                ((k, getattr(s, field)) for k, s in stages),
-            )
+        yield from _of_fields("stage", STAGE_METRICS, ["job_id", "stage", "name"], stages)
         labels = ["run", "name"]
         gangs = [([g.run, g.name or ""], g) for g in status.gangs if not g.has_ended]
-        for field, text in GANG_FIELDS.items():
-            yield _gauge(f"gang_{field}", text, labels, ((key, getattr(gang, field)) for key, gang in gangs))
+        yield from _of_fields("gang", GANG_METRICS, labels, gangs)
+        stalled = ((key, gang.stall is not None) for key, gang in gangs)
+        yield _family("gang_stalled", "1 while a rank seems to hang.", labels, stalled)
         reported = (([*key, name], value) for key, gang in gangs for name, value in gang.metrics.items())
-        yield _gauge("gang_reported", "The last value given to gang.report.", [*labels, "metric"], reported)
+        yield _family("gang_reported", "The last value given to gang.report.", [*labels, "metric"], reported)
         phases = (
             ([*key, str(member.rank), phase], getattr(member, f"{phase}_s"))
             for key, gang in gangs
             for member in gang.members
             for phase in ("data", "compute", "all_reduce")
         )
-        yield _gauge("rank_seconds", "A rank's time in this generation.", [*labels, "rank", "phase"], phases)
+        yield _family(
+            "rank_seconds_total", "A rank's time in this generation.", [*labels, "rank", "phase"], phases
+        )
 
 
 def render(status: Status) -> bytes:

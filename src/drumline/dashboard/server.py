@@ -12,7 +12,8 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 from drumline.dashboard import metrics
 from drumline.errors import Error
-from drumline.protocol.status_messages import GetEvents, GetMetrics, GetStatus
+from drumline.protocol.metric_history import for_json
+from drumline.protocol.status_messages import GetEvents, GetMetrics, GetStatus, GetTraceback
 from drumline.rpc.frames import Request
 
 STATIC = Path(__file__).with_name("static")
@@ -29,7 +30,9 @@ def viewing_token(token: str) -> str:
     return hmac.digest(token.encode(), b"dashboard", "sha256").hex()
 
 
-def make_app(token: str, ask: Callable[[Request[Any]], Awaitable[Any]]) -> web.Application:
+def make_app(
+    token: str, ask: Callable[[Request[Any]], Awaitable[Any]], read_log: Callable[[str], Awaitable[str]]
+) -> web.Application:
     viewing = viewing_token(token)
     # Cookies are shared between a host's ports, so each cluster needs a name of its own.
     cookie = f"drumline-{viewing_token(viewing)[:8]}"
@@ -49,20 +52,23 @@ def make_app(token: str, ask: Callable[[Request[Any]], Awaitable[Any]]) -> web.A
 
     async def page(request: web.Request) -> web.StreamResponse:
         response = web.FileResponse(STATIC / "index.html")
-        response.set_cookie(cookie, viewing, httponly=True, samesite="Strict", secure=request.secure)
+        # Lax, so that a link to a run opens from a chat or a ticket. No request changes anything.
+        response.set_cookie(cookie, viewing, httponly=True, samesite="Lax", secure=request.secure)
         return response
 
-    def as_json(question: Callable[[web.Request], Request[Any]]) -> Handler:
+    def as_json(find: Callable[[str], Awaitable[object]]) -> Handler:
         async def answer(request: web.Request) -> web.Response:
-            body = msgspec.json.encode(await ask(question(request)))
+            body = msgspec.json.encode(await find(request.match_info.get("id", "")))
             return web.Response(body=body, content_type="application/json")
 
         return answer
 
-    async def run_metrics(request: web.Request) -> web.Response:
-        history = await ask(GetMetrics(request.match_info["run"]))
-        body = msgspec.json.encode({name: list(series.points()) for name, series in history.series.items()})
-        return web.Response(body=body, content_type="application/json")
+    async def curves(run: str) -> object:
+        history = await ask(GetMetrics(run))
+        return [
+            (name, [(step, for_json(value)) for step, value in history.series[name].points()])
+            for name in history.latest()
+        ]
 
     async def prometheus(_: web.Request) -> web.Response:
         body = metrics.render(await ask(GetStatus()))
@@ -74,9 +80,11 @@ def make_app(token: str, ask: Callable[[Request[Any]], Awaitable[Any]]) -> web.A
     app = web.Application(middlewares=[guard])
     app.on_response_prepare.append(add_headers)
     app.router.add_get("/", page)
-    app.router.add_get("/api/status", as_json(lambda _: GetStatus()))
-    app.router.add_get("/api/events", as_json(lambda _: GetEvents()))
-    app.router.add_get("/api/runs/{run}/metrics", run_metrics)
+    app.router.add_get("/api/status", as_json(lambda _: ask(GetStatus())))
+    app.router.add_get("/api/events", as_json(lambda _: ask(GetEvents())))
+    app.router.add_get("/api/runs/{id}/metrics", as_json(curves))
+    app.router.add_get("/api/tracebacks/{id}", as_json(lambda id: ask(GetTraceback(id))))
+    app.router.add_get("/api/jobs/{id}/log", as_json(read_log))
     app.router.add_get("/metrics", prometheus)
     app.router.add_static("/static", STATIC)
     return app

@@ -1,5 +1,6 @@
 """The numbers that a run reports, by step. The driver collects them, and the controller keeps a copy."""
 
+import math
 from bisect import bisect_left
 from collections.abc import Iterable
 
@@ -9,6 +10,11 @@ from msgspec import Struct
 POINTS_KEPT = 1000
 NAMES_KEPT = 32
 MAX_NAME_LENGTH = 200
+
+
+def for_json(value: float | None) -> float | str | None:
+    """JSON has no NaN or infinity, and null would mean that nothing was reported."""
+    return value if value is None or math.isfinite(value) else str(value)
 
 
 class Series(Struct):

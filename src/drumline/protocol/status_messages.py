@@ -124,11 +124,11 @@ class GangStatus(Struct):
     started_at: float | None = None
     ended_at: float | None = None
     error: str | None = None  # In one line.
-    # These four are set only while it runs.
+    slowest_rank: int | None = None  # If one clearly keeps the others waiting.
+    # These three are set only while it runs.
     stall: str | None = None  # The ranks that seem to hang.
     rows_per_s: float | None = None
     left_s: float | None = None
-    slowest_rank: int | None = None  # If one clearly keeps the others waiting.
 
     @property
     def has_ended(self) -> bool:

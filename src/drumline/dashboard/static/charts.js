@@ -1,6 +1,7 @@
-import { bytes, clock, count, html, short, svg } from "./elements.js";
+import { bytes, count, date, html, short, svg } from "./elements.js";
 
 const scale = (low, high, from, to) => (value) => from + ((value - low) / (high - low || 1)) * (to - from);
+const axisText = (value) => (short(value).length > 7 ? value.toExponential(1) : short(value));
 const hint = (text) => svg("title", {}, text);
 const canvas = (width, height, ...children) =>
   svg("svg", { width, height, viewBox: `0 0 ${width} ${height}` }, ...children);
@@ -8,38 +9,53 @@ const canvas = (width, height, ...children) =>
 const fitted = (text, width) => [text, text.split(" ", 2).join(" ")].find((each) => each.length * 6.5 + 12 < width) ?? "";
 const legend = (entries) => entries.map(([colour, name]) => html("span", { class: `legend ${colour}` }, ` ■ ${name.replace("_", "-")}`));
 
-export function plot(name, history, width) {
-  const points = history.filter(([, value]) => value !== null); // JSON has no NaN or infinity.
-  if (!points.length) return html("h3", {}, `${name}: no finite value`);
-  const values = points.map(([, value]) => value);
-  const [low, high] = [Math.min(...values), Math.max(...values)];
-  const [first, last] = [points[0][0], points.at(-1)[0]];
+export const runLegend = (titles) => titles.map((title, index) => html("span", { class: `legend prose run${index}` }, `■ ${title} `));
+
+// A value that is not finite comes as text, such as "nan".
+const isFinite = ([, value]) => typeof value === "number";
+const valueText = ([, value]) => (typeof value === "number" ? short(value, 4) : value.replace("nan", "NaN"));
+
+// One curve for each run. A value that is not finite breaks the curve, and gets a red mark above it.
+export function plot(name, curves, width) {
+  const points = curves.flat();
+  const values = points.filter(isFinite).map(([, value]) => value);
+  const [low, high] = values.length ? [Math.min(...values), Math.max(...values)] : [0, 0];
+  const steps = points.map(([step]) => step);
+  const [first, last] = [Math.min(...steps), Math.max(...steps)];
   const right = width - 6;
   // Or a loss's first fall would flatten all the rest.
   const isLog = low > 0 && high > 5 * low;
   const warp = isLog ? Math.log : Number;
-  const [x, height] = [scale(first, last, 56, right), scale(warp(low), warp(high), 138, 10)];
+  const [x, height] = [scale(first, last, 60, right), scale(warp(low), warp(high), 138, 14)];
   const y = (value) => height(warp(value));
-  const grid = [low, isLog ? Math.sqrt(low * high) : (low + high) / 2, high].flatMap((value) => [
-    svg("line", { class: "grid", x1: 56, x2: right, y1: y(value), y2: y(value) }),
-    svg("text", { x: 50, y: y(value) + 4, "text-anchor": "end" }, short(value)),
+  const grid = (values.length ? [low, isLog ? Math.sqrt(low * high) : (low + high) / 2, high] : []).map((value) => [
+    svg("line", { class: "grid", x1: 60, x2: right, y1: y(value), y2: y(value) }),
+    svg("text", { x: 54, y: y(value) + 4, "text-anchor": "end" }, axisText(value)),
   ]);
-  const curve = points.map(([step, value]) => `${x(step)},${y(value)}`).join(" ");
-  return html("div", {}, html("h3", {}, `${name}: ${short(values.at(-1))}`,
-    html("span", { class: "legend faint" }, isLog ? " (log scale)" : "")), canvas(width, 158,
-    grid,
-    svg("polyline", { class: "curve", points: curve }),
-    svg("circle", { class: "blue", cx: x(last), cy: y(values.at(-1)), r: 3 }),
-    svg("text", { x: 56, y: 154 }, `step ${count(first)}`),
+  const drawn = curves.map((curve, index) => {
+    const moves = curve.map((point, at) =>
+      (isFinite(point) ? `${at && isFinite(curve[at - 1]) ? "L" : "M"}${x(point[0])},${y(point[1])}h0` : ""));
+    const marks = curve.filter((point) => !isFinite(point)).map(([step]) => `M${x(step)},2v5`);
+    const end = curve.at(-1);
+    return [
+      svg("path", { class: `curve run${index}`, d: moves.join("") }),
+      marks.length ? svg("path", { class: "curve red not-finite", d: marks.join("") }) : [],
+      end && isFinite(end) ? svg("circle", { class: `run${index}`, cx: x(end[0]), cy: y(end[1]), r: 3 }) : [],
+    ];
+  });
+  const latest = curves.map((curve, index) => (curve.length
+    ? [" ", html("span", { class: isFinite(curve.at(-1)) ? `run${index}` : "red" }, valueText(curve.at(-1)))] : []));
+  const heading = html("h3", {}, `${name}:`, latest, html("span", { class: "legend faint" }, isLog ? " (log scale)" : ""));
+  return html("div", { class: "plot" }, heading, canvas(width, 158, grid, drawn.reverse(),
+    svg("text", { x: 60, y: 154 }, `step ${count(first)}`),
     svg("text", { x: right, y: 154, "text-anchor": "end" }, count(last)),
   ));
 }
 
-export function rankTimes(members, width) {
+export function rankTimes({ members, slowest_rank }, width) {
   const phases = [["amber", "data"], ["blue", "compute"], ["grey", "all_reduce"]];
   const pitch = width / members.length;
-  const work = (member) => member.data_s + member.compute_s;
-  const slowest = members.reduce((worst, member) => (work(member) > work(worst) ? member : worst));
+  const slowest = members.find(({ rank }) => rank === slowest_rank);
   const columns = members.flatMap((member, index) => {
     const total = phases.reduce((sum, [, phase]) => sum + member[`${phase}_s`], 0) || 1;
     let top = 138;
@@ -50,10 +66,10 @@ export function rankTimes(members, width) {
         hint(`rank ${member.rank} on ${member.node}: ${short(member[`${phase}_s`])} s in ${phase}`));
     });
   });
-  return html("div", {}, html("h3", {}, "Time of each rank", legend(phases)), canvas(width, 158,
+  return html("div", { class: "plot" }, html("h3", {}, "Time of each rank", legend(phases)), canvas(width, 158,
     columns,
     svg("text", { x: 0, y: 154 }, "rank 0"),
-    svg("text", { x: width / 2, y: 154, "text-anchor": "middle" }, `slowest: rank ${slowest.rank} on ${slowest.node}`),
+    svg("text", { x: width / 2, y: 154, "text-anchor": "middle" }, slowest ? `slowest: rank ${slowest.rank} on ${slowest.node}` : ""),
     svg("text", { x: width, y: 154, "text-anchor": "end" }, members.length - 1),
   ));
 }
@@ -64,22 +80,23 @@ export function timeline(events, isOver, width) {
   const end = Math.max(events.at(-1).time, isOver ? start : Date.now() / 1000);
   const x = scale(start, end, 90, width - 8);
   const turns = events.filter((event) => !event.kind.startsWith("checkpoint"));
+  const cancelling = turns.at(-1)?.kind === "run cancelled" && turns.at(-2); // Its members were ended for that.
   const marks = events.flatMap((event) => {
-    const [left, about] = [x(event.time), hint(`${clock(event.time)} ${event.kind}: ${event.text}`)];
+    const [left, about] = [x(event.time), hint(`${date(event.time)} ${event.kind}: ${event.text}`)];
     if (event.kind === "checkpoint saved") return svg("circle", { class: "green", cx: left, cy: 38, r: 3 }, about);
-    if (/aborted|failed/.test(event.kind)) return svg("rect", { class: "red", x: left - 3, y: 0, width: 3, height: 28 }, about);
+    if (/aborted|failed/.test(event.kind) && event !== cancelling) return svg("rect", { class: "red", x: left - 3, y: 0, width: 3, height: 28 }, about);
     if (event.kind !== "generation started") return [];
     const length = Math.max(1, x(turns[turns.indexOf(event) + 1]?.time ?? end) - left);
     return [
-      svg("rect", { class: "blue", x: left, y: 4, width: length, height: 20, rx: 3 }, about),
+      svg("rect", { class: "bar", x: left, y: 4, width: length, height: 20, rx: 3 }, about),
       svg("text", { class: "on-bar", x: left + 6, y: 18 }, fitted(event.text, length)),
     ];
   });
   return canvas(width, 66, marks,
     svg("text", { x: 0, y: 18 }, "Generations"),
     svg("text", { x: 0, y: 42 }, "Checkpoints"),
-    svg("text", { x: 90, y: 58 }, clock(start)),
-    svg("text", { x: width - 8, y: 58, "text-anchor": "end" }, clock(end)),
+    svg("text", { x: 90, y: 58 }, date(start)),
+    svg("text", { x: width - 8, y: 58, "text-anchor": "end" }, date(end)),
   );
 }
 

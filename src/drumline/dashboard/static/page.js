@@ -1,27 +1,51 @@
-import { nodeMap, plot, rankTimes, timeline } from "./charts.js";
-import { bytes, clock, count, html, table } from "./elements.js";
+import { nodeMap, plot, rankTimes, runLegend, timeline } from "./charts.js";
+import { byId, bytes, count, date, duration, html, short, show, table } from "./elements.js";
 
 const REFRESH_MS = 1000;
-const MAX_ROWS = 50;
-const MAX_PLOTS = 24;
+const ANSWER_WAIT_MS = 2000;
+const LOG_WAIT_MS = 15000;
+const PAGE_ROWS = 50;
+const MAX_COMPARED = 5;
 const LEAST_PLOT_WIDTH = 380;
 const PLOT_GAP = 24;
-const byId = (id) => document.getElementById(id);
-const show = (id, ...children) => byId(id).replaceChildren(...children.flat());
 const state = (name) => html("span", { class: `state ${name}` }, name);
-const clipped = (text) => html("span", { class: "clipped", title: text }, text);
-const choice = (data, isChosen, text) => html("button", { ...data, "aria-pressed": isChosen, title: text }, text);
+const prose = (text) => (text ? html("span", { class: "prose" }, text) : "");
 const meter = (value, max, text) => [html("progress", { value, max: max || 1 }), text];
 const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
 const isOver = (item) => ["finished", "failed", "cancelled"].includes(item.state);
 const activeFirst = (items) => [...items.filter((item) => !isOver(item)), ...items.filter(isOver).reverse()];
+const took = (item) => item.started_at && duration((item.ended_at ?? Date.now() / 1000) - item.started_at);
+const epochOf = (gang) => (gang.epochs ? `${count(Math.min(gang.epoch + 1, gang.epochs))} of ${count(gang.epochs)}` : null);
+const titleOf = (gang) => `${gang.run} ${gang.name ?? ""}`.trim();
 
-let chosen = {}; // The run or job that was last clicked.
+const pages = {}; // The page that each table shows, from 0.
+let failure = {}; // The failed job or run that is shown, with its traceback and log once they have come.
+let newestRefresh = 0;
+let updatedAt = null;
 
-async function get(path) {
-  const response = await fetch(`/api/${path}`);
+// What is chosen is in the address, such as #run=r2&compare=r1, so that every view has a link.
+const chosen = () => new URLSearchParams(location.hash.slice(1));
+const compared = () => chosen().getAll("compare").slice(0, MAX_COMPARED);
+
+function link(kind, id, isShown, text) {
+  const address = new URLSearchParams([[kind, id], ...compared().map((run) => ["compare", run])]);
+  return html("a", { class: "prose", href: `#${address}`, "aria-current": isShown }, text);
+}
+
+async function get(path, waitMs = ANSWER_WAIT_MS) {
+  const response = await fetch(`/api/${path}`, { signal: AbortSignal.timeout(waitMs) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
+}
+
+function showTable(id, headings, items, toRow, whenEmpty) {
+  const last = Math.max(0, Math.ceil(items.length / PAGE_ROWS) - 1);
+  const page = Math.min(pages[id] ?? 0, last);
+  const shown = items.slice(page * PAGE_ROWS, (page + 1) * PAGE_ROWS);
+  const turn = (text, to) => html("button", { "data-table": id, "data-page": to, "aria-disabled": to === page }, text);
+  const range = ` ${count(page * PAGE_ROWS + 1)}–${count(page * PAGE_ROWS + shown.length)} of ${count(items.length)} `;
+  show(`${id}-pages`, last ? [turn("Previous", Math.max(page - 1, 0)), range, turn("Next", Math.min(page + 1, last))] : []);
+  show(id, table(headings, shown.map(toRow), whenEmpty));
 }
 
 function showSummary({ nodes, jobs, gangs, controllers }) {
@@ -38,104 +62,154 @@ function showSummary({ nodes, jobs, gangs, controllers }) {
 }
 
 function showGangs(gangs, shown) {
-  const rows = gangs.slice(0, MAX_ROWS).map((gang) => [
-    choice({ "data-run": gang.run }, gang === shown, gang.name ?? gang.run),
-    gang.job, state(gang.state), `${gang.slots_held} of ${gang.slots_needed}`, gang.generation,
-    count(gang.step), count(gang.saved_step),
-  ]);
-  const headings = ["Run", "Job", "State", "Slots", "Generation", "Step", "Saved step"];
-  show("gangs", table(headings, rows, "No gang has asked for slots yet."));
+  const lastValues = (gang) => Object.entries(gang.metrics).slice(0, 3)
+    .map(([name, value]) => `${name} ${value === null ? "not finite" : short(value, 4)}`).join(", ");
+  const headings = ["Run", "State", "Started", "Took", "Epoch", "Step", "Rows/s", "Left", "Last reported", ""];
+  showTable("gangs", headings, gangs, (gang) => [
+    gang.run, link("run", gang.run, gang === shown, titleOf(gang)), state(gang.stall ? "stalled" : gang.state),
+    date(gang.started_at), took(gang), epochOf(gang), count(gang.step), count(gang.rows_per_s) ?? "",
+    gang.left_s === null ? "" : duration(gang.left_s), prose(lastValues(gang)),
+    html("button", { "data-compare": gang.run, "aria-pressed": String(compared().includes(gang.run)) }, "Compare"),
+  ], "No run has begun yet.");
 }
 
 function showJobs(jobs, shown) {
-  const rows = jobs.slice(0, MAX_ROWS).map((job) => [
-    choice({ "data-job": job.id }, job === shown, `${job.id} ${job.name}`), state(job.state),
-    clipped(job.waiting_for ? `waits for ${job.waiting_for}` : job.error ?? ""),
-  ]);
-  show("jobs", table(["Job", "State", ""], rows, "No job has run yet."));
+  showTable("jobs", ["Job", "State", "Started", "Took", "Why"], jobs, (job) => [
+    job.id, link("job", job.id, job === shown, `${job.id} ${job.name}`), state(job.state), date(job.started_at), took(job),
+    prose(job.waiting_for ? `waits for ${job.waiting_for}` : job.error),
+  ], "No job has run yet.");
 }
 
-function showRun(gang, events, metrics) {
-  byId("run").hidden = !gang;
-  if (!gang) return;
+// The first of `runs` is the chosen one, and the rest are compared with it.
+function showRun(runs, events) {
+  byId("run").hidden = !runs.length;
+  if (!runs.length) return;
+  const [{ gang }] = runs;
   const holders = gang.saved_on.join(", ") || "no live node";
-  const saved = gang.saved_step === null ? "nothing saved yet" : `step ${count(gang.saved_step)} saved on ${holders}`;
-  show("run-title", `Run ${gang.name ?? gang.run}`, html("span", { class: "faint" }, `epoch ${gang.epoch}, ${saved}`));
+  const facts = [
+    `job ${gang.job}`, epochOf(gang) && `epoch ${epochOf(gang)}`, `generation ${gang.generation}`,
+    !isOver(gang) && `${gang.slots_held} of ${gang.slots_needed} slots`,
+    gang.saved_step === null ? "nothing saved" : `step ${count(gang.saved_step)} saved on ${holders}`,
+  ];
+  show("run-title", `Run ${gang.name ?? gang.run}`, html("span", { class: "faint" }, facts.filter(Boolean).join(", ")));
+  const trouble = gang.stall ? `Stalled: it waits for ${gang.stall}` : gang.state === "failed" && gang.error;
+  show("run-trouble", trouble ? html("p", { class: "trouble prose" }, trouble) : [],
+    gang.move ? html("p", { class: "faint" }, `It ${gang.move}.`) : []);
   const room = byId("timeline").clientWidth;
   show("timeline", timeline(events.filter((event) => event.subject === gang.run), isOver(gang), room));
+  show("compared", runs.length > 1 ? runLegend(runs.map((run) => titleOf(run.gang))) : []);
 
-  const charts = Object.entries(metrics).slice(0, MAX_PLOTS).map(([name, points]) => (width) => plot(name, points, width));
-  if (gang.members.length) charts.push((width) => rankTimes(gang.members, width));
+  const names = [...new Set(runs.flatMap(({ metrics }) => [...metrics.keys()]))];
+  const charts = names.map((name) => (width) => plot(name, runs.map(({ metrics }) => metrics.get(name) ?? []), width));
+  if (gang.members.length) charts.push((width) => rankTimes(gang, width));
   const across = Math.max(1, Math.min(charts.length, Math.floor(room / LEAST_PLOT_WIDTH)));
   show("plots", charts.map((draw) => draw(Math.floor((room - PLOT_GAP * (across - 1)) / across))));
 }
 
+// What has failed never changes, so its traceback and log are fetched once.
+function showFailure(gang, job) {
+  const id = gang?.state === "failed" && (chosen().has("run") || !job) ? gang.run : job?.state === "failed" && job.id;
+  const hasLog = job?.state === "failed" && job.attempt_nodes.length > 0;
+  byId("failure").hidden = !id;
+  if (!id) return;
+  if (failure.id !== id || failure.hasLog !== hasLog) {
+    const details = (failure = { id, hasLog });
+    const load = (part, path) => get(path, LOG_WAIT_MS)
+      .catch((error) => `It could not be read: ${error.message}`).then((text) => (details[part] = text));
+    load("traceback", `tracebacks/${id}`);
+    if (hasLog) load("log", `jobs/${job.id}/log`);
+  }
+  const block = (part, heading) => [html("h3", {}, heading), html("pre", { id: part, tabindex: 0 }, failure[part] ?? "Loading…")];
+  show("failure", html("h2", {}, `Why ${id} failed`),
+    failure.traceback === "" ? html("p", { class: "prose" }, job?.error) : block("traceback", "Traceback"),
+    hasLog ? block("log", "The end of its log") : html("p", { class: "faint" }, "A log is shown here once a submitted job has failed."));
+}
+
 function showStages(job) {
-  const rows = (job?.stages ?? []).map((stage) => [
-    clipped(stage.name), meter(stage.done, stage.tasks, `${count(stage.done)} of ${count(stage.tasks)}`),
-    count(stage.rows), count(stage.redone_tasks),
+  const rows = (job?.stages ?? []).map((stage, index) => [
+    index, prose(stage.name), meter(stage.done, stage.tasks, `${count(stage.done)} of ${count(stage.tasks)}`),
+    count(stage.rows), count(stage.redone_tasks), duration(stage.seconds),
   ]);
   show("stages-title", job ? `Stages of ${job.id} ${job.name}` : "Stages");
-  show("stages", table(["Stage", "Tasks", "Rows", "Redone"], rows, "No dataset is being computed."));
+  show("stages", table(["Stage", "Tasks", "Rows", "Redone", "Time"], rows, "No dataset is being computed."));
 }
 
 function showNodes(nodes) {
   nodes.sort((a, b) => a.id.length - b.id.length || (a.id < b.id ? -1 : 1)); // So that n2 comes before n10.
   const trouble = (node) => (node.state === "dead" ? 2 : node.spilled_bytes ? 1 : 0);
   const matching = nodes.filter((node) => node.id.includes(byId("node-filter").value.trim()));
-  const rows = matching.sort((a, b) => trouble(b) - trouble(a)).slice(0, MAX_ROWS).map((node) => [
-    node.id, state(node.state), `${node.slots_used} of ${node.slots}`,
+  show("node-map", nodeMap(nodes, byId("node-map").clientWidth));
+  showTable("nodes", ["Node", "State", "Slots", "Store", "Spilled"], matching.sort((a, b) => trouble(b) - trouble(a)), (node) => [
+    node.id, node.id, state(node.state), `${node.slots_used} of ${node.slots}`,
     meter(node.store_bytes, node.store_capacity, `${bytes(node.store_bytes)} of ${bytes(node.store_capacity)}`),
     bytes(node.spilled_bytes),
-  ]);
-  const more = matching.length > MAX_ROWS ? `${count(matching.length - MAX_ROWS)} more: filter to find one.` : "";
-  show("node-map", nodeMap(nodes, byId("node-map").clientWidth));
-  show("nodes", table(["Node", "State", "Slots", "Store", "Spilled"], rows, "No node matches."),
-    html("span", { class: "faint" }, more));
+  ], "No node matches.");
 }
 
 function showEvents(events) {
-  const rows = events.filter((event) => event.kind !== "checkpoint saved").slice(-MAX_ROWS).reverse()
-    .map((event) => [clock(event.time), event.kind, event.subject, clipped(event.text)]);
-  show("events", table(["Time", "Event", "Of", ""], rows, "Nothing has happened yet."));
+  showTable("events", ["Time", "Event", "Of", "Detail"], events.filter((event) => event.kind !== "checkpoint saved").reverse(),
+    (event) => [event.serial, date(event.time), event.kind, prose(event.subject), prose(event.text)], "Nothing has happened yet.");
+}
+
+// Until something is chosen, running work comes before an old run's job.
+function choose(gangs, jobs) {
+  const [run, id] = [chosen().get("run"), chosen().get("job")];
+  if (id) return [gangs.find((gang) => gang.job === id), jobs.find((job) => job.id === id)];
+  const gang = run ? gangs.find((each) => each.run === run) : gangs[0];
+  return [gang, run || (gang && !isOver(gang)) ? jobs.find((job) => job.id === gang?.job) : jobs[0]];
+}
+
+function showProblem(text, isStale) {
+  show("problem", text);
+  byId("problem").hidden = !text;
+  document.body.classList.toggle("stale", isStale);
 }
 
 async function refresh() {
+  const serial = ++newestRefresh;
   try {
     const [status, events] = await Promise.all([get("status"), get("events")]);
     const [gangs, jobs] = [activeFirst(status.gangs), activeFirst(status.jobs)];
-    const clickedJob = jobs.find(({ id }) => id === chosen.job);
-    const gang = clickedJob
-      ? gangs.find(({ job }) => job === clickedJob.id)
-      : gangs.find(({ run }) => run === chosen.run) ?? gangs[0];
-    // Until something is clicked, running work comes before an old gang's job.
-    const followsGang = gang && (chosen.run || !isOver(gang));
-    const job = clickedJob ?? (followsGang ? jobs.find(({ id }) => id === gang.job) : jobs[0]);
-    const metrics = gang ? await get(`runs/${encodeURIComponent(gang.run)}/metrics`) : {};
+    const [gang, job] = choose(gangs, jobs);
+    const others = compared().map((run) => gangs.find((each) => each.run === run));
+    const runs = await Promise.all([...new Set([gang, ...others])].filter(Boolean).map(
+      async (each) => ({ gang: each, metrics: new Map(await get(`runs/${each.run}/metrics`)) })));
+    if (serial !== newestRefresh) return;
     showSummary(status);
     showGangs(gangs, gang);
-    showRun(gang, events, metrics);
+    showRun(runs, events);
     showJobs(jobs, job);
+    showFailure(gang, job);
     showStages(job);
     showNodes(status.nodes);
     showEvents(events);
-    byId("problem").hidden = true;
+    updatedAt = Date.now() / 1000;
+    const wanted = chosen().get("job") ?? chosen().get("run");
+    showProblem(wanted && !gang && !job ? `This cluster no longer has ${wanted}, or never had it.` : "", false);
   } catch (error) {
-    show("problem", `This page is out of date: ${error.message}`);
-    byId("problem").hidden = false;
+    const cause = error.name === "TimeoutError" ? "the controller does not answer" : error.message;
+    showProblem(`This page is out of date${updatedAt ? ` since ${date(updatedAt)}` : ""}: ${cause}`, true);
   }
 }
 
-history.replaceState(null, "", "/"); // The cookie has taken over from the token in the link.
-byId("node-filter").addEventListener("input", refresh);
-// A refresh between press and release would swallow the click, which is still needed for the keyboard.
-for (const kind of ["pointerdown", "click"]) {
-  document.addEventListener(kind, ({ target }) => {
-    if (!target.dataset.run && !target.dataset.job) return;
-    chosen = { ...target.dataset };
-    refresh();
-  });
+function toggleCompared(run) {
+  const [address, before] = [chosen(), compared()];
+  const after = before.includes(run) ? before.filter((each) => each !== run) : [...before, run];
+  address.delete("compare");
+  for (const each of after.slice(-MAX_COMPARED)) address.append("compare", each);
+  location.hash = address;
 }
+
+history.replaceState(null, "", `/${location.hash}`); // The cookie has taken over from the token in the link.
+byId("node-filter").addEventListener("input", refresh);
+addEventListener("hashchange", refresh);
+document.addEventListener("click", ({ target: { dataset } }) => {
+  if (dataset.compare) toggleCompared(dataset.compare);
+  if (!dataset.table) return;
+  pages[dataset.table] = Number(dataset.page);
+  byId(dataset.table).scrollTop = 0;
+  refresh();
+});
 for (;;) {
   await refresh();
   await new Promise((resume) => setTimeout(resume, REFRESH_MS));

@@ -81,6 +81,10 @@ class Inputs:
     def records(self) -> dict[str, list[bytes]]:
         return {dataset: service.record() for dataset, service in self._services.items()}
 
+    def estimate_rows(self) -> int | None:
+        service = self._services.get("data")
+        return service.estimate_rows() if service else None
+
     async def near(self, position: Position) -> None:
         if service := self._services.get("data"):
             await service.near(position.epoch, position.batch or 0, position.batch_size)

@@ -48,7 +48,7 @@ class Recorder:
         self._progress.rows_per_s = self._progress.left_s = None
 
     def measure_speed(self, report: MemberProgress) -> None:
-        rows_per_epoch = None
+        rows_per_epoch = None if report.epoch else self._inputs.estimate_rows()
         self._speedometer.update(self._progress, report, rows_per_epoch)
 
     def add(self, rank: int, reported: Mapping[str, bytes]) -> None:

@@ -96,6 +96,13 @@ class RowService:
         """What a checkpoint must hold. The pieces, joined, are a successor's `saved`."""
         return [header_of(self._rules), *self._stream.record()]
 
+    def estimate_rows(self) -> int | None:
+        """The rows of an epoch, judged in the first one by the partitions that have been made."""
+        if not self._prefetch.keeps(0):
+            return None
+        plan = self._prefetch.plan(0)
+        return plan.forming.end_index * len(plan.order) // plan.forming.stop if plan.forming.stop else None
+
     async def near(self, epoch: int, step: int, batch_size: int | None) -> None:
         """Put every rank at this position, and return once its rows are ready."""
         row = self._rules.first_step_read(step, batch_size) * batch_size if batch_size else 0

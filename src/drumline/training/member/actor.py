@@ -59,7 +59,7 @@ class Member:
             value = function(Gang(launch, group, tracker, steps))
             final = snapshots.take_final(steps.finish(), value)
         except BaseException as error:
-            steps.reporter.send_metrics()
+            steps.reporter.send(steps.step)
             link.halt_for(task_error(error, f"rank {rank} at step {steps.step}"))
         link.halt(final)
 
