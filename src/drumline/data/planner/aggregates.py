@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import polars as pl
 
-from drumline.data.logical.expressions import check_row_wise
+from drumline.data.logical.expressions import check_row_wise, narrowed
 from drumline.data.logical.trees import Tree, from_tree, tagged, to_tree
 from drumline.errors import PlanError
 
@@ -86,6 +86,13 @@ def _applied_to(aggregate: Tree, values: pl.Expr) -> pl.Expr:
     return from_tree({"Agg": {name: body | {"input": operand} if "input" in body else operand}})
 
 
+def by_output(aggregate: pl.Expr, keys: Sequence[str], schema: pl.Schema) -> list[pl.Expr]:
+    """An expression for each column that its selector stands for, where that can be worked out."""
+    with contextlib.suppress(_IndivisibleError, RecursionError, pl.exceptions.PolarsError, ValueError):
+        return _expand(aggregate, keys, schema)
+    return [aggregate]
+
+
 def _substitute(node: Tree, kind: str, replacement: Tree, found: list[Tree]) -> Tree:
     if isinstance(node, list):
         return [_substitute(item, kind, replacement, found) for item in node]
@@ -107,7 +114,7 @@ def _expand(aggregate: pl.Expr, keys: Sequence[str], schema: pl.Schema | None) -
         if selectors:
             raise _IndivisibleError
         return [aggregate.alias(aggregate.meta.output_name())]
-    groups = pl.LazyFrame(schema=schema).group_by(keys)
+    groups = pl.LazyFrame(schema=narrowed(schema, aggregate, keys)).group_by(keys)
     names = groups.agg(aggregate).collect_schema().names()[len(keys) :]
     trees = [tree]
     if selectors:
@@ -335,7 +342,12 @@ class _Splitter:
     def _type_of(self, expression: pl.Expr) -> pl.DataType:
         if self._schema is None:
             raise _IndivisibleError
-        return pl.LazyFrame(schema=self._schema).select(expression).collect_schema().dtypes()[0]
+        return (
+            pl.LazyFrame(schema=narrowed(self._schema, expression))
+            .select(expression)
+            .collect_schema()
+            .dtypes()[0]
+        )
 
     def _values(self, node: Tree) -> pl.Expr:
         """An aggregate's operand. Each of its values must come from one row."""

@@ -1,0 +1,186 @@
+"""Aggregates of a key whose rows do not fit in an executor.
+
+The rows are copied apart by column, once, so that each aggregate reads only what it needs.
+"""
+
+import math
+import uuid
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass
+from typing import Any, cast
+
+import numpy as np
+import polars as pl
+
+from drumline.data.logical.expressions import narrowed
+from drumline.data.operators import codec
+from drumline.data.operators.context import Context, Frames
+from drumline.data.operators.exchange import Share, subdivide
+from drumline.data.operators.pieces import Locations, MapOutput
+from drumline.data.operators.steps import aggregate, collect
+from drumline.data.planner import aggregates, sizes
+from drumline.data.planner.features import Feature
+from drumline.protocol.store_messages import Keep
+from drumline.storage.object_client import Buffer
+
+PIVOTS = 1024
+
+Names = tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class HotKey:
+    """The rows of one hash of the keys, which is nearly always one key."""
+
+    share: Share
+    keys: Names
+
+    def aggregate(self, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
+        """The keys and their aggregates. Nothing stays in the store afterwards."""
+        share, keys = self.share, self.keys
+        found = self._of(codec.merge([codec.detached(self._of(frame, ())) for frame in share.frames()]), ())
+        may_select, is_alone = Feature.BOUNDED_FRAMES in share.context.features, found.height == 1
+        expressions = [one for each in expressions for one in aggregates.by_output(each, keys, share.schema)]
+        splits = [aggregates.split(keys, [each], share.schema, is_alone, may_select) for each in expressions]
+        whole = {at: self._read_by(each, keys) for at, each in enumerate(expressions) if splits[at] is None}
+        passes = [each for halves in splits if halves for each in halves.by_passes.values()]
+        with ExitStack() as cleanup:
+            wanted = [*whole.values(), *(self._read_by(_values_of(each)) for each in passes)]
+            copies = _copy_apart(share.context, share.frames(), wanted, cleanup)
+            partials = self._partials(splits, cleanup)
+            columns = found.get_columns()
+            for at, halves in enumerate(splits):
+                if halves is None:  # Polars needs all of its values at once.
+                    rows = codec.merge(list(map(codec.detached, copies[whole[at]].frames())))
+                    result = self._of(rows, [expressions[at]])
+                else:
+                    statistics = {
+                        name: pl.lit(_statistic(copies[self._read_by(_values_of(each))], each)).first()
+                        for name, each in halves.by_passes.items()
+                    }
+                    result = self._of(partials(at).with_columns(**statistics), halves.merge)
+                columns += codec.detached(result).get_columns()[len(keys) :]
+        return pl.DataFrame(columns)
+
+    def _of(self, rows: pl.DataFrame, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
+        return collect(aggregate(self.keys, expressions, rows.rechunk().lazy()))
+
+    def _read_by(self, expression: pl.Expr, keys: Names = ()) -> Names:
+        return tuple(narrowed(self.share.schema, expression, keys) or ())
+
+    def _partials(
+        self, splits: Sequence[aggregates.Halves | None], cleanup: ExitStack
+    ) -> Callable[[int], pl.DataFrame]:
+        """Makes all aggregates' partials in one pass, and gives them for one aggregate at a time."""
+        named = {
+            at: {f"__drumline_{at}.{number}": each for number, each in enumerate(halves.partial)}
+            for at, halves in enumerate(splits)
+            if halves
+        }
+        expressions = [each.alias(name) for own in named.values() for name, each in own.items()]
+        frames = (self._of(frame, expressions) for frame in self.share.frames())
+        wanted = [(*self.keys, *own) for own in named.values()]
+        copies = _copy_apart(self.share.context, frames, wanted, cleanup)
+
+        def partials_of(at: int) -> pl.DataFrame:
+            rows = codec.merge(list(map(codec.detached, copies[*self.keys, *named[at]].frames())))
+            return rows.rename({name: each.meta.output_name() for name, each in named[at].items()})
+
+        return partials_of
+
+
+def _copy_apart(
+    context: Context, frames: Frames, wanted: Iterable[Names], cleanup: ExitStack
+) -> dict[Names, Share]:
+    """Stores the frames on this node, with a bucket for each set of columns."""
+    store, group = context.store, context.task.group
+    outputs: dict[Names, list[MapOutput]] = {names: [] for names in wanted}
+    coders: dict[Names, codec.Codec] = {}
+    stored: list[str] = []
+    total_bytes = dict.fromkeys(outputs, 0)
+    cleanup.callback(store.delete, stored)
+    for frame in frames if outputs else ():
+        if frame.is_empty():
+            continue
+        buckets: dict[int, Buffer] = {}
+        key, held_bytes = "", 0
+        for bucket, names in enumerate(outputs):
+            part = pl.DataFrame([frame.get_column(name) for name in names])
+            coder = coders.get(names) or coders.setdefault(names, codec.codec_for(part))
+            buckets[bucket] = piece = coder.batch(coder.portable(part)).serialize()
+            key, held_bytes = key or f"scratch.{uuid.uuid4().hex}", held_bytes + piece.size
+            outputs[names].append(MapOutput(key, store.address, coder.id))
+            total_bytes[names] += piece.size
+            if held_bytes > sizes.FRAME_BYTES or bucket == len(outputs) - 1:  # Sets may overlap many times.
+                stored.append(f"{group}/{key}")
+                store.put_buckets(stored[-1], buckets, Keep.INTERMEDIATE, context.compresses)
+                buckets, key, held_bytes = {}, "", 0
+    return {
+        names: Share(context, coders[names].schema, Locations(group, own), at, at + 1, total_bytes[names])
+        for at, (names, own) in enumerate(outputs.items())
+    }
+
+
+def _values_of(wanted: aggregates.DistinctCount | aggregates.Quantile) -> pl.Expr:
+    return wanted.values if isinstance(wanted, aggregates.Quantile) else pl.col(wanted.column)
+
+
+def _statistic(share: Share, wanted: aggregates.DistinctCount | aggregates.Quantile) -> pl.Series:
+    if isinstance(wanted, aggregates.Quantile):
+        return _quantile(share, wanted)
+    count = 0
+    for [part] in subdivide([share], [(wanted.column,)], lambda sides: sides[0].fits):
+        distinct = (frame[[wanted.column]].unique() for frame in part.frames())
+        count += codec.merge(list(distinct if part.fits else map(codec.detached, distinct))).n_unique()
+    return pl.Series([count], dtype=pl.get_index_type())
+
+
+def _quantile(share: Share, wanted: aggregates.Quantile) -> pl.Series:
+    """Finds the two values around it. Polars then interpolates them, so that types and rules are its own."""
+
+    held = [share.whole()] if share.fits else None
+
+    def values() -> Iterator[pl.Series]:
+        return (frame.select(wanted.values).to_series().drop_nulls() for frame in held or share.frames())
+
+    around, place = pl.DataFrame(schema=share.schema).select(wanted.values).to_series(), 0.0
+    if count := sum(map(len, values())):
+        place = (count - 1) * wanted.fraction
+        ranks = sorted({math.floor(place), math.ceil(place)})
+        around = pl.concat(_at_rank(values, count, rank) for rank in ranks)
+    value = pl.col("value")
+    result = value.median() if wanted.method is None else value.quantile(place % 1, cast(Any, wanted.method))
+    # In a group, as the other keys are. The null makes sure that there is one.
+    rows = around.extend_constant(None, 1).to_frame("value").with_columns(key=0)
+    return collect(aggregate(["key"], [result], rows.lazy()))["value"]
+
+
+def _at_rank(values: Callable[[], Iterator[pl.Series]], count: int, rank: int) -> pl.Series:
+    """Quickselect with many pivots: each round keeps only the values between two of them."""
+    low = high = None
+
+    def remaining() -> Iterator[pl.Series]:
+        for each in values():
+            each = each if low is None else each.filter(each > low)
+            yield each if high is None else each.filter(each < high)
+
+    while True:
+        step = 1 if count * 16 <= sizes.FRAME_BYTES else max(count // PIVOTS, 2)
+        samples = [codec.detached(each.gather_every(step).to_frame()) for each in remaining()]
+        pivots = codec.merge(samples).to_series().sort()
+        if step == 1:
+            return pivots[rank : rank + 1]
+        # An odd cell counts the values that equal a pivot, and an even one those between two pivots.
+        pivots = pivots.unique().sort()
+        cells = np.zeros(2 * len(pivots) + 1, np.int64)
+        for each in remaining():
+            places = pivots.search_sorted(each, "left") + pivots.search_sorted(each, "right")
+            cells += np.bincount(places.to_numpy(), minlength=len(cells))
+        cell = int(np.searchsorted(np.cumsum(cells), rank, "right"))
+        at, is_pivot = divmod(cell, 2)
+        if is_pivot:
+            return pivots[at : at + 1]
+        low = pivots[at - 1 : at] if at else low
+        high = pivots[at : at + 1] if at < len(pivots) else high
+        count, rank = int(cells[cell]), rank - int(cells[:cell].sum())
