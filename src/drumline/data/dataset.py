@@ -28,6 +28,8 @@ ConcatKind = Literal["vertical", "vertical_relaxed", "diagonal", "diagonal_relax
 P = ParamSpec("P")
 T = TypeVar("T")
 
+MAX_BLOCKS = 1_000_000  # The program keeps a record of each.
+
 
 class Dataset:
     """Rows spread over a cluster. Methods mean what they mean on a Polars `LazyFrame`.
@@ -132,7 +134,7 @@ class Dataset:
     def repartition(self, n: int | None = None, by: Expressions = None) -> "Dataset":
         """Deals the rows into `n` blocks. With `by`, the next `map_batches` sees a key's rows at once."""
         if n is not None:
-            check_count("repartition", "n", n, least=1)
+            check_count("repartition", "n", n, least=1, most=MAX_BLOCKS if by is None else 2**32)
         if by is None:
             return Dataset(nodes.Repartition((self.plan,), n, ()))
         keys = resolve_keys("repartition", self.plan, by)
@@ -340,9 +342,11 @@ def _check_choice(operator: str, option: str, value: str, choices: Any) -> None:
         raise PlanError(f"{operator}: {option}={value!r} is not one of {', '.join(get_args(choices))}.")
 
 
-def check_count(operator: str, option: str, value: Any, *, least: int) -> None:
+def check_count(operator: str, option: str, value: Any, *, least: int, most: int | None = None) -> None:
     if not hasattr(value, "__index__") or value < least:
         raise PlanError(f"{operator}: {option} must be a whole number of at least {least}, not {value!r}.")
+    if most is not None and value > most:
+        raise PlanError(f"{operator}: {option} can be at most {most:,}, not {value:,}.")
 
 
 def _refuse_maintain_order(operator: str, asked: bool) -> None:

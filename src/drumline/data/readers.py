@@ -7,7 +7,7 @@ from typing import Any
 import polars as pl
 from polars._typing import PolarsDataType, SchemaDict
 
-from drumline.data.dataset import Dataset, check_count
+from drumline.data.dataset import MAX_BLOCKS, Dataset, check_count
 from drumline.data.io.csv import CsvFormat
 from drumline.data.io.csv_header import HeaderOptions
 from drumline.data.io.csv_syntax import CsvSyntax
@@ -20,6 +20,7 @@ from drumline.data.io.ndjson import NdjsonFormat
 from drumline.data.io.parquet import ParquetFormat
 from drumline.data.io.text import Decoder, SampledRows
 from drumline.data.logical.plan import Scan
+from drumline.data.planner.sizes import MAX_SPLIT_BYTES
 from drumline.errors import PlanError
 
 _INSTEAD = {
@@ -204,9 +205,9 @@ def from_pandas(data: Any, **options: Any) -> Dataset:
 
 def range(n: int, blocks: int | None = None) -> Dataset:
     """The numbers from 0 to `n` - 1, in one Int64 column named `id`."""
-    check_count("range", "n", n, least=0)
+    check_count("range", "n", n, least=0, most=MAX_BLOCKS * MAX_SPLIT_BYTES // 8)
     if blocks is not None:
-        check_count("range", "blocks", blocks, least=1)
+        check_count("range", "blocks", blocks, least=1, most=MAX_BLOCKS)
     return Dataset(Scan((), RangeSource(int(n), blocks and int(blocks))))
 
 
