@@ -13,7 +13,7 @@ from drumline.data.logical.explain import explain
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.pinning import Pinned, pin
-from drumline.data.logical.plan import Plan
+from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.properties import Properties
 from drumline.data.operators import codec
 from drumline.data.operators.blocks import WriteBlocks, count_rows
@@ -90,6 +90,10 @@ class _StoredResult:
     properties: Properties
 
 
+class _Hold:
+    """Keeps a result's rows in the stores while a plan of the program refers to it."""
+
+
 def materialize(plan: Plan, pins: Sequence[bytes] | None = None) -> Plan:
     return _materialize(current_session(), pin(plan, pins))
 
@@ -98,13 +102,12 @@ def rematerialized(plan: Plan, version: int = 1) -> Plan:
     """The plan, with any materialized inputs made again in the blocks of that version of the record."""
 
     @cache  # Results that build on each other have many paths back to the first.
-    def again(node: Materialized) -> Plan:
-        query: Query = node.result.query
+    def again(query: Query) -> Plan:
         pinned = replace(query.pinned, plan=rebuild(query.pinned.plan, change))
         return _materialize(query.engine.session, pinned, QueryRecord(version))
 
     def change(old: Plan, node: Plan) -> Plan:
-        return again(node) if isinstance(node, Materialized) else node
+        return again(node.result.query) if isinstance(node, Materialized) else node
 
     try:
         return rebuild(plan, change)
@@ -129,7 +132,17 @@ def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = N
         _close(session, query)
         raise
     weakref.finalize(result, _close, session, query).atexit = False
-    return Materialized((), result.stored.schema or pl.Schema(), version_of(result.stored.stage), result)
+    weakref.finalize(hold := _Hold(), _call_soon, session, query.keep_only_lineage).atexit = False
+    # Lost rows are made again from the inputs, so those stay. The inputs' own inputs need not.
+    if inputs := [node for node in walk(pinned.plan) if isinstance(node, Materialized)]:
+        query.pinned = replace(pinned, plan=rebuild(pinned.plan, _without_holds))
+    holds = hold, *(each for node in inputs for each in node.holds[:1])
+    schema = result.stored.schema or pl.Schema()
+    return Materialized((), schema, version_of(result.stored.stage), result, holds)
+
+
+def _without_holds(old: Plan, node: Plan) -> Plan:
+    return replace(node, holds=()) if isinstance(node, Materialized) else node
 
 
 def write_parquet(plan: Plan, folder: str, overwrite: bool, storage_options: Mapping[str, Any]) -> None:
@@ -154,9 +167,13 @@ def _open(session: Session, pinned: Pinned, saved: QueryRecord | None = None) ->
 
 
 def _close(session: Session, query: Query) -> None:
+    _call_soon(session, query.close)
+
+
+def _call_soon(session: Session, callback: Callable[[], None]) -> None:
     """Safe on any thread, and in a finalizer."""
     with contextlib.suppress(RuntimeError):  # The session's loop has ended, and the job's objects with it.
-        session.thread.loop.call_soon_threadsafe(query.close)
+        session.thread.loop.call_soon_threadsafe(callback)
 
 
 def _run(plan: Plan, work: Callable[[Query], Awaitable[T]]) -> T:

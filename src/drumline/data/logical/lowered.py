@@ -59,11 +59,13 @@ class Draw(Plan):
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Materialized(Plan):
-    """Rows that are already in the cluster. They stay, with their lineage, as long as `result` does."""
+    """Rows that are already in the cluster. Their lineage stays as long as `result` does."""
 
     columns: pl.Schema
     version: str
     result: Any = field(compare=False)
+    # Each keeps a result's rows stored: this one's, and those that it was made from. Lineage has none.
+    holds: tuple[object, ...] = field(default=(), compare=False)
 
     def output_schema(self, *schemas: pl.Schema) -> pl.Schema:
         return self.columns

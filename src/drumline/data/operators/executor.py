@@ -40,7 +40,7 @@ class Executor:
     def __init__(self) -> None:
         self._store = current_worker().store
         self._programs: dict[str, StageProgram] = {}
-        self._cached_for = ""
+        self._cached_for = "", 0
         self._cache: dict[str, Any] = {}
         threading.Thread(target=_give_back_memory, args=[linux.anonymous_bytes()], daemon=True).start()
 
@@ -69,8 +69,9 @@ class Executor:
             self._programs.pop(group, None)
         if program is not None:
             self._programs[task.group] = loads(program)
-        if task.group != self._cached_for:
-            self._cached_for, self._cache = task.group, {}
+        branch = task.group, task.partitions[0].branch  # Each branch of a concat has its own broadcast sides.
+        if branch != self._cached_for or program is not None:
+            self._cached_for, self._cache = branch, {}
         loaded = self._programs[task.group]
         context = Context(self._store, task, self._cache, loaded.features, compresses)
         try:

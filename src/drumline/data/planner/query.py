@@ -81,6 +81,11 @@ class Query:
             self.engine.close(list(self.stages.values()))
             self._notify()
 
+    def keep_only_lineage(self) -> None:
+        """Frees the rows, which a demand for them makes again."""
+        if not self._closed:
+            self.engine.keep_only_lineage(self.stages.values())
+
     def choose(self, name: str, value: T) -> T:
         """Records a choice, as a number, flag, text or list. One that the record holds already wins."""
         return cast(T, self.saved.choices.setdefault(name, value))

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol, cast
 from weakref import WeakKeyDictionary
@@ -57,7 +57,8 @@ class _Worker:
     actor: ActorHandle
     lease: Lease
     node: NodeInfo
-    programs: set[str] = field(default_factory=set)
+    # Those that the executor has, by group. A query that is opened again has the same groups.
+    programs: dict[str, bytes] = field(default_factory=dict)
 
 
 _engines: "WeakKeyDictionary[Session, Engine]" = WeakKeyDictionary()
@@ -72,6 +73,12 @@ def engine_of(session: Session) -> "Engine":
 
 
 class Engine:
+    """Owns a session's executors, their leases, and the objects of its open stages.
+
+    It feeds the scheduler with events and carries out its effects. It holds no lease for long without work,
+    and deletes a stage's objects from every node when the stage is closed.
+    """
+
     def __init__(self, session: Session) -> None:
         self.session = session
         self.scheduler = decisions.Scheduler()
@@ -80,6 +87,8 @@ class Engine:
         session.at_close.callback(self.reader.close)
         self._work: dict[str, Work] = {}
         self._stages: dict[str, Stage] = {}
+        self._lineage_only: set[Stage] = set()
+        self._remade: set[Stage] = set()  # Those of them that a recovery has stored again.
         self.stores = Stores(session, self.scheduler, self._stages, self.wake)
         self._loop = asyncio.get_running_loop()
         self._leases = lease_pool(self._on_grant, self._on_revoke)
@@ -105,6 +114,17 @@ class Engine:
             self._locations.forget_stage(stage)
             self._work.pop(stage.group).progress.ended = True
             del self._stages[stage.group]
+            self._lineage_only.discard(stage)
+            self._remade.discard(stage)
+        self._delete_groups(set().union(*(stage.visited for stage in stages)), stages)
+        self.wake()
+
+    def keep_only_lineage(self, stages: Collection[Stage]) -> None:
+        """Deletes the stages' objects. Any that a recovery makes again go once the engine has no work."""
+        self._lineage_only.update(stages)
+        for stage in stages:
+            self.scheduler.drop_outputs(stage)
+            self._locations.forget_stage(stage)
         self._delete_groups(set().union(*(stage.visited for stage in stages)), stages)
         self.wake()
 
@@ -129,8 +149,13 @@ class Engine:
                 case decisions.Changed(stage, tasks) if stage.group in self._work:
                     self._work[stage.group].progress.done = len(stage.needs) - stage.unknown
                     self._work[stage.group].on_change(stage, tasks)
+                    if stage in self._lineage_only and any(stage.holders[task] for task in tasks):
+                        self._remade.add(stage)
                 case decisions.Failed(owner, error):
                     cast(Owner, owner).fail(error)
+        if self._remade and self.scheduler.is_idle:
+            remade, self._remade = self._remade, set()
+            self.keep_only_lineage(remade)
         if self.scheduler.has_executors and not self._ticking:
             self._ticking = True
             self._loop.call_later(TICK_S, self._tick)
@@ -222,12 +247,13 @@ class Engine:
                     raise ConnectionLostError("a location table was lost or outdated before it was stored")
                 task.shared[group] = location
             forget = [group for group in worker.programs if group not in self._work]
-            program = None if task.group in worker.programs else work.program
+            program = None if worker.programs.get(task.group) is work.program else work.program
             output = await worker.actor.run.remote(task, program, forget, self._should_compress())
             if isinstance(output, Error):
                 raise output
-            worker.programs.difference_update(forget)
-            worker.programs.add(task.group)
+            for group in forget:
+                del worker.programs[group]
+            worker.programs[task.group] = work.program
         except ActorDiedError:
             pass  # How it ended decides whether the task is to blame.
         except MissingInputError as error:
@@ -247,7 +273,8 @@ class Engine:
         self.wake()
 
     def _should_compress(self) -> bool:
-        expected = sum(stage.usual_bytes * len(stage.needs) for stage in self._stages.values())
+        stored = (stage for stage in self._stages.values() if stage not in self._lineage_only)
+        expected = sum(stage.usual_bytes * len(stage.needs) for stage in stored)
         return expected >= self._plain_bytes
 
     def _count(self, work: Work, task: int, output: Output) -> None:
@@ -260,6 +287,6 @@ class Engine:
             progress.redone_tasks += task in work.stage.missing  # Not the loser of a race.
             progress.redone_input_bytes += work.input_bytes[task]
 
-    def _delete_groups(self, nodes: set[str], stages: Sequence[Stage]) -> None:
+    def _delete_groups(self, nodes: set[str], stages: Collection[Stage]) -> None:
         for node in nodes:
             self.session.collector.delete(node, [], [stage.group for stage in stages])

@@ -61,6 +61,12 @@ class _Executor:
 
 
 class Scheduler:
+    """Owns the demands, the executors' states, and the holder of each output.
+
+    A demanded output is made, after any lost inputs, or its demand fails. An output that is made again must
+    equal its first. Nothing is made that no demand needs.
+    """
+
     def __init__(self) -> None:
         self.slots = 1  # In the whole cluster. It bounds the look-ahead, and never changes a result.
         self._demands: dict[Hashable, tuple[Stage, Sequence[int]]] = {}
@@ -118,6 +124,14 @@ class Scheduler:
             self._move(stage, task, None)
             self._effects.append(Discard(holder, stage, task, output))
             self._queue = None
+
+    def drop_outputs(self, stage: Stage) -> None:
+        """Like `release` for all its tasks, but the caller deletes the objects."""
+        stage.copies = []
+        for task, holder in enumerate(stage.holders):
+            if holder:
+                self._move(stage, task, None)
+        self._queue = None
 
     def retire(self, stage: Stage, task: int) -> None:
         """Delete an output that has been used for good. No demand makes it again."""
@@ -227,6 +241,11 @@ class Scheduler:
         busy = len(self._executors) - len(self._idle) + self._held_back
         waiting = self._queue.waiting if self._queue else 0
         return max(min(busy + waiting + len(self._overdue), self.slots), len(self._executors))
+
+    @property
+    def is_idle(self) -> bool:
+        """As of the last `decide`."""
+        return not self._attempts and self._queue is not None and not self._queue.waiting
 
     @property
     def has_executors(self) -> bool:
