@@ -145,3 +145,19 @@ def expressions_by_output(node: nodes.Select | nodes.WithColumns | nodes.Aggrega
     else:
         names = node.schema.names()[len(node.keys) if isinstance(node, nodes.Aggregate) else 0 :]
     return dict(zip(names, expressions, strict=True)) if len(names) == len(expressions) else {}
+
+
+def may_widen(node: Plan) -> bool:
+    """Whether it computes values of any length, or takes the number of columns past a power of two.
+
+    So a long chain of steps that each add a column is looked at whenever it has doubled.
+    """
+    if not isinstance(node, nodes.Select | nodes.WithColumns):
+        return False
+    before, after = node.inputs[0].schema, node.schema
+    if not (before and after) or len(after).bit_length() > len(before).bit_length():
+        return True
+    made = expressions_by_output(node)
+    computed = [name for name, each in made.items() if not each.meta.undo_aliases().meta.is_column()]
+    dtypes = (after[name] for name in (computed if made else after))
+    return any(dtype in (pl.String, pl.Binary) or dtype.is_nested() for dtype in dtypes)

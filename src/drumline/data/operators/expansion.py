@@ -18,6 +18,7 @@ from drumline.data.planner import sizes
 
 WHOLE_BYTES = 2 * sizes.FRAME_BYTES  # A result that is expected to be no larger is made at once.
 SAMPLE_ROWS = 64
+FEW_ROWS = 1024
 
 
 @dataclass(frozen=True)
@@ -66,5 +67,14 @@ def by_list_lengths(explode: Operation, frame: pl.DataFrame) -> NDArray[Any]:
 def by_sample(operation: Operation, frame: pl.DataFrame) -> NDArray[Any]:
     if not adds_lists(frame.schema, operation.apply(frame.lazy()).collect_schema()):
         return np.zeros(frame.height)
+    return _sampled(operation, frame)
+
+
+def by_any_sample(operation: Operation, frame: pl.DataFrame) -> NDArray[Any]:
+    """For text and further columns too. A few rows are not worth a trial."""
+    return _sampled(operation, frame) if frame.height > FEW_ROWS else by_sample(operation, frame)
+
+
+def _sampled(operation: Operation, frame: pl.DataFrame) -> NDArray[Any]:
     rows = np.unique(scramble(np.arange(SAMPLE_ROWS, dtype=np.uint64)) % np.uint64(frame.height))
     return np.full(frame.height, codec.size_of(collect(operation.apply(frame[rows].lazy()))) / len(rows))

@@ -299,6 +299,8 @@ class ShuffleJoin:
                     yield from held.join(frame)
             elif (joined := self._join_at_once(pair)) is not None:
                 yield joined
+            elif not self._is_easy(pair) and (partners := self._stand_in(pair)) is not None:
+                yield from self._join_without_pairs(pair, partners)
             else:
                 yield from self._join_every_pair(pair)
 
@@ -316,6 +318,27 @@ class ShuffleJoin:
         left, right = (share.whole() for share in pair)
         is_small = len(list(_Held(self.spec, RIGHT, right).pieces(left))) <= 1
         return self.spec.run(LEFT, left, right) if is_small else None
+
+    def _stand_in(self, pair: Sequence[Share]) -> pl.DataFrame | None:
+        """For a key that is large on both sides: one right row of each key, unless the result has pairs."""
+        left, right = (
+            codec.merge([codec.detached(frame.unique(keys)) for frame in share.frames()]).unique(keys)
+            for share, keys in zip(pair, self.spec.keys, strict=True)
+        )
+        has_pairs = self.spec.how not in ("semi", "anti") and self.spec.matched(LEFT, left, right).any()
+        return None if has_pairs else right
+
+    def _join_without_pairs(self, pair: Sequence[Share], partners: pl.DataFrame) -> Frames:
+        """Each side is read once more at most, where every frame with every other would be quadratic."""
+        spec = self.spec
+        empty = [pl.DataFrame(schema=share.schema) for share in pair]
+        yield spec.run(LEFT, *empty)
+        if spec.how == "semi" or spec.how in KEEPS_UNMATCHED[LEFT]:
+            for left in pair[LEFT].frames():
+                yield spec.run(LEFT, left, partners if spec.how in ("semi", "anti") else empty[RIGHT])
+        if spec.how in KEEPS_UNMATCHED[RIGHT]:
+            for right in pair[RIGHT].frames():
+                yield spec.run(RIGHT, right, empty[LEFT])
 
     def _join_every_pair(self, pair: Sequence[Share]) -> Frames:
         """Each frame of one side with each of the other, and then the rows that never matched."""

@@ -131,6 +131,16 @@ class CallFunction:
 
 
 @dataclass(frozen=True)
+class DropNullKeys:
+    keys: tuple[str, ...]
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        for frame in frames:  # The shuffle reports a key that a function's frame lacks.
+            nullable = [key for key in self.keys if key in frame and frame[key].has_nulls()]
+            yield frame.drop_nulls(pl.selectors.by_name(nullable)) if nullable else frame
+
+
+@dataclass(frozen=True)
 class Limit:
     rows: int
 

@@ -31,6 +31,10 @@ class Feature(StrEnum):
     SKIPPED_LINES = "skipped lines"
     # The partitions of a large stage share tasks, and partial aggregates are combined across them.
     RECOMBINED = "recombined"
+    # Rows that cannot change a join's result are dropped before its shuffle: null keys, and repeated ones.
+    PRUNED_JOIN_SIDES = "pruned join sides"
+    # A stage ends before its broadcast sides outgrow an executor, and any widening expression is cut.
+    BOUNDED_STAGES = "bounded stages"
 
 
 Features = frozenset[Feature]

@@ -33,6 +33,11 @@ class Branch:
     # Columns that still hold a columnar scan's values, after steps that treat each row alone.
     scanned: frozenset[str] = frozenset()
 
+    @property
+    def broadcast_bytes(self) -> int:
+        """What an executor holds throughout."""
+        return sum(made.size for side in self.whole if side.is_broadcast for made in side.outputs if made)
+
     def then(self, step: Step, needs: Stage | None = None, unchanged: Collection[str] = ()) -> Self:
         steps = (*self.steps, step)
         if isinstance(step, Fused) and self.steps and isinstance(last := self.steps[-1], Fused):

@@ -2,10 +2,11 @@
 
 import asyncio
 import itertools
+import threading
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import polars as pl
 
@@ -14,7 +15,7 @@ from drumline.data.logical.expressions import depends_on_types
 from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read, function_label, operation
 from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
-from drumline.data.logical.properties import order_depends_on_sizes, properties
+from drumline.data.logical.properties import may_widen, order_depends_on_sizes, properties
 from drumline.data.old_records import old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, joins, sorting, steps
 from drumline.data.operators.context import Reader, Sink, Step
@@ -32,14 +33,28 @@ from drumline.protocol.store_messages import Keep
 T = TypeVar("T")
 
 FILTER_GUESS = 3  # A filter is taken to keep one row in this many.
+STAGE_BROADCAST_BYTES = 40 * sizes.MIB  # One side of the largest size, and any small ones.
 MAX_KEYED_TASKS = 1024  # For `repartition(n, by=)`: beyond it, a task makes several of the n blocks.
+
+
+_planning = threading.Lock()  # Checks raise the process's recursion limit, which must not sway another plan.
+
+
+async def _in_thread(function: Callable[..., T], *arguments: Any) -> T:
+    """A wide plan takes seconds, and the session's loop also serves the program's tasks and gangs."""
+
+    def alone() -> T:
+        with _planning:
+            return function(*arguments)
+
+    return await asyncio.to_thread(alone)
 
 
 async def plan_last_stage(
     query: Query, wanted: Wanted = None, limit: int | None = None, is_kept: bool = False
 ) -> Flow:
     """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
-    plan = optimize(query.pinned.plan, wanted, query.features)
+    plan = await _in_thread(optimize, query.pinned.plan, wanted, query.features)
     keys = old_node_keys(plan) if query.saved.is_old else node_keys(plan)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
     known, top = properties(plan, is_kept), plan
@@ -219,6 +234,8 @@ class _NodePlanner:
         if keys is not None and (self._is_bounded or not flow.keep_frames):
             if node.operator == "explode":
                 return expansion.Expand(operation(node), expansion.by_list_lengths, keys)
+            if Feature.BOUNDED_STAGES in self.query.features and may_widen(node):
+                return expansion.Expand(operation(node), expansion.by_any_sample, keys)
             may_add_lists = self._is_bounded and isinstance(node, nodes.Select | nodes.WithColumns)
             if expansion.adds_lists(before, after) if before and after else may_add_lists:
                 return expansion.Expand(operation(node), expansion.by_sample, keys)
@@ -287,11 +304,11 @@ class _NodePlanner:
         schema = flow.schema
         combines_more = Feature.MORE_PARTIAL_AGGREGATES in self.query.features
         split = partial(aggregates.split, node.keys, node.aggregates, combines_more=combines_more)
-        halves = split(schema)
+        halves = await _in_thread(split, schema)
         if halves is None and schema is None:
             stored = await self._store_input(0, flow)
             self.check(stored.schema)
-            flow, halves = self.reread(stored), split(stored.schema)
+            flow, halves = self.reread(stored), await _in_thread(split, stored.schema)
         elif schema is None and any(map(depends_on_types, node.aggregates)):
             flow = flow.then(None, groups.CheckTypes(node.aggregates))
         again = None
@@ -362,7 +379,7 @@ class _NodePlanner:
                 _require_schema(stored.schema)
                 rows, needs = await self.broadcast(stored.as_one())
                 step = joins.BroadcastJoin(spec, side, rows)
-                passing = flows[1 - side]
+                passing = await self._with_room_for(stored.size, flows[1 - side])
                 # A whole table is likely to have a partner for every row.
                 if not (node.how in joins.KEEPS_UNMATCHED[1 - side] or _keeps_all_rows(node.inputs[side])):
                     passing = join_sides.tested_in_scans(self.query, passing, step, spec.keys[1 - side])
@@ -371,7 +388,17 @@ class _NodePlanner:
                 return passing.then(node.operator, step, needs, unchanged, may_grow=True)
         return await self._shuffle_join(spec, flows)
 
+    async def _with_room_for(self, side_bytes: int, flow: Flow) -> Flow:
+        """Ends the flow's stage if its executors could not hold another broadcast side."""
+        held = max(branch.broadcast_bytes for branch in flow.branches)
+        is_full = held + side_bytes > STAGE_BROADCAST_BYTES and Feature.BOUNDED_STAGES in self.query.features
+        if self.choose("ends stage", is_full):
+            return self.reread(await self.store("passing", flow), "passing")
+        return flow
+
     async def _shuffle_join(self, spec: joins.JoinSpec, flows: list[Flow]) -> Flow:
+        if Feature.PRUNED_JOIN_SIDES in self.query.features:
+            flows = [_pruned(spec, side, flow) for side, flow in enumerate(flows)]
         sides = {f"side {at}": (flows[at], exchange.ByHash("join", spec.keys[at])) for at in (LEFT, RIGHT)}
         shuffles = await self._shuffles.by_hash(sides)
         left, right = (
@@ -411,6 +438,18 @@ def _by_group(
 
 def _rows_by_partition(stored: Flow) -> list[int]:
     return [sum(ref.part.rows for ref in each.value) for each in stored.branches[0].inputs]
+
+
+def _pruned(spec: joins.JoinSpec, side: int, flow: Flow) -> Flow:
+    """Leaves a null or hot key large on one side at most, so that several tasks can share it."""
+    keys = spec.keys[side]
+    if not spec.nulls_equal and spec.how not in joins.KEEPS_UNMATCHED[side]:
+        flow = flow.then(None, steps.DropNullKeys(keys))
+    if side == RIGHT and spec.how in ("semi", "anti"):
+        distinct = partial(pl.LazyFrame.unique, subset=keys, keep="first", maintain_order=True)
+        shrink = steps.Fused((steps.Operation("join", distinct),))
+        flow = flow.then(None, groups.Combine(keys, shrink, steps.Fused(())))
+    return flow
 
 
 def _share_out(how: str, ranges: list[BucketRange]) -> Iterator[tuple[BucketRange, ...]]:
