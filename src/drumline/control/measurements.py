@@ -9,7 +9,7 @@ import zlib
 from collections import Counter, deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from statistics import median, median_low
+from statistics import fmean, median, median_low
 from typing import NamedTuple
 
 from drumline.control.step_model import Candidate
@@ -20,7 +20,7 @@ from drumline.rpc.sockets import split_address
 LANDMARKS = 16
 LANDMARKS_AT_ONCE = 4  # While some are still unmeasured.
 FIRST_SAMPLES_INTERVAL_S, SAMPLE_INTERVAL_S = 0.4, 2.0
-SPEED_SAMPLES, TRIP_SAMPLES = 15, 3  # How many are kept. Their median counts.
+SPEED_SAMPLES, TRIP_SAMPLES = 16, 3  # How many are kept.
 REPORT_HALF_LIFE_S = 300.0
 
 
@@ -117,7 +117,8 @@ class Measurements:
         self, room: Iterable[tuple[NodeInfo, int]], slots_per_worker: int, now: float
     ) -> list[Candidate]:
         """Describe nodes that have so many slots to give. What is not measured yet is taken to be usual."""
-        work_s = {host: median(samples) for host, samples in self._work_s.items()}
+        # Cores are either alone or share with a neighbour, so a median would jump. The worst may be chance.
+        work_s = {host: fmean(sorted(samples)[:-1] or samples) for host, samples in self._work_s.items()}
         usual_work_s = median(work_s.values() or [1])
         trips = {name: site.round_trips_s() for name, site in self._sites.items()}
         usual_trips = {

@@ -18,8 +18,8 @@ SIBLING_SLOWDOWN = 1.8  # Of two members on the hyperthreads of one core.
 FULL_NODE_SLOWDOWN = 0.15  # Members share the caches, and the node's other work interrupts them.
 ROW_BYTES_PER_CORE_S = 400e6  # To receive, decrypt and unpack.
 LINK_BYTES_PER_S = 500e6
-PARTIAL_SUM_S = 30e-6
-LATENESS_PER_DOUBLING = 0.25  # In round trips.
+PARTIAL_SUM_S = 15e-6
+LATENESS_PER_DOUBLING = 0.1  # In round trips.
 
 
 @dataclass(frozen=True, eq=False, slots=True)
@@ -45,11 +45,11 @@ class Candidate:
         return self.slowness * siblings * max(1, busy) * (1 + FULL_NODE_SLOWDOWN * min(1, busy) ** 2)
 
     def work_s(self, load: StepLoad, members: int) -> float:
-        """Rows arrive during the arithmetic. They delay it when they fill the link, or the spare cores."""
+        """Rows arrive on the spare cores during the arithmetic. With none spare, they hold up a member."""
         compute_s, row_bytes = load.compute_s * self.slowdown(members), members * load.row_bytes
-        busy_cores = min(self._slots_in_use(members), self.cores)
-        all_cores_s = (busy_cores * compute_s + row_bytes / ROW_BYTES_PER_CORE_S) / self.cores
-        return max(compute_s, all_cores_s, row_bytes / LINK_BYTES_PER_S)
+        rows_s, spare_cores = row_bytes / ROW_BYTES_PER_CORE_S, self.cores - self._slots_in_use(members)
+        both_s = max(compute_s, rows_s / spare_cores) if spare_cores >= 1 else compute_s + rows_s
+        return max(both_s, row_bytes / LINK_BYTES_PER_S)
 
     def round_trip_s(self, landmark: str) -> float:
         return self.round_trips.get(landmark, 0) + self.delay_s

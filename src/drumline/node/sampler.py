@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import hashlib
+import itertools
+import os
 import time
 
 from drumline import linux
@@ -11,7 +14,7 @@ from drumline.rpc.sockets import least_round_trip_s, new_socket, split_address
 
 DIALS = 3
 DIAL_TIMEOUT_S = 0.05  # A landmark that does not answer counts as this far away.
-TERMS = 3000  # About 0.1 ms.
+HASHED_BYTES, HASHES = 2**16, 3  # About 0.05 ms each.
 
 
 class Sampler:
@@ -19,6 +22,7 @@ class Sampler:
 
     def __init__(self) -> None:
         self._taking: asyncio.Task[Sample] | None = None
+        self._turns = itertools.count()
         self._ticks = linux.busy_and_stolen_ticks()
 
     def start(self, order: TakeSample) -> None:
@@ -31,7 +35,7 @@ class Sampler:
         return taken.result()
 
     async def _take(self, order: TakeSample) -> Sample:
-        work_s = _time_arithmetic() * self._stretch_by_host()
+        work_s = _time_arithmetic(next(self._turns)) * self._stretch_by_host()
         return Sample(work_s, {address: await _round_trip_s(address) for address in order.landmarks})
 
     def _stretch_by_host(self) -> float:
@@ -41,13 +45,18 @@ class Sampler:
         return 1 + stolen / (busy + 100)
 
 
-def _time_arithmetic() -> float:
-    """A plain loop foretells a model's speed as well as vector code does. The first round warms the core."""
-    for _ in range(2):
-        began, total = time.perf_counter(), 0
-        for term in range(TERMS):
-            total += term * term
-    return time.perf_counter() - began
+def _time_arithmetic(turn: int) -> float:
+    """On each core in turn, since a virtual machine's cores have different neighbours on its host."""
+    cores, block, times = sorted(os.sched_getaffinity(0)), bytes(HASHED_BYTES), []
+    with contextlib.suppress(OSError):  # A sandbox may forbid it.
+        os.sched_setaffinity(0, [cores[turn % len(cores)]])
+    for _ in range(HASHES):
+        began = time.perf_counter()
+        hashlib.blake2b(block)
+        times.append(time.perf_counter() - began)
+    with contextlib.suppress(OSError):
+        os.sched_setaffinity(0, cores)
+    return min(times)
 
 
 async def _round_trip_s(address: str) -> float:
