@@ -102,6 +102,11 @@ def busy_and_stolen_ticks() -> tuple[int, int]:
     return user + nice + system + irq + softirq, stolen
 
 
+def runnable_threads() -> int:
+    """On the whole machine, right now. The caller is one."""
+    return int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
+
+
 def processor_kind() -> str:
     """Such as "AuthenticAMD avx fma avx2"."""
     with open("/proc/cpuinfo") as lines:

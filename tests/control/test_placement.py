@@ -8,8 +8,8 @@ import pytest
 
 from drumline.control.measurements import LANDMARKS, REPORT_HALF_LIFE_S, Measurements
 from drumline.control.placement import Needs, place
-from drumline.control.step_model import Candidate, predict_step_s
-from drumline.protocol.control_messages import Heartbeat, Processor, Sample, StepLoad
+from drumline.control.step_model import Candidate, StepLoad, predict_step_s
+from drumline.protocol.control_messages import Heartbeat, Processor, Sample
 from drumline.protocol.sum_tree import ranks_in, sum_tree
 from drumline.protocol.types import NodeInfo
 from tests.control.harness import Bench
@@ -121,7 +121,7 @@ def test_a_host_is_measured_once_and_only_against_the_landmarks(hosts, pairs):
             asked.update((node.host, address.partition(":")[0]) for address in order.landmarks)
             measurements.note_sample(node, Sample(1, dict.fromkeys(order.landmarks, 0.001)))
     assert len(asked) == pairs
-    assert asked.total() <= pairs + 5 * hosts
+    assert asked.total() <= 2 * pairs + 5 * hosts
 
 
 def test_one_odd_sample_changes_nothing_and_what_members_saw_fades():

@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 from drumline.control import placement
 from drumline.control.measurements import LANDMARKS_AT_ONCE, Measurements
-from drumline.protocol.control_messages import Processor, Sample, StepLoad
+from drumline.control.step_model import StepLoad
+from drumline.protocol.control_messages import Processor, Sample
 from drumline.protocol.types import NodeInfo
 from tests.simulation.world import require
 

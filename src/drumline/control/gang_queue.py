@@ -184,7 +184,7 @@ class GangQueue:
     def _place(self, ticket: Ticket, room: list[tuple[NodeInfo, int]]) -> list[Machine]:
         request = ticket.request
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
-        needs = Needs(ticket.workers, request.load or TYPICAL_LOAD, *past)
+        needs = Needs(ticket.workers, TYPICAL_LOAD, *past)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
         return [self._table.machines[node.id] for node in place(needs, candidates)]
 

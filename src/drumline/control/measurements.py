@@ -91,9 +91,10 @@ class Measurements:
         if len(self._sites) == 1 or now < site.due_at:  # One machine has none to be compared with.
             return None
         others = [landmark for landmark in self._landmarks if landmark != name]
-        new = [landmark for landmark in others if landmark not in site.round_trips]
-        site.round_trips = {each: trips for each, trips in site.round_trips.items() if each in others}
-        chosen = new[:LANDMARKS_AT_ONCE] or list(site.round_trips)[:1]
+        site.round_trips = known = {each: trips for each, trips in site.round_trips.items() if each in others}
+        # Twice at first, since a machine that is just starting is busy.
+        new = [each for samples in (0, 1) for each in others if len(known.get(each, ())) == samples]
+        chosen = new[:LANDMARKS_AT_ONCE] or list(known)[:1]
         site.due_at = now + (FIRST_SAMPLES_INTERVAL_S if new else SAMPLE_INTERVAL_S)
         return TakeSample([next(iter(self._sites[landmark].addresses.values())) for landmark in chosen])
 

@@ -14,11 +14,11 @@ from typing import NamedTuple
 from drumline.control.step_model import (
     TYPICAL_LOAD,
     Candidate,
+    StepLoad,
     landmarks_of,
     round_trips_in_step,
     step_around_s,
 )
-from drumline.protocol.control_messages import StepLoad
 from drumline.protocol.sum_tree import Tree, ranks_in, sum_tree
 
 TIE = 1.03  # The model cannot tell steps apart that differ by less.

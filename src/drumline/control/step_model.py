@@ -10,10 +10,19 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
-from drumline.protocol.control_messages import StepLoad
+from msgspec import Struct
+
+
+class StepLoad(Struct, frozen=True):
+    """What one member does in a step."""
+
+    compute_s: float  # Alone on the median machine.
+    gradient_bytes: int
+    row_bytes: int
+
 
 # Before a gang has stepped. This lies between a step that is all exchange and one that is all arithmetic.
-TYPICAL_LOAD = StepLoad(compute_s=0.002, gradient_bytes=2**16, row_bytes=2**17)
+TYPICAL_LOAD = StepLoad(compute_s=0.003, gradient_bytes=2**16, row_bytes=2**17)
 SIBLING_SLOWDOWN = 1.8  # Of two members on the hyperthreads of one core.
 FULL_NODE_SLOWDOWN = 0.15  # Members share the caches, and the node's other work interrupts them.
 ROW_BYTES_PER_CORE_S = 400e6  # To receive, decrypt and unpack.

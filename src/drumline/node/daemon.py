@@ -175,7 +175,7 @@ class Node:
     def on_heartbeat_answered(self, heard: Heard) -> None:
         self._folder.witness(self._config.id, heard)
         if heard.wanted:
-            self._sampler.start(heard.wanted)
+            self._sampler.start(heard.wanted, sum(lease.slots for lease in self._workers.leases))
         if self._attempts.forget_unannounced(time.monotonic()):
             self._drop_ended_jobs()
 

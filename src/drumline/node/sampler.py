@@ -12,6 +12,7 @@ from drumline.protocol.control_messages import Sample, TakeSample
 from drumline.rpc.connection import spawn
 from drumline.rpc.sockets import least_round_trip_s, new_socket, split_address
 
+OWN_THREADS = 2  # Besides the workers': this one, and one at work on the network or the disk.
 DIALS = 3
 DIAL_TIMEOUT_S = 0.05  # A landmark that does not answer counts as this far away.
 HASHED_BYTES, HASHES = 2**16, 3  # About 0.05 ms each.
@@ -25,8 +26,8 @@ class Sampler:
         self._turns = itertools.count()
         self._ticks = linux.busy_and_stolen_ticks()
 
-    def start(self, order: TakeSample) -> None:
-        self._taking = self._taking or spawn(self._take(order))
+    def start(self, order: TakeSample, leased_slots: int) -> None:
+        self._taking = self._taking or spawn(self._take(order, leased_slots))
 
     def collect(self) -> Sample | None:
         if not (self._taking and self._taking.done()):
@@ -34,8 +35,12 @@ class Sampler:
         taken, self._taking = self._taking, None
         return taken.result()
 
-    async def _take(self, order: TakeSample) -> Sample:
-        work_s = _time_arithmetic(next(self._turns)) * self._stretch_by_host()
+    async def _take(self, order: TakeSample, leased_slots: int) -> Sample:
+        work_s = (
+            _time_arithmetic(next(self._turns))
+            * self._stretch_by_host()
+            * _stretch_by_strangers(leased_slots)
+        )
         return Sample(work_s, {address: await _round_trip_s(address) for address in order.landmarks})
 
     def _stretch_by_host(self) -> float:
@@ -43,6 +48,12 @@ class Sampler:
         before, self._ticks = self._ticks, linux.busy_and_stolen_ticks()
         busy, stolen = (now - then for now, then in zip(self._ticks, before, strict=True))
         return 1 + stolen / (busy + 100)
+
+
+def _stretch_by_strangers(leased_slots: int) -> float:
+    """Other programs would share the cores with members, though a sample is too short to be interrupted."""
+    strangers = linux.runnable_threads() - leased_slots - OWN_THREADS
+    return 1 + max(strangers, 0) / (os.cpu_count() or 1)
 
 
 def _time_arithmetic(turn: int) -> float:

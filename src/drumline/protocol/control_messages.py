@@ -262,14 +262,6 @@ class Placement(Struct, frozen=True):
     saved: Saved | None  # Where this generation starts.
 
 
-class StepLoad(Struct, frozen=True):
-    """What one member does in a step."""
-
-    compute_s: float  # Alone on the median machine.
-    gradient_bytes: int
-    row_bytes: int
-
-
 class AdmitGang(Request[Placement]):
     """Wait for all of the slots. Raises `GangRefusedError` if they can never fit, or on the timeout."""
 
@@ -280,7 +272,6 @@ class AdmitGang(Request[Placement]):
     avoid_pairs: list[tuple[str, str]] = []  # Nodes that could not talk to each other.
     avoid: list[str] = []  # Nodes that the driver cannot reach. Both are used only as a last resort.
     lent: bool = False  # Start with the slots lent, so that batch work in them need not end first.
-    load: StepLoad | None = None  # If an earlier generation has measured it.
 
 
 class AbortGeneration(Request[None]):
