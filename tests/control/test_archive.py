@@ -103,6 +103,17 @@ def test_a_cancelled_run_keeps_its_outcome_epoch_and_stages():
     assert job.stages == progress.stages
 
 
+def test_a_stalled_gang_has_no_rate_time_left_or_slowest_rank():
+    bench = Bench()
+    program, run = training(bench)
+    members = [MemberStatus(0, "n0", all_reduce_s=9), MemberStatus(1, "n0", compute_s=9)]
+    for stall, expected in ((None, (5, 60, 1)), ("rank 0", (None, None, None))):
+        progress = GangProgress(run.id, members=members, stall=stall, rows_per_s=5, left_s=60)
+        program.call(ReportProgress(program.caller, Progress(gangs=[progress])))
+        [gang] = bench.status().gangs
+        assert (gang.stall, gang.rows_per_s, gang.left_s, gang.slowest_rank) == (stall, *expected)
+
+
 def test_old_runs_lose_their_metrics_and_forgotten_ones_leave_no_record(monkeypatch):
     monkeypatch.setattr(archive, "POINTS_OF_ENDED_RUNS", 25)
     bench, runs = Bench(), []
