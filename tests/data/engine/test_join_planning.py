@@ -62,7 +62,7 @@ def test_a_scan_tests_keys_of_another_width(facts):
 @pytest.mark.parametrize("how", ["left", "semi", "anti"])
 def test_a_small_left_sides_keys_keep_the_right_from_being_shuffled(how):
     def query(few, many):
-        return few.select(k=c("id") * 1000).join(many.select(k=c("id") // 2, v="id"), on="k", how=how)
+        return few.select(k=c("id") * 10**6).join(many.select(k=c("id") // 2 * 1000, v="id"), on="k", how=how)
 
     stages = assert_same(query, numbers(5000), numbers(6_000_000))
     assert not any("shuffle" in stage.name for stage in stages)
@@ -127,3 +127,18 @@ def test_a_filter_of_several_numbers_is_not_taken_apart():
         )
 
     assert_same(query, numbers(10), numbers(10))
+
+
+@pytest.mark.parametrize("how", ["semi", "anti"])
+@pytest.mark.parametrize("dtype", [pl.Int64, pl.Int32])
+def test_a_long_right_side_of_dense_keys_is_broadcast_as_a_bitmap(how, dtype):
+    def query(left, right):
+        key = pl.when(c("id") == 7).then(-(2**31)).when(c("id") % 11 > 0).then((c("id") % 9001) * 3 - 5000)
+        left = left.with_columns(
+            k=pl.when(c("id") == 7).then(-(2**31)).when(c("id") > 0).then(c("id") - 9000)
+        )
+        return left.join(right.select(k=key.cast(dtype)), on="k", how=how)
+
+    stages = assert_same(query, numbers(50_000), numbers(5_000_000))
+    assert any("key set" in stage.name for stage in stages)
+    assert not any("shuffle" in stage.name for stage in stages)

@@ -6,10 +6,10 @@ Polars decodes what it can, since it is the faster. Arrow decodes the rest, to t
 import io
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import groupby
+from itertools import groupby, islice
 from typing import Any, NamedTuple
 
 import polars as pl
@@ -29,7 +29,7 @@ from drumline.data.io.ranges import RangeReader
 from drumline.data.io.source import FRAME_BYTES, Split
 from drumline.data.io.storage import File, Storage
 from drumline.data.operators import codec
-from drumline.errors import InputError
+from drumline.errors import DataLostError, InputError
 
 # These two decide where frames are cut, and so the blocks of saved runs. They must stay as they are.
 SMALL_FILE_BYTES = 256 << 10  # Read whole, and together with its neighbours.
@@ -68,15 +68,34 @@ class ParquetFormat:
 
 def one_group_of(split: Split, storage: Storage) -> Split:
     """A split of one row group, from where this one begins. Its `bytes` are that group's part of the file."""
-    if not split.place or _is_small(piece := max(split.place, key=lambda each: each.stop - each.start)):
+    if (found := _largest_piece(split, storage)) is None or _is_small(found[0]):
         return split
-    with blamed(file := piece.file), storage.open(file) as stream:
-        footer = _footer(file, stream)
-    if not footer.rows:
-        return split
-    at = bisect_right(footer.first_rows, piece.start * footer.rows // file.size)
-    start, stop = (row * file.size // footer.rows for row in footer.first_rows[at - 1 : at + 1])
-    return Split(stop - start, [Piece(file, start, start + 1)])
+    (piece, footer), size = found, found[0].file.size
+    at = bisect_right(footer.first_rows, piece.start * footer.rows // size)
+    start, stop = (row * size // footer.rows for row in footer.first_rows[at - 1 : at + 1])
+    return Split(stop - start, [Piece(piece.file, start, start + 1)])
+
+
+def decoded_share(split: Split, storage: Storage, columns: Sequence[str]) -> float | None:
+    """The bytes that these columns take in memory, for each of the split's `bytes`. None if unknown."""
+    if (found := _largest_piece(split, storage)) is None:
+        return None
+    piece, footer = found
+    group = next(row_groups(footer, Piece(piece.file, 0, piece.file.size), columns))
+    stored_bytes = sum(each.stop - each.start for each in split.place)
+    return (
+        group.decoded_bytes / group.rows * footer.rows / piece.file.size * stored_bytes / split.bytes or None
+    )
+
+
+def _largest_piece(split: Split, storage: Storage) -> tuple[Piece, Footer] | None:
+    """With its footer, if the file has rows. A bad file is left to its reader, which may skip it."""
+    piece = max(split.place, key=lambda each: each.stop - each.start, default=None)
+    if piece is not None and piece.file.size:
+        with suppress(InputError, DataLostError), blamed(piece.file), storage.open(piece.file) as stream:
+            if (footer := _footer(piece.file, stream)).rows:
+                return piece, footer
+    return None
 
 
 class _SmallFile(NamedTuple):
@@ -161,21 +180,24 @@ class _Reader:
         self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]
     ) -> Iterator[pl.DataFrame]:
         int96 = footer.columns.int96.intersection(columns)
-        options = self._request.options
-        # A call into Polars costs as much as decoding a megabyte, and a filter leaves less than it reads.
-        is_joined = options.joins_groups and not (
-            self._request.predicate is None and options.key_test is None
-        )
-        for run in runs(groups, GROUP_BYTES if is_joined else FRAME_BYTES):
-            frame = None
+        request = self._request
+        is_filtered = request.predicate is not None or request.options.key_test is not None
+        # A call into Polars costs as much as decoding a megabyte, so a filter that keeps little gets more.
+        is_joined = request.options.joins_groups and is_filtered
+        limit_bytes, done = 2 * FRAME_BYTES if is_joined else FRAME_BYTES, 0
+        while run := next(runs(islice(groups, done, None), limit_bytes), None):
+            frame, done = None, done + len(run)
             if footer.suits_polars and run[0].decoded_bytes <= GROUP_BYTES and _is_sound(footer, stream, run):
                 scan = _local_scan(footer).select(cs.by_name(columns))
                 rows = scan.slice(run[0].first_row, sum(group.rows for group in run))
                 frame = self._by_polars(rows, footer.file, footer.columns, int96)
             if frame is None:
                 yield from self._by_arrow(footer, stream, self._may_pass(footer, run), columns)
-            else:
-                yield from codec.slices(frame, 2 * FRAME_BYTES) if is_joined else [frame]
+                continue
+            if is_joined:
+                keeps_little = 2 * codec.size_of(frame) < sum(group.decoded_bytes for group in run)
+                limit_bytes = GROUP_BYTES if keeps_little else FRAME_BYTES
+            yield from codec.slices(frame, 2 * FRAME_BYTES) if is_joined else [frame]
 
     def _read_remote(
         self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]

@@ -64,7 +64,9 @@ class WriteBlocks:
 
     def __call__(self, context: Context, frames: Frames) -> None:
         if not self.keep_frames:
-            frames = rebatched(frames, sizes.FRAME_BYTES)
+            # Merging frames that are large already would only copy them.
+            is_small = Feature.SMALL_BLOCKS in context.features
+            frames = rebatched(frames, sizes.BLOCK_BYTES if is_small else sizes.FRAME_BYTES)
         for blocks in batched(frames, sizes.BLOCK_BYTES):
             coder = codec.codec_for(blocks[0])
             blocks = [coder.portable(block) for block in blocks]

@@ -24,6 +24,7 @@ for _module in (
     "logical.lowered",
     "operators.expansion",
     "operators.joins",
+    "operators.key_sets",
     "operators.sorting",
     "io.csv",
     "io.memory",

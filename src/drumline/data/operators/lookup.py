@@ -138,9 +138,9 @@ class KeyIndex:
         return rows
 
 
-def as_mask(height: int, rows: Rows) -> pl.Series:
+def as_mask(height: int, rows: Rows, flags: NDArray[np.bool_] | bool = True) -> pl.Series:
     mask = np.zeros(height, np.bool_)
-    mask[rows] = True
+    mask[rows] = flags
     return pl.Series(mask)
 
 

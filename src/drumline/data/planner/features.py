@@ -27,6 +27,12 @@ class Feature(StrEnum):
     COARSE_PARTITIONS = "coarse partitions"
     # Parquet scans test the keys of the join that follows, and decode more at once where they filter.
     FILTERED_SCANS = "filtered scans"
+    # A semi or anti join on a dense integer key broadcasts its right side as a bitmap.
+    KEY_SETS = "key sets"
+    # Stored frames are merged only up to a block.
+    SMALL_BLOCKS = "small blocks"
+    # A Parquet scan's size is estimated from a footer.
+    DECODED_SIZES = "decoded sizes"
     # A CSV scan does not parse the lines that its filter rejects, which changes the sizes of its frames.
     SKIPPED_LINES = "skipped lines"
     # The partitions of a large stage share tasks, and partial aggregates are combined across them.

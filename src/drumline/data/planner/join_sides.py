@@ -9,8 +9,10 @@ import polars as pl
 
 from drumline.data.io.files import FileSource
 from drumline.data.io.parquet import one_group_of
-from drumline.data.operators import blocks, joins, steps
+from drumline.data.operators import blocks, joins, key_sets, steps
+from drumline.data.operators.context import Sink
 from drumline.data.operators.joins import LEFT, RIGHT
+from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
 from drumline.data.planner.features import Feature
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
@@ -122,22 +124,55 @@ class SideReducer:
         """The flow, with its size estimated by running a few of its partitions."""
         if flow.estimated_rows is not None or not all(map(_can_be_sampled, flow.branches)):
             return flow
+        parts = await self._sample(role, flow, steps.weigh_rows)
+        size = sum(int(part.layout) * share for part, share in parts)
+        return replace(flow, estimated_bytes=int(size), estimated_rows=_rows(parts))
+
+    async def _sample(self, role: str, flow: Flow, sink: Sink) -> list[tuple[Part, float]]:
+        """The sink's part for each sampled partition, and how many of its kind the whole flow would give."""
         samples = await asyncio.to_thread(list, map(_spread_sample, flow.branches))
-        sample = replace(flow, branches=tuple(samples))
-        query = self.runner.query
-        stage = await query.add_stage(
-            f"{self.runner.key}.{role}", sample, steps.weigh_rows, "sample", pack=False
-        )
+        query, key = self.runner.query, f"{self.runner.key}.{role}"
+        stage = await query.add_stage(key, replace(flow, branches=tuple(samples)), sink, "sample", pack=False)
         await query.measure(stage, is_last_read=False)
         shares = [
             _input_bytes(branch) / _input_bytes(taken)
             for branch, taken in zip(flow.branches, samples, strict=True)
             for _ in taken.inputs
         ]
-        parts = [output.parts[-1] for output in stage.outputs if output]
-        size = sum(int(part.layout) * share for part, share in zip(parts, shares, strict=True))
-        rows = sum(part.rows * share for part, share in zip(parts, shares, strict=True))
-        return replace(flow, estimated_bytes=int(size), estimated_rows=int(rows))
+        return list(zip((output.parts[-1] for output in stage.outputs if output), shares, strict=True))
+
+    async def key_set(self, flows: list[Flow]) -> StoredBlocks | None:
+        """The right side's keys as the words of a bitmap, if this join can use one and it is small."""
+        right = flows[RIGHT]
+        if not self.runner.choose("samples range", self._may_use_key_set(flows)):
+            return None
+        [key] = self.spec.keys[RIGHT]
+        parts = await self._sample("range sample", right, key_sets.NoteRange(key))
+        ends, rows = [int(end) for part, _ in parts for end in part.layout.split()] or [0], _rows(parts)
+        # At worst, every frame has keys from the whole range.
+        frames = right.partitions * (1 + 8 * rows // right.partitions // sizes.FRAME_BYTES)
+        size = frames * (max(ends) - min(ends)) // key_sets.WORD_BITS * key_sets.ROW_BYTES
+        if not self.runner.choose("packs keys", size < min(2 * rows, sizes.BROADCAST_BYTES)):
+            return None
+        stored = await self.runner.store("words", right.then("key set", key_sets.ToWords(key), schema=None))
+        return stored if self.runner.choose("has key set", stored.size <= sizes.BROADCAST_BYTES) else None
+
+    def _may_use_key_set(self, flows: list[Flow]) -> bool:
+        spec, right = self.spec, flows[RIGHT]
+        if spec.how not in ("semi", "anti") or spec.nulls_equal or right.estimated_bytes <= sizes.BLOCK_BYTES:
+            return False
+        types = [
+            (flow.schema or pl.Schema()).get(key)
+            for flow, keys in zip(flows, spec.keys, strict=True)
+            for key in keys
+        ]
+        return (
+            len(types) == 2 and set(types) <= key_sets.KEY_TYPES and all(map(_can_be_sampled, right.branches))
+        )
+
+
+def _rows(parts: list[tuple[Part, float]]) -> int:
+    return int(sum(part.rows * share for part, share in parts))
 
 
 def may_pay_to_broadcast(held: Flow, passing: Flow) -> bool:

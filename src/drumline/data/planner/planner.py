@@ -10,6 +10,8 @@ from typing import Any, TypeVar
 
 import polars as pl
 
+from drumline.data.io.files import FileSource
+from drumline.data.io.parquet import decoded_share
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import depends_on_types
 from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read, function_label, operation
@@ -17,7 +19,7 @@ from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import may_widen, order_depends_on_sizes, properties
 from drumline.data.old_records import old_node_keys
-from drumline.data.operators import blocks, exchange, expansion, groups, joins, sorting, steps
+from drumline.data.operators import blocks, exchange, expansion, groups, joins, key_sets, sorting, steps
 from drumline.data.operators.context import Reader, Sink, Step
 from drumline.data.operators.exchange import BucketRange, Shuffled
 from drumline.data.operators.joins import LEFT, RIGHT
@@ -220,7 +222,16 @@ class _NodePlanner:
             return [Input(split, split.bytes) for split in splits]
 
         inputs = await asyncio.to_thread(cut)
-        estimate = sum(each.size for each in inputs) * len(node.schema or ()) // max(len(source.schema), 1)
+        total = sum(each.size for each in inputs)
+        estimate = total * len(node.schema or ()) // max(len(source.schema), 1)
+        if (
+            Feature.DECODED_SIZES in self.query.features
+            and isinstance(source, FileSource)
+            and source.is_columnar
+        ):
+            middle, names = inputs[len(inputs) // 2].value, list(node.schema or ())
+            if share := await asyncio.to_thread(decoded_share, middle, source.storage, names):
+                estimate = int(total * share)
         scanned = frozenset(node.columns or source.schema if source.is_columnar else ())
         branch = Branch(
             blocks.ReadSplit(source, node.columns, node.predicate), inputs, is_raw=True, scanned=scanned
@@ -365,10 +376,16 @@ class _NodePlanner:
     async def _join(self, node: nodes.Join, left: Flow, right: Flow) -> Flow:
         spec = joins.JoinSpec(operation(node), node.how, (node.left_on, node.right_on), node.nulls_equal)
         flows, order = [left, right], [RIGHT, LEFT]  # The right one is likelier to be small.
-        if is_sampled := Feature.SAMPLED_JOINS in self.query.features:
-            flows = await join_sides.SideReducer(self, spec).reduce(
-                flows, list(map(_keeps_all_rows, node.inputs))
+        sides = join_sides.SideReducer(self, spec)
+        if Feature.KEY_SETS in self.query.features and (stored_words := await sides.key_set(flows)):
+            words, needs = await self.broadcast(
+                stored_words.as_one().then(None, key_sets.merge_words), "key set"
             )
+            in_set = key_sets.KeySetJoin(node.left_on[0], node.how == "semi", words)
+            left = await self._with_room_for(stored_words.size, left)
+            return left.then(node.operator, in_set, needs, unchanged=left.schema or ())
+        if is_sampled := Feature.SAMPLED_JOINS in self.query.features:
+            flows = await sides.reduce(flows, list(map(_keeps_all_rows, node.inputs)))
             order = self.choose("order", join_sides.order_to_try(node.how, flows))
         for side in order:
             if not self.choose(f"measures {side}", _is_worth_measuring(node, flows, side, is_sampled)):

@@ -18,7 +18,7 @@ PIECE_BYTES = 16 * 2**10
 # Data is cut into about this many parts, as long as they stay between their least and largest sizes.
 PARTS = 256
 # Built-in operators pass a megabyte in a millisecond or two, which is less than a task costs.
-COARSE_PARTS = 32
+COARSE_PARTS = 30  # A little under 32, so that buckets of nearly one size still go together.
 MAX_BUCKETS = 8192
 # The most buckets in the first of a shuffle's two passes, or when a reducer splits its range.
 MAX_FAN_OUT = 256
@@ -45,7 +45,7 @@ def columnar_split_bytes(input_bytes: int, columns_read: int, columns: int) -> i
     """For a coarse plan. A split pays for its file's footer, however few of the columns it reads."""
     wanted = BLOCK_BYTES if columns_read == columns else 2 * BLOCK_BYTES * columns // columns_read
     # A little over a sixteenth, or sixteen files of nearly one size would be halved.
-    return max(split_bytes(input_bytes), min(wanted, input_bytes // 15, MAX_SPLIT_BYTES))
+    return max(min(max(wanted, split_bytes(input_bytes)), input_bytes // 15, MAX_SPLIT_BYTES), MIB)
 
 
 def partition_bytes(total_bytes: int, is_coarse: bool = False) -> int:
@@ -57,7 +57,9 @@ def bucket_count(estimated_bytes: int, maps: int, may_grow: bool, is_coarse: boo
     """A guess that only affects speed: small buckets are merged, and large ones are split again."""
     wanted = ceil_div(estimated_bytes, partition_bytes(estimated_bytes, is_coarse))
     affordable = max(estimated_bytes // (maps * PIECE_BYTES), ceil_div(estimated_bytes, BLOCK_BYTES))
-    return min(max(min(wanted, affordable), 32 if may_grow else 1), MAX_BUCKETS)
+    count = max(min(wanted, affordable), 32 if may_grow else 1)
+    # Cores come in powers of two, and a few tasks more would take a round of their own.
+    return min(1 << (count - 1).bit_length() if is_coarse and count < PARTS else count, MAX_BUCKETS)
 
 
 def first_pass_buckets(count: int, maps: int, estimated_bytes: int) -> int:
