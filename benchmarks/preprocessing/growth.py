@@ -1,0 +1,97 @@
+"""How time and memory grow with ten times the rows, or the columns, when keys are hot or null.
+
+    python -m benchmarks.preprocessing.growth [--rows 3000000] [--columns 4] [--only join]
+
+Each answer is checked against Polars. Memory is the largest node's, store included, as in `awkward_inputs`.
+"""
+
+import argparse
+import time
+from functools import partial
+
+import polars as pl
+from polars.testing import assert_frame_equal
+
+import drumline as dl
+from benchmarks.harness import local_cluster, print_figures, status
+from benchmarks.preprocessing.awkward_inputs import peak_memory
+
+c = pl.col
+VALUES = pl.selectors.starts_with("v")
+
+
+def table(numbers, columns, hot, prefix="v"):
+    """Half of the rows have the key `hot`, and the others share theirs in pairs."""
+    key = pl.when(c("id") % 2 == 0).then(c("id") // 4).otherwise(hot)
+    return numbers.select(k=key, **{f"{prefix}{at}": c("id") * (7919 + at) % 10_007 for at in range(columns)})
+
+
+def join(how, hot, numbers, columns):
+    sides = table(numbers(), columns, hot), table(numbers(), columns, hot, "w")
+    return sides[0].join(sides[1], on="k", how=how)
+
+
+def aggregate(expression, numbers, columns):
+    hot = table(numbers(), columns, None).with_columns(c("k") % 1000)
+    return hot.group_by("k").agg(expression)
+
+
+def chain(numbers, columns):
+    """Five joins with a side of 7 MB each, for each two columns."""
+    rows = numbers().select(k=c("id") % 500_000)
+    for at in range(5 * columns // 2):
+        rows = rows.join(numbers(450_000).select(k="id", v=c("id") + at), on="k", how="left")
+        rows = rows.select("k", total=pl.sum_horizontal(pl.exclude("k")) % 1009)
+    return rows
+
+
+CASES = {
+    **{f"null {how} join": partial(join, how, None) for how in ("inner", "left", "full", "anti")},
+    "hot semi join": partial(join, "semi", -1),
+    "hot mean": partial(aggregate, VALUES.mean()),
+    "hot median": partial(aggregate, VALUES.median()),
+    "hot n_unique": partial(aggregate, VALUES.n_unique()),
+    "hot skew": partial(aggregate, VALUES.skew()),
+    "hot unique": lambda numbers, columns: table(numbers(), columns, None).unique("k", keep="first"),
+    "hot sort": lambda numbers, columns: table(numbers(), columns, None).sort("k").with_row_index(),
+    "broadcast chain": chain,
+}
+
+
+def summary(rows):
+    sums = rows.group_by(pl.lit(0).alias("all")).agg(pl.all().cast(pl.Float64).sum(), pl.len())
+    return sums.collect()
+
+
+def measure(case, rows, columns, leaders):
+    time.sleep(1.5)  # The last case's executors end.
+    with peak_memory(leaders) as peaks:
+        started = time.perf_counter()
+        found = summary(case(lambda count=rows: dl.range(count), columns))
+        seconds = time.perf_counter() - started
+    expected = summary(case(lambda count=rows: pl.LazyFrame().select(id=pl.int_range(count)), columns))
+    assert_frame_equal(found, expected, rel_tol=1e-9)
+    return seconds, peaks["node_mb"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", type=int, default=3_000_000)
+    parser.add_argument("--columns", type=int, default=4)
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--only", nargs="+", default=[""], help="parts of cases' names")
+    args = parser.parse_args()
+    with local_cluster(args.nodes, 1, "64MB"), dl.connect():
+        leaders = [node["pid"] for node in status()["nodes"]]
+        for name in [name for name in CASES if any(part in name for part in args.only)]:
+            run = partial(measure, CASES[name], leaders=leaders)
+            seconds, node_mb = run(args.rows, args.columns)
+            figures = {"case": name, "seconds": seconds, "node_mb": node_mb}
+            for grown, size in {"rows": (10, 1), "columns": (1, 10)}.items():
+                more_seconds, more_mb = run(args.rows * size[0], args.columns * size[1])
+                figures |= {f"{grown}_time_ratio": more_seconds / seconds, f"{grown}_node_mb": more_mb}
+            print_figures(figures)
+
+
+if __name__ == "__main__":
+    main()
