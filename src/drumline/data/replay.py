@@ -19,7 +19,7 @@ from drumline.runtime.serialization import dumps, loads
 MAX_KEPT_BYTES = 64 << 10  # Of settings and pins for one call, since a note is a record of the controller.
 
 
-class Kept(Struct):
+class PlanNote(Struct):
     """What another attempt may build differently, by the node's position in `nodes_of`."""
 
     settings: dict[int, bytes] = {}  # Pickled, where they hold a time.
@@ -60,8 +60,8 @@ def request_form(plan: Plan) -> Any:
     return plan_form(plan, settings)
 
 
-def keep(plans: Iterable[Plan]) -> Kept:
-    kept, room = Kept(), MAX_KEPT_BYTES
+def keep(plans: Iterable[Plan]) -> PlanNote:
+    kept, room = PlanNote(), MAX_KEPT_BYTES
 
     def fits(size: int) -> bool:
         nonlocal room
@@ -82,8 +82,8 @@ def keep(plans: Iterable[Plan]) -> Kept:
     return kept
 
 
-def as_before(plans: dict[str, Plan], kept: Kept) -> dict[str, Plan]:
-    """The plans with the earlier attempt's times. Materialized rows that differ from its are made again."""
+def as_before(plans: dict[str, Plan], kept: PlanNote) -> dict[str, Plan]:
+    """The plans with the earlier attempt's times. Materialized rows that have changed are made again."""
     changed: dict[Plan, Plan] = {}
     positions = {node: position for position, node in enumerate(nodes_of(plans.values()))}
 

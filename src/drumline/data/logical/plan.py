@@ -57,7 +57,7 @@ class Plan:
         Building a node does this if it can. Otherwise the engine does, once the schemas are known.
         """
         with plan_errors(self.operator):
-            output = self.apply(*(pl.LazyFrame(schema=schema) for schema in schemas)).collect_schema()
+            output = self.apply(*map(without_rows, schemas)).collect_schema()
             self.check(schemas[0])
         if not output:
             raise PlanError(f"{self.operator}: no column would be left.")
@@ -111,8 +111,13 @@ class Computation(ByRow):
         return result
 
 
+def without_rows(schema: pl.Schema) -> pl.LazyFrame:
+    """For working out schemas only. `pl.LazyFrame(schema=)` builds each column, which is ten times slower."""
+    return pl.defer(pl.DataFrame, schema=schema)
+
+
 def _reads_columns(varying: list[pl.Expr], schema: pl.Schema | None) -> bool:
-    return bool(varying if schema is None else pl.LazyFrame(schema=schema).select(varying).collect_schema())
+    return bool(varying if schema is None else without_rows(schema).select(varying).collect_schema())
 
 
 @dataclass(frozen=True, eq=False, repr=False)

@@ -141,7 +141,12 @@ def expressions_by_output(node: nodes.Select | nodes.WithColumns | nodes.Aggrega
     if node.schema is None or column_names(expressions) is None:
         return {}
     if isinstance(node, nodes.WithColumns):
-        names = pl.LazyFrame(schema=node.inputs[0].schema).select(expressions).collect_schema().names()
+        names = (
+            nodes.without_rows(node.inputs[0].schema or pl.Schema())
+            .select(expressions)
+            .collect_schema()
+            .names()
+        )
     else:
         names = node.schema.names()[len(node.keys) if isinstance(node, nodes.Aggregate) else 0 :]
     return dict(zip(names, expressions, strict=True)) if len(names) == len(expressions) else {}

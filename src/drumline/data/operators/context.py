@@ -60,7 +60,7 @@ class Context:
 
     def _fetch(self, location: SharedObject) -> memoryview:
         try:
-            # The node keeps its own, which stands in if the maker is lost.
+            # The node keeps its copy, so that readers have a source if the node that made it is lost.
             # This is a copy, because a pin that outlives the task could block a small store for good.
             return memoryview(bytes(self.store.get(location.name, location.sources, Keep.RECOVERY)))
         except UnreadableError:

@@ -115,7 +115,7 @@ class BucketRange(Struct, frozen=True, array_like=True, gc=False):
 
 
 @dataclass(frozen=True)
-class Share:
+class ReducerInput:
     """A range of buckets in some indexed objects, which can be read any number of times."""
 
     context: Context
@@ -158,23 +158,23 @@ class Shuffled:
     schema: pl.Schema
     keys: Keys
 
-    def share(self, context: Context, wanted: BucketRange) -> Share:
+    def share(self, context: Context, wanted: BucketRange) -> ReducerInput:
         locations = context.shared(self.group, partial(Locations.load, self.group))
         first, last = wanted.maps
         maps = (first + (last - first) * (wanted.share + end) // wanted.shares for end in (0, 1))
         outputs, is_partial = locations.cut(*maps), wanted.shares > 1
-        return Share(context, self.schema, outputs, wanted.start, wanted.stop, wanted.size, is_partial)
+        return ReducerInput(context, self.schema, outputs, wanted.start, wanted.stop, wanted.size, is_partial)
 
     def read(self, context: Context, wanted: BucketRange) -> Frames:
         return self.share(context, wanted).frames()
 
 
 def subdivide(
-    sides: Sequence[Share],
+    sides: Sequence[ReducerInput],
     keys: Sequence[Keys],
-    small_enough: Callable[[Sequence[Share]], bool],
+    small_enough: Callable[[Sequence[ReducerInput]], bool],
     depth: int = 0,
-) -> Iterator[Sequence[Share]]:
+) -> Iterator[Sequence[ReducerInput]]:
     """Split the sides alike, through the node's store, until each part is small enough or is one key."""
     if sides[0].one_key or small_enough(sides):
         yield sides
@@ -214,12 +214,12 @@ def subdivide(
 
 
 def rewrite(
-    side: Share,
+    side: ReducerInput,
     keys: Keys,
     route: Callable[[pl.DataFrame, Keys], NDArray[Any]],
     count: int,
     cleanup: ExitStack,
-) -> tuple[Share, NDArray[np.int64]]:
+) -> tuple[ReducerInput, NDArray[np.int64]]:
     store, group = side.context.store, side.context.task.group
     outputs: list[MapOutput] = []
     by_bucket = np.zeros(count, np.int64)

@@ -10,7 +10,7 @@ from drumline.data.logical.expressions import check_aggregates
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.exchange import BucketRange, Keys, Share, Shuffled, subdivide
+from drumline.data.operators.exchange import BucketRange, Keys, ReducerInput, Shuffled, subdivide
 from drumline.data.operators.hot_keys import HotKey
 from drumline.data.operators.keys import hash_keys
 from drumline.data.operators.steps import Fused, aggregate, collect
@@ -79,7 +79,7 @@ def aggregate_each_row(
     return groups.agg(pl.selectors.by_name(keys).first(), *expressions).drop("__drumline_group")
 
 
-def _parts(share: Share, keys: Keys) -> Iterator[Share]:
+def _parts(share: ReducerInput, keys: Keys) -> Iterator[ReducerInput]:
     """Each fits in a frame, or has a single hash of the keys."""
     return (part for [part] in subdivide([share], [keys], lambda sides: sides[0].fits))
 

@@ -16,7 +16,7 @@ import polars as pl
 from drumline.data.logical.expressions import narrowed
 from drumline.data.operators import codec
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.exchange import Share, subdivide
+from drumline.data.operators.exchange import ReducerInput, subdivide
 from drumline.data.operators.pieces import Locations, MapOutput
 from drumline.data.operators.steps import aggregate, collect
 from drumline.data.planner import aggregates, sizes
@@ -33,7 +33,7 @@ Names = tuple[str, ...]
 class HotKey:
     """The rows of one hash of the keys, which is nearly always one key."""
 
-    share: Share
+    share: ReducerInput
     keys: Names
 
     def aggregate(self, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
@@ -92,7 +92,7 @@ class HotKey:
 
 def _copy_apart(
     context: Context, frames: Frames, wanted: Iterable[Names], cleanup: ExitStack
-) -> dict[Names, Share]:
+) -> dict[Names, ReducerInput]:
     """Stores the frames on this node, with a bucket for each set of columns."""
     store, group = context.store, context.task.group
     outputs: dict[Names, list[MapOutput]] = {names: [] for names in wanted}
@@ -117,7 +117,9 @@ def _copy_apart(
                 store.put_buckets(stored[-1], buckets, Keep.INTERMEDIATE, context.compresses)
                 buckets, key, held_bytes = {}, "", 0
     return {
-        names: Share(context, coders[names].schema, Locations(group, own), at, at + 1, total_bytes[names])
+        names: ReducerInput(
+            context, coders[names].schema, Locations(group, own), at, at + 1, total_bytes[names]
+        )
         for at, (names, own) in enumerate(outputs.items())
     }
 
@@ -126,7 +128,7 @@ def _values_of(wanted: aggregates.DistinctCount | aggregates.Quantile) -> pl.Exp
     return wanted.values if isinstance(wanted, aggregates.Quantile) else pl.col(wanted.column)
 
 
-def _statistic(share: Share, wanted: aggregates.DistinctCount | aggregates.Quantile) -> pl.Series:
+def _statistic(share: ReducerInput, wanted: aggregates.DistinctCount | aggregates.Quantile) -> pl.Series:
     if isinstance(wanted, aggregates.Quantile):
         return _quantile(share, wanted)
     count = 0
@@ -136,7 +138,7 @@ def _statistic(share: Share, wanted: aggregates.DistinctCount | aggregates.Quant
     return pl.Series([count], dtype=pl.get_index_type())
 
 
-def _quantile(share: Share, wanted: aggregates.Quantile) -> pl.Series:
+def _quantile(share: ReducerInput, wanted: aggregates.Quantile) -> pl.Series:
     """Finds the two values around it. Polars then interpolates them, so that types and rules are its own."""
 
     held = [share.whole()] if share.fits else None

@@ -14,7 +14,7 @@ from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
 from drumline.data.operators.blocks import Broadcast
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.exchange import BucketRange, Share, Shuffled, subdivide
+from drumline.data.operators.exchange import BucketRange, ReducerInput, Shuffled, subdivide
 from drumline.data.operators.keys import Hashes, hash_keys, key_codes, spread
 from drumline.data.operators.lookup import KeyFilter, KeyIndex, Rows, as_mask
 from drumline.data.operators.steps import Operation, collect
@@ -304,14 +304,14 @@ class ShuffleJoin:
             else:
                 yield from self._join_every_pair(pair)
 
-    def _side_to_hold(self, pair: Sequence[Share]) -> int | None:
+    def _side_to_hold(self, pair: Sequence[ReducerInput]) -> int | None:
         sides = [side for side in (RIGHT, LEFT) if pair[side].fits and self.spec.how in STREAMS[1 - side]]
         return min(sides, key=lambda side: pair[side].size, default=None)
 
-    def _is_easy(self, pair: Sequence[Share]) -> bool:
+    def _is_easy(self, pair: Sequence[ReducerInput]) -> bool:
         return any(share.fits for share in pair)
 
-    def _join_at_once(self, pair: Sequence[Share]) -> pl.DataFrame | None:
+    def _join_at_once(self, pair: Sequence[ReducerInput]) -> pl.DataFrame | None:
         """A full join, if both sides and the result are small."""
         if not all(share.fits for share in pair):
             return None
@@ -319,7 +319,7 @@ class ShuffleJoin:
         is_small = len(list(_Held(self.spec, RIGHT, right).pieces(left))) <= 1
         return self.spec.run(LEFT, left, right) if is_small else None
 
-    def _stand_in(self, pair: Sequence[Share]) -> pl.DataFrame | None:
+    def _stand_in(self, pair: Sequence[ReducerInput]) -> pl.DataFrame | None:
         """For a key that is large on both sides: one right row of each key, unless the result has pairs."""
         left, right = (
             codec.merge([codec.detached(frame.unique(keys)) for frame in share.frames()]).unique(keys)
@@ -328,7 +328,7 @@ class ShuffleJoin:
         has_pairs = self.spec.how not in ("semi", "anti") and self.spec.matched(LEFT, left, right).any()
         return None if has_pairs else right
 
-    def _join_without_pairs(self, pair: Sequence[Share], partners: pl.DataFrame) -> Frames:
+    def _join_without_pairs(self, pair: Sequence[ReducerInput], partners: pl.DataFrame) -> Frames:
         """Each side is read once more at most, where every frame with every other would be quadratic."""
         spec = self.spec
         empty = [pl.DataFrame(schema=share.schema) for share in pair]
@@ -340,7 +340,7 @@ class ShuffleJoin:
             for right in pair[RIGHT].frames():
                 yield spec.run(RIGHT, right, empty[LEFT])
 
-    def _join_every_pair(self, pair: Sequence[Share]) -> Frames:
+    def _join_every_pair(self, pair: Sequence[ReducerInput]) -> Frames:
         """Each frame of one side with each of the other, and then the rows that never matched."""
         spec = self.spec
         empty = [pl.DataFrame(schema=share.schema) for share in pair]

@@ -11,7 +11,7 @@ from drumline.data.operators.codec import DataType
 Hashes = NDArray[np.uint64]
 
 _GOLDEN = 0x9E3779B97F4A7C15
-_NULL = np.uint64(0x6A09E667F3BCC908)  # Not 0: that is a common key too, and each may be hot.
+_NULL = np.uint64(0x6A09E667F3BCC908)  # Unlike the hash of 0, so that two common hot keys can be split.
 
 
 def _widest(dtype: DataType) -> DataType:

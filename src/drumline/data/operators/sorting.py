@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from drumline.data.operators import codec
 from drumline.data.operators.blocks import Broadcast
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.exchange import BucketRange, Share, Shuffled, rewrite
+from drumline.data.operators.exchange import BucketRange, ReducerInput, Shuffled, rewrite
 from drumline.data.operators.keys import scramble
 from drumline.data.operators.steps import collect
 from drumline.data.planner import sizes
@@ -112,7 +112,7 @@ class ReadRange:
     def __call__(self, context: Context, wanted: BucketRange) -> Frames:
         return self._read(self.shuffled.share(context, wanted))
 
-    def _read(self, share: Share) -> Frames:
+    def _read(self, share: ReducerInput) -> Frames:
         may_split = Feature.BOUNDED_FRAMES in share.context.features
         if share.fits or not may_split or (samples := self._samples(share)).height < 2:
             yield share.whole()
@@ -127,7 +127,7 @@ class ReadRange:
                 size = int(by_bucket[run.start : run.stop].sum())
                 yield from self._read(replace(split, start=run.start, stop=run.stop, size=size))
 
-    def _samples(self, share: Share) -> pl.DataFrame:
+    def _samples(self, share: ReducerInput) -> pl.DataFrame:
         """About equally many of each frame, so that they go by bytes."""
         keys = map(self.order.keys, map(_Numbering(), share.frames()))
         steps = (

@@ -257,7 +257,7 @@ def version_of(stage: Stage) -> str:
 
 
 def _shortened(labels: list[str]) -> list[str]:
-    """Functions stay, because errors name the stage."""
+    """Keeps the labels of functions, since an error names the stage that a function ran in."""
     return [labels[0], "...", *(label for label in labels[1:-2] if "map_batches" in label), *labels[-2:]]
 
 

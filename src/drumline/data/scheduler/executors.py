@@ -212,7 +212,7 @@ class Engine:
     # Tasks.
 
     def _run(self, executor: str, work: Work, index: int) -> None:
-        """Locations are looked up now, while the scheduler's view of them holds."""
+        """Looks up the inputs' locations at once, before another event can change them."""
         needs, worker = work.stage.needs[index], self._workers[executor]
         holders = {
             (source.group, task): self.stores.address(source.holders[task] or "")
@@ -255,12 +255,12 @@ class Engine:
                 del worker.programs[group]
             worker.programs[task.group] = work.program
         except ActorDiedError:
-            pass  # How it ended decides whether the task is to blame.
+            pass  # `_start_executor` learns why it died, and tells the scheduler.
         except MissingInputError as error:
             self._locations.forget_source(str(error))
             await self.stores.unreadable(str(error), node)
             self.scheduler.failed(executor, None, time.monotonic())
-        except ConnectionLostError:  # A node is going, and the news will follow.
+        except ConnectionLostError:  # A node is failing. Wait a little for the controller to report it.
             await asyncio.sleep(RETRY_S)
             self.scheduler.failed(executor, None, time.monotonic())
         except Exception as error:
@@ -284,7 +284,7 @@ class Engine:
             progress.input_bytes += work.input_bytes[task]
             progress.seconds = time.monotonic() - (work.first_run_at or 0)
         else:
-            progress.redone_tasks += task in work.stage.missing  # Not the loser of a race.
+            progress.redone_tasks += task in work.stage.missing  # A backup attempt that lost is no redo.
             progress.redone_input_bytes += work.input_bytes[task]
 
     def _delete_groups(self, nodes: set[str], stages: Collection[Stage]) -> None:

@@ -25,10 +25,14 @@ class _Published(NamedTuple):
 
 
 class ShuffleLocations:
+    """Tells each task where to fetch these objects, and stores a new table whenever map outputs move."""
+
     def __init__(self, stores: Stores, attempt: int) -> None:
         self._stores, self._attempt = stores, attempt
         self._tables: dict[Stage, _Published] = {}
-        self._told: dict[Stage, list[str]] = {}  # To fetch a broadcast side. They may not have it.
+        self._told: dict[
+            Stage, list[str]
+        ] = {}  # The nodes that were sent to fetch a broadcast side, in order.
         self._serials = itertools.count()
 
     def of_broadcast(self, side: Stage, reader: str) -> SharedObject:

@@ -8,12 +8,14 @@ from collections.abc import Mapping, Set
 
 from drumline.data.scheduler.stage import Stage
 
-# For a slot on a node with room, while somebody waits and nothing is being made. From then on, rows spill.
+# How long a gang may wait for a slot on a node with room. After that, any node makes rows and may spill them.
 PATIENCE_S = 3.0
 MOST_OF_EVEN_SHARE = 1.1
 
 
 class PlacementPolicy:
+    """Says which nodes should not make more of a stage's outputs. It never blocks the stage for good."""
+
     def __init__(self, stage: Stage) -> None:
         self.stage = stage
         self.limits: Mapping[str, int] = {}  # The most bytes of its outputs for each live node.

@@ -15,7 +15,7 @@ from drumline.errors import DataLostError, WorkerCrashedError
 IDLE_S = 1.0  # An executor waits this long for the next stage or query.
 NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end by itself.
 MAX_CRASHES = 4
-RACING_SHARE = 8  # Second attempts go before first ones on one slot in this many.
+RACING_SHARE = 8  # Up to one slot in this many runs backup attempts ahead of tasks that have not started.
 MAX_COPIES = 8
 
 
@@ -98,7 +98,7 @@ class Scheduler:
                 self._held[holder].discard((stage, task))
 
     def demand(self, owner: Hashable, stage: Stage, tasks: Sequence[int]) -> None:
-        """Keep these outputs in being, the first most urgently, until the owner's next demand."""
+        """Keep these outputs stored, making the first ones first, until the owner's next demand."""
         self._demands[owner] = stage, tasks
         self._queue = None
 
@@ -312,7 +312,7 @@ class Scheduler:
                 self.withdraw(owner)
 
     def _policy_in_force(self) -> PlacementPolicy | None:
-        """An executor that is held back does nothing at all, so none is while other demands are unmet."""
+        """A policy leaves executors idle, so it applies only while no other demand has work for them."""
         for policy in self._policies.values():
             others = [demand for demand in self._demands.values() if demand[0] is not policy.stage]
             if (policy.limits or policy.evenly) and all(

@@ -18,6 +18,8 @@ class Needs(NamedTuple):
 
 
 class Stage:
+    """The record of a stage's tasks, which is its lineage. It outlasts the objects that they made."""
+
     def __init__(self, group: str, name: str, needs: Sequence[Needs], is_broadcast: bool = False) -> None:
         self.group = group  # Of its objects. It changes with the version of any input.
         self.name = name

@@ -27,6 +27,11 @@ AUDIT_GAP_S = 0.05
 
 
 class Stores:
+    """Turns failed reads and returning nodes into the scheduler's events, and decides which nodes to avoid.
+
+    It asks a node what it holds before it declares an output lost, and never avoids the last node.
+    """
+
     def __init__(
         self, session: Session, scheduler: Scheduler, stages: Mapping[str, Stage], changed: Callable[[], None]
     ) -> None:
@@ -53,7 +58,7 @@ class Stores:
             raise ConnectionLostError(f"node {node} is silent") from None
 
     def tell(self, nodes: Iterable[str], request: Request[Any]) -> None:
-        """For tidying up. What a node misses goes when the job ends."""
+        """Sends without waiting or retrying. Objects that a node fails to delete go when the job ends."""
 
         async def send(node: str) -> None:
             with contextlib.suppress(Error):

@@ -23,7 +23,7 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     unstable: str
     interval: clock.Interval
     on_main_thread: bool
-    kept: replay.Kept
+    kept: replay.PlanNote
 
 
 def identify(session: Session, fn: Callable[..., object], spec: TrainSpec) -> tuple[TrainCall, TrainSpec]:
