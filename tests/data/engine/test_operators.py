@@ -162,6 +162,18 @@ def test_statistics_of_keys_too_large_for_a_frame_are_exact():
     assert_frame_equal(got.collect().sort("k"), expected.sort("k"), check_exact=True)
 
 
+def test_a_hot_keys_sums_are_combined_beside_its_statistics():
+    got, expected = both(
+        3_000_000,
+        12,
+        k=pl.when(c("id") % 20 > 0).then(0).otherwise(c("id") % 999),
+        v=pl.when(c("id") % 7 > 0).then(c("id").hash() % 900_000),
+    )
+    aggregate = {"sum": c("id").sum(), "p90": c("v").quantile(0.9), "distinct": c("v").n_unique()}
+    same_rows(got.group_by("k").agg(**aggregate).collect(), expected.group_by("k").agg(**aggregate))
+    assert max(stage.rows for stage in dl.connect().progress.stages) < 20_000
+
+
 SELECTIONS = [
     c("v").top_k(5).sort(),
     c("f").bottom_k(3).sum() / pl.len(),

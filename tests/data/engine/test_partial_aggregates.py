@@ -41,6 +41,7 @@ def test_quantiles_among_sums(dtype):
         c("f").sum(),
         c("v").cast(dtype).median(),
         c("v").cast(dtype).filter(c("f") > 0.5).quantile(0.3).alias("filtered"),
+        c("v").n_unique().alias("distinct"),
         (c("v").quantile(0.9, "linear") - c("f").mean()).alias("mixed"),
     )
 
@@ -50,6 +51,6 @@ def test_quantiles_alone_leave_the_rows_as_they_are():
 
 
 def test_a_hot_keys_lists_are_ranked_in_passes():
-    halves = split([c("f").sum(), c("v").median()])
+    halves = split([c("f").sum(), c("v").median(), c("v").n_unique().alias("distinct")])
     schema = ROWS.group_by("k").agg(halves.partial).schema
-    assert len(aggregates.split(["k"], halves.merge, schema, may_reread=True).by_passes) == 1
+    assert len(aggregates.split(["k"], halves.merge, schema, may_reread=True).by_passes) == 2

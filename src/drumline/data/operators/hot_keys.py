@@ -46,7 +46,7 @@ class HotKey:
         whole = {at: self._read_by(each, keys) for at, each in enumerate(expressions) if splits[at] is None}
         passes = [each for halves in splits if halves for each in halves.by_passes.values()]
         with ExitStack() as cleanup:
-            wanted = [*whole.values(), *(self._read_by(_values_of(each)) for each in passes)]
+            wanted = [*whole.values(), *(self._read_by(aggregates.values_of(each)) for each in passes)]
             copies = _copy_apart(share.context, share.frames(), wanted, cleanup)
             partials = self._partials(splits, cleanup)
             columns = found.get_columns()
@@ -56,7 +56,9 @@ class HotKey:
                     result = self._of(rows, [expressions[at]])
                 else:
                     statistics = {
-                        name: pl.lit(_statistic(copies[self._read_by(_values_of(each))], each)).first()
+                        name: pl.lit(
+                            _statistic(copies[self._read_by(aggregates.values_of(each))], each)
+                        ).first()
                         for name, each in halves.by_passes.items()
                     }
                     result = self._of(partials(at).with_columns(**statistics), halves.merge)
@@ -124,13 +126,14 @@ def _copy_apart(
     }
 
 
-def _values_of(wanted: aggregates.DistinctCount | aggregates.Quantile) -> pl.Expr:
-    return wanted.values if isinstance(wanted, aggregates.Quantile) else pl.col(wanted.column)
-
-
 def _statistic(share: ReducerInput, wanted: aggregates.DistinctCount | aggregates.Quantile) -> pl.Series:
     if isinstance(wanted, aggregates.Quantile):
         return _quantile(share, wanted)
+    if wanted.in_lists:
+        with ExitStack() as cleanup:
+            values = (frame.select(aggregates.values_of(wanted)) for frame in share.frames())
+            [flat] = _copy_apart(share.context, values, [(wanted.column,)], cleanup).values()
+            return _statistic(flat, aggregates.DistinctCount(wanted.column))
     count = 0
     for [part] in subdivide([share], [(wanted.column,)], lambda sides: sides[0].fits):
         distinct = (frame[[wanted.column]].unique() for frame in part.frames())

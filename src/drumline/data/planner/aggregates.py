@@ -24,12 +24,19 @@ class _IndivisibleError(Exception):
 
 class DistinctCount(NamedTuple):
     column: str
+    in_lists: bool = False  # The column holds lists of the values.
 
 
 class Quantile(NamedTuple):
     values: pl.Expr
     fraction: float
     method: str | None  # None for a median.
+
+
+def values_of(wanted: DistinctCount | Quantile) -> pl.Expr:
+    if isinstance(wanted, Quantile):
+        return wanted.values
+    return _flattened(pl.col(wanted.column)) if wanted.in_lists else pl.col(wanted.column)
 
 
 @dataclass(frozen=True)
@@ -50,7 +57,7 @@ def split(
 ) -> Halves | None:
     """None if any aggregate cannot be split. Some, such as means, can be only if the schema is known.
 
-    With `combines_more`, means of decimals and times are split, and quantiles do not hold back the others.
+    With `combines_more`, means of decimals and times are split, and `by_passes` kinds hold back no others.
     """
     splitter = _Splitter(schema, may_reread, may_select, combines_more)
     try:
@@ -162,8 +169,8 @@ class _Splitter:
         if self._may_reread and (statistic := self._statistic(node)) is not None:
             self.by_passes[name := f"__drumline_passes_{len(self.by_passes)}"] = statistic
             return to_tree(pl.col(name).first())
-        if self._combines_more and isinstance(statistic := self._statistic(node), Quantile):
-            return self._of_gathered(node, statistic.values)
+        if self._combines_more and (statistic := self._statistic(node)) is not None:
+            return self._of_gathered(node, values_of(statistic))
         if (choice := self._choice(node)) is not None:
             return choice
         if kind == "Agg":
@@ -185,13 +192,13 @@ class _Splitter:
         raise _IndivisibleError
 
     def _of_gathered(self, node: Tree, values: pl.Expr) -> Tree:
-        """A quantile needs every value, so each block passes on a list of them beside its other partials."""
+        """A quantile or distinct count needs every value, so each block passes on a list of them."""
         lists = self._partial(values.implode())
         self._gathered.add(lists.meta.output_name())
         kind, body = tagged(node)
         gathered = to_tree(_flattened(lists))
         if kind == "Agg":
-            return {kind: {"Median": gathered}}
+            return {kind: dict.fromkeys(body, gathered)}
         return {kind: body | {"input": [gathered, *body["input"][1:]]}}
 
     def _of_selections(self, node: Tree) -> Tree:
@@ -264,6 +271,8 @@ class _Splitter:
         match node:
             case {"Agg": {"NUnique": {"Column": name}}}:
                 return DistinctCount(name)
+            case {"Agg": {"NUnique": {"Explode": {"input": {"Column": name}}}}} if name.startswith(_PARTIAL):
+                return DistinctCount(name, in_lists=True)
             case {"Agg": {"Median": values}}:
                 return Quantile(self._ranked(values), 0.5, None)
             case {
