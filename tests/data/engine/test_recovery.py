@@ -72,6 +72,38 @@ def test_lost_blocks_come_back_the_same_for_a_share_of_the_input(make_cluster, f
     assert 0 < scans(cluster) - before <= 48 * 2 / 4
 
 
+def test_a_loop_of_materialize_survives_a_loss_and_frees_what_it_made_again(make_cluster):
+    cluster = make_cluster(nodes=3, slots=1)
+    program = start(
+        cluster,
+        """
+        rows, side = dl.range(200_000, 6).with_columns(x=c("id")), dl.range(100).with_columns(one=1)
+        for _ in range(8):
+            rows = rows.repartition(6, by="x").join(side, on="id", how="left")
+            rows = rows.select("id", x=c("x") + c("one").fill_null(2)).materialize()
+        before = signature(rows.collect())
+        wait_for_fault()
+        assert signature(rows.collect()) == before
+        print("again", flush=True)
+        while not (HERE / "end").exists():
+            time.sleep(0.02)
+        """,
+    )
+
+    def holds_two_versions(status):  # Each has 3.2 MB, and as much again in its shuffle.
+        return sum(node["store_bytes"] for node in status["nodes"] if node["id"] != lost) < 14e6
+
+    program.wait_for_output("ready")
+    lost = None
+    cluster.wait_for_status(holds_two_versions, "earlier versions to go")
+    cluster.wipe(lost := "n1")
+    go(cluster)
+    program.wait_for_output("again")
+    cluster.wait_for_status(holds_two_versions, "the versions that were made again to go")
+    (cluster.work / "end").touch()
+    program.wait()
+
+
 def test_a_fault_in_mid_query_and_another_cluster_size_change_no_bit(make_cluster):
     body = "print(signature(pipeline().collect()))"
     clean = start(make_cluster(nodes=1, slots=2), body).wait().stdout
