@@ -38,7 +38,7 @@ results need nothing: files that are left alone are pinned, and files that are w
 
 ## Expansions
 
-Frames after `repartition` were never cut, because a function may need whole keys. `whole_keys.py` finds where that is so.
+Frames after `repartition` were never cut, because a function may need whole keys. `logical/properties.py` finds where that is so.
 
 | Option, where a function follows `repartition(by=)` | Verdict |
 |---|---|

@@ -12,7 +12,7 @@ node to 511 MB, where others stay under 240 MB.
 | Rewrite the plan: a median as a sort, a distinct count as two groupings | Every query pays, though few keys are hot |
 | **Read only a key that is too large in several passes** | Nothing changes for other keys. The hot one is slow, and runs on one core |
 
-Only the last was built (`operators/groups.py`). The key's rows are in the stores already, and can be read again.
+Only the last was built (`operators/hot_keys.py`). The key's rows are in the stores already, and can be read again.
 
 - A median or quantile is a quickselect with about 1,024 pivots, so each round of two passes leaves about a
   thousandth of the values. It finds the two neighbours, and Polars interpolates them, so that result types and
