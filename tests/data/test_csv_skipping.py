@@ -5,7 +5,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.io import csv, csv_skipping
+from drumline.data.io import csv_skipping
 from drumline.data.io.source import ScanOptions, Tally
 from tests.data.reading import write
 
@@ -17,14 +17,15 @@ KINDS = ["ping", "ping", "pong", "ping", "stop", "pin", "ping", "pings", "ping",
 @pytest.fixture(autouse=True)
 def skipped(monkeypatch):
     """The bytes that each chunk lost."""
-    lost = []
+    lost, without_rejected = [], csv_skipping.LineSkipper.without_rejected
 
-    def noting(data, *others):
-        lost.append(len(data) - len(kept := csv_skipping.without_rejected_lines(data, *others)))
+    def noting(skipper, data, layout):
+        lost.append(len(data) - len(kept := without_rejected(skipper, data, layout)))
         return kept
 
     monkeypatch.setattr(csv_skipping, "LEAST_BYTES", 100)
-    monkeypatch.setattr(csv, "without_rejected_lines", noting)
+    monkeypatch.setattr(csv_skipping, "SAMPLES", 1)  # So that no odd line is in the sample.
+    monkeypatch.setattr(csv_skipping.LineSkipper, "without_rejected", noting)
     return lost
 
 

@@ -72,14 +72,16 @@ static Py_ssize_t copy_others(const Test *test, Bytes data, Bytes end, char *out
 static PyObject *skip_lines(PyObject *module, PyObject *args) {
     Test test;
     Bytes data;
+    unsigned char quote;
     Py_ssize_t size;
-    if (!PyArg_ParseTuple(args, "y#cy#ny#", &data, &size, &test.separator, &test.rules, &test.columns,
-                          &test.tested, &test.unwanted, &test.unwanted_bytes))
+    if (!PyArg_ParseTuple(args, "y#ccy#ny#", &data, &size, &test.separator, &quote, &test.rules,
+                          &test.columns, &test.tested, &test.unwanted, &test.unwanted_bytes))
         return NULL;
     if (!size || data[size - 1] != '\n' || !test.unwanted_bytes || test.unwanted[test.unwanted_bytes - 1] != '\n' ||
         test.separator == '\n' || test.tested < 0 || test.tested >= test.columns)
         return PyErr_Format(PyExc_ValueError, "the lines and values must end in line feeds, and have that column");
-    for (int byte = 0; byte < 256; byte++) test.is_text[byte] = byte >= ' ' && byte <= '~' && byte != test.separator;
+    for (int byte = 0; byte < 256; byte++)
+        test.is_text[byte] = byte >= ' ' && byte <= '~' && byte != test.separator && byte != quote;
     char *out = PyMem_Malloc(size);
     if (!out) return PyErr_NoMemory();
     PyObject *kept = PyBytes_FromStringAndSize(out, copy_others(&test, data, data + size, out));

@@ -14,7 +14,7 @@ from drumline.data.io import csv_advice as advice
 from drumline.data.io import csv_values as values
 from drumline.data.io.csv_header import HeaderOptions
 from drumline.data.io.csv_layout import Layout, Names, cells, is_unnamed
-from drumline.data.io.csv_skipping import without_rejected_lines
+from drumline.data.io.csv_skipping import LineSkipper
 from drumline.data.io.csv_values import CsvColumnRules, Example, Kind
 from drumline.data.io.drift import folded
 from drumline.data.io.files import ReadRequest
@@ -162,8 +162,17 @@ class CsvFormat:
     # In executors
 
     def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
+        nulls = self.null_values
+        skipper = LineSkipper(request, list(nulls.values()) if isinstance(nulls, Mapping) else nulls)
+
+        def parse_wanted(data: bytes, layout: Layout) -> pl.DataFrame:
+            if (fewer := skipper.without_rejected(data, layout)) is not data:
+                with suppress(RecordError):  # Only the whole chunk tells the error's line.
+                    return self._parse(fewer, layout, request)
+            return self._parse(data, layout, request)
+
         def parse(data: bytes, layout: Layout) -> pl.DataFrame:
-            rows = self._parse_wanted(layout.syntax.tidy(data), layout, request).lazy()
+            rows = parse_wanted(layout.syntax.tidy(data), layout).lazy()
             if absent := [name for name in request.needed if name not in layout.names]:
                 rows = rows.with_columns(pl.lit(None, request.schema[name]).alias(name) for name in absent)
             return request.finish(rows).collect(engine="in-memory")
@@ -193,14 +202,6 @@ class CsvFormat:
                 if (end := syntax.last_end(data)) < len(data):
                     raise RecordError(start + end, syntax.unending())
                 yield Chunk(piece.file, start, data, layout)
-
-    def _parse_wanted(self, data: bytes, layout: Layout, request: ReadRequest) -> pl.DataFrame:
-        if request.options.skips_lines:
-            nulls = self.null_values.values() if isinstance(self.null_values, Mapping) else self.null_values
-            if (fewer := without_rejected_lines(data, layout, request, list(nulls))) is not data:
-                with suppress(RecordError):  # Only the whole chunk tells the error's line.
-                    return self._parse(fewer, layout, request)
-        return self._parse(data, layout, request)
 
     def _parse(self, data: bytes, layout: Layout, request: ReadRequest) -> pl.DataFrame:
         names, syntax = layout.names, layout.syntax

@@ -6,6 +6,7 @@ only if it is sure to parse without complaint, so the rows and the errors are th
 
 from collections import Counter
 from collections.abc import Collection, Mapping
+from functools import cached_property
 from typing import Any
 
 import polars as pl
@@ -37,47 +38,69 @@ _RULES: Mapping[Any, int] = {
 }
 
 
-def without_rejected_lines(
-    data: bytes, layout: Layout, request: ReadRequest, nulls: Collection[str]
-) -> bytes:
-    """`data` itself, unless at least half of its lines seem to go. `nulls` are the texts that mean null."""
-    if request.predicate is None or len(data) < LEAST_BYTES or not _is_plain(layout):
+class _Test:
+    """A part of the filter that reads one column, with its verdicts on the texts seen so far."""
+
+    def __init__(self, expression: pl.Expr, column: str) -> None:
+        self.column, self._expression = column, expression
+        self._passes: dict[str, bool] = {}
+
+    def rejected(self, texts: list[str]) -> list[str]:
+        if new := [text for text in texts if text not in self._passes]:
+            try:
+                passed = pl.DataFrame({self.column: new}).filter(self._expression).to_series().to_list()
+            except pl.exceptions.PolarsError:
+                passed = new
+            self._passes |= {text: text in passed for text in new}
+        return [text for text in texts if not self._passes[text]]
+
+
+class LineSkipper:
+    def __init__(self, request: ReadRequest, nulls: Collection[str]) -> None:
+        """`nulls` are the texts that mean null."""
+        self._request, self._nulls = request, {"", *nulls}
+
+    @cached_property
+    def _tests(self) -> list[_Test]:
+        predicate = self._request.predicate if self._request.options.skips_lines else None
+        parts = [] if predicate is None else conjuncts(predicate)
+        return [_Test(part, *names) for part in parts if len(names := set(part.meta.root_names())) == 1]
+
+    def without_rejected(self, data: bytes, layout: Layout) -> bytes:
+        """`data` itself, unless at least half of its lines seem to go."""
+        if len(data) < LEAST_BYTES or not self._tests or not _is_plain(layout):
+            return data
+        schema, needed, syntax = self._request.schema, set(self._request.needed), layout.syntax
+        types = {name: schema[name].base_type() if name in needed else pl.String for name in layout.names}
+        if not all(dtype in _RULES for dtype in types.values()):
+            return data
+        for test in (test for test in self._tests if types.get(test.column) == pl.String):
+            column = layout.names.index(test.column)
+            if unwanted := self._unwanted(test, _sample(data, layout, column)):
+                rules = bytes(_RULES[dtype] for dtype in types.values())
+                kept = skip_lines(data, syntax.separator, syntax.quote or b"\n", rules, column, unwanted)
+                # Every line with a quote stays. Where there is one, a line need not be a record.
+                return data if syntax.has_quotes(kept) else kept
         return data
-    types = {name: request.schema[name] if name in request.needed else pl.String() for name in layout.names}
-    if not all(dtype.base_type() in _RULES for dtype in types.values()):
-        return data
-    separator = layout.syntax.separator
-    for test in conjuncts(request.predicate):
-        name, *others = set(test.meta.root_names()) or [""]
-        if others or types.get(name) != pl.String:
-            continue
-        column = layout.names.index(name)
-        lines = (line.split(separator) for line in _sampled_lines(data))
-        sample = [fields[column].decode(errors="replace") for fields in lines if len(fields) == len(types)]
-        if (unwanted := _rejected(test, name, sample, nulls)) and not layout.syntax.has_quotes(data):
-            rules = bytes(_RULES[dtype.base_type()] for dtype in types.values())
-            return skip_lines(data, separator, rules, column, "\n".join([*unwanted, ""]).encode())
-    return data
+
+    def _unwanted(self, test: _Test, sample: list[str]) -> bytes:
+        counts = Counter(text for text in sample if text not in self._nulls)
+        rejected = test.rejected([text for text, _ in counts.most_common(MOST_TEXTS)])
+        is_worthwhile = 2 * sum(counts[text] for text in rejected) >= len(sample)
+        return "".join(f"{text}\n" for text in rejected).encode() if is_worthwhile else b""
 
 
 def _is_plain(layout: Layout) -> bool:
     syntax, notation = layout.syntax, layout.notation
     has_habits = syntax.comment or syntax.is_spaced or notation.decimal_comma or notation.thousands
-    return syntax.eol == b"\n" and syntax.separator in SEPARATORS.encode() and not has_habits
+    is_usual = syntax.separator in SEPARATORS.encode() and syntax.quote in (b'"', b"'", None)
+    return syntax.eol == b"\n" and is_usual and not has_habits
 
 
-def _sampled_lines(data: bytes) -> list[bytes]:
-    starts = range(0, len(data), len(data) // SAMPLES)
-    return [line for start in starts for line in data[start : start + SAMPLE_BYTES].splitlines()[1:-1]]
-
-
-def _rejected(test: pl.Expr, name: str, sample: list[str], nulls: Collection[str]) -> list[str]:
-    """The common texts that fail the test, or none if they are less than half of the sample."""
-    counts = Counter(text for text in sample if text and text not in nulls)
-    common = pl.Series(name, [text for text, _ in counts.most_common(MOST_TEXTS)], pl.String)
-    try:
-        passed = common.to_frame().filter(test).to_series().to_list()
-    except pl.exceptions.PolarsError:
+def _sample(data: bytes, layout: Layout, column: int) -> list[str]:
+    """Some of the column's texts, or none if the lines that they are taken from have quotes."""
+    windows = [data[start : start + SAMPLE_BYTES] for start in range(0, len(data), len(data) // SAMPLES)]
+    if any(map(layout.syntax.has_quotes, windows)):
         return []
-    rejected = [text for text in common if text not in passed]
-    return rejected if 2 * sum(counts[text] for text in rejected) >= len(sample) else []
+    lines = (line.split(layout.syntax.separator) for each in windows for line in each.splitlines()[1:-1])
+    return [fields[column].decode(errors="replace") for fields in lines if len(fields) == len(layout.names)]
