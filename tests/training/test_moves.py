@@ -1,9 +1,11 @@
 """A gang leaves a throttled node with the same bits, and stays if a move could change its result."""
 
+import contextlib
 import json
 
 import pytest
 
+from tests.faults.hosts import Hosts
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
@@ -19,6 +21,8 @@ def fit(gang, kind, released):
         from installed import counter
     if kind == "file":
         log = open(f"{released}-log-{gang.rank}", "w")
+    if kind == "crash" and gang.generation:
+        os._exit(7)
     if kind == "exclusive":
         os.mkdir(f"{released}-folder-{gang.rank}")
     for epoch in gang.epochs(2):
@@ -48,7 +52,7 @@ def main(gang):
             module.__file__, module.calls = sysconfig.get_path("purelib") + "/installed.py", 0
     return fit(gang, kind, released)
 
-result = dl.train(main, dl.range(80_000), workers=2, name="run", max_restarts=0)
+result = dl.train(main, dl.range(40_000), workers=2, name="run", max_restarts=0)
 print(json.dumps([result.values, result.generations]))
 """
 
@@ -83,13 +87,25 @@ print(json.dumps([result.values, result.generations]))
 """
 
 
-def run_throttled(cluster, kind, awaited, program=PROGRAM):
+def slow(cluster, node):
+    return throttled(cluster.pid(node), 8)
+
+
+@contextlib.contextmanager
+def far(cluster, node):
+    cluster.wait_for_status(lambda status: status["gangs"][0]["step"] > 1500)  # It has a usual pace by then.
+    cluster.move_away(node, 0.05)
+    yield
+    cluster.move_away(node, 0)
+
+
+def run_throttled(cluster, kind, awaited, program=PROGRAM, fault=slow):
     """Check the result against a clean run's. Return the generations, the slow node and the event's text."""
     program, released = cluster.write(program), cluster.work / "released"
     job = cluster.start(program, kind, released)
     gang = cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])[0]
     node = gang["members"][1]["node"]
-    with throttled(cluster.pid(node), 8):
+    with fault(cluster, node):
         [event, *_] = wait_for(lambda: [e for e in cluster.json("events") if e["kind"] == awaited], awaited)
         cluster.wait_for_status(lambda status: f"node {node} is" in (status["gangs"][0]["move"] or ""))
     assert f"node {node} is" in cluster.cli("status").stdout
@@ -108,6 +124,13 @@ def test_a_gang_leaves_a_slow_node_with_the_same_bits_and_no_restart(make_cluste
     assert node not in [member["node"] for member in cluster.status()["gangs"][0]["members"]]
 
 
+def test_a_gang_leaves_a_far_node(tmp_path):
+    with contextlib.closing(Hosts(tmp_path, nodes=3, slots=1, memory="128MB")) as cluster:
+        cluster.delay(0)
+        _, node, text = run_throttled(cluster.up(), "plain", "gang moved", fault=far)
+    assert f"because node {node} is" in text and "ms farther" in text
+
+
 @pytest.mark.parametrize("kind", ["tracked", "untracked"])
 def test_a_pytorch_gang_moves_after_one_trial(make_cluster, kind):
     pytest.importorskip("torch")
@@ -124,6 +147,7 @@ def test_a_pytorch_gang_moves_after_one_trial(make_cluster, kind):
         ("library", "the library installed.counter"),
         ("file", "fit.log holds an open file"),
         ("exclusive", "FileExistsError"),
+        ("crash", "exited with code 7"),
     ],
 )
 def test_a_gang_stays_if_new_members_would_not_be_the_same(make_cluster, kind, reason):
