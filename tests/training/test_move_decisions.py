@@ -14,7 +14,7 @@ from drumline.training.messages import MemberProgress, Sender
 from drumline.training.move_messages import Probed
 
 NODES = ["n0", "n1", "n2", "n3"]
-SLOWDOWN = Slowdown(step_s=0.02, sound_step_s=0.01, lost_s=2, compute_s=0.005, is_in_arithmetic=True)
+SLOWDOWN = Slowdown(step_s=0.02, sound_step_s=0.01, lost_s=2, compute_s=0.005, suspects_cores=True)
 
 
 def probed(rank, speed=100.0, share=1.0, **round_trips_ms):

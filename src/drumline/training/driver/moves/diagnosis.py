@@ -17,7 +17,13 @@ EXPLAINED_SHARE = 0.1  # Of the time that a step has lost. A step may cross a li
 def diagnose(nodes: Sequence[str], probes: Sequence[Probed], slowdown: Slowdown) -> Diagnosis:
     """`nodes` are by rank. The probes ran the same work everywhere, so a rank's own code blames no node."""
     far_nodes = _far_nodes(nodes, probes, slowdown.step_s - slowdown.sound_step_s)
-    return Diagnosis(slowdown.compute_s, _slow_nodes(nodes, probes), far_nodes)
+    return Diagnosis(slowdown.compute_s, _worst(_slow_nodes(nodes, probes)), _worst(far_nodes))
+
+
+def _worst(by_node: dict[str, float]) -> dict[str, float]:
+    """Machines differ anyway, and each node that is blamed leaves the gang less room to move into."""
+    half = max(by_node.values(), default=0) / 2
+    return {node: value for node, value in by_node.items() if value >= half}
 
 
 def _slow_nodes(nodes: Sequence[str], probes: Sequence[Probed]) -> dict[str, float]:

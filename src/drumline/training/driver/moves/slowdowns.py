@@ -14,6 +14,7 @@ FEWEST_SLOW_WINDOWS, MOST_SLOW_WINDOWS, SHORTEST_SLOWDOWN_S = 3, 400, 2.0
 # A step is slow if it takes this many times as long as usual. Each false alarm raises that for a while.
 SLOW_STEP, FALSE_ALARM_MARGIN, MOST_FALSE_ALARMS, FALSE_ALARM_MEMORY_S = 1.1, 0.1, 4, 60.0
 SLOW_ARITHMETIC = 1.5  # Against the usual. Shared cores differ by nearly that much with nothing wrong.
+MUCH_SLOWER_STEP = 1.2  # A crowded machine may wake its members late, and hardly lengthen their arithmetic.
 LAGGARD = 1.8  # The slowest rank's arithmetic, against the median rank's.
 STARVED_SHARE = 0.5  # A gang that waits longer for rows is not held back by its members.
 
@@ -23,7 +24,7 @@ class Slowdown(NamedTuple):
     sound_step_s: float  # What a step would take with the cause removed.
     lost_s: float  # So far.
     compute_s: float  # The median rank's, in a step.
-    is_in_arithmetic: bool
+    suspects_cores: bool  # If not, only the links are probed, which costs next to nothing.
 
 
 class _Window(NamedTuple):
@@ -52,7 +53,6 @@ class SlowdownDetector:
     """
 
     def __init__(self, size: int) -> None:
-        self.set_up_s = 0.0  # The longest that a member took to reach its first step.
         self._times = [_Times() for _ in range(size)]
         self._last_steps: dict[int, int] = {}
         self._usual: deque[_Window] = deque(maxlen=USUAL_WINDOWS)
@@ -64,7 +64,6 @@ class SlowdownDetector:
         rank = report.sender.rank
         last_step, self._last_steps[rank] = self._last_steps.get(rank), report.step
         if last_step is None:
-            self.set_up_s = max(self.set_up_s, report.compute_s)
             return None
         times = self._times[rank]
         times.steps += report.step - last_step
@@ -123,7 +122,8 @@ class SlowdownDetector:
         sound_s = self._sound_step_s(now)
         has_grown = bool(self._usual) and now.slowest_s > SLOW_ARITHMETIC * _typical(self._usual).slowest_s
         lost_s = seconds * (1 - sound_s / now.step_s)
-        return Slowdown(now.step_s, sound_s, lost_s, now.median_s, has_grown or self._lags(now))
+        suspects_cores = has_grown or self._lags(now) or now.step_s > MUCH_SLOWER_STEP * sound_s
+        return Slowdown(now.step_s, sound_s, lost_s, now.median_s, suspects_cores)
 
 
 def _typical(windows: deque[_Window]) -> _Window:

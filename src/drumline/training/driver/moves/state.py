@@ -141,14 +141,14 @@ class MoveState:
     def __init__(self) -> None:
         self.phase = Phase.WATCHING
         self.checkpoint_s = 0.0  # What saving one takes, and so about what loading one does.
+        self._set_ups_s: dict[int, float] = {}  # By rank, the time to its first step in the run.
         self._generation = -1
         self._nodes: list[str] = []
         self._detector = SlowdownDetector(0)
         self._attempt: _Attempt | None = None
         self._volatile: set[str] = set()  # Variables that differ each time the same steps run.
         self._now_s = self._attempted_at_s = self._wait_s = 0.0
-        self._epoch_began: tuple[int, int] | None = None  # An epoch, and about its first step.
-        self._steps_per_epoch: float | None = None
+        self._steps_per_epoch = 0.0  # At least.
 
     def begin(self, generation: int, nodes: list[str]) -> None:
         """Watch a generation that has started to run. Any attempt ended with the last one."""
@@ -176,9 +176,7 @@ class MoveState:
             ):
                 return self._collect(attempt, attempt.new, event, self._on_new_paused)
             case Phase.SWITCHING, Switched() if attempt.trial:
-                set_up_s = self._detector.set_up_s
                 self.begin(attempt.trial.generation, attempt.trial.nodes)
-                self._detector.set_up_s = set_up_s
                 self._wait_longer()
                 return [GoOn()]
             case Phase.PLANNING | Phase.TRYING | Phase.SWITCHING, Failed(reason):
@@ -186,9 +184,10 @@ class MoveState:
         return []
 
     def _on_report(self, report: MemberProgress) -> list[Instruction]:
+        self._set_ups_s.setdefault(report.sender.rank, report.compute_s)
         if report.sender.rank == 0:
             self._now_s += report.data_s + report.compute_s + report.all_reduce_s
-            self._note_epoch(report)
+            self._steps_per_epoch = max(self._steps_per_epoch, report.step / (report.epoch + 1))
         slowdown = self._detector.on_report(report)
         if (
             not slowdown
@@ -200,26 +199,22 @@ class MoveState:
             max(round(COMPARED_S / slowdown.sound_step_s), FEWEST_COMPARED_STEPS), MOST_COMPARED_STEPS
         )
         attempt = _Attempt(slowdown, steps)
-        price_s = PROBE_S + 2 * self._trial_s(attempt)
-        if min(slowdown.lost_s, self._still_to_lose_s(report, slowdown)) < price_s:
+        price_s = PROBE_S + self._trial_s(attempt)
+        # The price doubles if a second trial is needed, and the rest of the run must pay for that too.
+        if slowdown.lost_s < price_s or self._still_to_lose_s(report, slowdown) < 2 * price_s:
             return []
         self.phase, self._attempt = Phase.PROBING, attempt
-        return [ProbeMachines(slowdown.is_in_arithmetic)]
-
-    def _note_epoch(self, report: MemberProgress) -> None:
-        if report.epoch and (not self._epoch_began or report.epoch > self._epoch_began[0]):
-            self._epoch_began = report.epoch, report.step
-            self._steps_per_epoch = report.step / report.epoch
+        return [ProbeMachines(slowdown.suspects_cores)]
 
     def _still_to_lose_s(self, report: MemberProgress, slowdown: Slowdown) -> float:
         """The length of an epoch is not known before the first has ended."""
-        if self._steps_per_epoch is None:
+        if not report.epoch:
             return float("inf")
         steps_left = report.epochs * self._steps_per_epoch - report.step
         return steps_left * (slowdown.step_s - slowdown.sound_step_s)
 
     def _trial_s(self, attempt: _Attempt) -> float:
-        start_s = START_S + self.checkpoint_s + self._detector.set_up_s
+        start_s = START_S + self.checkpoint_s + max(self._set_ups_s.values())
         return start_s + attempt.steps * attempt.slowdown.sound_step_s
 
     def _on_probed(self, attempt: _Attempt, probe: Probed) -> list[Instruction]:
