@@ -1,5 +1,8 @@
 """Compressed bytes come back as they were."""
 
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 
@@ -15,6 +18,15 @@ def test_noise_comes_back_and_hardly_grows(size, item_bytes):
     assert decompress(memoryview(packed)) == data
     decompress(packed, into := bytearray(size))
     assert into == data
+
+
+def test_no_lock_is_made_in_shared_memory():
+    program = """
+from drumline.storage.compression import compress, decompress
+decompress(compress(bytes(10_000)))
+assert "/dev/shm" not in open("/proc/self/maps").read()
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)
 
 
 def test_small_numbers_in_wide_types_shrink():

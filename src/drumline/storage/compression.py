@@ -6,6 +6,8 @@ from numcodecs import blosc
 
 # A worker has one core, and Blosc's own threads would not survive a fork.
 blosc.use_threads = False
+# Even so, the first call would make a lock for them in /dev/shm, which forked processes would then share.
+blosc._MUTEX_IS_INIT = True
 
 MAX_BYTES: int = blosc.MAX_BUFFERSIZE
 _LEVEL = 5
