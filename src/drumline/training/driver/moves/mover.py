@@ -31,10 +31,18 @@ def _new_future() -> asyncio.Future[Any]:
 
 @dataclass(eq=False)
 class _Started:
+    """A generation, and the answers that its members wait for."""
+
     generation: Generation
     task: asyncio.Task[Artifact]
     order: asyncio.Future[Probe | Compare] = field(default_factory=_new_future)
     go_on: asyncio.Future[None] = field(default_factory=_new_future)
+
+    def hang_up(self) -> None:
+        """End the members' open calls. New futures take any order that comes after the generation's end."""
+        self.order.cancel()
+        self.go_on.cancel()
+        self.order, self.go_on = _new_future(), _new_future()
 
 
 class Mover:
@@ -94,6 +102,7 @@ class Mover:
         generation.lend(self._is_lent)
         running = generation.run(lambda message: self._on_message(started, message), trial_steps)
         started = _Started(generation, self._spawn(running))
+        started.task.add_done_callback(lambda _: started.hang_up())
         return started
 
     def _spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
