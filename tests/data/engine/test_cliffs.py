@@ -11,6 +11,7 @@ import drumline as dl
 from drumline.data.logical import expressions
 from drumline.data.operators import hot_keys, joins
 from drumline.data.planner import aggregates, planner
+from drumline.data.planner.nested_aggregates import with_inner_values
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -85,6 +86,9 @@ def test_many_aggregates_of_a_hot_key():
             pl.corr("v2", "v3").alias("corr"),
             c("v4").top_k(3).sort(),
             pl.len(),
+            (c("v5") - c("v5").mean()).abs().median().alias("nested"),
+            c("v6").filter(c("v7") == c("v7").max()).sum().alias("at the top"),
+            (c("v6") - c("v6").mean()).rank().max().alias("held whole"),
         )
         for rows in both(
             400_000,
@@ -94,6 +98,48 @@ def test_many_aggregates_of_a_hot_key():
         )
     )
     assert_same(found, expected, "k")
+
+
+NESTED = [
+    (c("x") - c("x").mean()).abs().mean(),
+    ((c("x") - c("x").median()).abs() > c("x").std()).sum(),
+    (c("x") - c("x").median()).abs().median(),
+    c("y").filter(c("x") == c("x").max()).sum(),
+    (c("y") / c("y").count()).sum(),
+    *(c("x").skew(bias=bias) for bias in (True, False)),
+    *(c("x").kurtosis(bias=bias, fisher=fisher) for bias in (True, False) for fisher in (True, False)),
+    c("y").skew() + c("y").sum(),
+    pl.corr("x", "y"),
+    *(pl.cov("x", "y", ddof=ddof) for ddof in (0, 1)),
+]
+
+
+@pytest.mark.parametrize("dtype", [pl.Float64, pl.Float32, pl.Int16])
+@pytest.mark.parametrize(
+    "values",
+    [
+        [None] * 2,
+        [1, None],
+        [1, 2],
+        [1, 2, 4],
+        [3] * 7,
+        [1, 2, None, 4, 9, 9, 40],
+        [1, float("nan"), 3, 4, 5],
+    ],
+    ids=str,
+)
+def test_nested_aggregates_become_ones_that_can_be_split(values, dtype):
+    x = pl.Series(values, dtype=pl.Float64).cast(dtype, strict=False)
+    rows = pl.DataFrame({"k": 0, "x": x, "y": [None if at == 4 else at**2 for at in range(len(x))]})
+    wanted = [each.alias(str(at)) for at, each in enumerate(NESTED)]
+
+    def split(each):
+        return aggregates.split(["k"], [each], rows.schema, may_reread=True)
+
+    assert not any(map(split, wanted))
+    simpler = with_inner_values(wanted, rows.schema, lambda each: bool(split(each)), rows.group_by("k").agg)
+    assert [str(each) for each, new in zip(wanted, simpler, strict=True) if not split(new)] == []
+    assert_frame_equal(rows.group_by("k").agg(simpler), rows.group_by("k").agg(wanted), abs_tol=1e-6)
 
 
 def test_a_hot_key_is_read_a_fixed_number_of_times(monkeypatch):

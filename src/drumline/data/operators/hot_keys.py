@@ -21,6 +21,7 @@ from drumline.data.operators.pieces import Locations, MapOutput
 from drumline.data.operators.steps import aggregate, collect
 from drumline.data.planner import aggregates, sizes
 from drumline.data.planner.features import Feature
+from drumline.data.planner.nested_aggregates import with_inner_values
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
@@ -42,7 +43,15 @@ class HotKey:
         found = self._of(codec.merge([codec.detached(self._of(frame, ())) for frame in share.frames()]), ())
         may_select, is_alone = Feature.BOUNDED_FRAMES in share.context.features, found.height == 1
         expressions = [one for each in expressions for one in aggregates.by_output(each, keys, share.schema)]
-        splits = [aggregates.split(keys, [each], share.schema, is_alone, may_select) for each in expressions]
+
+        def split(expression: pl.Expr) -> aggregates.Halves | None:
+            return aggregates.split(keys, [expression], share.schema, is_alone, may_select)
+
+        if is_alone and Feature.NESTED_AGGREGATES in share.context.features:
+            expressions = with_inner_values(
+                expressions, share.schema, lambda e: bool(split(e)), self.aggregate
+            )
+        splits = list(map(split, expressions))
         whole = {at: self._read_by(each, keys) for at, each in enumerate(expressions) if splits[at] is None}
         passes = [each for halves in splits if halves for each in halves.by_passes.values()]
         with ExitStack() as cleanup:

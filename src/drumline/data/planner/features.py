@@ -41,6 +41,8 @@ class Feature(StrEnum):
     PRUNED_JOIN_SIDES = "pruned join sides"
     # A stage ends before its broadcast sides outgrow an executor, and any widening expression is cut.
     BOUNDED_STAGES = "bounded stages"
+    # A hot key's nested aggregates, moments and correlations are computed in passes, and round differently.
+    NESTED_AGGREGATES = "nested aggregates"
 
 
 Features = frozenset[Feature]
