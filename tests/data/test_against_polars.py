@@ -6,16 +6,21 @@ from pathlib import Path
 
 import pytest
 
-from drumline.data.planner import sizes
+from drumline.data.io.memory import FrameSource
+from drumline.data.planner import join_sides, sizes
 from tests.data.generated import generate
 
 
-@pytest.fixture(params=["default", "tiny"])
+@pytest.fixture(params=["default", "tiny", "sampled"])
 def block_sizes(request, monkeypatch):
     """With tiny sizes, the planner shuffles these small tables as it would large ones."""
-    if request.param == "tiny":
+    if request.param != "default":
         for name, value in {"MIB": 200, "BLOCK_BYTES": 600, "BROADCAST_BYTES": 0, "PIECE_BYTES": 1}.items():
             monkeypatch.setattr(sizes, name, value)
+    if request.param == "sampled":  # Joins then sample their sides, and filter one by the other's keys.
+        monkeypatch.setattr(sizes, "BROADCAST_BYTES", 150)
+        monkeypatch.setattr(join_sides, "TINY_BYTES", 0)
+        monkeypatch.setattr(FrameSource, "is_columnar", True)
 
 
 def comparable(frame, is_ordered):
