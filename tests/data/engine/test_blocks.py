@@ -24,7 +24,8 @@ def stored(heights):
             pieces[key] = list(map(memoryview, buckets.values()))
 
         frame = pl.DataFrame({"id": range(start, stop)})
-        WriteBlocks(Keep.INTERMEDIATE, False)(SimpleNamespace(emit_buckets=emit_buckets), iter([frame]))
+        context = SimpleNamespace(emit_buckets=emit_buckets, features=frozenset())
+        WriteBlocks(Keep.INTERMEDIATE, False)(context, iter([frame]))
     return StoredBlocks(stage, frame.schema, keep_frames=False), pieces
 
 
