@@ -15,8 +15,6 @@ from drumline.rpc.auth import WrongKeyError, dial
 from drumline.rpc.frames import FencedError
 from drumline.training.collectives import hubs, pairs
 from drumline.training.collectives.group import (
-    BRIEF_SPIN_S,
-    LONG_SPIN_S,
     Group,
     Listener,
     Peer,
@@ -24,6 +22,7 @@ from drumline.training.collectives.group import (
 )
 from drumline.training.collectives.link import Link
 from drumline.training.collectives.routes import PAIRS, Route, Routes
+from drumline.training.collectives.waiting import BRIEF_SPIN_S, LONG_SPIN_S
 
 
 def run(size, fn, nodes=None, spans_hosts=False):
@@ -293,11 +292,45 @@ def test_members_poll_for_long_only_if_cores_are_spare(cores, light_s, slow_netw
         polls = []
         for size in 40_000, 600_000, 40_000:
             group.expect_batches(size)
-            polls.append(group._spin_s)
+            polls.append(group._waiting.spin_s)
         return polls
 
     monkeypatch.setattr("os.sched_getaffinity", lambda _: range(cores))
     assert run(8, member, spans_hosts=True) == [[light_s, BRIEF_SPIN_S, light_s]] * 8
+
+
+@pytest.mark.parametrize(("cores", "is_bound"), [(1, False), (2, True), (3, True), (4, False)])
+def test_members_that_fill_a_host_sleep_on_cores_of_their_own(cores, is_bound, slow_network, monkeypatch):
+    allowed, own = set(range(10, 10 + cores)), threading.local()
+
+    def member(group):
+        group.expect_batches(600_000)
+        own.masks = []
+        group.barrier()
+        return own.masks
+
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: allowed)
+    monkeypatch.setattr("os.sched_setaffinity", lambda _, mask: own.masks.append(set(mask)))
+    masks = run(16, member, nodes=[rank // 2 for rank in range(16)], spans_hosts=True)
+    assert masks == [[{10 + rank % 2}, allowed] if is_bound else [] for rank in range(16)]
+
+
+@pytest.mark.parametrize(
+    ("nodes", "per_node", "size", "route"),
+    [
+        (1, 8, 42_000, Route("hubs", 0)),
+        (4, 8, 42_000, Route("hubs", 0)),
+        (32, 8, 4, Route("hubs", 1)),
+        (32, 8, 42_000, Route("hubs", 3)),
+        (32, 8, 2**22, Route("hubs", 32)),
+        (1024, 1, 2**22, PAIRS),
+    ],
+)
+def test_the_route_follows_the_gang_and_the_vector(nodes, per_node, size, route):
+    routes = Routes([Peer("", str(node), str(node)) for node in range(nodes) for _ in range(per_node)])
+    routes.round_trip_s = 0.001
+    assert routes.choose(size) == route
+    assert len(routes.partners(nodes * per_node - 1)) <= hubs.MOST_HUBS + 10
 
 
 def test_a_fast_network_gets_no_hubs():

@@ -11,20 +11,16 @@ import cloudpickle
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from drumline.cgroups import usable_cores
 from drumline.training.collectives import _loop
 from drumline.training.collectives.background import Background
 from drumline.training.collectives.connect import Listener, Peer, connect, share_memory
 from drumline.training.collectives.link import Link, PeerLostError
 from drumline.training.collectives.routes import PAIRS, Route, Routes
 from drumline.training.collectives.stamp import DTYPES, POSITION, Call
+from drumline.training.collectives.waiting import Waiting
 
 __all__ = ["Group", "Listener", "Peer", "PeerLostError"]
 
-SPIN_S = 0.002  # Waking from sleep costs more than a whole exchange.
-# On a slow network, polling throughout pays only while the host's other cores can carry the rows.
-LONG_SPIN_S, BRIEF_SPIN_S = 0.02, 0.0003
-LIGHT_BATCH_BYTES = 128 * 2**10
 # The first round of `all_gather` and `broadcast` has this much room, shared by all that offer an object.
 FIRST_ROUND_BYTES = 4 * 2**10
 COMBINERS = {"sum": 0, "mean": 0, "min": 1, "max": 2}
@@ -60,9 +56,7 @@ class Group:
         self.meanwhile: Callable[[], None] = lambda: None
         self.background = Background()
         self._blocked_s = 0.0
-        # A member that polls on a crowded host keeps the one it waits for off the core.
-        self._cores_each = usable_cores() / sum(peer.host == peers[rank].host for peer in peers)
-        self._spin_s = 0 if self._cores_each < 1 else SPIN_S
+        self._waiting = Waiting(rank, peers)
         self._routes = routes = Routes(peers)
         self._links = connect(listener, rank, peers, routes.partners(rank), generation)
         self.linked_ranks = sorted(self._links)
@@ -81,9 +75,8 @@ class Group:
 
     def expect_batches(self, size: int) -> None:
         """About this many bytes of rows will arrive for each step."""
-        if self._waits_for_network and self._cores_each >= 1:
-            has_spare_cores = self._cores_each >= 2 and size <= LIGHT_BATCH_BYTES
-            self._spin_s = LONG_SPIN_S if has_spare_cores else BRIEF_SPIN_S
+        if self._waits_for_network:
+            self._waiting.expect_slow_network(size)
 
     def close(self) -> None:
         self.background.close()
@@ -180,9 +173,16 @@ class Group:
     def _reduce_now(self, call: bytes, combiner: Combiner, source: Array, target: Array) -> None:
         if self.background.is_busy:
             self.background.finish()
-        started = perf_counter()
-        self._reduce(self._stamp(call), self.flags, combiner, source, target, self._spin_s, self.meanwhile)
+        started, stamp, waiting = perf_counter(), self._stamp(call), self._waiting
+        try:
+            self._reduce(stamp, self.flags, combiner, source, target, waiting.spin_s, self._on_long_wait)
+        finally:
+            waiting.unbind()
         self._blocked_s += perf_counter() - started
+
+    def _on_long_wait(self) -> None:
+        self.meanwhile()
+        self._waiting.bind_to_own_core()
 
     def _reduce(
         self,

@@ -12,12 +12,13 @@ from drumline.training.collectives.hubs import Hubs
 from drumline.training.collectives.pairs import Pairs, partners
 from drumline.training.collectives.schedule import Schedule
 
-MESSAGE_S = 25e-6  # To send a frame to another node, or to receive one.
-NETWORK_BYTES_PER_S = 500e6  # For a node, each way.
+MESSAGE_S = 15e-6  # To send a frame to another node, or to receive one.
+NETWORK_BYTES_PER_S = 1e9  # For a node, each way.
 # A round ends with its slowest message, so it takes more than half of the least round trip.
 ROUND_TRIPS_PER_ROUND = 0.75
 # Each further hub is one more machine that all must wait for, which outweighs the bytes of a small slice.
 LEAST_SLICE_BYTES = 12 * 2**10
+MOST_NODES_WITHOUT_HUBS = 8  # Their messages grow with the square, and a call waits for the slowest.
 LOOPBACK_ROUND_TRIP_S = 100e-6
 CACHED_SEGMENT_BYTES = 2**20  # Where rounds are cheap, a long vector goes in pieces that stay in the cache.
 
@@ -48,7 +49,7 @@ class Routes:
             return Route("hubs")
         if self._is_one_host and self.round_trip_s < LOOPBACK_ROUND_TRIP_S:
             return PAIRS  # Cores are the limit, and not a link. Pairs keep every member's core at work.
-        fewest = 0 if len(self.hubs.hubs) == self._nodes else 1
+        fewest = 0 if self._nodes <= min(len(self.hubs.hubs), MOST_NODES_WITHOUT_HUBS) else 1
         most = min(len(self.hubs.hubs), max(size // LEAST_SLICE_BYTES, 1))
         routes = [PAIRS, *(Route("hubs", count) for count in range(fewest, most + 1))]
         return min(routes, key=lambda route: self._cost_s(route, size))

@@ -1,0 +1,46 @@
+"""How a member waits in a collective call: how long it polls, and on which core it sleeps."""
+
+import contextlib
+import os
+from collections.abc import Sequence
+
+from drumline.cgroups import usable_cores
+from drumline.training.collectives.connect import Peer
+
+SPIN_S = 0.002  # Waking from sleep costs more than a whole exchange.
+# On a slow network, polling throughout pays only while the host's other cores can carry the rows.
+LONG_SPIN_S, BRIEF_SPIN_S = 0.02, 0.0003
+LIGHT_BATCH_BYTES = 128 * 2**10
+
+
+class Waiting:
+    def __init__(self, rank: int, peers: Sequence[Peer]) -> None:
+        neighbours = [other for other, peer in enumerate(peers) if peer.host == peers[rank].host]
+        self._place, self._neighbours = neighbours.index(rank), len(neighbours)
+        self._cores_each = usable_cores() / len(neighbours)
+        self._allowed_cores: set[int] | None = None  # While it is bound to one.
+        # A member that polls on a crowded host keeps the one it waits for off the core.
+        self.spin_s = 0 if self._cores_each < 1 else SPIN_S
+
+    def expect_slow_network(self, batch_bytes: int) -> None:
+        if self._cores_each >= 1:
+            has_spare_cores = self._cores_each >= 2 and batch_bytes <= LIGHT_BATCH_BYTES
+            self.spin_s = LONG_SPIN_S if has_spare_cores else BRIEF_SPIN_S
+
+    def bind_to_own_core(self) -> None:
+        """Call it before a long sleep, and `unbind` after, so that the user's code is never bound.
+
+        A host's members wake together. If they fill it, Linux often puts two on one core, and the whole gang
+        waits for the second. With cores to spare that is rare, and another gang may be on the same ones.
+        """
+        if self.spin_s == BRIEF_SPIN_S and self._allowed_cores is None:
+            allowed = os.sched_getaffinity(0)
+            if len(allowed) / 2 < self._neighbours <= len(allowed):
+                with contextlib.suppress(OSError):  # A sandbox may forbid it.
+                    os.sched_setaffinity(0, [sorted(allowed)[self._place]])
+                    self._allowed_cores = allowed
+
+    def unbind(self) -> None:
+        if self._allowed_cores:
+            os.sched_setaffinity(0, self._allowed_cores)
+            self._allowed_cores = None
