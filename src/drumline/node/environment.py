@@ -9,9 +9,6 @@ from drumline.protocol.types import SENT_VARIABLES, Caller
 _REPEATABLE = {"PYTHONHASHSEED": "0"}
 _PLAIN_OUTPUT = {"PYTHONUNBUFFERED": "1", "PYTHONIOENCODING": "utf-8:backslashreplace"}
 _THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
-# A pool's idle threads poll for about 0.1 ms. By default they would hold their cores all through an
-# all-reduce, just when the network needs them. See journal/cores.md.
-_BRIEF_POLLING = {"OPENBLAS_THREAD_TIMEOUT": "18", "GOMP_SPINCOUNT": "10000", "KMP_BLOCKTIME": "1"}
 # Fresh pages are slow, so freed memory is kept for reuse, within bounds. See journal/worker-allocators.md.
 _ALLOCATORS = {
     "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
@@ -25,7 +22,7 @@ _ALLOCATORS = {
 
 def worker_environment(threads: int) -> dict[str, str]:
     counts = dict.fromkeys(_THREAD_COUNTS, str(threads)) | {"POLARS_MAX_THREADS": "1"}
-    return _REPEATABLE | _ALLOCATORS | _BRIEF_POLLING | dict(os.environ) | _PLAIN_OUTPUT | counts
+    return _REPEATABLE | _ALLOCATORS | dict(os.environ) | _PLAIN_OUTPUT | counts
 
 
 def driver_environment(
