@@ -71,7 +71,8 @@ PROGRAM = """
         return state.tolist()
 
     options = {"workers": 8, "name": "run", "checkpoint_every": 10}
-    print(json.dumps(vars(dl.train(fit, rows(20_001), validation=rows(3_001), **options))))
+    result = dl.train(fit, rows(20_001), validation=rows(3_001), **options)
+    print(json.dumps({"values": result.values, "steps": result.steps, "generations": result.generations}))
 """
 
 
