@@ -39,7 +39,8 @@ it was about 1.35. The second pipeline took 3.3 s against 2.8 s, in one run.
 - **Dropping CSV lines before parsing them.** Only a fifth of the lines hold the text that the filter asks
   for, and parsing just those takes 4 ms for each 8 MB instead of 17. But the dropped lines must still be
   checked for truncation and encoding, and those passes over the bytes in NumPy cost more than was saved:
-  34 to 39 ms against 30 to 33 ms, with 16 processes reading at once. It would need native code.
+  34 to 39 ms against 30 to 33 ms, with 16 processes reading at once. It would need native code, which
+  [it now has](csv-line-skipping.md).
 - **Smaller chunks, to stay in the cache.** For a 33 MB file: 126 to 162 ms in chunks of 8 MB, 188 to 200 ms in
   chunks of 2 MB. Each call into Polars has a fixed cost. Putting the filter in the scan's own query changed nothing.
 - **Pausing the garbage collector during imports.** It only put the work off, and cost more: 0.13 to 0.15 s in

@@ -1,5 +1,8 @@
 # The shuffle: an index inside each map output, merged on its node
 
+This is the design of 0.1.0 and 0.2.0. The index inside each map output stays. Merging on nodes gave way to
+[a second pass](two-pass-shuffle.md), and `benchmarks/scale/small_pieces.py` went with it.
+
 ## The problem
 
 The target, a job of 40 TB, has 160,000 input splits and 100,000 feature blocks. With an object for each pair, as in Ray
@@ -114,5 +117,3 @@ An extrapolation from `benchmarks/scale/small_pieces.py`. A node has 13 million 
 about 90 s, while the reducers wait, and serves them in 5 to 6 minutes if it makes one read at a time. Reducers of 900 MB
 take each merged bucket in two or three parts, which that benchmark does not do. With made-up records of that size, the
 driver took 3 s to plan the merges and write a table of 3 MB, and a reducer 1.5 s and 39 MB to order its 470,000 pieces.
-
-Left to do: merge while the maps still run, and delete the copy once its readers are done.
