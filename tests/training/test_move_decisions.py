@@ -87,6 +87,11 @@ def test_the_probes_blame(nodes, probes, blamed):
     assert diagnose(nodes, probes, SLOWDOWN).nodes == blamed
 
 
+def test_a_node_that_was_always_far_is_not_blamed_for_a_slight_slowdown():
+    probes = [probed(0, x=1), probed(1, n0=6, x=6)]
+    assert diagnose(NODES[:2], probes, SLOWDOWN._replace(step_s=0.0115)).nodes == []
+
+
 def digests_of(at_set_up, change):
     baseline = Baseline()
     baseline.add(at_set_up)

@@ -97,5 +97,6 @@ class Orders:
         if nodes.index(nodes[rank]) == rank:
             targets += sorted(probe.addresses.keys() - set(nodes))
         round_trips_s = time_links(targets, probe.addresses, self._key)
+        self._group.barrier()  # A member that computes would lengthen the round trips that others still time.
         speed, core_share = time_arithmetic() if probe.times_arithmetic else (None, None)
         self._link.notify(Probed(self._link.sender, speed, core_share, round_trips_s))
