@@ -72,7 +72,7 @@ PROGRAM = """
 
     options = {"workers": 8, "name": "run", "checkpoint_every": 10}
     result = dl.train(fit, rows(20_001), validation=rows(3_001), **options)
-    print(json.dumps({"values": result.values, "steps": result.steps, "generations": result.generations}))
+    print(json.dumps(dict(values=result.values, steps=result.steps, generations=result.generations)))
 """
 
 

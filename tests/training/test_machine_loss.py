@@ -32,7 +32,7 @@ PROGRAM = f"""
     result = dl.train(
         order_sensitive(3, at_step=hold), dl.range(800, blocks=12), workers=4, name="run", checkpoint_every=10
     )
-    print(json.dumps({"values": result.values, "steps": result.steps, "generations": result.generations}))
+    print(json.dumps(dict(values=result.values, steps=result.steps, generations=result.generations)))
 """
 
 
