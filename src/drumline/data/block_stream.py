@@ -32,7 +32,7 @@ __all__ += ["Digester", "clock_readings", "fingerprint", "old_records", "remater
 LAST = "last"
 PARTITIONS_PER_PIECE = 8192
 PARTITIONS_PER_CHECK = 256
-RAW_SHARE = 1 / 4  # Of one host's stores. Rows that take less stay uncompressed.
+RAW_SHARE = 3 / 4  # Of one host's stores. Rows that take less stay uncompressed.
 
 
 class Block(Struct, frozen=True, gc=False):

@@ -60,7 +60,7 @@ class Rules(Struct, frozen=True):
     fewest_batch_rows: int = 2  # Batch normalisation refuses one row.
     chunk_bytes: int = MB // 8  # The unit in which large windows are assigned, or 0 if they never are.
     fewest_chunks: int = 16  # For each rank, in such a window.
-    large_gang: int = 16
+    large_gang: int = 32
     traded_one_in: int = 16  # Chunks that go to any rank, whatever their home.
 
     @property
