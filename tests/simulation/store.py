@@ -8,6 +8,7 @@ from tests.simulation.world import require
 
 CAPACITY = 64 * 1024
 ACTIONS = 80
+COPIES = Keep.CACHED, Keep.REPLICA  # Another node has the original.
 
 
 class Store:
@@ -57,7 +58,7 @@ class Store:
             elif do is Do.SPILL:
                 self.spilling.append(extent)
             elif do is Do.FORGET:
-                require(extent.keep is Keep.CACHED, "store loss", f"{extent} was dropped")
+                require(extent.keep in COPIES, "store loss", f"{extent} was dropped")
                 self.named.remove(extent)
 
     def take(self, items):
@@ -96,7 +97,7 @@ class Store:
             self.perform(self.budget.delete(self.take(self.named)))
 
     def demote(self):
-        if made_here := [extent for extent in self.named if extent.keep is not Keep.CACHED]:
+        if made_here := [extent for extent in self.named if extent.keep not in COPIES]:
             self.budget.demote(self.random.choice(made_here))
 
     def end_spill(self):
