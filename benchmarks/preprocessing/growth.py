@@ -10,6 +10,7 @@ import time
 from functools import partial
 
 import polars as pl
+import psutil
 from polars.testing import assert_frame_equal
 
 import drumline as dl
@@ -63,15 +64,23 @@ def summary(rows):
     return sums.collect()
 
 
+def cpu_seconds(leaders):
+    """Of the nodes' processes, with those that have ended. A busy host sways it less than the clock."""
+    time.sleep(1.5)  # The executors end.
+    trees = (each for top in map(psutil.Process, leaders) for each in [top, *top.children(recursive=True)])
+    return sum(sum(process.cpu_times()[:4]) for process in trees)
+
+
 def measure(case, rows, columns, leaders):
-    time.sleep(1.5)  # The last case's executors end.
+    cpu_before = cpu_seconds(leaders)
     with peak_memory(leaders) as peaks:
         started = time.perf_counter()
         found = summary(case(lambda count=rows: dl.range(count), columns))
         seconds = time.perf_counter() - started
+    cpu = cpu_seconds(leaders) - cpu_before
     expected = summary(case(lambda count=rows: pl.LazyFrame().select(id=pl.int_range(count)), columns))
     assert_frame_equal(found, expected, rel_tol=1e-9)
-    return seconds, peaks["node_mb"]
+    return seconds, cpu, peaks["node_mb"]
 
 
 def main() -> None:
@@ -85,11 +94,15 @@ def main() -> None:
         leaders = [node["pid"] for node in status()["nodes"]]
         for name in [name for name in CASES if any(part in name for part in args.only)]:
             run = partial(measure, CASES[name], leaders=leaders)
-            seconds, node_mb = run(args.rows, args.columns)
-            figures = {"case": name, "seconds": seconds, "node_mb": node_mb}
+            seconds, cpu, node_mb = run(args.rows, args.columns)
+            figures = {"case": name, "seconds": seconds, "cpu_seconds": cpu, "node_mb": node_mb}
             for grown, size in {"rows": (10, 1), "columns": (1, 10)}.items():
-                more_seconds, more_mb = run(args.rows * size[0], args.columns * size[1])
-                figures |= {f"{grown}_time_ratio": more_seconds / seconds, f"{grown}_node_mb": more_mb}
+                more_seconds, more_cpu, more_mb = run(args.rows * size[0], args.columns * size[1])
+                figures |= {
+                    f"{grown}_time_ratio": more_seconds / seconds,
+                    f"{grown}_cpu_ratio": more_cpu / cpu,
+                }
+                figures[f"{grown}_node_mb"] = more_mb
             print_figures(figures)
 
 

@@ -212,8 +212,9 @@ def test_the_session_answers_while_a_query_is_planned(module, name, monkeypatch)
     assert answers == [True]
 
 
-def test_a_stage_holds_only_so_many_broadcast_bytes(monkeypatch):
-    monkeypatch.setattr(planner, "STAGE_BROADCAST_BYTES", 40_000)
+@pytest.mark.parametrize("limit", [("STAGE_BROADCAST_BYTES", 40_000), ("STAGE_BROADCASTS", 2)])
+def test_a_stage_holds_only_so_many_broadcast_sides(monkeypatch, limit):
+    monkeypatch.setattr(planner, *limit)
     found, expected = both(3000, lambda rows: rows)
     for at in range(5):  # Two of these sides fit.
         sides = both(1000, lambda rows, at=at: rows.select(c("id") * (at + 1), c("id").alias(f"v{at}")))

@@ -34,9 +34,9 @@ class Branch:
     scanned: frozenset[str] = frozenset()
 
     @property
-    def broadcast_bytes(self) -> int:
-        """What an executor holds throughout."""
-        return sum(made.size for side in self.whole if side.is_broadcast for made in side.outputs if made)
+    def broadcast_sizes(self) -> list[int]:
+        """The bytes of each side that an executor holds throughout."""
+        return [made.size for side in self.whole if side.is_broadcast for made in side.outputs if made]
 
     def then(self, step: Step, needs: Stage | None = None, unchanged: Collection[str] = ()) -> Self:
         steps = (*self.steps, step)

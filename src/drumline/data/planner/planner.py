@@ -36,6 +36,7 @@ T = TypeVar("T")
 
 FILTER_GUESS = 3  # A filter is taken to keep one row in this many.
 STAGE_BROADCAST_BYTES = 40 * sizes.MIB  # One side of the largest size, and any small ones.
+STAGE_BROADCASTS = 8  # However small its side, each join holds a frame while later steps work.
 MAX_KEYED_TASKS = 1024  # For `repartition(n, by=)`: beyond it, a task makes several of the n blocks.
 
 
@@ -407,9 +408,9 @@ class _NodePlanner:
 
     async def _with_room_for(self, side_bytes: int, flow: Flow) -> Flow:
         """Ends the flow's stage if its executors could not hold another broadcast side."""
-        held = max(branch.broadcast_bytes for branch in flow.branches)
-        is_full = held + side_bytes > STAGE_BROADCAST_BYTES and Feature.BOUNDED_STAGES in self.query.features
-        if self.choose("ends stage", is_full):
+        held = ([*branch.broadcast_sizes, side_bytes] for branch in flow.branches)
+        is_full = any(sum(each) > STAGE_BROADCAST_BYTES or len(each) > STAGE_BROADCASTS for each in held)
+        if self.choose("ends stage", is_full and Feature.BOUNDED_STAGES in self.query.features):
             return self.reread(await self.store("passing", flow), "passing")
         return flow
 
