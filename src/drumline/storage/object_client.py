@@ -133,10 +133,13 @@ class Store:
         )
 
     def put_buckets(
-        self, name: str, buckets: Mapping[int, Buffer], keep: Keep, compresses: bool = True
+        self, name: str, buckets: Mapping[int, Buffer | list[Buffer]], keep: Keep, compresses: bool = True
     ) -> ObjectInfo:
         """Store an indexed object, which `read_buckets` can read by range. Give the buckets in order."""
-        pieces = {bucket: _as_bytes(piece) for bucket, piece in buckets.items()}
+        pieces = {
+            bucket: list(map(_as_bytes, piece)) if isinstance(piece, list) else _as_bytes(piece)
+            for bucket, piece in buckets.items()
+        }
         return self._put(name, pack(pieces, compresses), keep)
 
     def annotate(self, name: str, note: bytes) -> None:

@@ -8,14 +8,20 @@ LEAST_COMPRESSED_BYTES = 1024
 _PADDING = memoryview(bytes(8))
 
 
-def pack(pieces: Mapping[int, memoryview], compresses: bool = True) -> list[memoryview]:
-    """The buffers of an object that has these pieces, which are given by bucket and in order."""
+def pack(pieces: Mapping[int, memoryview | list[memoryview]], compresses: bool = True) -> list[memoryview]:
+    """The buffers of an object that has these pieces, which are given by bucket and in order.
+
+    A piece may be a list of its parts, which are joined only to be compressed.
+    """
     views, entries = [], []
     for bucket, piece in pieces.items():
-        views.append(stored := _smaller(piece) if compresses else piece)
-        entries.append((bucket, len(piece), len(stored)))
-        if len(stored) % 8:
-            views.append(_PADDING[: -len(stored) % 8])
+        parts = stored = piece if isinstance(piece, list) else [piece]
+        if compresses:
+            stored = [_smaller(parts[0] if len(parts) == 1 else memoryview(b"".join(parts)))]
+        entries.append((bucket, sum(map(len, parts)), length := sum(map(len, stored))))
+        views += stored
+        if length % 8:
+            views.append(_PADDING[: -length % 8])
     return [*buckets.build_index(len(entries), entries), *views]
 
 

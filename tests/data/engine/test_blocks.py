@@ -8,6 +8,7 @@ import polars as pl
 import pytest
 
 from drumline.data.operators.blocks import WriteBlocks
+from drumline.data.operators.codec import codec_for
 from drumline.data.operators.work import Output
 from drumline.data.planner.flow import StoredBlocks
 from drumline.data.scheduler.stage import Needs, Stage
@@ -21,7 +22,7 @@ def stored(heights):
         def emit_buckets(part, buckets, _, task=task):
             stage.record(task, output := Output((part,), 0))
             [(key, _)] = output.objects(task)
-            pieces[key] = list(map(memoryview, buckets.values()))
+            pieces[key] = [memoryview(b"".join(parts)) for parts in buckets.values()]
 
         frame = pl.DataFrame({"id": range(start, stop)})
         context = SimpleNamespace(emit_buckets=emit_buckets, features=frozenset())
@@ -45,3 +46,12 @@ def test_even_partitions_have_the_same_rows_in_any_order_of_tasks(heights):
             assert rows["id"].to_list() == list(range(4 * at, 4 * at + 4)), order
         if order == tuple(range(5)):
             assert len(reads) == len(heights), "in order, each part is read once"
+
+
+def test_a_blocks_buffers_are_its_serialised_batch():
+    frame = pl.DataFrame(
+        {"n": [1, None, 3] * 9, "text": ["a", "bc", None] * 9, "list": [[1.5], [], None] * 9}
+    )
+    for rows in (frame, frame.slice(5, 11)):
+        coder = codec_for(rows)
+        assert b"".join(coder.buffers(rows)) == coder.batch(rows).serialize().to_pybytes()

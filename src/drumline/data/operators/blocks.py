@@ -70,8 +70,8 @@ class WriteBlocks:
         for blocks in batched(frames, sizes.BLOCK_BYTES):
             coder = codec.codec_for(blocks[0])
             blocks = [coder.portable(block) for block in blocks]
-            buffers = [coder.batch(block).serialize() for block in blocks]
-            rows, size = sum(map(len, blocks)), sum(buffer.size for buffer in buffers)
+            buffers = list(map(coder.buffers, blocks))
+            rows, size = sum(map(len, blocks)), sum(len(part) for parts in buffers for part in parts)
             part = Part(rows, size, codec.digest(blocks), coder.id, len(blocks))
             context.emit_buckets(part, dict(enumerate(buffers)), self.keep)
 
@@ -129,8 +129,8 @@ def write_whole(context: Context, frames: Frames) -> None:
     if blocks := list(frames):
         coder = codec.codec_for(blocks[0])
         frame = coder.portable(codec.merge(blocks))
-        buffer = coder.batch(frame).serialize()
-        context.emit(Part(frame.height, buffer.size, codec.digest([frame]), coder.id), [buffer], Keep.VALUE)
+        size = sum(map(len, buffers := coder.buffers(frame)))
+        context.emit(Part(frame.height, size, codec.digest([frame]), coder.id), buffers, Keep.VALUE)
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import io
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
+from itertools import accumulate
 from typing import Any
 
 import polars as pl
@@ -41,6 +42,13 @@ def _cast(frame: pl.DataFrame, dtypes: dict[str, DataType]) -> pl.DataFrame:
     )
 
 
+class _Written(list[Any]):
+    """A file that keeps what it is given."""
+
+    closed = False
+    write = list.append
+
+
 class Codec:
     """Writes and reads frames of one schema."""
 
@@ -62,6 +70,14 @@ class Codec:
         """The frame must have rows."""
         [batch] = portable.rechunk().to_arrow().to_batches()
         return self._stacking.stack(batch) if self._stacking else batch
+
+    def buffers(self, portable: pl.DataFrame) -> list[Any]:
+        """The bytes of `batch(...).serialize()`, in parts that share the frame's memory."""
+        batch, written = self.batch(portable), _Written()
+        with pa.ipc.new_stream(written, batch.schema) as stream:
+            stream.write_batch(batch)
+            ends = list(accumulate(map(len, written)))
+            return written[ends.index(batch.schema.serialize().size) + 1 :]
 
     def decode(self, pieces: Iterable[memoryview]) -> pl.DataFrame:
         """One contiguous frame. A single piece is read in place."""

@@ -51,7 +51,7 @@ class Context:
     def emit(self, part: Part, buffers: Sequence[Buffer], keep: Keep) -> None:
         self.store.put(self._next_name(part), buffers, keep)
 
-    def emit_buckets(self, part: Part, buckets: Mapping[int, Buffer], keep: Keep) -> None:
+    def emit_buckets(self, part: Part, buckets: Mapping[int, Buffer | list[Buffer]], keep: Keep) -> None:
         self.store.put_buckets(self._next_name(part), buckets, keep, self.compresses)
 
     def _next_name(self, part: Part) -> str:
