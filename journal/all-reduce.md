@@ -73,4 +73,5 @@ into Python, and there is no Python copy of the loop to keep in step. With the n
 1.36, with the same bits. The price is that building Drumline needs a C compiler.
 
 Shared memory would give 2 to 3% more. It needs a second way to sleep and to notice a dead peer, for a gain that
-vanishes on a real network, so it was left in the probe.
+vanishes on a real network, so it was left in the probe. With eight members on a machine that reasoning no longer
+held: [the exchange between machines](exchange.md) has what came next.

@@ -322,7 +322,7 @@ def test_members_that_fill_a_host_sleep_on_cores_of_their_own(cores, is_bound, s
         (4, 8, 42_000, Route("hubs", 0)),
         (32, 8, 4, Route("hubs", 1)),
         (32, 8, 42_000, Route("hubs", 3)),
-        (32, 8, 2**22, Route("hubs", 32)),
+        (32, 8, 2**22, Route("hubs", 24)),
         (1024, 1, 2**22, PAIRS),
     ],
 )

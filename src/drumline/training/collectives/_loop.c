@@ -42,7 +42,6 @@ static void combine(int op, int dtype, const char *lower, const char *upper, cha
 /* A call's state. Functions that return an int give 0, or -1 with a Python exception set. */
 
 enum { SEND, RECEIVE, PAYLOAD, WAIT, COMBINE, COPY }; /* As in schedule.py. */
-enum { IS_LONG = 1, LATEST_FIRST = 2 };                /* The argument of a WAIT. */
 enum { BUFFERS = 4, SPANS = 3 };
 
 typedef struct { int64_t buffer, start, size; } Span;
@@ -51,7 +50,6 @@ typedef struct { int64_t code, argument; Span spans[SPANS]; } Instruction;
 typedef struct {
     PyObject *link, *move;
     int fd;
-    int arrival; /* How many frames of this call had arrived when this peer's last one did. */
 } Wire;
 
 typedef struct {
@@ -66,7 +64,7 @@ typedef struct {
     const char *stamp;
     Py_ssize_t stamp_bytes;
     unsigned char flags;
-    int op, dtype, arrivals;
+    int op, dtype;
     double spin_s;
     PyObject *meanwhile;
     Py_buffer buffers[BUFFERS];
@@ -138,7 +136,7 @@ static int advance(Call *call, Frame *frame) {
             return IN_PYTHON(call, PyObject_CallMethod(link, "refuse", "y#y#", call->stamp, call->stamp_bytes,
                                                        frame->header, call->stamp_bytes));
     }
-    if (!frame->sending) call->flags |= frame->header[call->stamp_bytes], frame->wire->arrival = ++call->arrivals;
+    if (!frame->sending) call->flags |= frame->header[call->stamp_bytes];
     return 0;
 }
 
@@ -160,18 +158,12 @@ static int await_any(Call *call, int count) {
     return 0;
 }
 
-static int by_latest_arrival(const void *one, const void *other) {
-    const Frame *a = *(Frame *const *)one, *b = *(Frame *const *)other;
-    return a->wire->arrival != b->wire->arrival ? b->wire->arrival - a->wire->arrival : (a > b) - (a < b);
-}
-
-static int move_frames(Call *call, int count, int manner) {
+static int move_frames(Call *call, int count, int is_long) {
     Frame **pending = call->pending;
     for (int at = 0; at < count; at++) pending[at] = &call->frames[at];
-    if (manner & LATEST_FIRST) qsort(pending, count, sizeof *pending, by_latest_arrival);
     for (int at = 0; at < count; at++)
         if (pending[at]->sending && advance(call, pending[at])) return -1;
-    if (manner & IS_LONG && call->meanwhile != Py_None && IN_PYTHON(call, PyObject_CallNoArgs(call->meanwhile))) return -1;
+    if (is_long && call->meanwhile != Py_None && IN_PYTHON(call, PyObject_CallNoArgs(call->meanwhile))) return -1;
     for (;;) {
         int left = 0;
         for (int at = 0; at < count; at++) {
@@ -200,7 +192,8 @@ static int carry_out(Call *call, const Instruction *next, const Instruction *end
         size_t size = next->spans[0].size;
         if (next->code == SEND || next->code == RECEIVE) {
             *frame = (Frame){&call->wires[next->argument], next->code == SEND, part, part + 1, part + 1};
-            if (frame->sending) memcpy(frame->header, call->stamp, call->stamp_bytes), frame->header[call->stamp_bytes] = call->flags;
+            if (frame->sending) memcpy(frame->header, call->stamp, call->stamp_bytes);
+            frame->header[call->stamp_bytes] = call->flags;
             *part++ = (struct iovec){frame++->header, call->stamp_bytes + 1};
         } else if (next->code == PAYLOAD) {
             *part++ = (struct iovec){first, size};
@@ -225,7 +218,8 @@ static int check(const Call *call, const Instruction *next, const Instruction *e
     for (int has_frame = 0; ok && next < end; next++) {
         int is_frame = next->code == SEND || next->code == RECEIVE;
         int sized = next->code == COMBINE ? 3 : next->code == COPY ? 2 : 1;
-        ok = (uint64_t)next->code <= COPY && (is_frame ? (uint64_t)next->argument < (uint64_t)links : next->code != PAYLOAD || has_frame);
+        ok = (uint64_t)next->code <= COPY &&
+             (is_frame ? (uint64_t)next->argument < (uint64_t)links : next->code != PAYLOAD || has_frame);
         has_frame = is_frame || next->code == PAYLOAD;
         for (const Span *span = next->spans; ok && span < next->spans + SPANS; span++)
             ok = (uint64_t)span->buffer < BUFFERS && span->start >= 0 && span->size >= 0 &&

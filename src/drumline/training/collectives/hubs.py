@@ -14,13 +14,11 @@ from drumline.training.collectives.schedule import Buffer, Schedule, Span
 
 SEGMENT_BYTES = 4 * 2**20  # The longest vector for one schedule.
 # Every leader has a link to every hub, so this keeps the links from growing with the square of the nodes.
-MOST_HUBS = 32
+# With more, long vectors also lost packets, and took longer.
+MOST_HUBS = 24
 HUBS_ON_FEW_HOSTS = 4
 # From here on, waking a node's members once more costs less than leaving all additions to their leader.
 SHARE_ADDITIONS_BYTES = 128 * 2**10
-# The node that was heard last is likely to be last in the next step too, so hubs answer it first. With a long
-# vector they must not, since their answers would all meet on that node's link.
-LATEST_FIRST_BYTES = 256 * 2**10
 
 
 class Hubs:
@@ -146,7 +144,7 @@ class Hubs:
                 schedule.send(other, result.part(*share))
         for hub in other_hubs:
             schedule.receive(hub, result.part(*shares[hub]))
-        schedule.wait(is_long=not share, latest_first=result.size <= LATEST_FIRST_BYTES)
+        schedule.wait(is_long=not share)
 
     def _add_nodes(self, schedule: Schedule, rank: int, own: dict[int, Span], out: Span) -> None:
         first_cell = Span(Buffer.SCRATCH, 0, out.size)

@@ -1,6 +1,6 @@
 """Chooses between pairs and hubs, and the number of hubs, from a model of what each costs. Pure.
 
-The choice never changes a bit of the result. The constants are fitted in journal/all-reduce.md.
+The choice never changes a bit of the result. The constants are fitted in journal/exchange.md.
 """
 
 from collections.abc import Sequence

@@ -62,12 +62,9 @@ class Schedule:
     def receive(self, peer: int, *payload: Span) -> None:
         self._add_frame(_Code.RECEIVE, peer, payload)
 
-    def wait(self, is_long: bool = False, latest_first: bool = False) -> None:
-        """A long wait is one for the network, in which the member can do other work once it has sent.
-
-        Sending begins in the order noted, or else with the peers whose last frames arrived latest.
-        """
-        self._add(_Code.WAIT, is_long | latest_first << 1)
+    def wait(self, is_long: bool = False) -> None:
+        """A long wait is one for the network, in which the member can do other work once it has sent."""
+        self._add(_Code.WAIT, is_long)
 
     def combine(self, lower: Span, upper: Span, out: Span) -> None:
         """The lower ranks' value goes first everywhere, which settles NaN payloads and signed zeros."""
