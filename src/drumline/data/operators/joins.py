@@ -15,8 +15,8 @@ from drumline.data.operators import codec
 from drumline.data.operators.blocks import Broadcast
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import BucketRange, ReducerInput, Shuffled, subdivide
-from drumline.data.operators.keys import Hashes, hash_keys, key_codes, spread
-from drumline.data.operators.lookup import KeyFilter, KeyIndex, Rows, as_mask
+from drumline.data.operators.keys import Hashes, hash_keys, spread
+from drumline.data.operators.lookup import KeyIndex, Rows, as_mask
 from drumline.data.operators.steps import Operation, collect
 from drumline.data.planner import sizes
 from drumline.data.planner.features import Feature
@@ -120,20 +120,22 @@ class _Held:
 class _Indexed:
     """A held side whose keys are indexed once. Results come in the order of the passing rows.
 
-    It leaves to `_Held` the keys that it cannot index, and unless it `indexes_all`, keys that repeat.
+    It leaves to `_Held` the keys that it cannot index, and for an older record, keys that repeat.
     """
 
-    def __init__(self, spec: JoinSpec, side: int, frame: pl.DataFrame, indexes_all: bool) -> None:
+    def __init__(self, context: Context, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
+        indexes_all = Feature.INDEXED_JOINS in context.features
         if spec.how in ("semi", "anti") and not indexes_all:
             frame = frame.unique(spec.keys[side], maintain_order=True)
         self._spec, self._side, self._frame, self._indexes_all = spec, side, frame.rechunk(), indexes_all
-        self._held = _Held(spec, side, self._frame)
+        self._held, self._held_schema = _Held(spec, side, self._frame), (*frame.columns, *frame.dtypes)
         index = KeyIndex.of(self._keys(side, self._frame), spec.nulls_equal)
         self._index = index if index and (indexes_all or not index.repeats_keys) else None
-        self._empty: dict[object, pl.DataFrame] = {}  # The result's columns, for each passing schema.
+        # The result's columns, by both sides' schemas. A reducer meets the same ones in every partition.
+        self._empty: dict[object, pl.DataFrame] = context.cache.setdefault(f"columns {id(spec)} {side}", {})
 
     def join(self, passing: pl.DataFrame) -> Frames:
-        if (schema := (*passing.columns, *passing.dtypes)) not in self._empty:
+        if (schema := (self._held_schema, *passing.columns, *passing.dtypes)) not in self._empty:
             self._empty[schema] = self._spec.run(self._side, self._frame.clear(), passing.clear())
         empty = self._empty[schema]
         ours, theirs = self._keys(self._side, self._frame), self._keys(1 - self._side, passing)
@@ -220,40 +222,6 @@ def _runs_of_rows(partners: NDArray[Any], allowed_rows: int) -> Iterator[slice]:
 
 
 @dataclass(frozen=True)
-class MakeKeyFilter:
-    """One frame, with the words of a filter that these keys pass."""
-
-    keys: tuple[str, ...]
-    rows: int
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        made = KeyFilter.for_keys(self.rows)
-        for frame in frames:
-            made.add(key_codes([frame[name] for name in self.keys]))
-        yield pl.DataFrame({"words": made.bitmap})
-
-
-@dataclass(frozen=True)
-class ApplyKeyFilter:
-    """Drops most rows that can have no partner, so that they are never stored or shuffled."""
-
-    keys: tuple[str, ...]
-    words: Broadcast
-
-    def key_tests(self, context: Context, schema: pl.Schema) -> tuple[None, pl.Expr]:
-        return None, self._filter(context).as_test(self.keys)
-
-    def _filter(self, context: Context) -> KeyFilter:
-        return KeyFilter(self.words.frame(context)["words"].to_numpy())
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        others = self._filter(context)
-        for frame in frames:
-            rows = others.passing(key_codes([frame[name] for name in self.keys]))
-            yield frame if len(rows) == frame.height else frame.filter(as_mask(frame.height, rows))
-
-
-@dataclass(frozen=True)
 class BroadcastJoin:
     spec: JoinSpec
     side: int  # The one that is broadcast.
@@ -264,8 +232,7 @@ class BroadcastJoin:
 
     def _indexed(self, context: Context) -> _Indexed:
         if (key := f"join {id(self)}") not in context.cache:
-            indexes_all = Feature.INDEXED_JOINS in context.features
-            context.cache[key] = _Indexed(self.spec, self.side, self.rows.frame(context), indexes_all)
+            context.cache[key] = _Indexed(context, self.spec, self.side, self.rows.frame(context))
         return cast(_Indexed, context.cache[key])
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
@@ -289,11 +256,7 @@ class ShuffleJoin:
         shares = [side.share(context, wanted) for side, wanted in zip(self.sides, ranges, strict=True)]
         for pair in subdivide(shares, self.spec.keys, self._is_easy):
             if (side := self._side_to_hold(pair)) is not None:
-                hold = (
-                    partial(_Indexed, indexes_all=True)
-                    if Feature.INDEXED_JOINS in context.features
-                    else _Held
-                )
+                hold = partial(_Indexed, context) if Feature.INDEXED_JOINS in context.features else _Held
                 held = hold(self.spec, side, pair[side].whole())
                 for frame in pair[1 - side].frames():
                     yield from held.join(frame)

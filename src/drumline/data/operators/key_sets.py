@@ -1,6 +1,7 @@
-"""Semi and anti joins on a dense integer key, whose right side is broadcast as a bitmap however long it is.
+"""Broadcasts a join side's keys where its rows would be too many.
 
-The bitmap is a frame of its words that are not zero, so a stray key costs one row.
+A Bloom filter thins the other side before a shuffle. For a semi or anti join on a dense integer key, an exact
+bitmap does the whole join. That is a frame of its words that are not zero, so a stray key costs one row.
 """
 
 from dataclasses import dataclass
@@ -11,7 +12,8 @@ import polars as pl
 from drumline.data.operators.batching import batched
 from drumline.data.operators.blocks import Broadcast
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.lookup import KeyIndex, as_mask
+from drumline.data.operators.keys import key_codes
+from drumline.data.operators.lookup import KeyFilter, KeyIndex, as_mask
 from drumline.data.operators.steps import collect
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
@@ -20,6 +22,40 @@ KEY_TYPES = {pl.Int8(), pl.Int16(), pl.Int32(), pl.Int64(), pl.UInt8(), pl.UInt1
 WORD_BITS, _SHIFT = 64, 6
 ROW_BYTES = 16  # A word and its place.
 _FLAGS_PER_KEY = 32  # A frame with a wider range than this for each key is not packed.
+
+
+@dataclass(frozen=True)
+class MakeKeyFilter:
+    """One frame, with the words of a filter that these keys pass."""
+
+    keys: tuple[str, ...]
+    rows: int
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        made = KeyFilter.for_keys(self.rows)
+        for frame in frames:
+            made.add(key_codes([frame[name] for name in self.keys]))
+        yield pl.DataFrame({"words": made.bitmap})
+
+
+@dataclass(frozen=True)
+class ApplyKeyFilter:
+    """Drops most rows that can have no partner, so that they are never stored or shuffled."""
+
+    keys: tuple[str, ...]
+    words: Broadcast
+
+    def key_tests(self, context: Context, schema: pl.Schema) -> tuple[None, pl.Expr]:
+        return None, self._filter(context).as_test(self.keys)
+
+    def _filter(self, context: Context) -> KeyFilter:
+        return KeyFilter(self.words.frame(context)["words"].to_numpy())
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        others = self._filter(context)
+        for frame in frames:
+            rows = others.passing(key_codes([frame[name] for name in self.keys]))
+            yield frame if len(rows) == frame.height else frame.filter(as_mask(frame.height, rows))
 
 
 @dataclass(frozen=True)

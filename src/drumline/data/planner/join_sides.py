@@ -114,9 +114,9 @@ class SideReducer:
         ):
             only_keys = steps.Operation("join", partial(steps.select_names, keys))
             stored = await self.runner.store("keys", flows[side].fuse(None, only_keys, schema=None))
-        making = stored.as_one().then("key filter", joins.MakeKeyFilter(keys, stored.rows))
+        making = stored.as_one().then("key filter", key_sets.MakeKeyFilter(keys, stored.rows))
         words, needs = await self.runner.broadcast(making, "key filter")
-        step = joins.ApplyKeyFilter(self.spec.keys[1 - side], words)
+        step = key_sets.ApplyKeyFilter(self.spec.keys[1 - side], words)
         tested = tested_in_scans(self.runner.query, flows[1 - side], step, step.keys)
         return tested.then("key filter", step, needs, unchanged=tested.schema or ())
 
