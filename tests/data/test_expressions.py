@@ -73,20 +73,18 @@ ROW_WISE = [
 ]
 
 NEEDS_OTHER_ROWS = [
-    (n.mean(), "group_by"),
-    (n - n.mean(), "group_by"),
-    (pl.all().count(), "group_by"),
-    (n.sum().over("s"), "join"),
-    (pl.len(), "count"),
     (pl.int_range(pl.len()), "with_row_index"),
-    (n.shift(), "repartition"),
-    (cs.numeric().diff(), "repartition"),
-    (n.rank(), "repartition"),
-    (n.cum_sum(), "repartition"),
-    (n.rolling_mean(2), "repartition"),
-    (n.forward_fill(), "repartition"),
-    (n.fill_null(strategy="mean"), "group_by"),
     (n.interpolate(), "repartition"),
+    (n.ewm_mean(alpha=0.5).over("s"), "ewm_mean.*repartition"),
+    (n.reverse().cum_sum().over("s"), "reverse.*repartition"),
+    (n.cum_sum().over(n.reverse()), "reverse.*repartition"),
+    (n.shift(n.max()), "repartition"),
+    (n.max().shift(), "repartition"),
+    (n.diff(null_behavior="drop"), "repartition"),
+    (n.rank("random", seed=1), "random_split"),
+    (n.implode().over("s"), "group_by"),
+    (n.over("s", mapping_strategy="join"), "group_by"),
+    ((n - n.mean().over("n")).sum().over("s").shift().over("s"), "with_columns first"),
     (n.is_duplicated(), "repartition"),
     (n.is_first_distinct(), "repartition"),
     (n.reverse(), "repartition"),
@@ -106,8 +104,8 @@ NEEDS_OTHER_ROWS = [
     (n + pl.Series([1, 2, 3, 4]), "from_polars"),
     (pl.int_range(4), "from_polars"),
     (n.map_batches(lambda values: values - values.mean(), return_dtype=pl.Float64), "is_elementwise"),
-    (n.shift().map_elements(lambda value: value.bit_length(), return_dtype=pl.Int64), "repartition"),
-    (many.shift().list.eval(pl.element()), "repartition"),
+    (n.reverse().map_elements(lambda value: value.bit_length(), return_dtype=pl.Int64), "repartition"),
+    (many.reverse().list.eval(pl.element()), "repartition"),
     (record.struct.with_fields(g=pl.field("f").max()), "group_by"),
     (s.str.to_date(strict=False), "format="),
     (pl.concat_list(s).list.eval(pl.element().str.to_date(exact=False)), "format="),
@@ -175,6 +173,8 @@ def test_infinities_and_nan_are_operands_like_any_other_number(value):
         for expression in x.fill_null(number), x.clip(upper_bound=number), x.is_between(0, number):
             assert rows.select(expression).columns == ["x"]
     with pytest.raises(dl.PlanError, match="needs rows beyond"):
+        rows.sort(x.shift(fill_value=value))
+    with pytest.raises(dl.PlanError, match="two steps"):
         rows.select(x.shift(fill_value=value))
 
 

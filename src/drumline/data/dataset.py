@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from datetime import timedelta
 from itertools import accumulate, pairwise
 from typing import Any, Concatenate, Literal, ParamSpec, TypeVar, get_args
 
@@ -11,15 +12,18 @@ from polars._typing import ColumnNameOrSelector, IntoExpr, PolarsDataType, Schem
 
 from drumline.data import actions as engine
 from drumline.data.logical import plan as nodes
+from drumline.data.logical import windows
 from drumline.data.logical.expressions import parse_expressions, plan_errors
 from drumline.data.logical.keys import (
     Keys,
+    asof_keys,
     resolve_keys,
     without_computed,
     without_shadowed,
 )
 from drumline.data.logical.plan import JoinKind, Keep, Plan
 from drumline.data.logical.properties import with_keys_together
+from drumline.data.logical.window_nodes import AsofStrategy, JoinAsof
 from drumline.errors import PlanError
 
 Expressions = IntoExpr | Iterable[IntoExpr]
@@ -56,15 +60,15 @@ class Dataset:
         parts = [*parse_expressions(*predicates), *(pl.col(name) == v for name, v in constraints.items())]
         if not parts:
             raise PlanError("filter: needs at least one predicate.")
-        return Dataset(nodes.Filter((self.plan,), parts[0] if len(parts) == 1 else pl.all_horizontal(parts)))
+        return Dataset(windows.filter(self.plan, parts[0] if len(parts) == 1 else pl.all_horizontal(parts)))
 
     def select(self, *exprs: Expressions, **named_exprs: IntoExpr) -> "Dataset":
-        """Keeps only these columns and row-wise expressions."""
-        return Dataset(nodes.Select((self.plan,), parse_expressions(*exprs, **named_exprs)))
+        """Keeps only these columns and expressions. Aggregates alone give one row."""
+        return Dataset(windows.select(self.plan, parse_expressions(*exprs, **named_exprs)))
 
     def with_columns(self, *exprs: Expressions, **named_exprs: IntoExpr) -> "Dataset":
-        """Adds or replaces columns with row-wise expressions."""
-        return Dataset(nodes.WithColumns((self.plan,), parse_expressions(*exprs, **named_exprs)))
+        """Adds or replaces columns. Expressions may hold windows and aggregates."""
+        return Dataset(windows.with_columns(self.plan, parse_expressions(*exprs, **named_exprs)))
 
     def drop(self, *columns: Columns, strict: bool = True) -> "Dataset":
         """Removes columns."""
@@ -175,6 +179,42 @@ class Dataset:
             (left.plan, right.plan), left.columns, right.columns, how, suffix, nulls_equal, coalesce
         )
         return Dataset(without_computed(joined, *([left] if how in ("semi", "anti") else [left, right])))
+
+    def join_asof(
+        self,
+        other: "Dataset",
+        *,
+        left_on: str | pl.Expr | None = None,
+        right_on: str | pl.Expr | None = None,
+        on: str | pl.Expr | None = None,
+        by_left: str | Sequence[str] | None = None,
+        by_right: str | Sequence[str] | None = None,
+        by: str | Sequence[str] | None = None,
+        strategy: AsofStrategy = "backward",
+        suffix: str = "_right",
+        tolerance: str | float | timedelta | None = None,
+        coalesce: bool = True,
+        allow_exact_matches: bool = True,
+        check_sortedness: bool = True,
+    ) -> "Dataset":
+        """Gives each row the row of `other` with the same `by` and the nearest `on`, and keeps their order.
+
+        Neither side need be sorted, whatever `check_sortedness` says.
+        """
+        _check_dataset("join_asof", other)
+        _check_choice("join_asof", "strategy", strategy, AsofStrategy)
+        if (on is None) == (left_on is None) or (left_on is None) != (right_on is None):
+            raise PlanError("join_asof: pass either on=, or both left_on= and right_on=.")
+        if (by_left is None) != (by_right is None) or (by is not None and by_left is not None):
+            raise PlanError("join_asof: pass either by=, or both by_left= and by_right=.")
+        left, right = (
+            asof_keys(side_on if on is None else on, side_by if by is None else by)
+            for side_on, side_by in ((left_on, by_left), (right_on, by_right))
+        )
+        options = strategy, tolerance, suffix, coalesce, allow_exact_matches
+        return Dataset(
+            JoinAsof((self.plan, other.plan), left[-1], right[-1], left[:-1], right[:-1], *options)
+        )
 
     def unique(
         self, subset: Expressions = None, *, keep: Keep = "any", maintain_order: bool = False

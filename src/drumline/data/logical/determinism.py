@@ -78,9 +78,13 @@ def made_deterministic(expression: pl.Expr) -> pl.Expr:
         tree = json.loads(NOT_FINITE.sub(r"\g<1>0.0", text))
         if (fixed := rewrite(tree, _fix)) == tree:
             return expression
-    if NOT_FINITE.search(text):
-        raise RefusedError("Polars cannot rewrite it with a NaN or infinity in it. Compute it in two steps.")
+    check_rewritable(text)
     return from_tree(fixed)
+
+
+def check_rewritable(serialized: str) -> None:
+    if NOT_FINITE.search(serialized):
+        raise RefusedError("Polars cannot rewrite it with a NaN or infinity in it. Compute it in two steps.")
 
 
 def _fix(node: Tree) -> Tree:

@@ -4,6 +4,7 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.lowered import Project, Read, function_label
 from drumline.data.logical.optimizer import optimize
 from drumline.data.logical.plan import Plan, consumers, walk
+from drumline.data.logical.window_nodes import AcrossRows, JoinAsof, Window
 from drumline.data.planner import aggregates, sizes
 
 
@@ -25,7 +26,7 @@ def explain(plan: Plan) -> str:
     return "\n".join(f"#{at + 1:<3}" + "\n    ".join(lines) for at, lines in enumerate(paragraphs))
 
 
-_EXCHANGES = (nodes.Aggregate, nodes.Repartition, nodes.Sort, nodes.Unique, nodes.WithRowIndex)
+_EXCHANGES = (nodes.Aggregate, nodes.Repartition, nodes.Sort, nodes.Unique, nodes.WithRowIndex, AcrossRows)
 
 
 def _describe(node: Plan) -> str:
@@ -53,6 +54,12 @@ def _describe(node: Plan) -> str:
             return f"unique: shuffle by {', '.join(node.subset or ['all columns'])}"
         case nodes.Sort():
             return f"sort: shuffle by ranges of {', '.join(node.by)}"
+        case Window():
+            calls = ", ".join(str(each.meta.undo_aliases()) for each in node.expressions)
+            order = f", in order of {', '.join(map(str, node.order_by))}" if node.order_by else ""
+            return f"{calls or 'nothing'} over {', '.join(map(str, node.keys)) or 'all rows'}{order}"
+        case JoinAsof():
+            return f"join_asof: shuffle by ranges of {', '.join([*node.left_by, node.left_on])}"
         case nodes.Join():
             how = (
                 f"broadcast a side that measures {sizes.BROADCAST_BYTES // sizes.MIB} MiB or less, or shuffle"

@@ -7,7 +7,7 @@ operations, and so also works after a `map_batches`.
 
 import json
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache
 from typing import Any
@@ -58,9 +58,8 @@ _READS_ROWS = re.compile(r'\{"(?:Column|Selector|Field)":|"Len"')
 _NEEDS_TYPES = re.compile(f'"(?:Selector|{"|".join(name.rpartition(".")[2] for name in _TAKE_COLLECTIONS)})"')
 
 _BY_KEY = (
-    "For values by key, use group_by(keys).agg(...) and join the result back, or "
-    "repartition(by=keys).map_batches(fn). For one value over all rows, use "
-    "group_by(pl.lit(0)).agg(...).collect() and put the result in with pl.lit."
+    "For values by key, use group_by(keys).agg(...) and join the result back. "
+    "To group or sort by a window or aggregate, make it a column with with_columns first."
 )
 _IN_ORDER = (
     "Use repartition(by=keys).map_batches(fn), and sort and compute it in fn, which sees all rows of a key. "
@@ -126,13 +125,20 @@ def check_aggregates(operator: str, expressions: Iterable[pl.Expr], schema: pl.S
 
 @contextmanager
 def _checking(operator: str, expression: pl.Expr, schema: pl.Schema | None, may_draw: bool) -> Iterator[Tree]:
+    with refusals(operator, expression):
+        text = expression.meta.serialize(format="json")
+        tree = json.loads(NOT_FINITE.sub(r"\g<1>0.0", text))
+        check_deterministic(tree, text, schema, may_draw)
+        made_deterministic(expression)
+        yield tree
+
+
+@contextmanager
+def refusals(operator: str, expression: pl.Expr) -> Iterator[None]:
+    """Reports what goes wrong while an expression is taken apart as `PlanError`."""
     try:
         with plan_errors(operator), deep_recursion():
-            text = expression.meta.serialize(format="json")
-            tree = json.loads(NOT_FINITE.sub(r"\g<1>0.0", text))
-            check_deterministic(tree, text, schema, may_draw)
-            made_deterministic(expression)
-            yield tree
+            yield
     except RefusedError as refusal:
         raise PlanError(f"{operator}: cannot compute {_shorten(expression)}: {refusal}") from None
 
@@ -171,6 +177,29 @@ def conjuncts(predicate: pl.Expr) -> list[pl.Expr]:
     return [predicate]
 
 
+def with_operands(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
+    """A row-wise operation with `change` applied to its operands. Any other node is returned as it is."""
+    kind, body = tagged(node)
+    if kind == "KeepName":
+        return {kind: change(body)}
+    if kind in _OPERANDS or kind == "StructEval" or _is_list_eval(kind, body):
+        changed = body.copy()
+        for operand in _OPERANDS.get(kind, ("expr",)):
+            changed[operand] = change(body[operand])
+        return {kind: changed}
+    if _is_elementwise_python(kind, body) or (kind == "Function" and _is_row_wise_function(body)):
+        return {kind: body | {"input": list(map(change, body["input"]))}}
+    return node
+
+
+def _is_list_eval(kind: str, body: Tree) -> bool:
+    return kind == "Eval" and tagged(body["variant"])[0] != "Cumulative"
+
+
+def _is_elementwise_python(kind: str, body: Tree) -> bool:
+    return kind == "AnonymousFunction" and "ROW_SEPARABLE | LENGTH_PRESERVING" in body["options"]["flags"]
+
+
 def _varies(node: Tree, scope: Scope | None) -> bool:
     """Whether the node has a value for each row, rather than one for all."""
     kind, body = tagged(node)
@@ -182,15 +211,15 @@ def _varies(node: Tree, scope: Scope | None) -> bool:
         return _any_varies([body[operand] for operand in _OPERANDS[kind]], scope)
     if kind == "KeepName":
         return _varies(body, scope)
-    if kind == "Eval" and tagged(body["variant"])[0] != "Cumulative":
+    if _is_list_eval(kind, body):
         return _varies(body["expr"], scope)  # The evaluation sees one row's list at a time.
     if kind == "StructEval":
         return _varies(body["expr"], scope) | _any_varies(body["evaluation"], scope and scope.inside(node))
-    if kind == "AnonymousFunction" and "ROW_SEPARABLE | LENGTH_PRESERVING" in body["options"]["flags"]:
+    if _is_elementwise_python(kind, body):
         return _any_varies(body["input"], scope)
     if kind == "Function" and _is_row_wise_function(body):
         return _function_varies(body, scope)
-    if _is_constant(node):
+    if is_constant(node):
         if pl.select(from_tree(node)).height != 1:
             raise RefusedError(
                 "a series or range is matched to the rows by position, which a block does not know. "
@@ -232,7 +261,7 @@ def _polars_finds_row_wise(call: str) -> bool:
 def _function_varies(call: Tree, scope: Scope | None) -> bool:
     name, inputs = function_name(call["function"]), list(call["input"])
     for position in range(_TAKE_COLLECTIONS.get(name, 0), 0, -1):
-        if _is_constant(inputs[position]):
+        if is_constant(inputs[position]):
             del inputs[position]
         elif "Replace" in name:
             raise RefusedError("it takes its mapping from the whole of other columns. Use join().")
@@ -245,7 +274,7 @@ def _function_varies(call: Tree, scope: Scope | None) -> bool:
     return _any_varies(inputs, scope)
 
 
-def _is_constant(node: Tree) -> bool:
+def is_constant(node: Tree) -> bool:
     return tagged(node)[0] == "Literal" or not _READS_ROWS.search(json.dumps(node))
 
 

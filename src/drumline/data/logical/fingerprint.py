@@ -10,9 +10,13 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, walk
+from drumline.data.logical.window_nodes import GroupWindow, JoinAsof, OrderedWindow, Totals
 
 # Saved runs hold fingerprints, so a change to any form below or in `digests` needs a new version.
 VERSION = 2
+
+_WINDOW_SETTINGS = "keys", "order_by", "descending", "nulls_last", "expressions", "outputs"
+_ASOF_KEYS = "left_on", "right_on", "left_by", "right_by"
 
 # Each node's stored name, and the attributes that are its settings, in their stored order.
 NODE_FORMS: dict[type[Plan], tuple[str, tuple[str, ...]]] = {
@@ -30,6 +34,13 @@ NODE_FORMS: dict[type[Plan], tuple[str, tuple[str, ...]]] = {
     nodes.Unique: ("unique", ("subset", "keep")),
     nodes.WithColumns: ("with_columns", ("expressions",)),
     nodes.WithRowIndex: ("with_row_index", ("name", "offset")),
+    GroupWindow: ("group_window", _WINDOW_SETTINGS),
+    JoinAsof: (
+        "join_asof",
+        (*_ASOF_KEYS, "strategy", "tolerance", "suffix", "coalesce", "allow_exact_matches"),
+    ),
+    OrderedWindow: ("ordered_window", _WINDOW_SETTINGS),
+    Totals: ("totals", ("expressions",)),
     Materialized: ("materialized", ("columns", "version")),
 }
 

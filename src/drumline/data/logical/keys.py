@@ -39,6 +39,17 @@ def resolve_keys(operator: str, plan: Plan, *keys: Any, prefix: str = "__key") -
     return Keys(WithColumns((plan,), tuple(additions)) if additions else plan, tuple(columns), computed)
 
 
+def asof_keys(on: str | pl.Expr | None, by: str | Sequence[str] | None) -> tuple[str, ...]:
+    """One side's `by` columns, and then its `on` column."""
+    keys = parse_expressions(*parse_expressions([] if by is None else by), on)
+    if not all(key.meta.is_column() for key in keys):
+        raise PlanError("join_asof: `on` and `by` must name columns. Compute them with with_columns first.")
+    names = tuple(key.meta.output_name() for key in keys)
+    if len(set(names)) < len(names):
+        raise PlanError(f"join_asof: a column is named twice among `by` and `on`: {', '.join(names)}.")
+    return names
+
+
 def without_computed(plan: Plan, *keys: Keys) -> Plan:
     added = tuple(column for key in keys for column in key.computed)
     return Reshape((plan,), "drop", added, {}) if added else plan

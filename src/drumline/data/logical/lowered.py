@@ -2,13 +2,15 @@
 
 import copy
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, TypeVar
 
 import polars as pl
 
 from drumline.data.io.source import Source
 from drumline.data.logical.plan import ByRow, MapBatches, Plan
 from drumline.data.operators.steps import Operation
+
+Node = TypeVar("Node", bound=Plan)
 
 DRAW = "__drumline_draw"
 
@@ -71,12 +73,17 @@ class Materialized(Plan):
         return self.columns
 
 
-def operation(node: Plan) -> Operation:
-    """The node's meaning, cut loose from the plan beneath it so that it pickles small."""
+def cut_loose(node: Node) -> Node:
+    """A copy without the plan beneath it, so that it pickles small."""
     alone = copy.copy(node)
     object.__setattr__(alone, "inputs", ())
     object.__setattr__(alone, "schema", None)
-    return Operation(node.operator, alone.apply)
+    return alone
+
+
+def operation(node: Plan) -> Operation:
+    """The node's meaning, for executors."""
+    return Operation(node.operator, cut_loose(node).apply)
 
 
 def function_label(node: MapBatches) -> str:

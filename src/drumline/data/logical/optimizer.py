@@ -19,6 +19,7 @@ from drumline.data.logical.lowered import DRAW, Draw, Project, Read
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.predicates import all_of, cannot_fail, implied
 from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
+from drumline.data.logical.window_nodes import AcrossRows
 from drumline.data.planner.features import ALL_FEATURES, Feature, Features
 
 # Column names that may be needed, and need not all exist. None is all columns, in their order.
@@ -291,6 +292,8 @@ def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
             return {}, [_union(wanted, keys)]
         case nodes.Unique():
             return {}, [_union(wanted, node.subset)]
+        case AcrossRows():
+            return node.narrowed(wanted)
         case nodes.WithRowIndex(inputs=(child,)) if not order_depends_on_sizes(child):
             return {}, [wanted]
         case nodes.Concat() if node.schema is not None:

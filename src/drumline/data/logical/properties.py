@@ -12,6 +12,7 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import column_names
 from drumline.data.logical.lowered import Draw, Materialized, Project, Read
 from drumline.data.logical.plan import Plan, consumers, walk
+from drumline.data.logical.window_nodes import AcrossRows, Totals
 from drumline.errors import PlanError
 
 
@@ -77,7 +78,7 @@ def _after(node: Plan, before: list[Properties]) -> Properties:
             return Properties(True, node.by, () if node.by else before[0].sorted_by)
         case nodes.Sort():
             return Properties(sorted_by=tuple(zip(node.by, node.descending, node.nulls_last, strict=True)))
-        case nodes.Join() | nodes.Aggregate() | nodes.Unique():
+        case nodes.Join() | nodes.Aggregate() | nodes.Unique() | AcrossRows():
             return Properties()
     keys = before[0].whole_keys
     if any(each.whole_keys != () for each in before):
@@ -115,14 +116,18 @@ def with_keys_together(plan: Plan) -> Plan:
         if isinstance(node, nodes.Repartition) and node.by and is_recut:
             if plan.schema is not None and not plan.schema.keys() >= set(node.by):
                 raise PlanError(
-                    "map_batches: a sort, join, unique or concat has moved the rows since repartition(by=), "
-                    "and its keys are no longer columns. Put repartition(by=) just before map_batches."
+                    "map_batches: a sort, join, window, unique or concat has moved the rows since "
+                    "repartition(by=), and its keys are no longer columns. "
+                    "Put repartition(by=) just before map_batches."
                 )
             return node.with_inputs(plan)
-        if not isinstance(node, nodes.Repartition | nodes.MapBatches | nodes.Aggregate) and node not in seen:
+        if (
+            not isinstance(node, nodes.Repartition | nodes.MapBatches | nodes.Aggregate | Totals)
+            and node not in seen
+        ):
             seen.add(node)
-            is_recut |= isinstance(node, nodes.Sort | nodes.Join | nodes.Unique | nodes.Concat)
-            inputs = node.inputs[:1] if isinstance(node, nodes.Join) else node.inputs
+            is_recut |= isinstance(node, nodes.Sort | nodes.Join | nodes.Unique | nodes.Concat | AcrossRows)
+            inputs = node.inputs[:1] if isinstance(node, nodes.Join | AcrossRows) else node.inputs
             pending += [(child, is_recut) for child in reversed(inputs)]
     return plan
 

@@ -22,6 +22,7 @@ from drumline.runtime.serialization import loads
 # What programs are made of. Imported here, each is loaded once for the node, and not by every executor.
 for _module in (
     "logical.lowered",
+    "operators.asof",
     "operators.expansion",
     "operators.joins",
     "operators.key_sets",

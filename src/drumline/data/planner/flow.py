@@ -1,5 +1,7 @@
 """Rows that a stage would make, while steps can still be fused onto it."""
 
+import bisect
+import itertools
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, Self
@@ -113,19 +115,20 @@ class StoredBlocks:
 
     def evenly(self, count: int) -> Flow:
         """In order, with row counts that differ by one at most."""
-        partitions: list[list[BlockRef]] = []
-        refs, ref, left = iter(self.refs), None, 0
         count = min(count, self.rows)
-        for at in range(count):
+        return self.between([(self.rows * at // count, self.rows * (at + 1) // count) for at in range(count)])
+
+    def between(self, ranges: Sequence[tuple[int, int]]) -> Flow:
+        """A partition for each start and stop of row numbers."""
+        starts = list(itertools.accumulate((ref.part.rows for ref in self.refs), initial=0))
+        partitions: list[list[BlockRef]] = []
+        for start, stop in ranges:
             partitions.append([])
-            rows = self.rows * (at + 1) // count - self.rows * at // count
-            while rows:
-                if ref is None or not left:
-                    ref = next(refs)
-                    left = ref.part.rows
-                taken = min(rows, left)
-                partitions[-1].append(BlockRef(ref.task, ref.key, ref.part, (ref.part.rows - left, taken)))
-                rows, left = rows - taken, left - taken
+            while start < stop:
+                at = bisect.bisect_right(starts, start) - 1
+                ref, taken = self.refs[at], min(stop, starts[at + 1]) - start
+                partitions[-1].append(BlockRef(ref.task, ref.key, ref.part, (start - starts[at], taken)))
+                start += taken
         return self._flow(partitions, keep_frames=False)
 
     def _flow(self, partitions: list[list[BlockRef]], keep_frames: bool) -> Flow:

@@ -18,6 +18,7 @@ from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Rea
 from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import may_widen, order_depends_on_sizes, properties
+from drumline.data.logical.window_nodes import AcrossRows
 from drumline.data.old_records import old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, joins, key_sets, sorting, steps
 from drumline.data.operators.context import Reader, Sink, Step
@@ -28,6 +29,7 @@ from drumline.data.planner.features import Feature
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.planner.query import Query, together
 from drumline.data.planner.shuffles import ShufflePlanner, total_sizes
+from drumline.data.planner.windows import WindowPlanner
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import PlanError
 from drumline.protocol.store_messages import Keep
@@ -113,11 +115,15 @@ class _NodePlanner:
         return Feature.RECOMBINED in self.query.features
 
     @property
-    def _shuffles(self) -> ShufflePlanner:
+    def shuffles(self) -> ShufflePlanner:
         return ShufflePlanner(self.query, self.key, self.is_coarse)
 
     def choose(self, name: str, value: T) -> T:
         return self.query.choose(f"{self.key}.{name}", value)
+
+    def part(self, role: str, node: Plan) -> "_NodePlanner":
+        """For a node that is run as a step of this one."""
+        return replace(self, key=f"{self.key}.{role}", node=node, limit=None)
 
     def _partition_bytes(self, role: str, total_bytes: int) -> int:
         return self.choose(f"{role}.partition bytes", sizes.partition_bytes(total_bytes, self.is_coarse))
@@ -171,11 +177,13 @@ class _NodePlanner:
                 return await self._sort(node, *inputs)
             case nodes.Join():
                 return await self._join(node, *inputs)
+            case AcrossRows():
+                return await WindowPlanner(self, node).build(inputs)
         raise AssertionError(f"no way to run {node.operator}")
 
     # Stages.
 
-    async def _run(self, role: str, flow: Flow, sink: Sink, label: str) -> Stage:
+    async def run(self, role: str, flow: Flow, sink: Sink, label: str) -> Stage:
         key = f"{self.key}.{role}"
         stage = self.query.stages.get(key) or await self.query.add_stage(key, flow, sink, label)
         await self.query.measure(stage)
@@ -184,7 +192,7 @@ class _NodePlanner:
     async def store(self, role: str, flow: Flow) -> StoredBlocks:
         if flow.stored is not None:
             return flow.stored
-        stage = await self._run(role, flow, blocks.WriteBlocks(Keep.INTERMEDIATE, flow.keep_frames), "store")
+        stage = await self.run(role, flow, blocks.WriteBlocks(Keep.INTERMEDIATE, flow.keep_frames), "store")
         return StoredBlocks(stage, schema_of(stage) or flow.schema, flow.keep_frames)
 
     async def _store_input(self, side: int, flow: Flow) -> StoredBlocks:
@@ -194,7 +202,7 @@ class _NodePlanner:
         return stored
 
     async def broadcast(self, flow: Flow, role: str = "broadcast") -> tuple[blocks.Broadcast, Stage | None]:
-        stage = await self._run(role, flow, blocks.write_whole, "broadcast")
+        stage = await self.run(role, flow, blocks.write_whole, "broadcast")
         [output] = stage.outputs
         assert output is not None
         rows = blocks.Broadcast(stage.group if output.size else None, output.parts[0].schema)
@@ -260,7 +268,7 @@ class _NodePlanner:
             [branch], first = flow.branches, (next(iter(flow.schema or ())),)
             narrow = replace(branch, reader=blocks.ReadSplit(read.source, first, read.predicate))
             counting = replace(flow, branches=(narrow,)).then(None, steps.note_rows)
-            stage = await self._run("count", counting, blocks.count_rows, "count")
+            stage = await self.run("count", counting, blocks.count_rows, "count")
             rows = [part.rows for output in stage.outputs if output for part in output.parts[:-1]]
         else:
             stored = await self._store_input(0, flow)
@@ -278,7 +286,7 @@ class _NodePlanner:
         reader_of: Callable[[Shuffled], Reader],
         combine: Step | None = None,
     ) -> Flow:
-        [shuffle] = await replace(self._shuffles, combine=combine).by_hash(
+        [shuffle] = await replace(self.shuffles, combine=combine).by_hash(
             {"shuffle": (flow, exchange.ByHash(self.node.operator, keys))}
         )
         runs = sizes.runs(shuffle.bucket_sizes, self._partition_bytes("shuffle", shuffle.size))
@@ -300,7 +308,7 @@ class _NodePlanner:
             route = exchange.ByHash(node.operator, node.by, node.partitions)
             finer = node.partitions if node.partitions > count else None
             reader = partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES, partitions=finer)
-            shuffle = await self._shuffles.into(count, flow, route)
+            shuffle = await self.shuffles.into(count, flow, route)
             flow = shuffle.reduce((range(at, at + 1) for at in range(count)), node.by, reader)
         return replace(flow, labels=(node.operator,))
 
@@ -360,7 +368,7 @@ class _NodePlanner:
         )
         if needs is not None:
             flow = replace(flow, branches=tuple(replace(branch, whole=(needs,)) for branch in flow.branches))
-        shuffle = await self._shuffles.into(count, flow, sorting.ByRange(order, bounds))
+        shuffle = await self.shuffles.into(count, flow, sorting.ByRange(order, bounds))
         ranges = sizes.runs(shuffle.bucket_sizes, self.choose("range bytes", sizes.BLOCK_BYTES // 2))
         reader = partial(sorting.ReadRange, order=order)
         return shuffle.reduce(ranges, node.by, reader).fuse(node.operator, sort)
@@ -418,7 +426,7 @@ class _NodePlanner:
         if Feature.PRUNED_JOIN_SIDES in self.query.features:
             flows = [_pruned(spec, side, flow) for side, flow in enumerate(flows)]
         sides = {f"side {at}": (flows[at], exchange.ByHash("join", spec.keys[at])) for at in (LEFT, RIGHT)}
-        shuffles = await self._shuffles.by_hash(sides)
+        shuffles = await self.shuffles.by_hash(sides)
         left, right = (
             Shuffled(shuffle.stage.group, _require_schema(shuffle.schema or flow.schema), keys)
             for shuffle, flow, keys in zip(shuffles, flows, spec.keys, strict=True)

@@ -1,0 +1,396 @@
+"""Takes windows and aggregates out of the expressions of `select`, `with_columns` and `filter`.
+
+Each becomes a column that an earlier node adds. What is left must pass the row-wise check like any other
+expression, so whatever this module does not recognise is refused there.
+"""
+
+import json
+import re
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field, replace
+from functools import partial
+
+import polars as pl
+
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.determinism import RefusedError, check_rewritable, made_deterministic
+from drumline.data.logical.expressions import (
+    check_row_wise,
+    is_constant,
+    plan_errors,
+    refusals,
+    with_operands,
+)
+from drumline.data.logical.plan import Plan, without_rows
+from drumline.data.logical.trees import (
+    NOT_FINITE,
+    Tree,
+    deep_recursion,
+    from_tree,
+    function_name,
+    tagged,
+    to_tree,
+)
+from drumline.data.logical.window_functions import Span, reach_of
+from drumline.data.logical.window_nodes import GroupWindow, OrderedWindow, Totals, Window
+from drumline.errors import PlanError
+
+_MAY_LOOK_ACROSS = re.compile(
+    r'"(?:Over|Agg|Len|Shift|ShiftAndFill|PctChange|Diff|Rolling\w+|FillNullWithStrategy|Cum\w+|Rank|'
+    r"Quantile|NullCount|Any|All|Correlation|Skew|Kurtosis|Product|M(?:in|ax)By|ArgM(?:in|ax))\""
+)
+_IN_ANY_ORDER = {"Sum", "Min", "Max", "Mean", "Median", "Std", "Var", "NUnique", "Count", "Len", "Quantile"}
+_IN_ANY_ORDER |= {"NullCount", "Boolean.Any", "Boolean.All", "Correlation", "Skew", "Kurtosis"}
+_AGGREGATE_FUNCTIONS = _IN_ANY_ORDER | {"Product", "MinBy", "MaxBy", "ArgMin", "ArgMax"}
+
+
+def select(plan: Plan, expressions: Sequence[pl.Expr]) -> Plan:
+    lifter = _Lifter("select", plan)
+    expressions = lifter.lift_all(expressions, may_be_one_row=True)
+    return nodes.Select((lifter.input(),), tuple(expressions))
+
+
+def with_columns(plan: Plan, expressions: Sequence[pl.Expr]) -> Plan:
+    lifter = _Lifter("with_columns", plan)
+    expressions = lifter.lift_all(expressions)
+    return lifter.without_added(nodes.WithColumns((lifter.input(),), tuple(expressions)))
+
+
+def filter(plan: Plan, predicate: pl.Expr) -> Plan:
+    lifter = _Lifter("filter", plan)
+    parts = lifter.lift_all([predicate])
+    predicate = parts[0] if len(parts) == 1 else pl.all_horizontal(parts)
+    return lifter.without_added(nodes.Filter((lifter.input(),), predicate))
+
+
+@dataclass(frozen=True)
+class _Over:
+    """The keys and order that apply at a place in an expression. With neither, all rows in their order."""
+
+    keys: tuple[Tree, ...] = ()
+    order: tuple[tuple[Tree, bool, bool], ...] = ()  # Each with `descending` and `nulls_last`.
+    is_explicit: bool = field(default=False, compare=False)
+
+
+@dataclass
+class _Layer:
+    """A node in the making."""
+
+    kind: type[Window] | type[Totals]
+    over: _Over
+    calls: dict[str, Tree] = field(default_factory=dict)  # By the name of the column that each adds.
+
+    def on(self, plan: Plan) -> Plan:
+        def expression(tree: Tree) -> pl.Expr:
+            return made_deterministic(from_tree(tree))
+
+        calls = tuple(expression(call).alias(name) for name, call in self.calls.items())
+        if issubclass(self.kind, Totals):
+            return Totals((plan,), calls)
+        order, descending, nulls_last = zip(*self.over.order, strict=True) if self.over.order else [()] * 3
+        keys, order = (tuple(map(expression, trees)) for trees in (self.over.keys, order))
+        return self.kind((plan,), keys, order, descending, nulls_last, calls, tuple(self.calls))
+
+
+class _Lifter:
+    """Rewrites the expressions of one call, and gathers the nodes that must come before it.
+
+    Calls with the same keys and order share a node, and so a shuffle, and a repeated call is computed once.
+    """
+
+    def __init__(self, operator: str, plan: Plan) -> None:
+        self._operator, self._plan = operator, plan
+        self._layers: list[_Layer] = []
+        self._totals = _Layer(Totals, _Over())
+
+    def lift_all(self, expressions: Sequence[pl.Expr], may_be_one_row: bool = False) -> Sequence[pl.Expr]:
+        is_across = [self._looks_across(each) for each in expressions]
+        if not any(is_across):
+            return expressions
+        lifted = []
+        with plan_errors(self._operator), deep_recursion():
+            is_one_row = may_be_one_row and all(_is_scalar(_finite_tree(each)) for each in expressions)
+        for expression, has_windows in zip(expressions, is_across, strict=True):
+            with refusals(self._operator, expression):
+                if has_windows or '{"Selector":' in expression.meta.serialize(format="json"):
+                    trees = self._by_output(expression)
+                    lifted += [from_tree(self._lift(tree, _Over(), is_one_row)) for tree in trees]
+                else:
+                    lifted.append(expression)
+        if self._totals.calls:
+            # What was not recognised must not be taken for a row-wise step on the one row.
+            check_row_wise(self._operator, lifted, None)
+        return lifted
+
+    def input(self) -> Plan:
+        plan = self._plan
+        for layer in [*self._layers, self._totals]:
+            plan = layer.on(plan) if layer.calls else plan
+        return plan
+
+    def without_added(self, plan: Plan) -> Plan:
+        added = tuple(name for layer in self._layers for name in layer.calls)
+        return nodes.Reshape((plan,), "drop", added, {}) if added else plan
+
+    def _looks_across(self, expression: pl.Expr) -> bool:
+        with plan_errors(self._operator):
+            text = expression.meta.serialize(format="json")
+        return bool(_MAY_LOOK_ACROSS.search(text)) and not _is_row_wise(expression)
+
+    # Selectors, which must not come to match the added columns.
+
+    def _by_output(self, expression: pl.Expr) -> list[Tree]:
+        check_rewritable(text := expression.meta.serialize(format="json"))
+        tree = json.loads(text)
+        if '{"Selector":' not in text:
+            return [tree]
+        if self._plan.schema is None:
+            raise RefusedError(
+                "beside a window or aggregate, the columns that it stands for must be known before "
+                "map_batches has run. Name each one, or pass schema= to map_batches."
+            )
+        if len(names := self._names(tree)) == 1:
+            return [{"Alias": [self._named(tree), names[0]]}]
+        return [{"Alias": [self._output(tree, at, len(names)), name]} for at, name in enumerate(names)]
+
+    def _names(self, node: Tree) -> list[str]:
+        assert self._plan.schema is not None
+        return without_rows(self._plan.schema).select(from_tree(node)).collect_schema().names()
+
+    def _output(self, node: Tree, at: int, count: int) -> Tree:
+        """One of the `count` expressions that a node stands for."""
+        kind, body = tagged(node)
+        if '{"Selector":' not in json.dumps(node) or len(names := self._names(node)) == 1:
+            return self._named(node)
+        if len(names) == count and kind == "Selector":
+            return {"Column": names[at]}
+        output = partial(self._output, at=at, count=count)
+        if kind == "Over":
+            changed = {kind: self._named(body) | {"function": output(body["function"])}}
+        else:
+            changed = _with_inputs(node, output)
+        if len(names) != count or len(self._names(changed)) != 1:
+            raise RefusedError("it is not clear which columns go together. Write one expression for each.")
+        return changed
+
+    def _named(self, node: Tree) -> Tree:
+        """With the names of their columns in place of selectors."""
+        match node:
+            case {"Selector": _}:
+                names = self._names(node)
+                return {"Column": names[0]} if len(names) == 1 else to_tree(pl.selectors.by_name(names))
+            case dict():
+                return {key: self._named(value) for key, value in node.items()}
+            case list():
+                return list(map(self._named, node))
+        return node
+
+    # Calls.
+
+    def _lift(self, node: Tree, over: _Over, is_one_row: bool = False) -> Tree:
+        """The node as a row-wise expression, as far as it is recognised."""
+        kind, body = tagged(node)
+        if not _MAY_LOOK_ACROSS.search(json.dumps(node)) or is_constant(node):
+            return node
+        if kind == "Over":
+            lifted = node if is_constant(body["function"]) else self._lift_over(body, over)
+        elif _aggregate_name(node):
+            lifted = self._lift_aggregate(node, over, is_one_row)
+        elif (in_order := self._lift_in_order(node, over)) is not None:
+            lifted = in_order
+        else:
+            lifted = with_operands(node, partial(self._lift, over=over, is_one_row=is_one_row))
+            if kind != "KeepName":
+                return lifted
+        name = from_tree(node).meta.output_name(raise_if_undetermined=False)
+        return lifted if name is None else {"Alias": [lifted, name]}
+
+    def _lift_whole(self, node: Tree, over: _Over) -> Tree:
+        """Raises `PlanError` if any part is not recognised."""
+        lifted = self._lift(node, over)
+        check_row_wise(self._operator, [from_tree(lifted)], None)
+        return lifted
+
+    def _lift_over(self, body: Tree, outer: _Over) -> Tree:
+        if outer.is_explicit:
+            raise RefusedError("one over() is inside another. Compute the inner one in a with_columns first.")
+        if body["mapping"] != "GroupsToRows":
+            raise RefusedError("only the default mapping_strategy works. Use group_by(keys).agg(...).")
+        order = []
+        match body["order_by"]:
+            case [{"Function": {"input": by, "function": {"RowEncode": {"variant": {"Ordered": ways}}}}}, _]:
+                order = [(each, ways["descending"][0], ways["nulls_last"][0]) for each in by]
+            case [by, ways]:
+                order = [(by, ways["descending"], ways["nulls_last"])]
+        over = _Over(
+            tuple(each for key in body["partition_by"] for each in self._key(key)),
+            tuple((each, *ways) for key, *ways in order for each in self._key(key)),
+            is_explicit=True,
+        )
+        return self._lift(body["function"], over)
+
+    def _key(self, key: Tree) -> list[Tree]:
+        if tagged(key)[0] == "Selector":
+            return [{"Column": name} for name in self._names(key)]
+        if _is_scalar(key):
+            return []
+        if '{"Selector":' in json.dumps(key) and len(self._names(key)) != 1:
+            raise RefusedError("one of its keys stands for several columns. Write one expression for each.")
+        return [self._lift_whole(key, _Over())]
+
+    def _lift_aggregate(self, node: Tree, over: _Over, is_one_row: bool) -> Tree:
+        is_plain = True
+
+        def operand(values: Tree) -> Tree:
+            """Windows in it are computed first where they can be, so that a large key need not be held."""
+            nonlocal is_plain
+            if tagged(values)[0] == "Filter":
+                return _with_inputs(values, operand)
+            if not _is_scalar(values):
+                before = [replace(layer, calls=dict(layer.calls)) for layer in self._layers]
+                try:
+                    return self._lift_whole(values, over)
+                except PlanError:  # `group_by` takes it as it is.
+                    self._layers = before
+            is_plain &= is_constant(values)
+            return values
+
+        call = _with_inputs(node, operand)
+        if is_one_row:
+            self._totals.calls[name := f"__drumline_total_{len(self._totals.calls)}"] = call
+            return {"Column": name}
+        is_unordered = is_plain and _aggregate_name(node) in _IN_ANY_ORDER
+        return self._add(GroupWindow, replace(over, order=()) if is_unordered else over, call)
+
+    def _lift_in_order(self, node: Tree, over: _Over) -> Tree | None:
+        if (rewritten := self._in_other_terms(node, over)) is not None:
+            return rewritten
+        if (found := reach_of(node)) is None or any(map(_is_scalar, found[1])):
+            return None
+        reach, operands = found[0], [self._lift_whole(each, over) for each in found[1]]
+        if isinstance(reach, Span):
+            over = replace(over, order=((operands[-1], False, False),))
+        call = node["Function"]
+        inputs = [*operands, *call["input"][len(operands) :]]
+        return self._add(OrderedWindow, over, {"Function": call | {"input": inputs}})
+
+    def _in_other_terms(self, node: Tree, over: _Over) -> Tree | None:
+        """Lifts the functions that can be written with others."""
+        match node:
+            case {"Function": {"function": {"Range": {"IntRange": {"step": 1}}}}}:
+                return self._lift_row_numbers(node, over)
+            case {"Function": {"input": [operand], "function": function}}:
+                if _is_scalar(operand):
+                    return None
+            case _:
+                return None
+        values = from_tree(operand)
+        match function:
+            case {"CumCount": {"reverse": reverse}}:
+                same = values.is_not_null().cast(pl.get_index_type()).cum_sum(reverse=reverse)
+            case {"FillNullWithStrategy": "Min" | "Max" | "Mean" as strategy}:
+                values = from_tree(self._lift_whole(operand, over))
+                same = values.fill_null(getattr(values, strategy.lower())().cast(pl.dtype_of(values)))
+            case {"Rank": {"options": {"method": method, "descending": descending}}} if method != "Random":
+                operand = self._lift_whole(operand, over)
+                ties = over.order if method == "Ordinal" else ()
+                over = replace(over, order=((operand, descending, True), *ties))
+                same = _rank_of_sorted(from_tree(operand), method)
+            case _:
+                return None
+        return self._lift(to_tree(same), over)
+
+    def _lift_row_numbers(self, node: Tree, over: _Over) -> Tree | None:
+        """`int_range(len())` or `int_range(1, len() + 1)` within `over`."""
+        bounds = node["Function"]["input"]
+        starts = [at for at, end in enumerate([pl.len(), pl.len() + 1]) if bounds == _trees(pl.lit(at), end)]
+        if not starts or not (columns := [*over.keys, *(key for key, _, _ in over.order)]):
+            return None
+        column = from_tree(columns[0])
+        ones = column.is_null().cast(pl.Int64) + column.is_not_null()  # A literal would be a single value.
+        numbers = (ones.cum_sum() - 1 + starts[0]).cast(pl.select(from_tree(node)).dtypes[0])
+        return self._lift(to_tree(numbers), over)
+
+    def _add(self, kind: type[Window], over: _Over, call: Tree) -> Tree:
+        """Puts the call into the first layer that has its keys and order, and can see what it reads."""
+        read, first = set(from_tree(call).meta.root_names()), 0
+        for at, layer in enumerate(self._layers):
+            if read & layer.calls.keys():
+                first = at if kind is OrderedWindow else at + 1
+        layer = next(
+            (each for each in self._layers[first:] if (each.kind, each.over) == (kind, over)),
+            _Layer(kind, over),
+        )
+        if not layer.calls:
+            self._layers.append(layer)
+        fresh = f"__drumline_window_{sum(len(each.calls) for each in self._layers)}"
+        name = next((name for name, known in layer.calls.items() if known == call), fresh)
+        layer.calls[name] = call
+        return {"Column": name}
+
+
+def _rank_of_sorted(values: pl.Expr, method: str) -> pl.Expr:
+    """For values in order, with the nulls last."""
+    place, is_first = values.cum_count(), values.ne_missing(values.shift(1))
+    lowest = pl.when(is_first).then(place).forward_fill()
+    highest = pl.when(values.ne_missing(values.shift(-1))).then(place).backward_fill()
+    ranks = {
+        "Ordinal": place,
+        "Dense": is_first.cast(pl.get_index_type()).cum_sum(),
+        "Min": lowest,
+        "Max": highest,
+        "Average": (lowest.cast(pl.Float64) + highest) / 2,
+    }
+    return pl.when(values.is_not_null()).then(ranks[method])
+
+
+def _aggregate_name(node: Tree) -> str | None:
+    """Not of `implode`, which would give each row all the values of its key."""
+    kind, body = tagged(node)
+    if kind == "Agg":
+        return None if "Implode" in body else tagged(body)[0]
+    name = function_name(body["function"]) if kind == "Function" else kind
+    return name if name in _AGGREGATE_FUNCTIONS else None
+
+
+def _with_inputs(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
+    """As `with_operands`, but also for aggregates and for functions that are not row-wise."""
+    match node:
+        case {"Agg": aggregate}:
+            name, body = tagged(aggregate)
+            if isinstance(body, list):
+                return {"Agg": {name: [change(body[0]), *body[1:]]}}
+            return {
+                "Agg": {name: body | {"input": change(body["input"])} if "input" in body else change(body)}
+            }
+        case {"Filter": body}:
+            return {"Filter": {role: change(each) for role, each in body.items()}}
+        case {"Function": call}:
+            return {"Function": call | {"input": list(map(change, call["input"]))}}
+    return with_operands(node, change)
+
+
+def _finite_tree(expression: pl.Expr) -> Tree:
+    return json.loads(NOT_FINITE.sub(r"\g<1>0.0", expression.meta.serialize(format="json")))
+
+
+def _trees(*expressions: pl.Expr) -> list[Tree]:
+    return list(map(to_tree, expressions))
+
+
+def _is_scalar(node: Tree) -> bool:
+    """Whether it is made of constants and aggregates alone, so that it has no value for each row."""
+    if _aggregate_name(node) or is_constant(node):
+        return True
+    operands: list[Tree] = []
+    with_operands(node, operands.append)
+    return bool(operands) and all(map(_is_scalar, operands))
+
+
+def _is_row_wise(expression: pl.Expr) -> bool:
+    try:
+        with deep_recursion():
+            check_row_wise("", [expression], None)
+    except PlanError:
+        return False
+    return True

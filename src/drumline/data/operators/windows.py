@@ -1,0 +1,167 @@
+"""Windows over rows that are sorted by key and order, and cut anywhere, even within a key.
+
+A partition is one frame. It gets its neighbours' nearest rows, or one row of state from all earlier ones.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from drumline.data.logical.window_functions import Running
+from drumline.data.logical.window_nodes import PLACE, over
+from drumline.data.operators import codec
+from drumline.data.operators.blocks import BlockRef, Broadcast
+from drumline.data.operators.context import Context, Frames, Reader
+from drumline.data.operators.exchange import BucketRange, Shuffled
+from drumline.data.operators.steps import collect
+from drumline.data.operators.work import Part
+
+Names = tuple[str, ...]
+
+
+def whole(frames: Frames) -> pl.DataFrame:
+    return codec.merge(list(frames))
+
+
+def _evaluate(frame: pl.DataFrame, keys: Names, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
+    """Each expression may read the earlier ones."""
+    is_one_key = not keys or frame[list(keys)][[0, -1]].n_unique() == 1
+    rows = frame.rechunk().lazy()
+    for expression in expressions:
+        rows = rows.with_columns(over(expression, () if is_one_key else keys))
+    return collect(rows)
+
+
+def _has_key_of(row: pl.DataFrame, keys: Names) -> pl.Expr:
+    return pl.all_horizontal(True, *(pl.col(key).eq_missing(pl.lit(row[key]).first()) for key in keys))
+
+
+@dataclass(frozen=True)
+class TimeSpan:
+    ticks: pl.Expr  # Each row's time, as an integer.
+    length: int
+
+    def note_neighbours(self, keys: Names, context: Context, ends: Frames) -> None:
+        """A sink for each partition's first and last row. Notes the run of partitions that each one needs."""
+        key = pl.struct(keys).rle_id() if keys else pl.lit(0)
+        rows = whole(ends).select(key.alias("key"), self.ticks.alias("time")).rows()
+        firsts, lasts, runs = rows[::2], rows[1::2], []
+        for at, (first, last) in enumerate(zip(firsts, lasts, strict=True)):
+            start, stop = at, at + 1
+            while start and self._reaches(first, lasts[start - 1], self.length):
+                start -= 1
+            while stop < len(firsts) and self._reaches(firsts[stop], last, 0):
+                stop += 1
+            runs.append((start, stop))
+        context.parts.append(Part(0, 0, "", b"", layout=msgspec.msgpack.encode(runs)))
+
+    @staticmethod
+    def _reaches(later: tuple[Any, ...], earlier: tuple[Any, ...], length: int) -> bool:
+        return later[0] == earlier[0] and None not in (*later, *earlier) and later[1] - earlier[1] <= length
+
+
+def first_and_last(context: Context, frames: Frames) -> Frames:
+    yield codec.detached(whole(frames)[[0, -1]])
+
+
+@dataclass(frozen=True)
+class ReadWithOverlap:
+    """Evaluates the expressions on a partition and the rows around it, and keeps the partition's rows."""
+
+    blocks: Reader
+    keys: Names
+    expressions: tuple[pl.Expr, ...]
+    span: TimeSpan | None
+
+    def __call__(self, context: Context, refs: Sequence[Sequence[BlockRef]]) -> Frames:
+        before, rows, after = (whole(self.blocks(context, each)) for each in refs)
+        before = before.filter(_has_key_of(rows.head(1), self.keys))
+        after = after.filter(_has_key_of(rows.tail(1), self.keys))
+        if self.span is not None:
+            ticks = self.span.ticks.cast(pl.Int128)
+            first, last = (pl.lit(each, pl.Int128) for each in rows[[0, -1]].select(ticks).to_series())
+            before, after = before.filter(first - ticks <= self.span.length), after.filter(ticks == last)
+        frame = _evaluate(pl.concat([before, rows, after]), self.keys, self.expressions)
+        yield frame.slice(before.height, rows.height)
+
+
+@dataclass(frozen=True)
+class RunningCalls:
+    """Running results that go the same way. The state of each is its last value that is not null."""
+
+    keys: Names
+    reverse: bool
+    calls: dict[str, tuple[Running, pl.Expr]]  # By name, with the operand in the type of the result.
+
+    def last_states(self, context: Context, frames: Frames) -> Frames:
+        """A partition's last key, and the states that its own rows leave."""
+        rows = self._operands(whole(frames))
+        rows = self._run(rows.filter(_has_key_of(rows.tail(1), self.keys)))
+        states = (pl.col(name).last(ignore_nulls=True) for name in self.calls)
+        yield codec.detached(rows.select(*(pl.col(key).last() for key in self.keys), *states))
+
+    def accumulate(self, context: Context, frames: Frames) -> Frames:
+        """From the `last_states` of all partitions, the states after each."""
+        states = self._run(self._directed(whole(frames)))
+        yield self._directed(_evaluate(states, self.keys, [pl.col(list(self.calls)).forward_fill()]))
+
+    def resume(self, states: Broadcast, context: Context, frames: Frames) -> Frames:
+        frame, previous = whole(frames), context.position + (1 if self.reverse else -1)
+        state = states.frame(context).slice(max(previous, 0), int(previous >= 0))
+        results = self._run(pl.concat([state, self._operands(frame)])).slice(state.height)
+        yield frame.hstack(self._directed(results[list(self.calls)]))
+
+    def _directed(self, frame: pl.DataFrame) -> pl.DataFrame:
+        return frame.reverse() if self.reverse else frame
+
+    def _operands(self, frame: pl.DataFrame) -> pl.DataFrame:
+        operands = {name: operand for name, (_, operand) in self.calls.items()}
+        return self._directed(collect(frame.lazy().select(*self.keys, **operands)))
+
+    def _run(self, rows: pl.DataFrame) -> pl.DataFrame:
+        return _evaluate(rows, self.keys, [call.of(pl.col(name)) for name, (call, _) in self.calls.items()])
+
+
+@dataclass(frozen=True)
+class AddConstants:
+    """Gives every row the values of a broadcast row."""
+
+    row: Broadcast
+    names: Names
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        row = self.row.frame(context)
+        for frame in frames:
+            yield frame.hstack([row[name].new_from_index(0, frame.height) for name in self.names])
+
+
+@dataclass(frozen=True)
+class ByPlace:
+    """Routes results to the partitions of the input that their rows came from."""
+
+    starts: NDArray[np.int64]
+
+    def __call__(
+        self, context: Context, frame: pl.DataFrame, count: int
+    ) -> tuple[pl.DataFrame, NDArray[Any]]:
+        return frame, np.searchsorted(self.starts, frame[PLACE].to_numpy(), "right") - 1
+
+
+@dataclass(frozen=True)
+class ReadWithResults:
+    """A partition of the input, beside the results that `ByPlace` sent it."""
+
+    blocks: Reader
+    results: Shuffled
+
+    def __call__(self, context: Context, wanted: tuple[Sequence[BlockRef], BucketRange]) -> Frames:
+        rows, results = whole(self.blocks(context, wanted[0])), self.results.share(context, wanted[1]).whole()
+        assert results.height == rows.height
+        places, order = results[PLACE].to_numpy(), np.empty(rows.height, np.uint32)
+        order[places - places.min()] = np.arange(rows.height, dtype=np.uint32)
+        yield rows.hstack(results.drop(PLACE)[order])

@@ -1,0 +1,410 @@
+"""Plans windows, whole-dataset aggregates and as-of joins.
+
+The input is stored once, and only the columns that a window reads are shuffled, with each row's place. The
+results go back to the rows by place, so the input's order is kept.
+"""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import Protocol, TypeVar
+
+import msgspec
+import numpy as np
+import polars as pl
+
+from drumline.data.logical import plan as nodes
+from drumline.data.logical.expressions import column_names
+from drumline.data.logical.lowered import Materialized, Read, cut_loose, operation
+from drumline.data.logical.plan import Plan, without_rows
+from drumline.data.logical.properties import Properties
+from drumline.data.logical.window_functions import Rows, Running, Span
+from drumline.data.logical.window_nodes import (
+    PLACE,
+    AcrossRows,
+    GroupWindow,
+    JoinAsof,
+    OrderedWindow,
+    Totals,
+    Window,
+    call_of,
+    name_of,
+)
+from drumline.data.operators import asof, blocks, joins, sorting, steps, windows
+from drumline.data.operators.context import Context, Frames, Sink, Step
+from drumline.data.operators.exchange import Shuffled
+from drumline.data.planner import sizes
+from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
+from drumline.data.planner.query import together
+from drumline.data.planner.shuffles import ShufflePlanner
+from drumline.data.scheduler.stage import Stage
+from drumline.errors import OutOfSpaceError, PlanError
+
+T = TypeVar("T")
+Names = tuple[str, ...]
+
+_ALL_ROWS = "__drumline_all"
+_RESULT_BYTES = 8  # A guess for each row and result, which only sizes partitions.
+_NS_PER_TICK = {"ns": 1, "us": 10**3, "ms": 10**6}
+
+
+class NodePlanner(Protocol):
+    @property
+    def shuffles(self) -> ShufflePlanner: ...
+
+    def choose(self, name: str, value: T) -> T: ...
+
+    def part(self, role: str, node: Plan) -> "NodePlanner": ...
+
+    def reread(self, stored: StoredBlocks, role: str = ...) -> Flow: ...
+
+    async def build(self, inputs: list[Flow], schema: pl.Schema | None) -> Flow: ...
+
+    async def run(self, role: str, flow: Flow, sink: Sink, label: str) -> Stage: ...
+
+    async def store(self, role: str, flow: Flow) -> StoredBlocks: ...
+
+    async def broadcast(self, flow: Flow, role: str = ...) -> tuple[blocks.Broadcast, Stage | None]: ...
+
+
+@dataclass(frozen=True)
+class _Cut:
+    """Stored rows, in partitions that each have some."""
+
+    stored: StoredBlocks
+    bounds: list[int]  # Row numbers, from 0 to the number of rows.
+
+    @property
+    def flow(self) -> Flow:
+        return self.stored.between(list(itertools.pairwise(self.bounds)))
+
+    @property
+    def numbered(self) -> Flow:
+        schema = pl.Schema({PLACE: pl.Int64(), **_schema(self.stored)})
+        return self.flow.then(None, steps.AddRowIndex(PLACE, self.bounds, pl.Int64), schema=schema)
+
+
+@dataclass(frozen=True)
+class WindowPlanner:
+    """Runs the stages of one node. Its cuts go by stored sizes, and its choices into the query's record."""
+
+    planner: NodePlanner
+    node: AcrossRows
+
+    async def build(self, inputs: list[Flow]) -> Flow:
+        node, flow = self.node, inputs[0]
+        if isinstance(node, Window) and not node.outputs:
+            return flow
+        if isinstance(node, Totals) and flow.schema is not None:
+            return await self._totals(node, flow)
+        if isinstance(node, GroupWindow) and (again := self._scanned_again(node, flow)):
+            return await self._group_window(node, flow, again)
+        stored = await together([self.planner.store(f"input {at}", each) for at, each in enumerate(inputs)])
+        schema = node.output_schema(*map(_schema, stored))
+        assert schema is not None
+        is_small = sum(each.size for each in stored) <= sizes.BLOCK_BYTES // 2
+        if isinstance(node, JoinAsof):
+            flow = await self._join_asof(node, stored[0], stored[1], schema)
+        elif self.planner.choose("in one task", is_small) or not stored[0].rows:
+            flow = stored[0].as_one().then(None, sorting.merge_all).fuse(node.operator, operation(node))
+        elif isinstance(node, OrderedWindow):
+            flow = await self._ordered_window(node, stored[0])
+        else:
+            flow = self.planner.reread(stored[0])
+            if isinstance(node, Totals):
+                return await self._totals(node, flow)
+            assert isinstance(node, GroupWindow)
+            flow = await self._group_window(node, flow, flow)
+        return flow
+
+    # Shared steps.
+
+    async def _run(self, role: str, node: Plan, *flows: Flow) -> Flow:
+        """Plans an ordinary node as a part of this one."""
+        flow = await self.planner.part(role, node).build(list(flows), node.schema)
+        return replace(flow, schema=node.schema, properties=Properties())
+
+    async def _sorted(self, flow: Flow, keys: Sequence[str], window: Window | None = None) -> Flow:
+        by, descending, nulls_last = tuple(keys), (False,) * len(keys), (False,) * len(keys)
+        if window is not None:
+            by += tuple(window.named_order)
+            descending, nulls_last = descending + window.descending, nulls_last + window.nulls_last
+        if not by:
+            return flow
+        return await self._run("sort", nodes.Sort((_source(flow),), by, descending, nulls_last), flow)
+
+    def _cut(self, role: str, stored: StoredBlocks, added_row_bytes: int) -> _Cut:
+        """At the ends of blocks, and within those that the added columns would make too large."""
+        heights = [ref.part.rows for ref in stored.refs]
+        weights = [ref.part.size + ref.part.rows * added_row_bytes for ref in stored.refs]
+        least = self.planner.choose(f"{role}.partition bytes", sizes.partition_bytes(sum(weights), True))
+        most = self.planner.choose(f"{role}.frame bytes", max(2 * sizes.BLOCK_BYTES, least))
+        bounds = [0]
+        for run in sizes.runs(weights, least):
+            start, rows = bounds[-1], sum(heights[run.start : run.stop])
+            count = min(sizes.ceil_div(sum(weights[run.start : run.stop]), most), rows)
+            bounds += [start + rows * (at + 1) // count for at in range(count)]
+        return _Cut(stored, bounds)
+
+    async def _with_results(self, rows: _Cut, results: Flow) -> Flow:
+        """`results` has one row for each place, in any order."""
+        [own] = rows.flow.branches
+        route = windows.ByPlace(np.array(rows.bounds[:-1]))
+        shuffle = await self.planner.shuffles.into(len(own.inputs), results, route)
+        assert shuffle.schema is not None
+        inputs = [
+            Input(
+                (each.value, wanted := shuffle.range_of(range(at, at + 1))),
+                each.size + wanted.size,
+                each.tasks,
+            )
+            for at, each in enumerate(own.inputs)
+        ]
+        reader = windows.ReadWithResults(own.reader, Shuffled(shuffle.stage.group, shuffle.schema, None))
+        branch = Branch(reader, inputs, whole=(shuffle.stage,))
+        return Flow((branch,), (self.node.operator,), rows.stored.size + shuffle.size)
+
+    async def _summary(
+        self, role: str, flow: Flow, of_partition: Step, of_all: Step
+    ) -> tuple[blocks.Broadcast, Stage | None]:
+        """Broadcasts what one task makes of a few rows from each partition."""
+        stored = await self.planner.store(f"{role} ends", flow.then("ends", of_partition, schema=None))
+        return await self.planner.broadcast(stored.as_one().then(None, of_all), role)
+
+    # Aggregates.
+
+    def _scanned_again(self, node: GroupWindow, flow: Flow) -> Flow | None:
+        """Reading some columns of a columnar source twice costs less than storing them all."""
+        read = node.inputs[0]
+        if not isinstance(read, Read) or flow.schema is None:
+            return None
+        if not self.planner.choose("reads twice", read.source.is_columnar and not flow.stored):
+            return None
+        used = _read_by([*node.keys, *node.order_by, *node.expressions], flow)
+        names = used or (next(iter(flow.schema)),)
+        branch = replace(flow.branches[0], reader=blocks.ReadSplit(read.source, names, read.predicate))
+        return replace(flow, branches=(branch,), schema=pl.Schema({n: flow.schema[n] for n in names}))
+
+    async def _aggregated(self, flow: Flow, expressions: tuple[pl.Expr, ...], window: Window | None) -> Flow:
+        keys = (window and window.named_keys) or {_ALL_ROWS: pl.lit(True)}
+        names = _read_by(expressions, flow)
+        flow = _with_columns(flow, keys | (window.named_order if window else {}))
+        flow = _select(flow, [*keys, *(window.named_order if window else ()), *names])
+        flow = await self._sorted(flow, (), window)
+        return await self._run("aggregate", nodes.Aggregate((_source(flow),), tuple(keys), expressions), flow)
+
+    async def _totals(self, node: Totals, flow: Flow) -> Flow:
+        stored = await self.planner.store("totals", await self._aggregated(flow, node.expressions, None))
+        if stored.rows:
+            return _select(stored.as_one(), list(map(name_of, node.expressions)))
+        of_nothing = steps.collect(node.apply(pl.LazyFrame(schema=flow.schema)))
+        return stored.as_one().then(node.operator, partial(_instead, of_nothing))
+
+    async def _group_window(self, node: GroupWindow, flow: Flow, operands: Flow) -> Flow:
+        groups = await self.planner.store("groups", await self._aggregated(operands, node.expressions, node))
+        if not groups.rows:
+            return flow.fuse(node.operator, operation(node))
+        keys, is_small = tuple(node.named_keys), groups.size <= sizes.BROADCAST_BYTES
+        if not keys:
+            row, needs = await self.planner.broadcast(groups.as_one())
+            return flow.then(node.operator, windows.AddConstants(row, node.outputs), needs)
+        if self.planner.choose("broadcasts", is_small):
+            held, needs = await self.planner.broadcast(groups.as_one())
+            keyed = _with_columns(flow, node.named_keys)
+            join = _left_join(keyed, groups.as_one(), keys)
+            spec = joins.JoinSpec(operation(join), "left", (keys, keys), True)
+            joined = keyed.then(
+                node.operator, joins.BroadcastJoin(spec, joins.RIGHT, held), needs, schema=join.schema
+            )
+            return _select(joined, [*_schema(flow), *node.outputs])
+        stored = await self.planner.store("input 0", flow)
+        rows = self._cut("input", stored, groups.size // groups.rows)
+        places = _select(_with_columns(rows.numbered, node.named_keys), [PLACE, *keys])
+        values = self.planner.reread(groups, "groups")
+        joined = await self._run("join", _left_join(places, values, keys), places, values)
+        return await self._with_results(rows, _select(joined, [PLACE, *node.outputs]))
+
+    # Functions that go along a key's rows.
+
+    async def _ordered_window(self, node: OrderedWindow, stored: StoredBlocks) -> Flow:
+        rows = self._cut("input", stored, _RESULT_BYTES * len(node.outputs))
+        keys, flow = tuple(node.named_keys), rows.flow
+        if needs_sort := bool(node.keys or node.order_by):
+            flow = _with_columns(rows.numbered, node.named_keys | node.named_order)
+            flow = _select(flow, [PLACE, *keys, *node.named_order, *_read_by(node.expressions, flow)])
+            flow = await self._sorted(flow, keys, node)
+        for at, calls in enumerate(_rounds(node.expressions)):
+            role = f"round {at}"
+            if at or needs_sort:
+                stored = await self.planner.store(role, flow)
+            flow = await self._round(role, self._cut(role, stored, _RESULT_BYTES * len(calls)), keys, calls)
+        if needs_sort:
+            return await self._with_results(rows, _select(flow, [PLACE, *node.outputs]))
+        return _select(flow, [*_schema(rows.stored), *node.outputs])
+
+    async def _round(self, role: str, rows: _Cut, keys: Names, calls: list[pl.Expr]) -> Flow:
+        typed = without_rows(_schema(rows.stored))
+        for call in calls:
+            typed = typed.with_columns(call)
+        schema, overlapping = typed.collect_schema(), []
+        running: dict[bool, dict[str, tuple[Running, pl.Expr]]] = defaultdict(dict)
+        for call in calls:
+            reach, operands = call_of(call)
+            if isinstance(reach, Running):
+                running[reach.reverse][name_of(call)] = reach, operands[0].cast(schema[name_of(call)])
+            else:
+                overlapping.append(call)
+        flow = await self._overlapped(role, rows, keys, overlapping) if overlapping else rows.flow
+        for reverse, named in running.items():
+            run = windows.RunningCalls(keys, reverse, named)
+            name = f"{role} {'backward' if reverse else 'forward'}"
+            states, needs = await self._summary(name, rows.flow, run.last_states, run.accumulate)
+            flow = flow.then(self.node.operator, partial(run.resume, states), needs)
+        return replace(flow, schema=schema)
+
+    async def _overlapped(self, role: str, rows: _Cut, keys: Names, calls: list[pl.Expr]) -> Flow:
+        stored, own, span = rows.stored, list(itertools.pairwise(rows.bounds)), _span(calls, rows.flow)
+        if span is None:
+            reach = _reach_in_rows(calls)
+            around = [(max(a - reach.before, 0), min(b + reach.after, stored.rows)) for a, b in own]
+        else:
+            ends = await self.planner.store(f"{role} ends", rows.flow.then("ends", windows.first_and_last))
+            sink = partial(span.note_neighbours, keys)
+            [output] = (await self.planner.run(f"{role} overlap", ends.as_one(), sink, "overlap")).outputs
+            assert output is not None
+            runs = msgspec.msgpack.decode(output.parts[0].layout)
+            around = [(rows.bounds[start], rows.bounds[stop]) for start, stop in runs]
+        before = stored.between([(wide[0], mine[0]) for wide, mine in zip(around, own, strict=True)])
+        after = stored.between([(mine[1], wide[1]) for wide, mine in zip(around, own, strict=True)])
+        inputs = []
+        for parts in zip(*(flow.branches[0].inputs for flow in (before, rows.flow, after)), strict=True):
+            _check_overlap(parts[0].size + parts[2].size)
+            tasks = [task for part in parts for task in part.tasks]
+            inputs.append(Input([part.value for part in parts], parts[1].size, tasks))
+        reader = windows.ReadWithOverlap(before.branches[0].reader, keys, tuple(calls), span)
+        return Flow((Branch(reader, inputs),), (self.node.operator,), stored.size)
+
+    # As-of joins.
+
+    async def _join_asof(
+        self, node: JoinAsof, left: StoredBlocks, right: StoredBlocks, schema: pl.Schema
+    ) -> Flow:
+        added = {name: dtype for name, dtype in schema.items() if name not in _schema(left)}
+        if not (left.rows and right.rows and added):
+            nulls = {name: pl.lit(None, dtype) for name, dtype in added.items()}
+            return _with_columns(self.planner.reread(left), nulls)
+        rows = self._cut("input", left, right.size // right.rows)
+        keys = (*node.right_by, node.right_on)
+        left_names = dict(zip((*node.left_by, node.left_on), keys, strict=True))
+        empty = {name: pl.lit(None, dtype).alias(name) for name, dtype in _schema(right).items()}
+        as_right = empty | {key: pl.col(name).alias(key) for name, key in left_names.items()}
+        candidates = self.planner.reread(right, "input 1").then(None, steps.DropNullKeys(keys))
+        sides = [
+            _select(rows.numbered, [PLACE, *as_right.values()]),
+            _select(candidates, [pl.lit(None, pl.Int64).alias(PLACE), *_schema(right)]),
+        ]
+        both = await self._run("concat", nodes.Concat(tuple(map(_source, sides))), *sides)
+        stored = await self.planner.store("sorted", await self._sorted(both, keys))
+        flow = self._cut("sorted", stored, 0).flow
+        sorted_join = steps.Operation(node.operator, cut_loose(node).of_sorted)
+        join = asof.AsofJoin(sorted_join, keys, left_names, tuple(added))
+        outer, needs = await self._summary("outer rows", flow, join.outer_rows, join.merge_outer_rows)
+        return await self._with_results(rows, flow.then(node.operator, partial(join.match, outer), needs))
+
+
+def _rounds(calls: Sequence[pl.Expr]) -> list[list[pl.Expr]]:
+    """Calls that can share one pass over stored rows. Of those that read each other, only `Rows` can."""
+    rounds: list[list[pl.Expr]] = []
+    round_of: dict[str, int] = {}
+    kinds = {name_of(call): type(call_of(call)[0]) for call in calls}
+    for call in calls:
+        kind, read = kinds[name_of(call)], [name for name in call.meta.root_names() if name in kinds]
+        at = max((round_of[name] + (not kind is kinds[name] is Rows) for name in read), default=0)
+        while at < len(rounds) and {kind, *(kinds[name_of(each)] for each in rounds[at])} >= {Rows, Span}:
+            at += 1
+        if at == len(rounds):
+            rounds.append([])
+        rounds[at].append(call)
+        round_of[name_of(call)] = at
+    return rounds
+
+
+def _reach_in_rows(calls: Sequence[pl.Expr]) -> Rows:
+    totals: dict[str, Rows] = {}
+
+    def widest(reaches: Sequence[Rows]) -> Rows:
+        return Rows(max([0, *(r.before for r in reaches)]), max([0, *(r.after for r in reaches)]))
+
+    for call in calls:
+        own, inner = call_of(call)[0], widest([totals[n] for n in call.meta.root_names() if n in totals])
+        assert isinstance(own, Rows)
+        totals[name_of(call)] = Rows(own.before + inner.before, own.after + inner.after)
+    return widest(list(totals.values()))
+
+
+def _span(calls: Sequence[pl.Expr], flow: Flow) -> windows.TimeSpan | None:
+    """The calls of a round all go by one time, which the rows are sorted by, or none does."""
+    found = list(map(call_of, calls))
+    if not (lengths := [reach.length for reach, _ in found if isinstance(reach, Span)]):
+        return None
+    time, tick_ns = found[0][1][-1], 1
+    [dtype] = without_rows(_schema(flow)).select(time).collect_schema().dtypes()
+    if isinstance(dtype, pl.Datetime | pl.Duration):
+        tick_ns = _NS_PER_TICK[dtype.time_unit]
+    elif dtype == pl.Date:
+        tick_ns = 86_400 * 10**9
+    return windows.TimeSpan(time.to_physical(), sizes.ceil_div(max(lengths), tick_ns))
+
+
+def _check_overlap(size: int) -> None:
+    if size > sizes.KEY_BYTES:
+        raise OutOfSpaceError(
+            f"over: one row's window reaches across {size / sizes.MIB:,.0f} MiB of rows, and at most "
+            f"{sizes.KEY_BYTES // sizes.MIB} MiB are held. Use a shorter window, or aggregate to coarser "
+            "times with group_by first."
+        )
+
+
+def _schema(rows: Flow | StoredBlocks) -> pl.Schema:
+    if rows.schema is None:
+        raise PlanError(
+            "map_batches made no frame at all, so the columns of a window or as-of join are not known. "
+            "Pass schema= to map_batches."
+        )
+    return rows.schema
+
+
+def _source(flow: Flow) -> Plan:
+    """Stands for the flow as the input of a node."""
+    return Materialized((), _schema(flow), "", None)
+
+
+def _left_join(left: Flow, right: Flow, keys: Names) -> nodes.Join:
+    return nodes.Join((_source(left), _source(right)), keys, keys, "left", nulls_equal=True)
+
+
+def _read_by(expressions: Sequence[pl.Expr], flow: Flow) -> Names:
+    names = column_names(expressions)
+    return tuple(name for name in _schema(flow) if names is None or name in names)
+
+
+def _then(flow: Flow, node: Plan) -> Flow:
+    estimate = flow.estimated_bytes * len(node.schema or ()) // len(_schema(flow))
+    return flow.fuse(
+        None, operation(node), schema=node.schema, estimated_bytes=estimate, properties=Properties()
+    )
+
+
+def _select(flow: Flow, columns: Sequence[str | pl.Expr]) -> Flow:
+    expressions = tuple(pl.selectors.by_name(each) if isinstance(each, str) else each for each in columns)
+    return _then(flow, nodes.Select((_source(flow),), expressions))
+
+
+def _with_columns(flow: Flow, named: dict[str, pl.Expr]) -> Flow:
+    return _then(flow, nodes.WithColumns((_source(flow),), tuple(e.alias(name) for name, e in named.items())))
+
+
+def _instead(frame: pl.DataFrame, context: Context, frames: Frames) -> Frames:
+    yield frame
