@@ -41,7 +41,7 @@ now shuffled if the other is known to be under eight times as large.
 
 The NumPy index sorted hashes, gathered every column before it compared keys, and gave up on repeated keys. `operators/_lookup.c`
 has a bitmap and a chained table instead, in about 100 lines. An integer is its own code, and neighbouring codes get neighbouring
-places, so a scan in key order stays in the cache. In a profile of 13 queries, building and probing then took 5% of executors' time.
+places, so a scan in key order stays in the cache. In a profile of 13 queries, building and probing then took 6% of executors' time.
 Query 12's join stage, which had left a side with repeated keys to Polars for each frame, fell from 0.88 s to 0.25 s.
 
 | Bloom filter | Rows that passed |
@@ -87,6 +87,21 @@ A mean of times is now a mean of their ticks, and one of decimals shares the exa
 | Rows and partials in one frame, padded with nulls | Not built. It shuffles as many bytes as the rows |
 | **A list of the values beside each group's partials** | For 500,000 rows, 5.8 ms against 5.7 for a plain median with 3 groups, and 20.5 against 19.9 with 100,000 |
 
+## Other data
+
+After the tuning I wrote six new queries on a star schema: 25 million events with Zipf keys, in five PyArrow files with row groups of a
+million rows. The same build ran them with 0.2.0's features and with today's, in turn with Polars, on 8 cores of a busy host. All answers
+were equal. These are medians of three, in seconds, with the worst in brackets.
+
+| Query | 0.2.0's plan | Now | Polars |
+|---|---|---|---|
+| Two filtered dimensions | 2.30 (2.76) | 0.50 (0.53) | 0.33 |
+| One month of a calendar, and a mean of durations | 0.56 (0.60) | 0.25 (0.25) | 0.06 |
+| A join on text | 0.81 (0.88) | 0.63 (0.69) | 0.21 |
+| Users without events | 1.07 (1.07) | 0.42 (0.59) | 0.31 |
+| A few users, left-joined to all events | 1.13 (1.26) | 0.44 (0.46) | 0.19 |
+| A quantile among sums | 1.14 (1.26) | 0.59 (0.71) | 0.39 |
+
 ## Wrong guesses
 
 - I expected Polars' streaming engine to group faster. On one thread and frames of 228,000 rows it took 10.9 ms against 10.9 for 4 groups,
@@ -98,6 +113,6 @@ A mean of times is now a mean of their ticks, and one of decimals shares the exa
 
 - Queries that Polars ends in a few dozen milliseconds. Query 2 is a chain of about ten stages, and each costs 3 to 5 ms however small.
   Storing and broadcasting a one-task side could be one stage.
-- Results that are kept are copied three times: into one chunk, into Arrow's format and into the store.
+- A shuffle's rows are copied into one chunk, into bucket order, into pieces and into the store. Kept blocks now skip the third of those.
 - An executor that has grown by 96 MB trims its heap, and then faults the pages in again. Without trimming, a large join took 17% less CPU
   time, and executors held 190 MB instead of 145. Promise 5 wins.

@@ -46,6 +46,4 @@ comparisons on a busy host.
   slower than the in-memory one. Its float sums are not repeatable either. Not used.
 - For anti joins the streaming engine is slower (44 against 29 ms), so they stay in memory.
 
-**Next.** Fewer, larger tasks for mid-sized inputs, since a task here lasts only about 20 ms and waits for its
-node several times; a scatter that does not go through Arrow; and a filter of the right side's keys, so that semi
-and anti joins need not shuffle the left's rows.
+**Later.** Larger tasks, a native index and filters of a side's keys came with TPC-H: see join-planning.md.
