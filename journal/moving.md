@@ -1,0 +1,77 @@
+# Moving a gang off a slow machine
+
+## The problem
+
+A gang steps at its slowest member's pace. On one host, one slow machine took a run from 32 s to 105 s while sound slots
+stood idle. A restart would cure that, but a restart is forced on us and a move is our choice. The check of repeated steps
+stops a run whose state did not come back, so a move built on a restart would turn a slow run into a failed one.
+
+## How to move
+
+Only the last design was built. The others were rejected by argument, and have no figures.
+
+| Design | Why not |
+|---|---|
+| Abort at a checkpoint, and admit again | There is no way back if state is lost, or if the new nodes are no faster |
+| Replace only the slow ranks | Survivors and newcomers would differ in ways that [restarts](restarts.md) already showed, and links would have to form again inside a live process |
+| A whole second gang that catches up while the first trains | It needs twice the slots. Both gangs would also read each rank's rows at once |
+| **The old members wait, and new ones repeat their last steps** | Chosen. It needs only the slots that are new, and every failure has the same cure: let the old members go on |
+
+The price is that training stands still during a trial: about 0.4 s on one host, and about 2 s with 64 members on real
+machines. A trial takes its own generation number. Reusing one number for several trials would have kept
+`Result.generations` low, but a late message from a dropped trial could then have passed for the next one's.
+
+The controller ends the old members only once the switch is durable. Ending them first would let a leader's death in that
+instant turn the move into a restart. The simulator has that order as a planted defect.
+
+## What counts as the same
+
+The summaries of the three repeated steps sample only the model, with a margin for rounding. A move needs more: a total
+that depends on hidden state may never touch the model. Comparing checkpoints' pickles would not do, since they depend on
+which objects are shared. So members digest their live variables by value.
+
+Nearly every real loop also keeps timings, which never match. Excusing all floats once the clock has been read would excuse
+that total too. Instead, a variable that differs gets a second trial. A clock reading differs between the two trials, and
+lost state is lost in the same way in both. It costs one more trial, once for each run.
+
+Two things went wrong here:
+
+- **Refusing to move with any unsaved object.** The fault suite's gang never moved, because a `struct.Struct` cannot be
+  pickled. Locks and struct formats are now passed over. Other such objects still keep a gang where it is.
+- **Our own benchmark** reset a counter to 0 when `gang.generation` changed. A move would have changed its result, so it
+  would have been refused. The benchmark now keeps clock readings there.
+
+## When to move
+
+A rank's own times cannot tell a slow machine from slow code. The nodes' own samples are a mean of about 20 s, and are
+the same for all nodes of one host. So a slowdown only triggers a probe, in which all members run one loop for 0.2 s and time new
+connections. Waiting until the loss equals a move's price is the ski-rental rule.
+
+Real machines corrected three guesses:
+
+| Guess | What happened | Now |
+|---|---|---|
+| A slow machine shows in its ranks' arithmetic, and otherwise only links need probing | Ten busy loops on a 4-core machine took the step from 3.9 to about 5.2 ms for 25 s, and nothing moved. That run had no trace, so this guess is the likely cause and not a proven one | Cores are probed whenever a step is a fifth slower. The same fault then caused a move |
+| The loss should reach the price of two trials | The first trial began about 6.5 s after the fault | The price of one |
+| Whatever passes a threshold is to blame | A node 1.9 ms farther was left along with one 4.9 ms farther. With busy loops on one node, four others were blamed too | Only the worst are blamed, links are timed before any member computes, and a delay must fit the time lost. The last two have not run on real machines |
+
+## Results
+
+All are single runs, and each ended with the clean run's bits. The nightly job needs two trials, since it keeps timings.
+
+| Where | Fault | Step before, struck and after (ms) | Moved after | Back within a tenth after |
+|---|---|---|---|---|
+| 32 machines, 64 members | One is 5 ms farther | 3.8, 9, 3.9 | 11 s | About 12 s |
+| The same | Ten busy loops on one | 4.7, 6.6, 4.3 | 11 s | About 12 s |
+| One host, 4 members | One node is 5 ms farther | 1.2, 4.4, 1.0 | 4.6 s | 4.4 s |
+| The same, with a smaller model | One node runs a third of the time | 0.34, 1.3, 0.32 | 4.0 s | 4.1 s |
+| The same with the nightly job, while other work filled the host | The same | 0.86, 3.8, 0.78 | 6.5 s | 22 s |
+
+In the last row two clean runs took 25 and 33 s, so the host's own drift was larger than a tenth. The whole run at the `host`
+size has not been measured.
+
+With nothing wrong, 70 s on the 32 machines had no trial. Nor had 19 minutes of four members on the busy host, which cost
+eight probes. A whole hour has run only against the state machine.
+
+Forty runs of `random_runs --moves` met 65 faults, 43 of them in mid-move, and broke no promise. Nor did 4,000 seeds of the
+simulator, with over 10,000 moves at the controller.
