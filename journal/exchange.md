@@ -38,8 +38,9 @@ What is left of a real step is the slowest machine, and the rows.
 - **The bits stay.** Every addition is one of the old tree. A node with six ranks owns two subtrees, and sends two partial
   sums in one frame. Adding a node's ranks first, whatever they are, would make the bits depend on placement.
 - **Objects travel as sums.** `all_gather` and `broadcast` add each rank's bytes to the others' zeros. That removed a second
-  protocol. On one host, small objects took 28 to 31 µs against 42 to 60, but an `all_gather` of 1 MB from each of 8 ranks on
-  4 nodes took 4.3 ms against 3.6, since a sum moves the bytes twice.
+  protocol. In one calm run on one host, small objects took 28 to 31 µs against 42 to 60. But a sum moves the bytes twice, and an
+  `all_gather` of 1 MB from each of 8 ranks took 4.3 ms against 3.6, and twice as long on a busy host. So where the route is pairs,
+  large objects are passed on without adding.
 
 ## The route
 

@@ -189,6 +189,14 @@ def test_objects_and_flags_reach_every_rank(size):
     assert run(size, member) == [(list(range(size)), 2**size - 1, [{"rank": r} for r in range(size)])] * size
 
 
+@pytest.mark.parametrize("size", [2, 3, 6, 7, 8, 13])
+@pytest.mark.parametrize("per_node", [1, 16], ids=["pairs", "shared memory"])
+def test_large_objects_of_uneven_sizes_are_gathered(size, per_node):
+    offers = [os.urandom(70_001 * (rank % 3) + rank) for rank in range(size)]
+    nodes = [rank // per_node for rank in range(size)]
+    assert run(size, lambda group: group.all_gather(offers[group.rank]) == offers, nodes) == [True] * size
+
+
 @pytest.mark.parametrize("odd_rank", range(5))
 @pytest.mark.parametrize(
     ("odd_call", "words"),

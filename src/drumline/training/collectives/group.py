@@ -4,6 +4,7 @@ import pickle
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from functools import lru_cache
+from itertools import accumulate, pairwise
 from time import perf_counter
 from typing import Any, Literal, NamedTuple
 
@@ -16,6 +17,7 @@ from drumline.training.collectives.background import Background
 from drumline.training.collectives.connect import Listener, Peer, connect, share_memory
 from drumline.training.collectives.link import Link, PeerLostError
 from drumline.training.collectives.routes import PAIRS, Route, Routes
+from drumline.training.collectives.schedule import Schedule
 from drumline.training.collectives.stamp import DTYPES, POSITION, Call
 from drumline.training.collectives.waiting import Waiting
 
@@ -161,7 +163,9 @@ class Group:
         ]
 
     def _compile(self, route: Route, size: int, width: int) -> tuple[bytes, tuple[Link, ...]]:
-        schedule = self._routes.schedule(route, self.rank, size, width)
+        return self._load(self._routes.schedule(route, self.rank, size, width))
+
+    def _load(self, schedule: Schedule) -> tuple[bytes, tuple[Link, ...]]:
         if schedule.scratch_bytes > len(self._scratch):
             self._scratch = np.empty(schedule.scratch_bytes, np.uint8)
         return schedule.instructions.tobytes(), tuple(self._links[peer] for peer in schedule.peers)
@@ -170,12 +174,21 @@ class Group:
         self.calls += 1
         return POSITION.pack(self.generation, self.epoch, self.batch, self.calls) + call
 
-    def _reduce_now(self, call: bytes, combiner: Combiner, source: Array, target: Array) -> None:
+    def _reduce_now(
+        self,
+        call: bytes,
+        combiner: Combiner,
+        source: Array,
+        target: Array,
+        segments: list[_Segment] | None = None,
+    ) -> None:
         if self.background.is_busy:
             self.background.finish()
         started, stamp, waiting = perf_counter(), self._stamp(call), self._waiting
         try:
-            self._reduce(stamp, self.flags, combiner, source, target, waiting.spin_s, self._on_long_wait)
+            self._reduce(
+                stamp, self.flags, combiner, source, target, waiting.spin_s, self._on_long_wait, segments
+            )
         finally:
             waiting.unbind()
         self._blocked_s += perf_counter() - started
@@ -193,11 +206,12 @@ class Group:
         target: Array,
         spin_s: float,
         meanwhile: Callable[[], None] | None,
+        segments: list[_Segment] | None = None,
     ) -> None:
         if self.size == 1:
             target[:] = source
         else:
-            for part, instructions, links in self._segments(source.itemsize, len(source)):
+            for part, instructions, links in segments or self._segments(source.itemsize, len(source)):
                 buffers = source[part], target[part], self._scratch, self._shared
                 flags = _loop.run(instructions, links, stamp, flags, combiner, buffers, spin_s, meanwhile)
         self.agreed_flags = flags
@@ -224,14 +238,23 @@ class Group:
         lengths = cells[:, 0].tolist()
         if max(lengths) <= room:
             return [each.data[:length] for each, length in zip(rooms, lengths, strict=True)]
-        ends = np.cumsum(lengths).tolist()
-        words = np.zeros(-(-ends[-1] // _WORD.itemsize), _WORD)
-        joined = words.view(np.uint8).data
-        offers = [joined[end - length : end] for end, length in zip(ends, lengths, strict=True)]
-        if offer:
-            offers[index][:] = offer
         self.calls -= 1  # Both rounds are one call.
-        self._reduce_now(call.pack(ends[-1]), _ADD_WORDS, words, words)
+        if offerers == 1:
+            by_rank = [lengths[0] if rank == call.root else 0 for rank in range(self.size)]
+            return [self._gather_large(call, offer, by_rank)[call.root]]
+        return self._gather_large(call, offer, lengths)
+
+    def _gather_large(self, call: Call, offer: bytes | None, lengths: list[int]) -> list[memoryview]:
+        starts = list(accumulate(lengths, initial=0))
+        # Pairs can pass on just the bytes that they have, which is half the work of a sum.
+        is_sum = self._routes.choose(starts[-1]) != PAIRS
+        words = (np.zeros if is_sum else np.empty)(-(-starts[-1] // _WORD.itemsize), _WORD)
+        offers = [words.view(np.uint8).data[start:end] for start, end in pairwise(starts)]
+        if offer:
+            offers[self.rank][:] = offer
+        schedule = None if is_sum else self._routes.pairs.gather(self.rank, starts)
+        segments = [_Segment(slice(None), *self._load(schedule))] if schedule else None
+        self._reduce_now(call.pack(starts[-1]), _ADD_WORDS, words, words, segments)
         return offers
 
 

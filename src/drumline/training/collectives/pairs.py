@@ -92,6 +92,33 @@ class Pairs:
                 schedule.combine(lower, upper, receive)
         return schedule
 
+    def gather(self, rank: int, starts: Sequence[int]) -> Schedule:
+        """Fill the target, of which each rank has the bytes from its start to the next."""
+        schedule, (folds_into, folds_in, levels) = Schedule(), partners(rank, self._ranks)
+        surplus = self._ranks - 2 ** (self._ranks.bit_length() - 1)
+
+        def of_ranks(first: int, end: int) -> Span:
+            return Span(Buffer.TARGET, starts[first], starts[end] - starts[first])
+
+        def known_to(member: int, level: int) -> Span:
+            first = max(member // 2, member - surplus) >> level << level  # Counting a folded pair as one.
+            return of_ranks(*(place + min(place, surplus) for place in (first, first + 2**level)))
+
+        if folds_into is not None:
+            schedule.send(folds_into, of_ranks(rank, rank + 1))
+            schedule.receive(folds_into, of_ranks(0, self._ranks))
+        if folds_in is not None:
+            schedule.receive(folds_in, of_ranks(folds_in, folds_in + 1))
+            schedule.wait()
+        for level, peer in enumerate(levels):
+            schedule.send(peer, known_to(rank, level))
+            schedule.receive(peer, known_to(peer, level))
+            schedule.wait()
+        if folds_in is not None:
+            schedule.send(folds_in, of_ranks(0, self._ranks))
+        schedule.wait()
+        return schedule
+
     def _halvings(self, size: int) -> int:
         last = max(size - 1, 0)
         inside = min((last // HALVE_INSIDE_NODES_ABOVE_BYTES).bit_length(), self.levels_inside_nodes)

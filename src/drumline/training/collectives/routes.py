@@ -36,7 +36,7 @@ class Routes:
 
     def __init__(self, peers: Sequence[Peer]) -> None:
         self.round_trip_s = 0.0  # Between nodes. It must be the same on all ranks.
-        self.hubs, self._pairs = Hubs(peers), Pairs([peer.node for peer in peers])
+        self.hubs, self.pairs = Hubs(peers), Pairs([peer.node for peer in peers])
         self._peers, self._nodes = peers, len(self.hubs.members)
         self._is_one_host = len({peer.host for peer in peers}) == 1
 
@@ -59,7 +59,7 @@ class Routes:
 
     def schedule(self, route: Route, rank: int, size: int, width: int) -> Schedule:
         if route == PAIRS:
-            return self._pairs.schedule(rank, size, width)
+            return self.pairs.schedule(rank, size, width)
         return self.hubs.schedule(rank, size, width, route.hubs)
 
     def _cost_s(self, route: Route, size: int) -> float:
@@ -72,12 +72,12 @@ class Routes:
     def _pair_rounds(self, size: int) -> list[tuple[int, float]]:
         """For each round between nodes: the busiest node's frames, and its bytes in one direction."""
         members, own = max(map(len, self.hubs.members.values())), partners(0, len(self._peers))
-        inside = own.levels[: self._pairs.levels_inside_nodes]
+        inside = own.levels[: self.pairs.levels_inside_nodes]
         if own.folds_in and self.hubs.leader_of[own.folds_in] == 0:
             inside.append(own.folds_in)
         return [
             (2 * members, members * max(span.size for span in (each.send, each.receive) if span))
-            for each in self._pairs.exchanges(0, size, 1)
+            for each in self.pairs.exchanges(0, size, 1)
             if each.peer not in inside
         ]
 
