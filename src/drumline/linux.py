@@ -82,13 +82,6 @@ def volunteer_for_oom_kill() -> None:
         Path("/proc/self/oom_score_adj").write_text("800")
 
 
-def lower_priority(pid: int, niceness: int) -> None:
-    """Of each thread, since Linux keeps one for each. Only a privileged process can undo this."""
-    with contextlib.suppress(OSError):
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            os.setpriority(os.PRIO_PROCESS, int(thread), niceness)
-
-
 def oom_kills() -> int:
     """How many processes this machine has killed for memory."""
     _, found, rest = Path("/proc/vmstat").read_text().partition("\noom_kill ")

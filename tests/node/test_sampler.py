@@ -4,7 +4,6 @@ import asyncio
 import os
 
 import pytest
-from msgspec.structs import replace
 
 from drumline.node import sampler
 from drumline.node.sampler import DIAL_TIMEOUT_S
@@ -41,16 +40,3 @@ def test_other_programs_and_stolen_time_count_but_the_nodes_own_workers_do_not(
     monkeypatch.setattr(sampler, "_time_arithmetic", lambda _: 1)
     monkeypatch.setattr(os, "cpu_count", lambda: 4)
     assert asyncio.run(take()).work_s == stretch
-
-
-@with_rig
-async def test_batch_work_yields_only_once_it_shares_its_node_with_a_member(rig):
-    def niceness(worker):
-        return os.getpriority(os.PRIO_PROCESS, worker.pid)
-
-    node, usual = await rig.start(slots=3), os.getpriority(os.PRIO_PROCESS, 0)
-    early = await node.new_worker()
-    assert niceness(early) == usual
-    await node.assign(leases := [early.lease, replace(node.lease("l2"), kind="gang"), node.lease("l3")])
-    member, late = [await node.start_worker(lease) for lease in leases[1:]]
-    assert niceness(early) == niceness(late) > niceness(member) == usual

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Literal
 
-from drumline import linux
 from drumline.errors import WorkerCrashedError
 from drumline.node.forker import Forkers
 from drumline.node.leases import LeaseTable
@@ -30,7 +29,6 @@ from drumline.rpc.frames import FencedError
 
 LEASE_ARRIVAL_S = 3.0
 MAX_UNSENT_OUTPUT_BYTES = 2**20
-BATCH_NICENESS = 10  # Beside a gang's members.
 
 Stream = Literal["stdout", "stderr"]
 STREAMS: tuple[Stream, ...] = ("stdout", "stderr")
@@ -99,7 +97,6 @@ class Workers:
         self._assigned.set()
         self._forkers.plain.expect_work(bool(self._table.held))
         self._expire_unused()
-        self._favour_members()
 
     def end(self, lease_id: str) -> None:
         self._table.end(lease_id)
@@ -112,13 +109,6 @@ class Workers:
             self._report_ended(lease_id)
         elif worker.process:
             worker.process.kill()
-
-    def _favour_members(self) -> None:
-        """Have rows and network work take their cores from batch work. A late member delays its gang."""
-        if any(lease.kind == "gang" for lease in self._table.held.values()):
-            for worker in self._running.values():
-                if worker.lease.kind == "batch" and worker.process and not worker.process.ended.done():
-                    linux.lower_priority(worker.process.pid, BATCH_NICENESS)
 
     def _expire_unused(self) -> None:
         now = time.monotonic()
@@ -188,7 +178,6 @@ class Workers:
                 for output in outputs:
                     os.close(output)
             worker.started.set_result(info)
-            self._favour_members()
             if worker.lease.id not in self._table.held:
                 worker.process.kill()
             return await worker.process.ended
