@@ -7,7 +7,8 @@ an hour, so only figures in one table can be compared.
 ## The problem
 
 0.2.0 dealt a gang evenly over all machines, so it moved at the worst one's pace. On one set of 32 machines, a rank's
-arithmetic took from 8.4 to 23.8 ms, and round trips from 0.9 to 4.7 ms. Choosing the nearest 16 by hand took the job from 177 s to 138.
+arithmetic took from 8.4 to 23.8 ms, and round trips from 0.9 to 4.7 ms. Choosing the nearest 16 by hand took the job from 177 s to 138,
+though not back to back.
 
 The set on which the policy was built was far more even, which bounds what it could gain. Its arithmetic took from 8.8 to
 13.6 ms, and later from 9.5 to 19.3. It had two zones, with round trips of 0.6 ms inside and 1.1 ms between them.
@@ -98,10 +99,33 @@ What a full node does cost is that rows and the network have no core. Their work
 | Four on each of the nearest 16 | 16 | 3.15 | 3.65 |
 | The model's choice, at b4823e7 | 19 to 21 | 3.31 | 3.72 |
 
-So on even machines, packing gives back what nearness gains, and the step stays over 1.5 times its floor. The first
-model, fitted to 0.2.0's exchange, had promised far more for 16 machines. Its costs for each machine were halved after this.
+So packing gave back what nearness gained. We charged full nodes more (a749656), and the policy then left out only the few worst
+machines. That was an overcorrection. Later, with fewer row bytes on the network and members that wake on their own cores,
+full nodes won. Mean step in ms, in turn, in a slower spell:
 
-FINAL
+| 64 workers | Dealt evenly, as in 0.2.0 | The model then: some nodes full, most not | Full nodes, the best by the model |
+|---|---|---|---|
+| 512 rows, on 32 x 4 cores | 6.17, 5.82 | 5.55, 5.20, 5.72 | 4.96, 5.21 |
+| The same, assuming half the rows | 5.25, 5.58, 5.14 | 4.92, 5.52, 6.26 | 4.68, 5.50 |
+| 2,048 rows, on 12 x 8 cores | 9.37, 9.34 | 8.43, 8.80, 9.07 | 8.14, 7.78 |
+
+Six members on each node of 8 cores, to keep two spare, took 8.59 and 8.65 ms. Samples are rough, so each further machine is
+another chance of a slow one. Near ties now go to the fewest machines, and not to the most.
+
+Heavy steps, 32 workers of 8,192 rows, mean ms:
+
+| Cluster | Chosen without measurements | By the model | Full nodes |
+|---|---|---|---|
+| 32 x 4 cores | 23.4, 23.5 (one on each) | 19.3, 20.1 (two on each of 16) | |
+| 12 x 8 cores | 21.7 (four on each of 8) | 23.5, 21.0 (four on each of 8) | 24.2, 23.0 |
+
+With only 4 of 12 machines to leave out, choosing gained nothing that the drift did not hide.
+
+The large gain is where machines are unequal. With eight busy loops on each of 4 of the 32 machines, `status` gave those speeds of
+0.34 to 0.47, and the policy left all four out. The step took 4.9 ms and the job 19 s, against 21.1 ms and 56 s when dealt evenly
+(one run each).
+
+On even machines the step stays at 1.5 to 2.5 times the floor above. Placement cannot close that gap.
 
 How many members one loss takes turned out not to matter. Any loss restarts the whole gang, whether the rest fits depends only on the
 free slots, and fewer machines are lost less often. Only the kind of processor keeps a spare.
@@ -109,7 +133,8 @@ free slots, and fewer machines are lost less often. Only the kind of processor k
 ### The load is a guess
 
 The batch size is an argument inside the training function, so the first placement cannot know it. Minimising the summed relative
-loss for the two steps of the roofline gives 2.6 ms of arithmetic and 130 KB of rows, and the model assumes 3 ms and 128 KB.
+loss for the two steps of the roofline gives 2.6 ms of arithmetic and 130 KB of rows, and the model assumes 3 ms. Its rows
+fell from 128 KB to 40 KB after the runs above, since most rows now stay on their member's node.
 A gang that [moves](moving.md) is placed by its measured arithmetic. It does not move on the model's word alone.
 
 ## Keeping other work out of the way
@@ -126,9 +151,11 @@ Variants took turns inside one job, every 30 or 60 steps, on full nodes. Mean st
 | Members poll for 20 ms | 7.58 | 11.88 |
 | Pinned, and polling for 20 ms | 9.57 | 14.12 |
 
-Priorities gain 3% at most, and none of these was kept in the node. The work that interrupts a member is work that its step waits for.
+Priorities gain 3% at most, since the work that interrupts a member is work that its step waits for. The node sets
+none. Members do keep to their own cores while they sleep in a collective, which is the exchange's doing.
 
-NICE
+We also gave batch workers niceness 10 on nodes with members (dad4449). With a second job preprocessing during much of the run, 32 workers
+on 8 nodes of 8 cores took 7.82 ms with it and 7.65 without. Slots already keep the two on different cores, so it was removed.
 
 Checkpoint copies go to nodes without members. That costs nothing, and its gain was not measured.
 

@@ -21,7 +21,7 @@ from drumline.control.step_model import (
 )
 from drumline.protocol.sum_tree import Tree, ranks_in, sum_tree
 
-TIE = 1.03  # The model cannot tell steps apart that differ by less.
+TIE = 1.05  # The model cannot tell steps apart that differ by less.
 STAYING = 0.9  # A node that had members may be this much worse than a new one, since it has their rows.
 
 
@@ -48,10 +48,13 @@ def place(needs: Needs, candidates: Sequence[Candidate]) -> list[Candidate]:
         if _room(usable) >= needs.workers:
             options = [option for nodes in _alike(needs, usable) for option in _options(needs, nodes)]
             limit_s = TIE * min(option.step_s for option in options)
-            # More nodes leave more cores and bandwidth to spare, should the load be larger than we think.
-            best = min(options, key=lambda o: (o.step_s > limit_s, -len(o.members), o.step_s))
-            return _by_rank(best)
+            return _by_rank(min((option for option in options if option.step_s <= limit_s), key=_preference))
     return []
+
+
+def _preference(option: _Option) -> tuple[int, int, float]:
+    """Each further machine may prove slower than its samples. A host's logical nodes just share its work."""
+    return len({node.host for node in option.members}), -len(option.members), option.step_s
 
 
 def _room(nodes: Sequence[Candidate]) -> int:

@@ -22,12 +22,12 @@ class StepLoad(Struct, frozen=True):
 
 
 # Before a gang has stepped. This lies between a step that is all exchange and one that is all arithmetic.
-TYPICAL_LOAD = StepLoad(compute_s=0.003, gradient_bytes=2**16, row_bytes=2**17)
+TYPICAL_LOAD = StepLoad(compute_s=0.003, gradient_bytes=2**16, row_bytes=40_000)
 SIBLING_SLOWDOWN = 1.8  # Of two members on the hyperthreads of one core.
-FULL_NODE_SLOWDOWN = 0.15  # Members share the caches, and the node's other work interrupts them.
+FULL_NODE_SLOWDOWN = 0.1  # Members share the caches, and the node's other work interrupts them.
 ROW_BYTES_PER_CORE_S = 400e6  # To receive, decrypt and unpack.
 LINK_BYTES_PER_S = 500e6
-PARTIAL_SUM_S = 15e-6
+PARTIAL_SUM_S = 30e-6
 LATENESS_PER_DOUBLING = 0.1  # In round trips.
 
 
