@@ -62,6 +62,23 @@ machines with another cluster's benchmark, and reached its last stage after 33.9
 Both transfers now run at about 250 MB/s a machine, so the network bounds them. What is left to gain is mostly the second one. If
 the scheduler kept runs of maps on one node, the second pass could read locally. That is not built.
 
+## On one host
+
+Seconds of preprocessing at the `host` size, on a quiet machine of 32 virtual cores, alternating. The machine was slower in the
+second set.
+
+| | 0.2.0 | Now | One Polars process, just after the new code |
+|---|---|---|---|
+| First set | 3.63, 3.64, 3.46 | 3.23, 3.03, 3.11 | 2.86, 2.79, 2.94 |
+| Second set | 5.19, 5.20, 5.20, 5.22 | 4.38, 4.42, 4.69, 4.46 | 4.19, 4.12, 4.21, 4.03 |
+
+That is 1.05 to 1.13 times Polars, from about 1.27, and misses the goal of no slower. The gain is from skipping lines, since this
+shuffle has one pass. What Polars does not pay is spread thin: about 7% of the executors' time for fresh pages in the stores,
+6% waiting for nodes, and 10% to write and read 66,000 pieces.
+
+With `benchmarks/scale/task_counts.py --tasks 10000 5000` on 16 cores, the job took 11.9 s against 17.9, and its stores 113 MB against
+836. Part of that is from packing, which left 2,052 maps in that run.
+
 ## Compression
 
 One core, on the job's own rows. Speeds are in MB/s.
@@ -113,10 +130,11 @@ Sums, counts, means, extremes, first and last values and `unique` are combined a
 | The aggregate | Under 0.1 |
 | The rows | 1 |
 | **Measured at 61 GB on the 12 machines, with two passes** | **2.26** |
-| **Measured at half the `tight` size, with one** | **1.63** |
+| **Measured at the `tight` size, with one** | **1.61** |
 
 The parts are from the ratios above. Both passes stay. Without the first, a lost share of the second needs all of the input.
-Without the second, one loss repeats that whole pass. With both, a loss costs its share of each.
+Without the second, one loss repeats that whole pass. With both, a loss costs its share of each: at `tight`, killing one node
+of eight had 13% of the input read again.
 
 `sort`, and a join that measures a side and then shuffles it, stored their input twice. Such a block is now deleted once it is
 shuffled, but only if all its readers ran on one node. Otherwise the loss of any of them would have it made again, and a lost

@@ -45,6 +45,7 @@ def run_job(args: argparse.Namespace, share: float) -> None:
 
     if args.tasks:  # Tiny rows share about 1,000 tasks in each stage, which hides how tasks scale.
         sizes.TINY_TASKS, planner.MAX_KEYED_TASKS = (int(count * share) for count in args.tasks)
+        sizes.MANY_TASKS = sizes.TINY_TASKS
     splits, blocks = int(SPLITS * share), int(BLOCKS * share)
     rows = dl.range(count := splits * ROWS_PER_SPLIT, blocks=splits).repartition(blocks, by="id")
     if args.task_per_block:
