@@ -68,6 +68,17 @@ model's times lie near those above: it gives 4.2, 4.8 and 3.1 ms for pairs, one 
 network was not measured. Trying each route at the start of a generation would need no constants, but one turn's noise above is
 larger than the differences, and it would lengthen every restart.
 
+### One host
+
+Eight ranks on eight cores of a busy host, with the old and new code in three alternating runs. These are lower quartiles, in µs.
+
+| | 42 KB, before | After | 4 MB, before | After |
+|---|---|---|---|---|
+| Four nodes of two, in pairs | 66, 66, 62 | 62, 63, 67 | 2,992, 2,850, 2,856 | 2,786, 2,560, 3,054 |
+| One node, in shared memory | 54, 54, 56 | 61, 58, 58 | 2,599, 2,627, 2,511 | 1,711, 1,764, 1,588 |
+
+So a gang on one node keeps its pairs below 128 KB.
+
 ## What a member loses outside its arithmetic
 
 With rows moving, the step on 32 × 4 rose from 5.2 ms to about 9. So we timed every member, and looked at the one that was last

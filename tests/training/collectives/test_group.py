@@ -326,7 +326,8 @@ def test_members_that_fill_a_host_sleep_on_cores_of_their_own(cores, is_bound, s
 @pytest.mark.parametrize(
     ("nodes", "per_node", "size", "route"),
     [
-        (1, 8, 42_000, Route("hubs", 0)),
+        (1, 8, 42_000, PAIRS),
+        (1, 8, 2**22, Route("hubs", 0)),
         (4, 8, 42_000, Route("hubs", 0)),
         (32, 8, 4, Route("hubs", 1)),
         (32, 8, 42_000, Route("hubs", 3)),

@@ -45,8 +45,8 @@ class Routes:
 
     def choose(self, size: int) -> Route:
         """The quickest for a vector of this many bytes."""
-        if self._nodes == 1:
-            return Route("hubs")
+        if self._nodes == 1:  # With no network to spare, a leader that adds for all is slower than pairs.
+            return Route("hubs") if size >= hubs.SHARE_ADDITIONS_BYTES else PAIRS
         if self._is_one_host and self.round_trip_s < LOOPBACK_ROUND_TRIP_S:
             return PAIRS  # Cores are the limit, and not a link. Pairs keep every member's core at work.
         fewest = 0 if self._nodes <= min(len(self.hubs.hubs), MOST_NODES_WITHOUT_HUBS) else 1
