@@ -50,7 +50,26 @@ every epoch checked. Figures are the mean step in ms, with the p99 in brackets.
 Larger reads alone gained nothing, though the earlier trials had named them as the next thing to try. Keeping rows is
 most of the gain. Chunks of 256 KB may help the first epoch, but by no more than the floor drifted, and they mix less well.
 
-@@JOBS@@
+The whole job, three epochs of 9.6 GB on those 12 machines, with stores of 1.5 GB that the shuffles have filled. Two runs
+each, in turn:
+
+| | Mean step, ms | p99 | Whole job, s | Peak in stores and on disk, GB |
+|---|---|---|---|---|
+| Strips | 9.5, 9.8 | 28, 26 | 37.4, 37.8 | 20.5 |
+| **Compressed and kept** | 7.0, 7.7 | 14, 25 | 30.5, 31.3 | 21.8 |
+
+That is a quarter of the night's rows a step, on a quarter of its machines.
+
+## One host
+
+With chunks of 128 KB for its 16 ranks (`1a3d9fc`), `host` took 29.2, 23.3 and 26.4 s for five epochs, against 24.6, 18.4 and
+18.4 with strips. The machine lost more time to its neighbours in those runs, so the cause is not settled, but the median step
+was 1 to 5% longer too. `tight`, which was compressed, spent 7% of a step on its batch in place of 5%.
+
+So gangs under 32 now get chunks of 64 KB in buffers of 2 MB, the shapes that strips have, and `tight` stays plain. Its peak
+is 1.9 times the rows even so. After that, on each of 12 machines alone, with 4 ranks and three turns, the mean step was
+0.83 ms against 0.84 with strips in the first epoch, and 0.82 against 0.80 in the second. Single machines differed by up to
+15% either way. `host` itself was not timed again.
 
 ## Compression
 
@@ -73,7 +92,7 @@ LZ4HC compresses twelve times more slowly, and Zstandard decompresses at 1.3 GB/
   buffers end at the same row, though that splits one chunk in 32 between two buffers.
 - **The first version (`e0dc347`) compressed wherever it could, which was wrong.** On one host, a member that only reads took
   0.38 and 0.42 s of CPU where it had taken 0.12 and 0.22. With 1,000 sorted labels, whose ranges are shorter than a chunk,
-  it took 1.2 s in place of 0.23. Now rows on one host stay plain if they take under a quarter of the stores, and so do
+  it took 1.2 s in place of 0.23. Now rows on one host stay plain if they take under three quarters of the stores, and so do
   blocks with several sorted labels. All those cases are level with strips again. A block with one label may only have a
   constant column, so it is compressed, in chunks an eighth as long.
 
@@ -104,7 +123,7 @@ with 4 ranks and 5 seeds. *Unseen* hides the sorted labels from the plan, and st
 | The ranks evenly apart in each arc | | | | 3.5%, 0.0% | 26.0%, 0.5% |
 | **The same, with 64 KB for a small gang** | 0.5%, 0.0% | 0.1%, 0.0% | As strips | 3.4%, 0.0% | 26.0%, 0.2% |
 
-With 128 KB, the last cell is 0.3% for 8 ranks and 0.2% for 16, where strips give 0.1%. So gangs under 16 get 64 KB.
+With 128 KB, the last cell is 0.3% for 8 ranks and 0.2% for 16, where strips give 0.1%. So small gangs get 64 KB.
 Windows with over 32 sorted labels keep strips.
 
 Trading nothing by choice gave the same losses, since a step sums over all ranks. The trade stays for models that compare

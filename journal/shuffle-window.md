@@ -72,4 +72,5 @@ loss: a window cannot hold every label. No streaming order can fix that without 
 more epoch removes it. More sorted labels than 256 would show the same effect in every epoch; that was not measured.
 
 These figures are those of version 1 of the epoch plan. Its default is the benchmark's *labels unseen*.
-[Version 2 notices sorted labels](sorted-labels.md).
+[Version 2 notices sorted labels](sorted-labels.md), and [lets most rows stay with their ranks](row-traffic.md).
+A hand is now called a shuffle buffer, and a run a row range.
