@@ -51,6 +51,27 @@ def queries(pl, dl, folder: Path) -> dict:
         both = [rows(read).filter(value > 1250), rows(read).filter(value < 100)]
         return (dl if is_ours(both[0]) else pl).concat(both)
 
+    def flights(read):
+        """With three airports, a route that has a third of the rows, and times in no order."""
+        group = pl.col("group")
+        return rows(read).with_columns(
+            airport=pl.format("K{}", group % 3),
+            route=pl.when(group < 333).then(0).otherwise(group),
+            time=(pl.col("id").hash(5) % 10**9).cast(pl.Int64),
+        )
+
+    def window(expression, keys):
+        return lambda read: flights(read).with_columns(result=expression.over(keys, order_by="time"))
+
+    def as_of(read):
+        left = flights(read)
+        right = left.select("route", time=pl.col("id") * 50, other=value)
+        if is_ours(left):
+            return left.join_asof(right, on="time", by="route", tolerance=10**5)
+        return left.sort("time").join_asof(  # The right side is in order already.
+            right, on="time", by="route", tolerance=10**5, check_sortedness=False
+        )
+
     def is_ours(data):
         return isinstance(data, dl.Dataset)
 
@@ -72,6 +93,18 @@ def queries(pl, dl, folder: Path) -> dict:
         "unique": lambda read: rows(read).unique("key", keep="first"),
         "sort": lambda read: rows(read).sort("value", "id"),
         "map_batches by key": mapped,
+        "window all rows": lambda read: rows(read).with_columns(
+            high=(value - value.mean()) / value.std() > 1
+        ),
+        "window mean": lambda read: rows(read).with_columns(high=value > value.mean().over("group") + 0.001),
+        "window sum many": lambda read: rows(read).with_columns(sum=value.sum().over("key")),
+        "window shift": window(value.shift(), "route"),
+        "window shift many": window(value.shift(), "key"),
+        "window rolling": window(value.shift().rolling_sum(20), "airport"),
+        "window rolling by": window(value.rolling_max_by("time", "100000i"), "route"),
+        "window cum_sum": window(value.cum_sum(), "airport"),
+        "window rank": lambda read: flights(read).with_columns(rank=value.rank().over("route")),
+        "join_asof": as_of,
     }
 
 
