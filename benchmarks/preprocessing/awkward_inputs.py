@@ -57,6 +57,11 @@ def cases(folder: Path, rows: int) -> dict:
         groups = data.group_by("key").agg(value=aggregate).with_row_index()  # Which keeps the filter here.
         return groups.filter(key=-1).collect()["value"].item()
 
+    def last_of(window):
+        """The hot key's greatest result."""
+        results = data.with_columns(value=window.over("key", order_by="id")).filter(key=-1)
+        return results.select(c("value").max(), c("text").null_count()).collect()["value"].item()
+
     def is_sorted():
         last, count = (-2, 0), 0
         for frame in data.sort("key").iter_batches():
@@ -110,6 +115,15 @@ def cases(folder: Path, rows: int) -> dict:
         "hot median": (lambda: of_hot_key(c("id").median()), (hot_rows - 1) * 1.5),
         "hot n_unique": (lambda: of_hot_key(c("text").n_unique()), hot_rows),
         "hot top_k": (lambda: of_hot_key(c("id").top_k(2).min()), (hot_rows - 2) * 3),
+        "hot cum_sum": (lambda: last_of(c("id").cum_sum()), sum(range(0, rows, 3))),
+        "hot shift": (lambda: last_of(c("id").shift()), (hot_rows - 2) * 3),
+        "hot rank": (lambda: last_of(c("id").rank()), hot_rows),
+        "hot as-of join": (
+            lambda: total(
+                data.drop("id").with_row_index("at").join_asof(data.with_row_index("at"), on="at", by="key")
+            ),
+            ids,
+        ),
         "hot sort": (is_sorted, True),
         "wide sort": (sorted_by_length, sum(range(rows // 2))),
         "hot unique": (lambda: total(data.unique("key")), ids - sum(range(0, rows, 3))),

@@ -124,6 +124,7 @@ def asof_pair(seed):
     rng = random.Random(seed)
     left, right = (table(rng, rng.choice([0, 5, 150, 400, 400])) for _ in range(2))
     right = right.cast({"k": left["k"].dtype}).select("id", "k", "j", "t", "when", "s")
+    right = right.cast({"t": rng.choice([pl.Int64, pl.Int16])})
     on, tolerance = rng.choice([("t", None), ("t", 2), ("when", None), ("when", "5h")])
     options = {
         "strategy": rng.choice(["backward", "forward", "nearest"]),

@@ -1,14 +1,19 @@
 """Windows, whole-dataset aggregates and as-of joins equal Polars'. WINDOW_SEEDS=2000 runs more cases."""
 
 import os
+import random
 
+import polars as pl
+import polars.selectors as cs
 import pytest
 from polars.testing import assert_frame_equal
 
+import drumline as dl
 from drumline.data.planner import sizes
-from tests.data.generated_windows import asof_pair, window_query
+from tests.data.generated_windows import asof_pair, n, t, table, when, window_query, x
 
 SEEDS = int(os.environ.get("WINDOW_SEEDS", 60))
+ROWS = table(random.Random(1), 300)
 
 
 def cut_small(monkeypatch, block_bytes, broadcast_bytes=0):
@@ -34,3 +39,95 @@ def test_a_generated_asof_join_equals_polars_in_the_left_order(connected, monkey
         cut_small(monkeypatch, [600, 4000][seed % 2])
     joined, expected = asof_pair(seed)
     assert_frame_equal(joined.collect(), expected)
+
+
+WRITTEN_BY_HAND = [
+    lambda rows: rows.with_columns((x - x.mean()) / x.std()),
+    lambda rows: rows.filter(x > x.mean().over("k"), pl.len().over("k", "j") > 3),
+    lambda rows: rows.with_columns(x.clip(x.quantile(0.1), x.quantile(0.9)), n.fill_null(n.median())),
+    lambda rows: rows.with_columns(trip=(t.diff() > 2).fill_null(False).cum_sum().over("k", order_by="t")),
+    lambda rows: rows.select(pl.int_range(1, pl.len() + 1).over("k", order_by=when), x.sum().name.keep()),
+    lambda rows: rows.select(pl.struct(x.shift(), n.max(), (t + x.min()).name.keep())),
+    lambda rows: rows.select(pl.corr(x, t).over("k"), r=pl.rolling_cov(x, "hours", window_size=4)),
+    lambda rows: rows.select(x.shift().map_elements(abs, pl.Float64), pl.concat_list(n).shift().list.len()),
+    lambda rows: rows.select((x - x.mean()).abs().mean(), one=1, top=x.sum().over("k").max()),
+    lambda rows: rows.select(x.mean().sum(), share=(x > 0).sum() / pl.len()),
+    lambda rows: rows.select(when.dt.date().cum_max().over("k"), x.rolling_mean_by(when.dt.date(), "2d")),
+    lambda rows: rows.select(x.cast(pl.Decimal(9, 2)).cum_sum(), (x > 0).cum_sum().over(x / x).alias("b")),
+    lambda rows: rows.select((x / n).cum_max().over("j"), r=(x * 0 / n).rank().over("j")),
+]
+WITH_SELECTORS = [
+    lambda rows: rows.with_columns(((cs.numeric() - cs.numeric().mean()) / x.std()).name.suffix("_z")),
+    lambda rows: rows.select(pl.col("n", "x").shift().over(pl.col("k", "j")), pl.nth(-1)),
+    lambda rows: rows.select(pl.col("n", "x") / pl.sum_horizontal(pl.col("n", "x")).max()),
+    lambda rows: rows.select(pl.all().null_count()),
+    lambda rows: rows.with_columns(pl.all().forward_fill().over("k", order_by="id")),
+    lambda rows: rows.filter(pl.any_horizontal(pl.col("t", "x") > pl.col("t", "x").mean())),
+]
+
+
+@pytest.mark.parametrize("query", WRITTEN_BY_HAND + WITH_SELECTORS)
+def test_names_types_and_selectors_are_as_in_polars(connected, monkeypatch, tmp_path, query):
+    cut_small(monkeypatch, 2500, 2**20)
+    ROWS.write_parquet(tmp_path / "rows.parquet", row_group_size=100)
+    assert_frame_equal(query(dl.read_parquet(tmp_path)).collect(), query(ROWS))
+    untyped = dl.from_polars(ROWS).map_batches(lambda rows: rows)
+    if query in WITH_SELECTORS:
+        with pytest.raises(dl.PlanError, match="schema="):
+            query(untyped)
+    else:
+        assert_frame_equal(query(untyped).collect(), query(ROWS))
+
+
+def test_an_input_runs_once_however_many_windows_read_it(connected, monkeypatch, tmp_path):
+    def noted(rows):
+        with open(tmp_path / "seen", "a") as log:
+            log.write("." * rows.height)
+        return rows
+
+    cut_small(monkeypatch, 2500)
+    rows = dl.from_polars(ROWS).map_batches(noted)
+    features = rows.with_columns(a=x - x.mean(), b=x.sum().over("k"), c=x.shift().over("j", order_by="t"))
+    assert features.join_asof(rows, on="t", by="k").collect().height == ROWS.height
+    assert len((tmp_path / "seen").read_text()) == ROWS.height
+
+
+def test_windows_with_the_same_keys_and_order_share_a_sort():
+    lags = {f"lag {rows}": x.shift(rows).cum_sum().over("k", order_by="t") for rows in range(5)}
+    assert dl.from_polars(ROWS).with_columns(**lags).explain().count("in order of") == 1
+
+
+def test_a_function_after_a_window_still_sees_whole_keys(connected, monkeypatch):
+    cut_small(monkeypatch, 600)
+    rows = dl.from_polars(ROWS).repartition(by="j").with_columns(x.shift().over("k"))
+    counts = rows.map_batches(lambda frame: frame.group_by("j", maintain_order=True).len())
+    assert_frame_equal(counts.collect(), ROWS.group_by("j").len(), check_row_order=False)
+
+
+@pytest.mark.parametrize("window", [x.shift(250), x.rolling_sum_by("when", "10y")])
+def test_a_window_that_reaches_too_far_is_refused(connected, monkeypatch, window):
+    cut_small(monkeypatch, 600)
+    monkeypatch.setattr(sizes, "KEY_BYTES", 2000)
+    with pytest.raises(dl.OutOfSpaceError, match="shorter window"):
+        dl.from_polars(ROWS).select(window).collect()
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({}, "either on="),
+        ({"on": "t", "by_left": "k"}, "either by="),
+        ({"on": t + 1}, "with_columns"),
+        ({"on": "t", "by": "t"}, "twice"),
+        ({"on": "t", "strategy": "closest"}, "nearest"),
+        ({"on": "nothing"}, "nothing"),
+        ({"left_on": "t", "right_on": "when"}, "join_asof"),
+        ({"on": "t", "by_left": "j", "by_right": "s"}, "join_asof"),
+        ({"on": "t", "by_left": ["j", "k"], "by_right": "j"}, "join_asof"),
+        ({"on": "t", "tolerance": "1h"}, "join_asof"),
+    ],
+)
+def test_a_wrong_asof_join_is_refused_by_its_call(options, message):
+    rows = dl.from_polars(ROWS)
+    with pytest.raises(dl.PlanError, match=message):
+        rows.join_asof(rows, **options)

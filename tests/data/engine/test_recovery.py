@@ -12,6 +12,7 @@ PRELUDE = """
 import asyncio, os, pathlib, random, signal, sys, time
 import polars as pl
 import drumline as dl
+from polars.testing import assert_frame_equal
 from drumline.data.block_stream import open_block_stream
 
 session, c = dl.connect(), pl.col
@@ -70,6 +71,36 @@ def test_lost_blocks_come_back_the_same_for_a_share_of_the_input(make_cluster, f
     go(cluster)
     program.wait()
     assert 0 < scans(cluster) - before <= 48 * 2 / 4
+
+
+def test_windows_and_an_asof_join_give_the_same_bits_when_a_node_is_lost_during_or_after_them(make_cluster):
+    cluster = make_cluster(nodes=4, slots=1)
+    program = start(
+        cluster,
+        """
+        def features(rows):
+            rows = rows.with_columns(k=c("id") % 3, t=c("id").hash(1) % 100_000, f=c("id").sin())
+            rows = rows.with_columns(
+                total=c("f").diff().cum_sum().over("k", order_by="t"), z=c("f") - c("f").mean()
+            )
+            if isinstance(rows, pl.DataFrame):
+                rows = rows.sort("t", maintain_order=True)
+            seen = rows.select("k", "t", seen="id")
+            return rows.join_asof(seen, on="t", by="k", allow_exact_matches=False, check_sortedness=False)
+
+        rows = features(dl.range(600_000, 12)).materialize()
+        before = rows.collect()
+        assert_frame_equal(before, features(pl.select(id=pl.int_range(600_000))).sort("id"))
+        blocks = features(dl.range(600_000, 12)).iter_batches()
+        first = next(blocks)
+        wait_for_fault()
+        assert signature(pl.concat([first, *blocks])) == signature(rows.collect()) == signature(before)
+        """,
+    )
+    program.wait_for_output("ready")
+    cluster.wipe("n1")
+    go(cluster)
+    program.wait()
 
 
 def test_a_loop_of_materialize_survives_a_loss_and_frees_what_it_made_again(make_cluster):

@@ -2,14 +2,16 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from datetime import timedelta
 from typing import Any, Literal
 
 import polars as pl
 
-from drumline.data.logical.expressions import check_aggregates, check_row_wise, column_names
+from drumline.data.logical.expressions import check_aggregates, check_row_wise, column_names, plan_errors
 from drumline.data.logical.plan import Plan
 from drumline.data.logical.trees import from_tree, to_tree
 from drumline.data.logical.window_functions import Rows, Running, Span, reach_of
+from drumline.errors import PlanError
 
 AsofStrategy = Literal["backward", "forward", "nearest"]
 Names = frozenset[str] | None
@@ -137,6 +139,15 @@ class JoinAsof(AcrossRows):
     @property
     def operator(self) -> str:
         return "join_asof"
+
+    def output_schema(self, *schemas: pl.Schema) -> pl.Schema | None:
+        left, right = schemas
+        time = left.get(self.left_on)
+        if isinstance(self.tolerance, str | timedelta) and time is not None and not time.is_temporal():
+            raise PlanError(f"join_asof: {self.left_on!r} is {time}, so the tolerance must be a number.")
+        with plan_errors(self.operator):  # Polars checks the keys' types only when it runs.
+            self.apply(pl.LazyFrame(schema=left), pl.LazyFrame(schema=right)).collect(engine="in-memory")
+        return super().output_schema(left, right)
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         left = frames[0].with_row_index(PLACE).sort(self.left_on, maintain_order=True)

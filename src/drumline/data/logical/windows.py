@@ -6,14 +6,14 @@ expression, so whatever this module does not recognise is refused there.
 
 import json
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 
 import polars as pl
 
 from drumline.data.logical import plan as nodes
-from drumline.data.logical.determinism import RefusedError, check_rewritable, made_deterministic
+from drumline.data.logical.determinism import RefusedError, made_deterministic
 from drumline.data.logical.expressions import (
     check_row_wise,
     is_constant,
@@ -21,7 +21,8 @@ from drumline.data.logical.expressions import (
     refusals,
     with_operands,
 )
-from drumline.data.logical.plan import Plan, without_rows
+from drumline.data.logical.plan import Plan
+from drumline.data.logical.selectors import by_output, with_inputs
 from drumline.data.logical.trees import (
     NOT_FINITE,
     Tree,
@@ -59,8 +60,9 @@ def with_columns(plan: Plan, expressions: Sequence[pl.Expr]) -> Plan:
 def filter(plan: Plan, predicate: pl.Expr) -> Plan:
     lifter = _Lifter("filter", plan)
     parts = lifter.lift_all([predicate])
-    predicate = parts[0] if len(parts) == 1 else pl.all_horizontal(parts)
-    return lifter.without_added(nodes.Filter((lifter.input(),), predicate))
+    if len(parts) != 1:
+        raise PlanError(f"filter: {predicate} stands for {len(parts)} columns. Use pl.all_horizontal(...).")
+    return lifter.without_added(nodes.Filter((lifter.input(),), parts[0]))
 
 
 @dataclass(frozen=True)
@@ -113,7 +115,7 @@ class _Lifter:
         for expression, has_windows in zip(expressions, is_across, strict=True):
             with refusals(self._operator, expression):
                 if has_windows or '{"Selector":' in expression.meta.serialize(format="json"):
-                    trees = self._by_output(expression)
+                    trees = by_output(expression, self._plan.schema)
                     lifted += [from_tree(self._lift(tree, _Over(), is_one_row)) for tree in trees]
                 else:
                     lifted.append(expression)
@@ -137,56 +139,6 @@ class _Lifter:
             text = expression.meta.serialize(format="json")
         return bool(_MAY_LOOK_ACROSS.search(text)) and not _is_row_wise(expression)
 
-    # Selectors, which must not come to match the added columns.
-
-    def _by_output(self, expression: pl.Expr) -> list[Tree]:
-        check_rewritable(text := expression.meta.serialize(format="json"))
-        tree = json.loads(text)
-        if '{"Selector":' not in text:
-            return [tree]
-        if self._plan.schema is None:
-            raise RefusedError(
-                "beside a window or aggregate, the columns that it stands for must be known before "
-                "map_batches has run. Name each one, or pass schema= to map_batches."
-            )
-        if len(names := self._names(tree)) == 1:
-            return [{"Alias": [self._named(tree), names[0]]}]
-        return [{"Alias": [self._output(tree, at, len(names)), name]} for at, name in enumerate(names)]
-
-    def _names(self, node: Tree) -> list[str]:
-        assert self._plan.schema is not None
-        return without_rows(self._plan.schema).select(from_tree(node)).collect_schema().names()
-
-    def _output(self, node: Tree, at: int, count: int) -> Tree:
-        """One of the `count` expressions that a node stands for."""
-        kind, body = tagged(node)
-        if '{"Selector":' not in json.dumps(node) or len(names := self._names(node)) == 1:
-            return self._named(node)
-        if len(names) == count and kind == "Selector":
-            return {"Column": names[at]}
-        output = partial(self._output, at=at, count=count)
-        if kind == "Over":
-            changed = {kind: self._named(body) | {"function": output(body["function"])}}
-        else:
-            changed = _with_inputs(node, output)
-        if len(names) != count or len(self._names(changed)) != 1:
-            raise RefusedError("it is not clear which columns go together. Write one expression for each.")
-        return changed
-
-    def _named(self, node: Tree) -> Tree:
-        """With the names of their columns in place of selectors."""
-        match node:
-            case {"Selector": _}:
-                names = self._names(node)
-                return {"Column": names[0]} if len(names) == 1 else to_tree(pl.selectors.by_name(names))
-            case dict():
-                return {key: self._named(value) for key, value in node.items()}
-            case list():
-                return list(map(self._named, node))
-        return node
-
-    # Calls.
-
     def _lift(self, node: Tree, over: _Over, is_one_row: bool = False) -> Tree:
         """The node as a row-wise expression, as far as it is recognised."""
         kind, body = tagged(node)
@@ -199,11 +151,8 @@ class _Lifter:
         elif (in_order := self._lift_in_order(node, over)) is not None:
             lifted = in_order
         else:
-            lifted = with_operands(node, partial(self._lift, over=over, is_one_row=is_one_row))
-            if kind != "KeepName":
-                return lifted
-        name = from_tree(node).meta.output_name(raise_if_undetermined=False)
-        return lifted if name is None else {"Alias": [lifted, name]}
+            return with_operands(node, partial(self._lift, over=over, is_one_row=is_one_row))
+        return {"Alias": [lifted, from_tree(node).meta.output_name()]}
 
     def _lift_whole(self, node: Tree, over: _Over) -> Tree:
         """Raises `PlanError` if any part is not recognised."""
@@ -230,13 +179,7 @@ class _Lifter:
         return self._lift(body["function"], over)
 
     def _key(self, key: Tree) -> list[Tree]:
-        if tagged(key)[0] == "Selector":
-            return [{"Column": name} for name in self._names(key)]
-        if _is_scalar(key):
-            return []
-        if '{"Selector":' in json.dumps(key) and len(self._names(key)) != 1:
-            raise RefusedError("one of its keys stands for several columns. Write one expression for each.")
-        return [self._lift_whole(key, _Over())]
+        return [] if _is_scalar(key) else [self._lift_whole(key, _Over())]
 
     def _lift_aggregate(self, node: Tree, over: _Over, is_one_row: bool) -> Tree:
         is_plain = True
@@ -245,7 +188,7 @@ class _Lifter:
             """Windows in it are computed first where they can be, so that a large key need not be held."""
             nonlocal is_plain
             if tagged(values)[0] == "Filter":
-                return _with_inputs(values, operand)
+                return with_inputs(values, operand)
             if not _is_scalar(values):
                 before = [replace(layer, calls=dict(layer.calls)) for layer in self._layers]
                 try:
@@ -255,7 +198,7 @@ class _Lifter:
             is_plain &= is_constant(values)
             return values
 
-        call = _with_inputs(node, operand)
+        call = with_inputs(node, operand)
         if is_one_row:
             self._totals.calls[name := f"__drumline_total_{len(self._totals.calls)}"] = call
             return {"Column": name}
@@ -351,23 +294,6 @@ def _aggregate_name(node: Tree) -> str | None:
         return None if "Implode" in body else tagged(body)[0]
     name = function_name(body["function"]) if kind == "Function" else kind
     return name if name in _AGGREGATE_FUNCTIONS else None
-
-
-def _with_inputs(node: Tree, change: Callable[[Tree], Tree]) -> Tree:
-    """As `with_operands`, but also for aggregates and for functions that are not row-wise."""
-    match node:
-        case {"Agg": aggregate}:
-            name, body = tagged(aggregate)
-            if isinstance(body, list):
-                return {"Agg": {name: [change(body[0]), *body[1:]]}}
-            return {
-                "Agg": {name: body | {"input": change(body["input"])} if "input" in body else change(body)}
-            }
-        case {"Filter": body}:
-            return {"Filter": {role: change(each) for role, each in body.items()}}
-        case {"Function": call}:
-            return {"Function": call | {"input": list(map(change, call["input"]))}}
-    return with_operands(node, change)
 
 
 def _finite_tree(expression: pl.Expr) -> Tree:

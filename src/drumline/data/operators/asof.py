@@ -26,7 +26,7 @@ class AsofJoin:
     join: Operation
     keys: Names
     left_names: dict[str, str]  # For each of the left side's keys, the column that holds it.
-    outputs: Names  # The added columns, as they are named beside all of the left side's.
+    outputs: dict[str, pl.DataType]  # The added columns, as they are named beside all of the left side's.
 
     def outer_rows(self, context: Context, frames: Frames) -> Frames:
         """The right rows of a partition that another may need."""
@@ -47,7 +47,10 @@ class AsofJoin:
         left = frame.select(PLACE, *(pl.col(key).alias(name) for name, key in self.left_names.items()))
         joined = collect(self.join.apply(left.filter(~is_right).lazy(), right.lazy()))
         added = joined.get_columns()[left.width :]
-        yield pl.DataFrame({PLACE: joined[PLACE]} | dict(zip(self.outputs, added, strict=True)))
+        typed = zip(added, self.outputs.items(), strict=True)
+        yield pl.DataFrame(
+            [joined[PLACE], *(column.cast(dtype).alias(name) for column, (name, dtype) in typed)]
+        )
 
     def _ends_of_runs(self, rows: pl.DataFrame) -> pl.DataFrame:
         run = pl.struct(self.keys).rle_id()

@@ -43,32 +43,52 @@ class SortOrder:
         return samples[np.arange(1, buckets) * samples.height // buckets] if len(samples) else samples
 
     def buckets(self, frame: pl.DataFrame, bounds: pl.DataFrame) -> NDArray[Any]:
-        keys = self.keys(frame)
-        targets = np.empty(frame.height, np.int64)
-        unsure = np.arange(frame.height)
-        first = keys[self.by[0]]
-        if first.dtype.is_numeric() or first.dtype.is_temporal():
-            targets, unsure = self._by_first_key(bounds[first.name], first)
+        """For each row, how many bounds are not after it.
+
+        Binary searches go key by key, on the rows that have tied with a bound so far. A sort places the rest.
+        """
+        targets, unsure = np.zeros(frame.height, np.int64), np.arange(frame.height)
+        first_ties = np.zeros(bounds.height, np.int64)  # For each bound, the first that has tied with it.
+        for name, *direction in zip(self.by, self.descending, self.nulls_last, strict=True):
+            if bounds.is_empty() or not len(unsure) or not _is_searchable(frame[name].dtype):
+                break
+            edges = _searchable(bounds[name])
+            values = frame[name] if len(unsure) == frame.height else frame[name].gather(unsure)
+            codes, width = _codes(edges, _searchable(values), *direction), 2 * bounds.height + 3
+            of_bounds = first_ties * width + _codes(edges, edges, *direction)
+            of_rows = targets[unsure] * width + codes
+            first_ties, targets[unsure] = (_search(of_bounds, each) for each in (of_bounds, of_rows))
+            unsure = unsure[of_bounds.take(targets[unsure], mode="clip") == of_rows]
         if len(unsure):
-            both = pl.concat([bounds, keys[unsure]]).lazy().with_row_index("__drumline_place")
+            both = pl.concat([bounds, self.keys(frame)[unsure]]).lazy().with_row_index("__drumline_place")
             places = collect(self.sort(both).select("__drumline_place")).to_series().to_numpy()
             is_bound = places < bounds.height
             targets[unsure[places[~is_bound] - bounds.height]] = np.cumsum(is_bound)[~is_bound]
         return targets
 
-    def _by_first_key(self, bounds: pl.Series, keys: pl.Series) -> tuple[NDArray[Any], NDArray[Any]]:
-        """A binary search places most rows. It is unsure of nulls, NaNs and rows that equal a bound."""
-        values = keys.to_physical()
-        edges = bounds.to_physical().drop_nulls()
-        if values.dtype == pl.Int128 or values.dtype == pl.UInt128 or edges.is_empty():
-            return np.empty(len(keys), np.int64), np.arange(len(keys))
-        numbers, ascending = values.fill_null(0).to_numpy(), np.sort(edges.to_numpy())
-        below = np.searchsorted(ascending, numbers)
-        unsure = (ascending.take(below, mode="clip") == numbers) | (numbers != numbers)
-        targets = len(ascending) - below if self.descending[0] else below
-        if not self.nulls_last[0]:
-            targets += bounds.null_count()
-        return targets, np.flatnonzero(unsure | keys.is_null().to_numpy())
+
+def _searchable(column: pl.Series) -> pl.Series:
+    """The same order, in a type that Polars can search."""
+    return column.cast(pl.String) if column.dtype == pl.Categorical else column.to_physical()
+
+
+def _is_searchable(dtype: pl.DataType) -> bool:
+    return dtype.is_numeric() or dtype.is_temporal() or dtype in (pl.String, pl.Categorical, pl.Enum)
+
+
+def _codes(bounds: pl.Series, values: pl.Series, descending: bool, nulls_last: bool) -> NDArray[np.int64]:
+    """Numbers in the values' order, where values that lie between the same two bounds are alike."""
+    edges = bounds.drop_nulls().unique().sort()
+    below, up_to = (edges.search_sorted(values, side).to_numpy() for side in ("left", "right"))
+    codes = below.astype(np.int64) + up_to + 1
+    null = 2 * len(edges) + 2
+    codes = null - codes if descending else codes
+    return np.where(values.is_null().to_numpy(), null * nulls_last, codes) if values.has_nulls() else codes
+
+
+def _search(ascending: NDArray[np.int64], values: NDArray[np.int64]) -> NDArray[np.int64]:
+    """As `np.searchsorted`, which takes four times as long."""
+    return pl.Series(ascending).search_sorted(pl.Series(values), "left").to_numpy().astype(np.int64)
 
 
 @dataclass(frozen=True)

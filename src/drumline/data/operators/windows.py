@@ -12,6 +12,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from drumline.data.logical.plan import Sort
 from drumline.data.logical.window_functions import Running
 from drumline.data.logical.window_nodes import PLACE, over
 from drumline.data.operators import codec
@@ -26,6 +27,29 @@ Names = tuple[str, ...]
 
 def whole(frames: Frames) -> pl.DataFrame:
     return codec.merge(list(frames))
+
+
+class SortKeyByKey(Sort):
+    """Polars sorts by a text and a time five times faster in two stable passes, if the texts repeat."""
+
+    @property
+    def operator(self) -> str:
+        return "sort"
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        schema = frames[0].collect_schema()
+        if all(schema[name].is_numeric() or schema[name].is_temporal() for name in self.by):
+            return super().apply(*frames)
+        return frames[0].map_batches(self._sort)  # Its optimiser would make one sort of a lazy chain.
+
+    def _sort(self, frame: pl.DataFrame) -> pl.DataFrame:
+        order = pl.int_range(frame.height, dtype=pl.get_index_type(), eager=True)
+        for name, descending, nulls_last in reversed(
+            [*zip(self.by, self.descending, self.nulls_last, strict=True)]
+        ):
+            keys = pl.DataFrame({"key": frame[name].gather(order), "row": order})
+            order = keys.sort("key", descending=descending, nulls_last=nulls_last, maintain_order=True)["row"]
+        return frame[order]
 
 
 def _evaluate(frame: pl.DataFrame, keys: Names, expressions: Sequence[pl.Expr]) -> pl.DataFrame:

@@ -37,7 +37,6 @@ from drumline.data.operators.context import Context, Frames, Sink, Step
 from drumline.data.operators.exchange import Shuffled
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
-from drumline.data.planner.query import together
 from drumline.data.planner.shuffles import ShufflePlanner
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import OutOfSpaceError, PlanError
@@ -46,7 +45,7 @@ T = TypeVar("T")
 Names = tuple[str, ...]
 
 _ALL_ROWS = "__drumline_all"
-_RESULT_BYTES = 8  # A guess for each row and result, which only sizes partitions.
+_RESULT_BYTES = 16  # A guess for each row and result, which only sizes partitions.
 _NS_PER_TICK = {"ns": 1, "us": 10**3, "ms": 10**6}
 
 
@@ -101,23 +100,19 @@ class WindowPlanner:
             return await self._totals(node, flow)
         if isinstance(node, GroupWindow) and (again := self._scanned_again(node, flow)):
             return await self._group_window(node, flow, again)
-        stored = await together([self.planner.store(f"input {at}", each) for at, each in enumerate(inputs)])
-        schema = node.output_schema(*map(_schema, stored))
-        assert schema is not None
-        is_small = sum(each.size for each in stored) <= sizes.BLOCK_BYTES // 2
+        stored = await self.planner.store("input 0", flow)
         if isinstance(node, JoinAsof):
-            flow = await self._join_asof(node, stored[0], stored[1], schema)
-        elif self.planner.choose("in one task", is_small) or not stored[0].rows:
-            flow = stored[0].as_one().then(None, sorting.merge_all).fuse(node.operator, operation(node))
-        elif isinstance(node, OrderedWindow):
-            flow = await self._ordered_window(node, stored[0])
-        else:
-            flow = self.planner.reread(stored[0])
-            if isinstance(node, Totals):
-                return await self._totals(node, flow)
-            assert isinstance(node, GroupWindow)
-            flow = await self._group_window(node, flow, flow)
-        return flow
+            return await self._join_asof(node, stored, inputs[1])
+        node.output_schema(_schema(stored))  # Checks what had to wait for a function's columns.
+        if self.planner.choose("in one task", stored.size <= sizes.BLOCK_BYTES // 2):
+            return stored.as_one().then(None, sorting.merge_all).fuse(node.operator, operation(node))
+        if isinstance(node, OrderedWindow):
+            return await self._ordered_window(node, stored)
+        flow = self.planner.reread(stored)
+        if isinstance(node, GroupWindow):
+            return await self._group_window(node, flow, flow)
+        assert isinstance(node, Totals)
+        return await self._totals(node, flow)
 
     # Shared steps.
 
@@ -133,7 +128,9 @@ class WindowPlanner:
             descending, nulls_last = descending + window.descending, nulls_last + window.nulls_last
         if not by:
             return flow
-        return await self._run("sort", nodes.Sort((_source(flow),), by, descending, nulls_last), flow)
+        return await self._run(
+            "sort", windows.SortKeyByKey((_source(flow),), by, descending, nulls_last), flow
+        )
 
     def _cut(self, role: str, stored: StoredBlocks, added_row_bytes: int) -> _Cut:
         """At the ends of blocks, and within those that the added columns would make too large."""
@@ -288,19 +285,29 @@ class WindowPlanner:
 
     # As-of joins.
 
-    async def _join_asof(
-        self, node: JoinAsof, left: StoredBlocks, right: StoredBlocks, schema: pl.Schema
-    ) -> Flow:
+    async def _join_asof(self, node: JoinAsof, left: StoredBlocks, right: Flow) -> Flow:
+        if right.schema is None:
+            right = self.planner.reread(await self.planner.store("input 1", right), "input 1")
+        schema = node.output_schema(_schema(left), _schema(right))
+        assert schema is not None
         added = {name: dtype for name, dtype in schema.items() if name not in _schema(left)}
-        if not (left.rows and right.rows and added):
+        if not (left.rows and added):
             nulls = {name: pl.lit(None, dtype) for name, dtype in added.items()}
             return _with_columns(self.planner.reread(left), nulls)
-        rows = self._cut("input", left, right.size // right.rows)
+        rows = self._cut("input", left, _RESULT_BYTES * len(added))
         keys = (*node.right_by, node.right_on)
         left_names = dict(zip((*node.left_by, node.left_on), keys, strict=True))
+        times = [
+            pl.DataFrame(schema={"": each})
+            for each in (_schema(left)[node.left_on], _schema(right)[keys[-1]])
+        ]
+        [time_type] = pl.concat(times, how="vertical_relaxed").dtypes
+        right = _with_columns(right, {node.right_on: pl.col(node.right_on).cast(time_type)})
         empty = {name: pl.lit(None, dtype).alias(name) for name, dtype in _schema(right).items()}
-        as_right = empty | {key: pl.col(name).alias(key) for name, key in left_names.items()}
-        candidates = self.planner.reread(right, "input 1").then(None, steps.DropNullKeys(keys))
+        as_right = empty | {
+            key: pl.col(name).cast(_schema(right)[key]).alias(key) for name, key in left_names.items()
+        }
+        candidates = right.then(None, steps.DropNullKeys(keys))
         sides = [
             _select(rows.numbered, [PLACE, *as_right.values()]),
             _select(candidates, [pl.lit(None, pl.Int64).alias(PLACE), *_schema(right)]),
@@ -309,7 +316,7 @@ class WindowPlanner:
         stored = await self.planner.store("sorted", await self._sorted(both, keys))
         flow = self._cut("sorted", stored, 0).flow
         sorted_join = steps.Operation(node.operator, cut_loose(node).of_sorted)
-        join = asof.AsofJoin(sorted_join, keys, left_names, tuple(added))
+        join = asof.AsofJoin(sorted_join, keys, left_names, added)
         outer, needs = await self._summary("outer rows", flow, join.outer_rows, join.merge_outer_rows)
         return await self._with_results(rows, flow.then(node.operator, partial(join.match, outer), needs))
 
