@@ -24,7 +24,7 @@ nothing overlaps but the rows.
 | On the median one, which is the worst of the best 16 of 32 | 0.7 | 10.8 |
 | On the slowest | 0.8 | 13.6 |
 | A 42 KB sum among 32 machines, as measured with no rows | 2.3 | 2.3 |
-| The same among 16 in one zone, by the model | 1.3 | 1.3 |
+| The same among 16 in one zone, estimated | 1.3 | 1.3 |
 | **Floor, dealt over all** | **3.1** | **15.9** |
 | **Floor, on the best 16** | **2.0** | **12.1 to 12.8** |
 
@@ -100,7 +100,7 @@ What a full node does cost is that rows and the network have no core. Their work
 | The model's choice, at b4823e7 | 19 to 21 | 3.31 | 3.72 |
 
 So packing gave back what nearness gained. We charged full nodes more (a749656), and the policy then left out only the few worst
-machines. That was an overcorrection. Later, with fewer row bytes on the network and members that wake on their own cores,
+machines. That was an overcorrection. Later, on newer code with fewer row bytes on the network,
 full nodes won. Mean step in ms, in turn, in a slower spell:
 
 | 64 workers | Dealt evenly, as in 0.2.0 | The model then: some nodes full, most not | Full nodes, the best by the model |
@@ -110,7 +110,9 @@ full nodes won. Mean step in ms, in turn, in a slower spell:
 | 2,048 rows, on 12 x 8 cores | 9.37, 9.34 | 8.43, 8.80, 9.07 | 8.14, 7.78 |
 
 Six members on each node of 8 cores, to keep two spare, took 8.59 and 8.65 ms. Samples are rough, so each further machine is
-another chance of a slow one. Near ties now go to the fewest machines, and not to the most.
+another chance of a slow one. Near ties now go to the fewest machines, and not to the most. With that (a6cba85), 64 workers of 512 rows
+got 16 full nodes and took 5.00, 4.61 and 4.41 ms, in turn with 6.01, 5.62 and 5.49 when dealt evenly. The runs of heavy steps
+and of unequal machines, below, came before this change.
 
 Heavy steps, 32 workers of 8,192 rows, mean ms:
 
