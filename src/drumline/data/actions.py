@@ -145,10 +145,12 @@ def _without_holds(old: Plan, node: Plan) -> Plan:
     return replace(node, holds=()) if isinstance(node, Materialized) else node
 
 
-def write_parquet(plan: Plan, folder: str, overwrite: bool, storage_options: Mapping[str, Any]) -> None:
+def write_parquet(
+    plan: Plan, folder: str, overwrite: bool, storage_options: Mapping[str, Any], keys: tuple[str, ...]
+) -> None:
     from drumline.data import writes  # It loads cloud clients, which would delay every start.
 
-    writes.write_once(current_session(), plan, folder, overwrite, storage_options)
+    writes.write_once(current_session(), plan, folder, overwrite, storage_options, keys)
 
 
 def _concat(frames: list[pl.DataFrame], schema: pl.Schema) -> pl.DataFrame:

@@ -2,6 +2,7 @@
 
 from drumline.data import readers
 from drumline.data.dataset import Dataset, GroupBy, concat
+from drumline.data.encoders import Scaler, Vocabulary
 from drumline.data.readers import from_arrow, from_pandas, from_polars, range
 from drumline.data.stated_options import keeps_options
 
@@ -12,6 +13,8 @@ read_parquet = keeps_options(readers.read_parquet)
 __all__ = [
     "Dataset",
     "GroupBy",
+    "Scaler",
+    "Vocabulary",
     "concat",
     "from_arrow",
     "from_pandas",

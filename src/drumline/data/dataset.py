@@ -5,15 +5,24 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from itertools import accumulate, pairwise
-from typing import Any, Concatenate, Literal, ParamSpec, TypeVar, get_args
+from typing import TYPE_CHECKING, Any, Concatenate, Literal, ParamSpec, TypeVar, get_args
 
 import polars as pl
-from polars._typing import ColumnNameOrSelector, IntoExpr, PolarsDataType, SchemaDict
+from polars._typing import (
+    ColumnNameOrSelector,
+    FillNullStrategy,
+    IntoExpr,
+    PolarsDataType,
+    QuantileMethod,
+    SchemaDict,
+)
 
 from drumline.data import actions as engine
+from drumline.data import advice, summary
 from drumline.data.logical import plan as nodes
-from drumline.data.logical import windows
+from drumline.data.logical import subsets, windows
 from drumline.data.logical.expressions import parse_expressions, plan_errors
+from drumline.data.logical.fills import columns_to_fill
 from drumline.data.logical.keys import (
     Keys,
     asof_keys,
@@ -23,7 +32,9 @@ from drumline.data.logical.keys import (
 )
 from drumline.data.logical.plan import JoinKind, Keep, Plan
 from drumline.data.logical.properties import with_keys_together
+from drumline.data.logical.subsets import Validation
 from drumline.data.logical.window_nodes import AsofStrategy, JoinAsof
+from drumline.data.operators.steps import Constructor
 from drumline.errors import PlanError
 
 Expressions = IntoExpr | Iterable[IntoExpr]
@@ -53,6 +64,9 @@ class Dataset:
     def __iter__(self) -> Iterator[Any]:
         raise TypeError("A Dataset is not iterable. Use iter_batches() or collect().")
 
+    if not TYPE_CHECKING:  # Type checkers would take it to mean that every method exists.
+        __getattr__ = advice.missing_from_dataset
+
     # By row
 
     def filter(self, *predicates: Expressions, **constraints: Any) -> "Dataset":
@@ -81,6 +95,21 @@ class Dataset:
     def drop_nulls(self, subset: Columns | None = None) -> "Dataset":
         """Removes the rows that have a null in any column, or in any of `subset`."""
         return self._reshape("drop_nulls", _frozen(subset))
+
+    def fill_null(
+        self,
+        value: Any = None,
+        strategy: FillNullStrategy | None = None,
+        limit: int | None = None,
+        *,
+        matches_supertype: bool = True,
+    ) -> "Dataset":
+        """Fills nulls with `value`, in the columns of its kind, or by a `strategy` over the whole dataset."""
+        try:
+            filled = columns_to_fill(value, matches_supertype).fill_null(value, strategy, limit)
+        except ValueError as error:
+            raise PlanError(f"fill_null: {error}.") from None
+        return self.with_columns(filled)
 
     def explode(
         self,
@@ -121,15 +150,30 @@ class Dataset:
 
     # By block
 
-    def map_batches(self, fn: Callable[..., Any], *, schema: SchemaDict | None = None) -> "Dataset":
+    def map_batches(
+        self,
+        fn: Callable[..., Any],
+        *,
+        schema: SchemaDict | None = None,
+        fn_constructor_args: Sequence[Any] = (),
+        fn_constructor_kwargs: Mapping[str, Any] | None = None,
+    ) -> "Dataset":
         """Calls `fn` on each block. It takes a `pl.DataFrame`, and returns one or yields several.
 
-        A class is built once for each executor, and its instance is called. `fn` must give the same rows
-        in the same order each time, since a lost block is made again. With `schema`, the steps that
-        follow are checked at once, and not only when `fn` has run.
+        A class is built once for each executor, with the constructor arguments, and its instance is called.
+        `fn` must give the same rows in the same order each time, since a lost block is made again. With
+        `schema`, the steps that follow are checked at once, and not only when `fn` has run.
         """
         if not callable(fn):
             raise PlanError(f"map_batches: needs a function or a class, not {type(fn).__name__}.")
+        if not isinstance(fn_constructor_args, tuple | list):
+            raise PlanError("map_batches: fn_constructor_args must be a tuple or a list, as in (weights,).")
+        if fn_constructor_args or fn_constructor_kwargs:
+            if not isinstance(fn, type):
+                raise PlanError(
+                    "map_batches: only a class takes constructor arguments. Use functools.partial."
+                )
+            fn = Constructor(fn, *fn_constructor_args, **(fn_constructor_kwargs or {}))
         declared = None if schema is None else pl.Schema(schema)
         return Dataset(nodes.MapBatches((with_keys_together(self.plan),), fn, declared))
 
@@ -143,6 +187,35 @@ class Dataset:
             return Dataset(nodes.Repartition((self.plan,), n, ()))
         keys = resolve_keys("repartition", self.plan, by)
         return Dataset(without_computed(nodes.Repartition((keys.plan,), n, keys.columns), keys))
+
+    def limit(self, n: int = 5) -> "Dataset":
+        """The first `n` rows, as a dataset. It reads little more of a file than it needs."""
+        check_count("limit", "n", n, least=0)
+        return Dataset(subsets.Limit((self.plan,), int(n)))
+
+    def sample(
+        self,
+        n: int | None = None,
+        *,
+        fraction: float | None = None,
+        with_replacement: bool = False,
+        shuffle: bool | None = None,
+        seed: int | None = None,
+    ) -> "Dataset":
+        """Exactly `n` rows, or that `fraction` of them, in their order unless `shuffle`. No seed means 0."""
+        if with_replacement:
+            raise PlanError(
+                "sample: with_replacement is not supported. Use with_row_index(), and join it to "
+                "dl.range(n).select(index=pl.col('id').hash(seed) % rows)."
+            )
+        check_count("sample", "seed", seed := seed or 0, least=0)
+        if fraction is None:
+            check_count("sample", "n", n := 1 if n is None else n, least=0)
+        elif n is not None or not 0 <= fraction <= 1:
+            raise PlanError("sample: pass either n, or a fraction from 0 to 1.")
+        rank = "__drumline_rank" if shuffle else None
+        chosen = Dataset(subsets.Sample((self.plan,), n, fraction, int(seed), rank))
+        return chosen.sort(rank).drop(rank) if rank else chosen
 
     def group_by(self, *by: Expressions, maintain_order: bool = False, **named_by: IntoExpr) -> "GroupBy":
         """Groups the rows by columns or row-wise expressions. Each group keeps its rows' order."""
@@ -158,12 +231,17 @@ class Dataset:
         left_on: Expressions = None,
         right_on: Expressions = None,
         suffix: str = "_right",
+        validate: Validation = "m:m",
         nulls_equal: bool = False,
         coalesce: bool | None = None,
     ) -> "Dataset":
-        """Joins on equal keys. As in Polars, null keys match nothing unless `nulls_equal`."""
-        _check_dataset("join", other)
+        """Joins on equal keys. As in Polars, null keys match nothing unless `nulls_equal`.
+
+        With `validate`, a repeated key on a side that is marked "1" raises `PlanError` when the plan runs.
+        """
+        check_dataset("join", other)
         _check_choice("join", "how", how, JoinKind)
+        _check_choice("join", "validate", validate, Validation)
         if (on is None) == (left_on is None) or (left_on is None) != (right_on is None):
             raise PlanError("join: pass either on=, or both left_on= and right_on=.")
         on = _frozen(on)
@@ -175,9 +253,11 @@ class Dataset:
             )
         if left.computed or right.computed:
             coalesce = False  # Polars merges the key columns only if all keys are plain columns.
-        joined = nodes.Join(
-            (left.plan, right.plan), left.columns, right.columns, how, suffix, nulls_equal, coalesce
+        sides = (
+            subsets.validated(left.plan, left.columns, "left", validate, nulls_equal),
+            subsets.validated(right.plan, right.columns, "right", validate, nulls_equal),
         )
+        joined = nodes.Join(sides, left.columns, right.columns, how, suffix, nulls_equal, coalesce)
         return Dataset(without_computed(joined, *([left] if how in ("semi", "anti") else [left, right])))
 
     def join_asof(
@@ -201,7 +281,7 @@ class Dataset:
 
         Neither side need be sorted, whatever `check_sortedness` says.
         """
-        _check_dataset("join_asof", other)
+        check_dataset("join_asof", other)
         _check_choice("join_asof", "strategy", strategy, AsofStrategy)
         if (on is None) == (left_on is None) or (left_on is None) != (right_on is None):
             raise PlanError("join_asof: pass either on=, or both left_on= and right_on=.")
@@ -247,13 +327,23 @@ class Dataset:
         directions = for_each_key("descending", descending), for_each_key("nulls_last", nulls_last)
         return Dataset(without_computed(nodes.Sort((keys.plan,), keys.columns, *directions), keys))
 
-    def random_split(self, fractions: Sequence[float], seed: int = 0) -> list["Dataset"]:
-        """Puts each row in exactly one part, with these chances. A seed always gives the same parts."""
+    def random_split(
+        self, fractions: Sequence[float], seed: int = 0, *, by: Expressions = None
+    ) -> list["Dataset"]:
+        """Puts each row in exactly one part, with these chances. A seed always gives the same parts.
+
+        With `by`, all rows of a key go to one part, which depends only on the key and the seed.
+        """
         if not all(fraction >= 0 for fraction in fractions) or not math.isclose(sum(fractions), 1):
             raise PlanError(f"random_split: the fractions {fractions} must be at least 0 and add up to 1.")
         check_count("random_split", "seed", seed, least=0)
         sums = list(accumulate(fractions, initial=0.0))
         bounds = pairwise(part / sums[-1] for part in sums)
+        if by is not None:
+            keys = resolve_keys("random_split", self.plan, by)
+            columns = tuple(dict.fromkeys(keys.columns))
+            sides = (subsets.KeySplit((keys.plan,), columns, low, high, int(seed)) for low, high in bounds)
+            return [Dataset(without_computed(side, keys)) for side in sides]
         return [Dataset(nodes.RandomSplit((self.plan,), low, high, seed)) for low, high in bounds]
 
     # Results
@@ -287,6 +377,15 @@ class Dataset:
         check_count("head", "n", n, least=0)
         return engine.head(self.plan, n)
 
+    def describe(
+        self,
+        percentiles: Sequence[float] | float | None = (0.25, 0.5, 0.75),
+        *,
+        interpolation: QuantileMethod = "nearest",
+    ) -> pl.DataFrame:
+        """Each column's count, nulls, mean, standard deviation, extremes and exact percentiles."""
+        return summary.describe(self.plan, self.schema, percentiles, interpolation)
+
     def iter_batches(self) -> Iterator[pl.DataFrame]:
         """The rows in order, block by block, made at the pace at which they are taken."""
         return engine.iter_batches(self.plan)
@@ -299,11 +398,16 @@ class Dataset:
         self,
         folder: str | os.PathLike[str],
         *,
+        partition_by: str | Sequence[str] | None = None,
         overwrite: bool = False,
         storage_options: Mapping[str, Any] | None = None,
     ) -> None:
-        """Writes each row once. Refuses a folder that has files, unless `overwrite`."""
-        engine.write_parquet(self.plan, os.fspath(folder), overwrite, storage_options or {})
+        """Writes each row once. Refuses a folder that has files, unless `overwrite`.
+
+        With `partition_by`, the files go in folders named `key=value`, and hold those columns too.
+        """
+        keys = (partition_by,) if isinstance(partition_by, str) else tuple(dict.fromkeys(partition_by or ()))
+        engine.write_parquet(self.plan, os.fspath(folder), overwrite, storage_options or {}, keys)
 
     def explain(self) -> str:
         """The stages that would run, after optimisation."""
@@ -315,6 +419,9 @@ class GroupBy:
 
     def __init__(self, keys: Keys) -> None:
         self._keys = keys
+
+    if not TYPE_CHECKING:
+        __getattr__ = advice.missing_from_groups
 
     def agg(self, *aggs: Expressions, **named_aggs: IntoExpr) -> Dataset:
         """One row for each group: its keys, then any Polars aggregates of its rows."""
@@ -350,7 +457,7 @@ def concat(items: Iterable[Dataset], *, how: ConcatKind = "vertical") -> Dataset
     if not datasets:
         raise PlanError("concat: needs at least one dataset.")
     for dataset in datasets:
-        _check_dataset("concat", dataset)
+        check_dataset("concat", dataset)
     if how != "vertical":
         schemas = [dataset.schema for dataset in datasets]
         with plan_errors("concat"):
@@ -372,7 +479,7 @@ def _frozen(columns: Any) -> Any:
     return (sorted(columns) if isinstance(columns, set) else list(columns)) if is_collection else columns
 
 
-def _check_dataset(operator: str, value: object) -> None:
+def check_dataset(operator: str, value: object) -> None:
     if not isinstance(value, Dataset):
         raise PlanError(f"{operator}: needs a Dataset, not {type(value).__name__}. See dl.from_polars.")
 

@@ -18,23 +18,26 @@ import polars as pl
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.operators.destination import Destination
 from drumline.data.operators.parquet import WriteParquet, write_file
-from drumline.data.planner.flow import schema_of
-from drumline.data.planner.planner import plan_last_stage
+from drumline.data.operators.partitions import CountKeys
+from drumline.data.planner.flow import Flow, schema_of
+from drumline.data.planner.planner import plan_last_stage, sorted_by
 from drumline.data.planner.query import Query
+from drumline.data.planner.subsets import first_partitions
 from drumline.errors import Error, PlanError
 from drumline.protocol.control_messages import ConfirmAttempt
 
 STAGING = ".drumline-staging-"
 UNFINISHED = "unfinished-write"
 MOVES_AT_ONCE = 16
+FEW_KEYS = 16  # A task writes a file for each key that it sees, so more are sorted together first.
 WARNING = b"write_parquet has not finished, so this folder may lack rows or repeat them.\n"
 
 
 class Folder:
     """A folder that calls write to. The names of a call's files end with its tag."""
 
-    def __init__(self, name: str, options: Mapping[str, Any]) -> None:
-        self.name = name
+    def __init__(self, name: str, options: Mapping[str, Any], partition_by: tuple[str, ...] = ()) -> None:
+        self.name, self.partition_by = name, partition_by
         if name.startswith(SCHEME):
             self.destination, self.url = Destination(S3Client(options)), name.rstrip("/")
         elif "://" in name:
@@ -76,7 +79,9 @@ async def write_parquet(query: Query, folder: Folder, tag: str, overwrite: bool)
         try:
             await asyncio.to_thread(target.begin, abandoned)
             flow = await plan_last_stage(query)
-            sink = WriteParquet(target.destination, target.staging, flow.keep_frames)
+            if keys := folder.partition_by:
+                flow = await _with_few_keys(query, flow, keys)
+            sink = WriteParquet(target.destination, target.staging, flow.keep_frames and not keys, keys)
             stage = await query.add_stage("last", flow, sink, "write_parquet")
             await query.measure(stage)
             schema = schema_of(stage) or query.pinned.plan.schema
@@ -91,6 +96,16 @@ async def write_parquet(query: Query, folder: Folder, tag: str, overwrite: bool)
             query.close()
             with contextlib.suppress(OSError):  # It is hidden from readers.
                 await asyncio.to_thread(target.remove, target.staging)
+
+
+async def _with_few_keys(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow:
+    """The same rows, with few keys in each partition. The first partition stands for all."""
+    if flow.partitions <= 1:
+        return flow
+    stage = await query.add_stage("keys", first_partitions(flow, 1), CountKeys(keys), "count keys")
+    await query.measure(stage, is_last_read=False)
+    seen = sum(output.rows for output in stage.outputs if output)
+    return flow if 0 < seen <= FEW_KEYS else await sorted_by(query, flow, keys)
 
 
 class _Attempt:
@@ -120,7 +135,7 @@ class _Attempt:
         self.destination.write(f"{self.staging}/warning", WARNING)
         if not staged:
             write_file(self.destination, f"{self.staging}/empty", pl.DataFrame(schema=schema))
-        return [f"{self.staging}/{name}" for name in staged or ["empty"]]
+        return staged or ["empty"]
 
     def old_files(self) -> list[str]:
         return [path for path in self._files() if path.endswith(self._replaced_suffix)]
@@ -131,14 +146,19 @@ class _Attempt:
         Meanwhile the folder holds a file that is not Parquet, so that no reader takes a part for the whole.
         """
         files, digits = self.destination, max(len(str(len(staged))), 5)
-        final = [f"{self._path}/part-{at:0{digits}}{self._suffix}" for at in range(len(staged))]
+        places = [os.path.split(f"{self._path}/{name}") for name in staged]
+        sources = [f"{self.staging}/{name}" for _, name in places]
+        final = [f"{folder}/part-{at:0{digits}}{self._suffix}" for at, (folder, _) in enumerate(places)]
+        folders, stale = {folder for folder, _ in places}, set(old).difference(final)
         warning = f"{self._path}/{UNFINISHED}{self._suffix}"
         files.move(f"{self.staging}/warning", warning)
         files.sync(self._path)
         with ThreadPoolExecutor(MOVES_AT_ONCE) as threads:
-            list(threads.map(files.move, staged, final))
-            files.sync(self._path)
-            list(threads.map(files.delete, set(old).difference(final, [warning])))
+            list(threads.map(files.make_folder, folders))
+            list(threads.map(files.move, sources, final))
+            list(threads.map(files.sync, folders))
+            list(threads.map(files.delete, stale - {warning}))
+            list(threads.map(files.sync, set(map(os.path.dirname, stale))))
         files.sync(self._path)
         files.delete(warning)
         files.sync(self._path)

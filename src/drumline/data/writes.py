@@ -21,6 +21,7 @@ from drumline.data.logical.code_forms import is_library
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
+from drumline.data.operators.partitions import check_keys
 from drumline.data.planner.query import Query
 from drumline.data.replay import nodes_of, request_form
 from drumline.errors import ResumeError
@@ -38,8 +39,17 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
     finished: bool = False
 
 
-def write_once(session: Session, plan: Plan, name: str, overwrite: bool, options: Mapping[str, Any]) -> None:
-    log, folder = call_log_of(session), publish.Folder(name, options)
+def write_once(
+    session: Session,
+    plan: Plan,
+    name: str,
+    overwrite: bool,
+    options: Mapping[str, Any],
+    keys: tuple[str, ...],
+) -> None:
+    if plan.schema is not None:
+        check_keys(keys, plan.schema)
+    log, folder = call_log_of(session), publish.Folder(name, options, keys)
     note = WriteNote(folder.url, _user_stack(), _digest(plan) if log.is_kept else "")
     in_place = pinning.reads(nodes_of([plan]), folder.url)
     found = log.claim((call, old) for call, old in _writes(log, folder) if old.stack == note.stack)

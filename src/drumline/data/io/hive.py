@@ -10,7 +10,8 @@ import polars as pl
 from drumline.data.io.numbers import DAY_OR_MONTH, may_be_rounded, zero_padded
 from drumline.errors import InputError
 
-_NULLS = ("", "__HIVE_DEFAULT_PARTITION__")
+NULL_FOLDER = "__HIVE_DEFAULT_PARTITION__"
+_NULLS = ("", NULL_FOLDER)
 
 
 def partition_of(folder: str) -> dict[str, str | None]:

@@ -8,7 +8,7 @@ import polars as pl
 
 from drumline.data.io.source import Source
 from drumline.data.logical.plan import ByRow, MapBatches, Plan
-from drumline.data.operators.steps import Operation
+from drumline.data.operators.steps import Constructor, Operation
 
 Node = TypeVar("Node", bound=Plan)
 
@@ -87,4 +87,5 @@ def operation(node: Plan) -> Operation:
 
 
 def function_label(node: MapBatches) -> str:
-    return f"map_batches({getattr(node.fn, '__name__', type(node.fn).__name__)})"
+    fn = node.fn.func if isinstance(node.fn, Constructor) else node.fn
+    return f"map_batches({getattr(fn, '__name__', type(fn).__name__)})"

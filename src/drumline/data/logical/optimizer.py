@@ -19,6 +19,7 @@ from drumline.data.logical.lowered import DRAW, Draw, Project, Read
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.predicates import all_of, cannot_fail, implied
 from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
+from drumline.data.logical.subsets import ByPlace, KeySplit
 from drumline.data.logical.window_nodes import AcrossRows
 from drumline.data.planner.features import ALL_FEATURES, Feature, Features
 
@@ -99,7 +100,9 @@ def _lower(plan: Plan) -> Plan:
                     (draws[child, node.seed],), pl.col(DRAW).is_between(node.low, node.high, "left")
                 )
                 return _as_select(nodes.Reshape((side,), "drop", (DRAW,), {}))
-            case nodes.WithRowIndex(inputs=(child,)) if order_depends_on_sizes(child):
+            case nodes.WithRowIndex(inputs=(child,)) | ByPlace(inputs=(child,)) if order_depends_on_sizes(
+                child
+            ):
                 return node.with_inputs(set_apart(child))
             case nodes.Reshape():
                 return _as_select(node)
@@ -288,7 +291,7 @@ def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
             pass  # The wanted names may be made later, and without a column there would be no rows.
         case nodes.Reshape():
             return {}, [_union(wanted, _named_columns(node.arguments))]
-        case nodes.Repartition(by=keys) | nodes.Sort(by=keys):
+        case nodes.Repartition(by=keys) | nodes.Sort(by=keys) | KeySplit(by=keys):
             return {}, [_union(wanted, keys)]
         case nodes.Unique():
             return {}, [_union(wanted, node.subset)]

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from functools import cached_property, reduce
+from functools import cached_property, partial, reduce
 from typing import Any
 
 import numpy as np
@@ -73,6 +73,10 @@ class Fused:
                 (query := operation.apply(query)).collect_schema()
 
 
+class Constructor(partial[Any]):
+    """A `map_batches` class with its arguments. Its fingerprint is that of a `partial`."""
+
+
 @dataclass(frozen=True)
 class CallFunction:
     """`map_batches`. The function sees no empty frame, except once in case there is no other."""
@@ -103,7 +107,8 @@ class CallFunction:
 
     @cached_property
     def _callable(self) -> Callable[..., Any]:
-        function: Callable[..., Any] = self.function() if isinstance(self.function, type) else self.function
+        is_class = isinstance(self.function, type | Constructor)
+        function: Callable[..., Any] = self.function() if is_class else self.function
         return function
 
     def _call(self, frame: pl.DataFrame) -> Frames:

@@ -18,13 +18,14 @@ from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Rea
 from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import may_widen, order_depends_on_sizes, properties
+from drumline.data.logical.subsets import ByPlace, Limit, Sample, Validated
 from drumline.data.logical.window_nodes import AcrossRows
 from drumline.data.old_records import old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, joins, key_sets, sorting, steps
 from drumline.data.operators.context import Reader, Sink, Step
 from drumline.data.operators.exchange import BucketRange, Shuffled
 from drumline.data.operators.joins import LEFT, RIGHT
-from drumline.data.planner import aggregates, join_sides, random_split, sizes
+from drumline.data.planner import aggregates, join_sides, random_split, sizes, subsets
 from drumline.data.planner.features import Feature
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.planner.query import Query, together
@@ -62,13 +63,14 @@ async def plan_last_stage(
     plan = await _in_thread(optimize, query.pinned.plan, wanted, query.features)
     keys = old_node_keys(plan) if query.saved.is_old else node_keys(plan)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
-    known, top = properties(plan, is_kept), plan
-    while isinstance(top, nodes.Select | nodes.WithColumns | Project) and uses[top.inputs[0]] == 1:
-        top = top.inputs[0]
+    known, limits = properties(plan, is_kept), {plan: limit}
+    for node in reversed(list(walk(plan))):
+        if isinstance(node, Limit | nodes.Select | nodes.WithColumns | Project) and uses[node.inputs[0]] == 1:
+            limits[node.inputs[0]] = node.rows if isinstance(node, Limit) else limits.get(node)
     is_coarse = Feature.COARSE_PARTITIONS in query.features and not any(map(_needs_fine_cuts, walk(plan)))
 
     async def build(node: Plan) -> Flow:
-        planner = _NodePlanner(query, keys[node], node, limit if node is top else None, is_coarse)
+        planner = _NodePlanner(query, keys[node], node, limits.get(node), is_coarse)
         if isinstance(node, nodes.Join):
             await planner.broadcast_early(node, await flows[node.inputs[RIGHT]])
         inputs = [await flows[child] for child in node.inputs]
@@ -86,9 +88,15 @@ async def plan_last_stage(
     return flow if limit is None else flow.then(None, steps.Limit(limit))
 
 
+async def sorted_by(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow:
+    """The last stage's rows, sorted for a sink that needs them so."""
+    node = nodes.Sort((query.pinned.plan,), keys, (False,) * len(keys), (False,) * len(keys))
+    return await _NodePlanner(query, "sink", node, None, is_coarse=True).build([flow], flow.schema)
+
+
 def _needs_fine_cuts(node: Plan) -> bool:
     """A function may be slow. And a row's draw or number must not depend on whether one follows it."""
-    if isinstance(node, nodes.WithRowIndex):
+    if isinstance(node, nodes.WithRowIndex | ByPlace):
         return order_depends_on_sizes(node)
     return isinstance(node, nodes.MapBatches | nodes.Repartition | Draw)
 
@@ -177,6 +185,12 @@ class _NodePlanner:
                 return await self._sort(node, *inputs)
             case nodes.Join():
                 return await self._join(node, *inputs)
+            case Limit():
+                return await subsets.limit(self, node, *inputs)
+            case Sample():
+                return subsets.sample(node, *await self._counted(*inputs))
+            case Validated():
+                return await subsets.validate(self, node, *inputs)
             case AcrossRows():
                 return await WindowPlanner(self, node).build(inputs)
         raise AssertionError(f"no way to run {node.operator}")
@@ -261,8 +275,9 @@ class _NodePlanner:
                 return expansion.Expand(operation(node), expansion.by_sample, keys)
         return steps.Fused((operation(node),))
 
-    async def _with_row_index(self, node: nodes.WithRowIndex, flow: Flow) -> Flow:
-        read = node.inputs[0]
+    async def _counted(self, flow: Flow) -> tuple[Flow, list[int]]:
+        """The same rows, and how many each partition has."""
+        read = self.node.inputs[0]
         if isinstance(read, Read) and self.choose("reads twice", read.source.is_columnar and not flow.stored):
             # Reading one column twice costs less than storing them all.
             [branch], first = flow.branches, (next(iter(flow.schema or ())),)
@@ -274,6 +289,10 @@ class _NodePlanner:
             stored = await self._store_input(0, flow)
             self.check(stored.schema)
             rows = _rows_by_partition(flow := self.reread(stored))
+        return flow, rows
+
+    async def _with_row_index(self, node: nodes.WithRowIndex, flow: Flow) -> Flow:
+        flow, rows = await self._counted(flow)
         if node.offset + sum(rows) > 2**32 and pl.get_index_type() == pl.UInt32:
             raise PlanError(f"with_row_index: {node.offset + sum(rows):,} rows overflow a UInt32")
         offsets = list(itertools.accumulate(rows, initial=node.offset))

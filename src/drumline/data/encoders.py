@@ -1,0 +1,204 @@
+"""Feature encoders that are fitted on a dataset, saved with a model, and applied again at scoring."""
+
+import json
+from collections.abc import Iterable, Mapping
+from typing import Any, ClassVar, Self, TypeVar
+
+import polars as pl
+
+from drumline.data.dataset import Dataset, check_count, check_dataset
+from drumline.errors import PlanError
+
+Rows = TypeVar("Rows", Dataset, pl.DataFrame, pl.LazyFrame)
+
+STATE_VERSION = 1
+MAX_VOCABULARY = 1_000_000  # Values of one column. Each executor holds them all.
+
+_COUNT = "__drumline_count"
+
+
+class _Encoder:
+    """Holds what was fitted for each column as JSON, which every export format keeps exactly."""
+
+    _KIND: ClassVar[str]
+
+    def __init__(self, columns: Mapping[str, Any]) -> None:
+        self._json = json.dumps({"kind": self._KIND, "version": STATE_VERSION, "columns": columns})
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({', '.join(self._columns)})"
+
+    @property
+    def _columns(self) -> dict[str, Any]:
+        columns: dict[str, Any] = json.loads(self._json)["columns"]
+        return columns
+
+    def state_dict(self) -> dict[str, str]:
+        """What `gang.track` saves."""
+        return {"json": self._json}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        """Replaces what was fitted with what `state_dict` gave."""
+        text = str(state.get("json", "{}"))  # A .npz file gives an array of one string.
+        saved = json.loads(text)
+        if saved.get("kind") != self._KIND:
+            raise ValueError(f"this is not the state of a {type(self).__name__}")
+        if saved["version"] > STATE_VERSION:
+            raise ValueError(f"a newer release of Drumline saved this {type(self).__name__}")
+        self._json = text
+
+    @classmethod
+    def from_state_dict(cls, state: Mapping[str, Any]) -> Self:
+        """The encoder that was saved, as in `from_state_dict(dl.load_checkpoint(name).state["scaler"])`."""
+        encoder = cls({})
+        encoder.load_state_dict(state)
+        return encoder
+
+
+class Scaler(_Encoder):
+    """Turns each of its columns into `(x - mean) / std`, with the figures of the data that `fit` saw."""
+
+    _KIND = "scaler"
+
+    @classmethod
+    def fit(cls, data: Dataset, columns: str | pl.Expr | Iterable[str]) -> Self:
+        """Reads `data` once. Nulls, NaNs and infinities do not count. A constant column gets a `std` of 1."""
+        schema = _chosen("Scaler.fit", data, columns)
+        figures = {}
+        for name, dtype in schema.items():
+            values = _numbers("Scaler.fit", name, dtype).cast(pl.Float64)
+            finite = pl.when(values.is_finite()).then(values)
+            for figure in ("mean", "std", "min", "max"):
+                figures[f"{figure} {name}"] = getattr(finite, figure)()
+        found, fitted = data.select(**figures).collect().row(0, named=True), {}
+        for name in schema:
+            low, high = found[f"min {name}"], found[f"max {name}"]
+            if low is None:
+                raise PlanError(f"Scaler.fit: {name!r} has no finite value.")
+            mean, std = (low, 1.0) if low == high else (found[f"mean {name}"], found[f"std {name}"])
+            fitted[name] = {"mean": mean, "std": std}
+        return cls(fitted)
+
+    @property
+    def mean(self) -> dict[str, float]:
+        """By column."""
+        return {name: fitted["mean"] for name, fitted in self._columns.items()}
+
+    @property
+    def std(self) -> dict[str, float]:
+        """By column."""
+        return {name: fitted["std"] for name, fitted in self._columns.items()}
+
+    def transform(self, rows: Rows) -> Rows:
+        """Replaces the columns. Float32 stays Float32, other numbers become Float64, and nulls stay."""
+        return self._apply("Scaler.transform", rows, is_inverse=False)
+
+    def inverse_transform(self, rows: Rows) -> Rows:
+        """Undoes `transform`, as for the predictions of a scaled target."""
+        return self._apply("Scaler.inverse_transform", rows, is_inverse=True)
+
+    def _apply(self, operator: str, rows: Rows, is_inverse: bool) -> Rows:
+        means, stds, changed = self.mean, self.std, []
+        for name, dtype in _types(operator, rows, means).items():
+            values = _numbers(operator, name, dtype).cast(pl.Float64)
+            values = values * stds[name] + means[name] if is_inverse else (values - means[name]) / stds[name]
+            changed.append(values.cast(pl.Float32) if dtype == pl.Float32 else values)
+        return rows.with_columns(changed)
+
+
+class Vocabulary(_Encoder):
+    """Turns text or integer ids into Int64 codes from 1, commonest first. Null and unknown values get 0."""
+
+    _KIND = "vocabulary"
+
+    @classmethod
+    def fit(
+        cls,
+        data: Dataset,
+        columns: str | pl.Expr | Iterable[str],
+        *,
+        min_count: int = 1,
+        max_size: int | None = None,
+    ) -> Self:
+        """Keeps each column's `max_size` commonest values that occur `min_count` times. Ties go by value."""
+        check_count("Vocabulary.fit", "min_count", min_count, least=1)
+        if max_size is not None:
+            check_count("Vocabulary.fit", "max_size", max_size, least=1, most=MAX_VOCABULARY)
+        schema, fitted = _chosen("Vocabulary.fit", data, columns), {}
+        data = data.select(_labels("Vocabulary.fit", name, dtype) for name, dtype in schema.items())
+        if len(schema) > 1:
+            data = data.materialize()
+        for name in schema:
+            counts = data.group_by(name).len(_COUNT).drop_nulls().filter(pl.col(_COUNT) >= min_count)
+            commonest = counts.sort(_COUNT, name, descending=[True, False])
+            values = commonest.head(max_size or MAX_VOCABULARY + 1)[name]
+            if len(values) > MAX_VOCABULARY:
+                raise PlanError(
+                    f"Vocabulary.fit: {name!r} has more than {MAX_VOCABULARY:,} values. "
+                    "Pass max_size= or min_count=, or hash the column into buckets."
+                )
+            fitted[name] = values.to_list()
+        return cls(fitted)
+
+    @property
+    def values(self) -> dict[str, list[Any]]:
+        """By column. The value at position `i` has the code `i + 1`."""
+        return self._columns
+
+    @property
+    def sizes(self) -> dict[str, int]:
+        """By column, the number of codes, with 0. That is the size of an embedding table."""
+        return {name: len(values) + 1 for name, values in self._columns.items()}
+
+    def transform(self, rows: Rows) -> Rows:
+        """Replaces the columns with their codes."""
+        operator, known, coded = "Vocabulary.transform", self._columns, []
+        for name, dtype in _types(operator, rows, known).items():
+            labels, values = _labels(operator, name, dtype), known[name]
+            if dtype == pl.Null or not values:
+                coded.append(pl.lit(0, pl.Int64).alias(name))
+                continue
+            if dtype.is_integer() != isinstance(values[0], int):
+                raise PlanError(
+                    f"{operator}: {name!r} is {dtype}, but was fitted on values like {values[0]!r}."
+                )
+            table = pl.DataFrame(
+                {"old": pl.Series(values, dtype=pl.Int128 if dtype.is_integer() else pl.String)}
+            )
+            table = table.with_row_index("new", 1)
+            if dtype.is_integer():  # A narrower type cannot hold all that was fitted.
+                table = table.cast({"old": dtype}, strict=False).drop_nulls()
+            coded.append(labels.replace_strict(table["old"], table["new"], default=0, return_dtype=pl.Int64))
+        return rows.with_columns(coded)
+
+
+def _chosen(operator: str, data: Dataset, columns: str | pl.Expr | Iterable[str]) -> pl.Schema:
+    check_dataset(operator, data)
+    if isinstance(columns, pl.Expr):
+        if not columns.meta.is_column_selection():
+            raise PlanError(
+                f"{operator}: needs names or a selector. Compute {columns} with with_columns first."
+            )
+        columns = pl.LazyFrame(schema=data.schema).select(columns).collect_schema().names()
+    if not (names := [columns] if isinstance(columns, str) else list(columns)):
+        raise PlanError(f"{operator}: needs at least one column.")
+    return _types(operator, data, names)
+
+
+def _types(operator: str, rows: Rows, names: Iterable[str]) -> pl.Schema:
+    schema = rows.collect_schema()
+    if missing := [name for name in names if name not in schema]:
+        raise PlanError(f"{operator}: there is no column {missing[0]!r} among {schema.names()}.")
+    return pl.Schema({name: schema[name] for name in names})
+
+
+def _numbers(operator: str, name: str, dtype: pl.DataType) -> pl.Expr:
+    if not (dtype.is_numeric() or dtype in (pl.Boolean, pl.Null)):
+        raise PlanError(f"{operator}: {name!r} is {dtype}. Cast it to a number first.")
+    return pl.col(name)
+
+
+def _labels(operator: str, name: str, dtype: pl.DataType) -> pl.Expr:
+    if not (dtype.is_integer() or dtype in (pl.String, pl.Categorical, pl.Enum, pl.Null)):
+        raise PlanError(f"{operator}: {name!r} is {dtype}. Cast it to an integer or String first.")
+    return pl.col(name) if dtype.is_integer() else pl.col(name).cast(pl.String)

@@ -1,0 +1,69 @@
+"""The `key=value` folders of a partitioned write."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from urllib.parse import quote
+
+import polars as pl
+
+from drumline.data.io.folders import is_leftover
+from drumline.data.io.hive import NULL_FOLDER
+from drumline.data.operators.context import Context, Frames
+from drumline.data.operators.work import Part
+from drumline.errors import PlanError
+
+MAX_NAME_BYTES = 255
+
+
+def check_keys(keys: Sequence[str], schema: pl.Schema) -> None:
+    for key in keys:
+        if key not in schema:
+            raise PlanError(
+                f"write_parquet: partition_by names {key!r}, which is not among {schema.names()}."
+            )
+        if schema[key].is_nested() or schema[key] in (pl.Binary, pl.Duration):
+            raise PlanError(
+                f"write_parquet: {key!r} is a {schema[key]}, which cannot name a folder. Cast it."
+            )
+
+
+def by_folder(frame: pl.DataFrame, keys: Sequence[str]) -> Iterator[tuple[str, pl.DataFrame]]:
+    """Each key's rows, with a relative path that ends in a slash. They keep the keys' columns."""
+    if not keys:
+        yield "", frame
+        return
+    check_keys(keys, frame.schema)
+    names = pl.selectors.by_name(keys)
+    parts = frame.partition_by(names)
+    texts = pl.concat(part.head(1) for part in parts).select(names.cast(pl.String))
+    for values, part in zip(texts.iter_rows(named=True), parts, strict=True):
+        yield "".join(f"{_folder_name(key, values[key])}/" for key in keys), part
+
+
+def _folder_name(key: str, value: str | None) -> str:
+    text = NULL_FOLDER if value is None else quote(value, safe="")
+    if value == NULL_FOLDER:
+        text = text.replace("_", "%5F")
+    name = f"{quote(key, safe='')}={text}"
+    if is_leftover(name):  # Readers would skip `kind=a.tmp`.
+        name = name.replace(".", "%2E").replace("~", "%7E")
+    if len(name) > MAX_NAME_BYTES:
+        raise PlanError(
+            f"write_parquet: the folder name {name[:40]}... is longer than {MAX_NAME_BYTES} bytes. "
+            f"Partition by a shorter form of {key!r}."
+        )
+    return name
+
+
+@dataclass(frozen=True)
+class CountKeys:
+    """A sink that stores nothing. Its part's rows are the most keys that one frame had."""
+
+    keys: tuple[str, ...]
+
+    def __call__(self, context: Context, frames: Frames) -> None:
+        most = 0
+        for frame in frames:
+            check_keys(self.keys, frame.schema)
+            most = max(most, frame.select(pl.selectors.by_name(self.keys)).n_unique())
+        context.parts.append(Part(most, 0, "", b""))
