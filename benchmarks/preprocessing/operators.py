@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 from benchmarks.harness import local_cluster, print_figures
+from benchmarks.preprocessing.method_cases import method_cases
 
 FILES = 16
 
@@ -105,6 +106,17 @@ def queries(pl, dl, folder: Path) -> dict:
         "window cum_sum": window(value.cum_sum(), "airport"),
         "window rank": lambda read: flights(read).with_columns(rank=value.rank().over("route")),
         "join_asof": as_of,
+        "method limit": lambda read: rows(read).filter(value < 250).limit(1_000_000),
+        "method sort and limit": lambda read: rows(read).sort("value", "id").limit(1000),
+        "method fill_null": lambda read: (
+            rows(read).with_columns(pl.when(key % 7 > 0).then(value)).fill_null(30).filter(value < 25)
+        ),
+        "method validate small": lambda read: rows(read).join(
+            read("parquet", folder / "small.parquet"), on="group", validate="m:1"
+        ),
+        "method validate large": lambda read: rows(read).join(
+            rows(read).select(key="id", other=value), on="key", validate="m:1"
+        ),
     }
 
 
@@ -123,6 +135,25 @@ def time_in_turn(query, ours, theirs, repeats: int):
             results[kind] = run()
             seconds[kind].append(time.perf_counter() - started)
     return seconds, results["collected"], results["polars"]
+
+
+def time_method(run, ours, theirs, repeats: int) -> dict:
+    from polars.testing import assert_frame_equal
+
+    seconds, answers = {"collected": [], "polars": []}, {}
+    for _ in range(repeats):
+        for kind, read in ("collected", ours), ("polars", theirs):
+            started = time.perf_counter()
+            answer = run(read)
+            seconds[kind].append(time.perf_counter() - started)
+            answers[kind] = answer()
+        assert_frame_equal(*answers.values())
+    return seconds
+
+
+def report(name: str, rows: int, seconds: dict) -> None:
+    medians = {f"{kind}_s": statistics.median(each) for kind, each in seconds.items()}
+    print_figures({"operator": name, "rows": rows, **medians, "worst_s": max(seconds["collected"])})
 
 
 def main() -> None:
@@ -161,10 +192,10 @@ def main() -> None:
                 seconds, ours, theirs = time_in_turn(query, our_reader, their_reader, args.repeats)
                 if digest(ours, name == "sort") != digest(theirs, name == "sort"):
                     raise SystemExit(f"{name} on {rows} rows differs from Polars")
-                medians = {f"{kind}_s": statistics.median(each) for kind, each in seconds.items()}
-                print_figures(
-                    {"operator": name, "rows": rows, **medians, "worst_s": max(seconds["collected"])}
-                )
+                report(name, rows, seconds)
+            for name, run in method_cases(pl, dl, folder).items():
+                if any(part in name for part in args.only):
+                    report(name, rows, time_method(run, our_reader, their_reader, args.repeats))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,108 @@
+"""`Scaler` and `Vocabulary`: equal to Polars, and the same after every way of saving them."""
+
+import io
+import pickle
+
+import numpy as np
+import polars as pl
+import polars.selectors as cs
+import pytest
+from polars.testing import assert_frame_equal
+
+import drumline as dl
+from drumline.cli.exports import WRITERS
+from drumline.data import encoders
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+ROWS = pl.DataFrame(
+    {
+        "km": [3, None, 10, 7, 1, 250],
+        "wind": pl.Series([0.1, 2.5, None, 9.0, -4.0, 0.0], dtype=pl.Float32),
+        "city": ["é\0", "b", None, "b", "a", ""],
+        "user": pl.Series([2**64 - 1, 7, 7, None, 300, 7], dtype=pl.UInt64),
+    }
+)
+
+
+@pytest.fixture
+def rows():
+    return dl.concat(dl.from_polars(part) for part in ROWS.iter_slices(2))
+
+
+def test_a_scaler_equals_polars_on_datasets_and_frames(rows):
+    scaler, both = dl.Scaler.fit(rows, cs.by_name("km", "wind")), pl.col("km", "wind")
+    scaled = scaler.transform(rows).collect()
+    assert_frame_equal(scaled, ROWS.with_columns((both - both.mean()) / both.std()))
+    assert_frame_equal(scaler.transform(ROWS), scaled, check_exact=True)
+    assert_frame_equal(scaler.inverse_transform(scaled), ROWS.cast({"km": pl.Float64}), abs_tol=1e-6)
+
+
+def test_a_scaler_is_not_spoiled_by_nans_or_a_constant():
+    frame = pl.DataFrame({"x": [1, float("nan"), 3, float("inf"), 5], "same": 0.1}, strict=False)
+    scaler = dl.Scaler.fit(dl.from_polars(frame), ["x", "same"])
+    assert (scaler.mean, scaler.std) == ({"x": 3, "same": 0.1}, {"x": 2, "same": 1})
+
+
+def test_a_vocabulary_counts_from_the_commonest_and_gives_the_rest_zero(rows):
+    vocabulary = dl.Vocabulary.fit(rows, ["city", "user"])
+    assert vocabulary.values == {"city": ["b", "", "a", "é\0"], "user": [7, 300, 2**64 - 1]}
+    assert vocabulary.sizes == {"city": 5, "user": 4}
+    expected = ROWS.with_columns(city=pl.Series([4, 1, 0, 1, 3, 2]), user=pl.Series([3, 1, 1, 0, 2, 1]))
+    assert_frame_equal(vocabulary.transform(rows).collect(), expected)
+    new = pl.DataFrame({"city": ["z", "a"], "user": [7, -1]}, {"city": pl.Categorical, "user": pl.Int8})
+    assert vocabulary.transform(dl.from_polars(new)).collect().rows() == [(0, 1), (3, 0)]
+    assert vocabulary.transform(pl.DataFrame({"city": [None], "user": [None]})).rows() == [(0, 0)]
+    assert dl.Vocabulary.fit(rows, "city", min_count=2).values == {"city": ["b"]}
+    assert dl.Vocabulary.fit(rows, "city", max_size=2).values == {"city": ["b", ""]}
+
+
+def test_mistakes_name_their_cause(rows, monkeypatch):
+    vocabulary = dl.Vocabulary.fit(rows, "user")
+    monkeypatch.setattr(encoders, "MAX_VOCABULARY", 3)
+    for cause, mistake in {
+        "more than 3 values": lambda: dl.Vocabulary.fit(rows, "city"),
+        "fitted on values like 7": lambda: vocabulary.transform(rows.cast({"user": pl.String})),
+        "no column 'user'": lambda: vocabulary.transform(rows.drop("user")),
+        "integer or String": lambda: dl.Vocabulary.fit(rows, "wind"),
+        "to a number": lambda: dl.Scaler.fit(rows, "city"),
+        "no finite value": lambda: dl.Scaler.fit(rows.filter(False), "km"),
+    }.items():
+        with pytest.raises(dl.PlanError, match=cause):
+            mistake()
+    with pytest.raises(ValueError, match="not the state of a Scaler"):
+        dl.Scaler.from_state_dict(vocabulary.state_dict())
+
+
+def test_the_first_stored_form_loads():
+    text = '{"kind": "%s", "version": 1, "columns": {"x": %s}}'
+    scaler = dl.Scaler.from_state_dict({"json": text % ("scaler", '{"mean": 1.0, "std": 2.0}')})
+    vocabulary = dl.Vocabulary.from_state_dict({"json": text % ("vocabulary", "[9, 5]")})
+    assert [each.transform(pl.DataFrame({"x": [5]})).item() for each in (scaler, vocabulary)] == [2, 2]
+
+
+def read_export(suffix, file):
+    if suffix == ".npz":
+        return {name.partition("/")[0]: {"json": array} for name, array in np.load(file).items()}
+    return pickle.load(file) if suffix == ".pkl" else pytest.importorskip("torch").load(file)
+
+
+@pytest.mark.parametrize("suffix", WRITERS)
+def test_encoders_come_back_from_a_checkpoint_and_its_export(rows, suffix):
+    if suffix == ".pt":
+        pytest.importorskip("torch")
+    fitted = {"scaler": dl.Scaler.fit(rows, "km"), "cities": dl.Vocabulary.fit(rows, "city")}
+
+    def fit(gang):
+        gang.track(**fitted)
+        for epoch in gang.epochs(1):
+            list(epoch.batches(2))
+
+    dl.train(fit, fitted["cities"].transform(rows).select("city"), workers=1, name=f"encoders-{suffix[1:]}")
+    state = dl.load_checkpoint(f"encoders-{suffix[1:]}").state
+    WRITERS[suffix](state, file := io.BytesIO())
+    file.seek(0)
+    for saved in state, read_export(suffix, file):
+        for name, encoder in fitted.items():
+            loaded = type(encoder).from_state_dict(saved[name])
+            assert_frame_equal(loaded.transform(rows).collect(), encoder.transform(ROWS), check_exact=True)
