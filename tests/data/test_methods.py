@@ -9,6 +9,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
+from drumline.data import quantiles
 from drumline.data.logical.pinning import pin
 from drumline.data.operators.sampling import permuted
 
@@ -133,6 +134,21 @@ def test_fill_null_with_figures_of_the_whole_dataset(strategy):
 )
 def test_describe(options):
     assert_frame_equal(in_blocks(MIXED).describe(**options), MIXED.describe(**options))
+
+
+@pytest.mark.parametrize("misleads", [False, True])
+def test_percentiles_are_exact_when_they_take_many_passes(monkeypatch, misleads):
+    monkeypatch.setattr(quantiles, "MOST_SAMPLE", 400)
+    if misleads:  # The narrowest intervals, which often miss.
+        monkeypatch.setattr(quantiles.math, "isqrt", lambda _: 1)
+    noise = (number.hash(1) % 10**6).cast(pl.Float64)
+    rows = dl.range(30_000, 5).with_columns(
+        hot=pl.when(number % 3 == 0).then(500_000).otherwise(noise),
+        holes=pl.when(number % 5 == 0).then(float("nan")).when(number % 5 > 1).then(-noise.log()),
+        few=number % 4,
+    )
+    options = {"percentiles": [0, 0.001, 0.25, 0.5, 0.74, 0.9, 1], "interpolation": "linear"}
+    assert_frame_equal(rows.describe(**options), rows.collect().describe(**options), rel_tol=1e-12)
 
 
 def test_describe_without_rows():

@@ -1,6 +1,7 @@
 """`describe`: Polars' table of statistics, from whole-dataset aggregates."""
 
 from collections.abc import Sequence
+from itertools import compress
 from typing import Any
 
 import polars as pl
@@ -10,6 +11,9 @@ from drumline.data import actions
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.logical.plan import Plan
 from drumline.data.logical.window_nodes import Totals
+from drumline.data.quantiles import quantiles
+
+ROWS = "count", "null_count", "mean", "std", "min", "max"  # The percentiles come before the last.
 
 
 def describe(
@@ -18,42 +22,29 @@ def describe(
     with plan_errors("describe"):  # Polars checks the arguments, and names the rows and types the columns.
         table = pl.DataFrame(schema=schema).describe(percentiles, interpolation=interpolation)
     shares = sorted([percentiles] if isinstance(percentiles, int | float) else percentiles or ())
-    cells = {
-        f"{row} {at}": statistic
-        for at, (name, dtype) in enumerate(schema.items())
-        for row, statistic in enumerate(_statistics(pl.col(name), dtype, shares, interpolation))
-        if statistic is not None
-    }
-    totals = Totals((plan,), tuple(statistic.alias(name) for name, statistic in cells.items()))
-    found = actions.collect(totals).row(0, named=True)
+    amounts = [name for name, dtype in schema.items() if dtype.is_numeric() or dtype.is_temporal()]
+    if shares and amounts:
+        plan = actions.materialize(plan)  # Quantiles take several passes, which must see the same rows.
+    cells = (
+        statistic.alias(f"{row} {name}")
+        for name, dtype in schema.items()
+        for row, statistic in _statistics(pl.col(name), dtype, name in amounts).items()
+    )
+    found = actions.collect(Totals((plan,), tuple(cells))).row(0, named=True)
+    ranked = quantiles(plan, {name: found[f"count {name}"] for name in amounts}, shares, interpolation)
 
-    def column(at: int, name: str) -> pl.Series:
-        dtype = table.schema[name]
-        shown: Any = str if dtype == pl.String else float
-        values = (found.get(f"{row} {at}") for row in range(table.height))
-        return pl.Series(name, [None if value is None else shown(value) for value in values], dtype)
+    def column(name: str) -> pl.Series:
+        *first, last = (found.get(f"{row} {name}") for row in ROWS)
+        middle = pl.Series([ranked.get((name, share)) for share in shares], dtype=pl.Float64)
+        values = *first, *(middle.cast(schema[name]) if schema[name].is_temporal() else middle), last
+        shown: Any = str if table.schema[name] == pl.String else float
+        return pl.Series(name, [None if each is None else shown(each) for each in values], table.schema[name])
 
-    return table.with_columns(column(at, name) for at, name in enumerate(schema))
+    return table.with_columns(map(column, schema))
 
 
-def _statistics(
-    values: pl.Expr, dtype: pl.DataType, shares: Sequence[float], interpolation: QuantileMethod
-) -> list[pl.Expr | None]:
-    """In the order of the table's rows, with None for those that the type lacks."""
-    is_amount = dtype.is_numeric() or dtype.is_temporal()
+def _statistics(values: pl.Expr, dtype: pl.DataType, is_amount: bool) -> dict[str, pl.Expr]:
+    """Those of `ROWS` that the type has."""
     is_ordered = is_amount or dtype in (pl.Boolean, pl.String, pl.Binary)
-
-    def quantile(share: float) -> pl.Expr:
-        if dtype.is_temporal():
-            return values.to_physical().quantile(share, interpolation).cast(dtype)
-        return values.quantile(share, interpolation)
-
-    return [
-        values.count(),
-        values.null_count(),
-        values.mean() if is_amount or dtype == pl.Boolean else None,
-        values.std() if dtype.is_numeric() else None,
-        values.min() if is_ordered else None,
-        *(quantile(share) if is_amount else None for share in shares),
-        values.max() if is_ordered else None,
-    ]
+    applies = True, True, is_amount or dtype == pl.Boolean, dtype.is_numeric(), is_ordered, is_ordered
+    return {row: getattr(values, row)() for row in compress(ROWS, applies)}
