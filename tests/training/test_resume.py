@@ -70,9 +70,7 @@ def test_without_resume_a_name_starts_from_zero():
     assert train(order_sensitive(1), "again") == train(order_sensitive(1), "again")
 
 
-@pytest.mark.parametrize(
-    ("change", "word"), [({"rows": 201}, "data"), ({"workers": 3}, "workers"), ({"seed": 1}, "seed")]
-)
+@pytest.mark.parametrize(("change", "word"), [({"rows": 201}, "data"), ({"seed": 1}, "seed")])
 def test_a_different_run_is_refused(change, word):
     train(order_sensitive(1), "terms")
     with pytest.raises(dl.ResumeError, match=word):
@@ -82,7 +80,6 @@ def test_a_different_run_is_refused(change, word):
 @pytest.mark.parametrize(
     ("fit", "message"),
     [
-        (order_sensitive(2, size=11), "batch size is 11.* 10"),
         (lambda gang: gang.track(weights=np.zeros(4)), r"'weights' does not fit.*\[4\].*\[3\]"),
         (lambda gang: gang.track(bias=np.zeros(3)), "'bias' is tracked now"),
     ],

@@ -24,7 +24,8 @@ MAX_BATCH_TURN_S = 60.0
 @dataclass(eq=False, slots=True)
 class Ticket:
     run: str
-    workers: int
+    workers: int  # The fewest that it can start with.
+    most_workers: int
     slots_per_worker: int
     restarting: bool
     since: float
@@ -35,10 +36,11 @@ class Ticket:
     machines: list[Machine] = field(default_factory=list)  # By rank, while it is reserving.
     lacking: str | None = None  # What dead nodes keep from it.
     lacking_since: float = 0
+    awaited_workers: int = 0  # How many must fit before it starts.
 
     @property
     def slots(self) -> int:
-        return self.workers * self.slots_per_worker
+        return (len(self.machines) or self.awaited_workers) * self.slots_per_worker
 
     def misfit(self, nodes: list[NodeInfo]) -> str | None:
         return misfit(self.workers, self.slots_per_worker, nodes)
@@ -155,6 +157,9 @@ class GangQueue:
 
     def _assess(self, ticket: Ticket) -> None:
         live, lacking = self._membership.infos(), None
+        # A new gang waits its turn for all that the live nodes hold. One that has trained does not.
+        held = 0 if ticket.restarting else sum(node.slots // ticket.slots_per_worker for node in live)
+        ticket.awaited_workers = max(ticket.workers, min(ticket.most_workers, held))
         if ticket.misfit(live):
             alive = sum(node.slots for node in live)
             lacking = f"dead nodes to return: the gang needs {ticket.slots} slots, and {alive} are alive"
@@ -172,19 +177,21 @@ class GangQueue:
             if self._places_kept and not ticket.restarting:
                 return
             room = self.room(ticket.slots_per_worker, Counter()) if ticket.slots <= table.firm else []
-            if sum(slots // ticket.slots_per_worker for _, slots in room) >= ticket.workers:
+            if (
+                fitting := sum(slots // ticket.slots_per_worker for _, slots in room)
+            ) >= ticket.awaited_workers:
                 if ticket.restarting or not self._is_batch_turn():
-                    self._reserve(ticket, self._place(ticket, room))
+                    self._reserve(ticket, self._place(ticket, min(fitting, ticket.most_workers), room))
                 return
             # Holding others back helps only if the end of the running gangs would make enough room.
             has_waited = ticket.restarting or self._outbox.now - ticket.since > OVERTAKING_S
             if has_waited and table.gang_slots and ticket.slots <= table.firm + table.gang_slots:
                 return
 
-    def _place(self, ticket: Ticket, room: list[tuple[NodeInfo, int]]) -> list[Machine]:
+    def _place(self, ticket: Ticket, workers: int, room: list[tuple[NodeInfo, int]]) -> list[Machine]:
         request = ticket.request
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
-        needs = Needs(ticket.workers, TYPICAL_LOAD, *past)
+        needs = Needs(workers, TYPICAL_LOAD, *past)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
         return [self._table.machines[node.id] for node in place(needs, candidates)]
 

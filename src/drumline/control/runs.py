@@ -167,7 +167,9 @@ class Runs:
             raise GangRefusedError("a gang needs at least one worker, and each worker at least one slot")
         resumed = self._to_resume(request).record if request.resume else None
         saved, processor = (resumed.saved, resumed.processor) if resumed else (None, None)
-        if reason := misfit(request.workers, request.slots_per_worker, self._membership.could_return()):
+        if reason := misfit(
+            request.min_workers or request.workers, request.slots_per_worker, self._membership.could_return()
+        ):
             raise GangRefusedError(reason)
         self._cluster.runs += 1
         shape = request.workers, request.slots_per_worker, request.terms
@@ -190,7 +192,8 @@ class Runs:
         if record.live:
             return self.reply_placement(gang, [call], record.current, gang.members)
         if not (ticket := self._queue.tickets.get(record.id)):
-            shape = record.workers, record.slots_per_worker, record.generations > 0
+            sizes = request.sizes or (record.workers, record.workers)
+            shape = *sizes, record.slots_per_worker, record.generations > 0
             ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
             if reason := ticket.misfit(self._membership.could_return()):
                 raise GangRefusedError(reason)
@@ -303,7 +306,7 @@ class Runs:
             record = gang.record
             if record.job not in self._jobs.running:
                 self.fail(gang, f"job {record.job} has ended")
-            elif len(gang.members) < record.workers:
+            elif len(gang.members) < record.size:
                 self.abort(gang, record.current, "a member was lost while no controller led")
 
     def driver_attached(self, job: str) -> None:
@@ -348,13 +351,14 @@ class Runs:
             raise ResumeError(f"there is no saved checkpoint named {request.name!r} to resume")
         if not found.record.saved:  # Going back to an older run would pass its model off as this one's.
             raise ResumeError(f"the newest run named {request.name!r} ended before it saved a checkpoint")
-        _check_terms(found.record, request, f"cannot resume {request.name!r}")
+        _check_terms(found.record, request, f"cannot resume {request.name!r}", ignored="workers")
         return found
 
     def _start(self, ticket: Ticket, machines: list[Machine]) -> None:
         gang = self.all[ticket.run]
         record = gang.record
         record.live, record.running = True, None
+        record.members = len(machines) if len(machines) != record.workers else None
         gang.nodes = frozenset(machine.info.id for machine in machines)
         kinds = {self._membership.measurements.processors[node] for node in gang.nodes}
         if record.processor is None and len(kinds) == 1:

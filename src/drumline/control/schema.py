@@ -84,6 +84,11 @@ class RunRecord(Record):
     started_at: float | None = None
     ended_at: float | None = None
     cancelled: bool = False  # Why it failed.
+    members: int | None = None  # Of the current generation, if that has other than `workers`.
+
+    @property
+    def size(self) -> int:
+        return self.members or self.workers
 
     @property
     def current(self) -> int:

@@ -254,6 +254,7 @@ class OpenRun(Request[Run]):
     terms: dict[str, str]
     resume: bool
     old_terms: dict[str, str] | None = None  # The same terms, as the first releases wrote them.
+    min_workers: int | None = None
 
 
 class Placement(Struct, frozen=True):
@@ -272,6 +273,7 @@ class AdmitGang(Request[Placement]):
     avoid_pairs: list[tuple[str, str]] = []  # Nodes that could not talk to each other.
     avoid: list[str] = []  # Nodes that the driver cannot reach. Both are used only as a last resort.
     lent: bool = False  # Start with the slots lent, so that batch work in them need not end first.
+    sizes: tuple[int, int] | None = None  # The fewest and most members, if not the run's `workers`.
 
 
 class AbortGeneration(Request[None]):

@@ -3,6 +3,8 @@
 import contextlib
 from typing import Self
 
+from msgspec.structs import replace
+
 from drumline.errors import Error
 from drumline.protocol.control_messages import AdmitGang, FinishUnchanged, OpenRun, Placement
 from drumline.runtime.call_log import unlogged_index
@@ -16,11 +18,18 @@ def admission(session: Session, run: str, after: int, timeout_s: float | None, l
 
 
 async def admit(
-    session: Session, run: str, after: int, slots: int, timeout_s: float | None, lent: bool = False
+    session: Session,
+    run: str,
+    after: int,
+    slots: int,
+    timeout_s: float | None,
+    lent: bool = False,
+    sizes: tuple[int, int] | None = None,
 ) -> Placement:
     """Wait for the run's next generation."""
     with session.waiting_for(f"{slots} slots for the gang"):
-        return await session.leader.call(admission(session, run, after, timeout_s, lent))
+        request = admission(session, run, after, timeout_s, lent)
+        return await session.leader.call(replace(request, sizes=sizes))
 
 
 class Group:

@@ -1,7 +1,7 @@
 """Training: `train`, its `Result`, and `load_checkpoint`."""
 
 import sys
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Any, Generic, Literal, TypeVar
@@ -10,11 +10,12 @@ import polars as pl
 
 from drumline.data.api import Dataset
 from drumline.data.block_stream import Plan
-from drumline.errors import ResumeError
+from drumline.errors import DataLostError, ResumeError
 from drumline.protocol.control_messages import FindCheckpoint, GetRun, Run, Saved, has_raised
 from drumline.runtime.arguments import seconds, whole_number
 from drumline.runtime.connecting import session_for_run
 from drumline.runtime.serialization import dumps
+from drumline.runtime.session import Session
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
 from drumline.training.driver.calls import identify, runs_ahead
@@ -22,6 +23,7 @@ from drumline.training.driver.coordinator import Coordinator, FinishedRun, Train
 from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.member.actor import Member
 from drumline.training.member.handle import Epoch, Gang, Pending
+from drumline.training.messages import InitialState
 
 __all__ = ["Checkpoint", "Epoch", "Gang", "Pending", "Result", "load_checkpoint", "train"]
 
@@ -76,12 +78,16 @@ def train(
     step_timeout: float | timedelta | None = timedelta(minutes=30),
     resume: bool = False,
     deterministic: bool = True,
+    min_workers: int | None = None,
+    init_from: str | None = None,
 ) -> Result[T]:
     """Run `fn(gang)` on all `workers` members at once, and wait until its end is saved.
 
     When any member is lost, all start `fn` again from the newest saved checkpoint, at most `max_restarts`
     times in a row without a new one. `checkpoint_every` is a number of steps or a time; by default it is
-    half a second, stretched to keep its cost under 1%. `resume=True` continues the newest run of `name`.
+    half a second, stretched to keep its cost under 1%. `resume=True` continues the newest run of `name`,
+    also with other `workers` or another batch size. With `min_workers`, a gang that no longer fits goes on
+    with as many as do. `init_from` names a run whose tracked state this one starts from, at step 0.
     Each member has `slots_per_worker` slots, and as many threads in BLAS and PyTorch.
     A rank that holds up a step or the other ranks for `step_timeout` counts as lost.
     Steps that run again after a restart must give the same numbers, or the run stops;
@@ -95,8 +101,13 @@ def train(
         raise TypeError(
             f"the first argument of train must be a function of the gang, not a {type(fn).__name__}"
         )
-    if name is not None and not (isinstance(name, str) and name):
-        raise TypeError(f"name must be a string that is not empty, not {name!r}")
+    for what, text in ("name", name), ("init_from", init_from):
+        if text is not None and not (isinstance(text, str) and text):
+            raise TypeError(f"{what} must be a string that is not empty, not {text!r}")
+    workers = whole_number(workers, "workers", 1)
+    min_workers = workers if min_workers is None else whole_number(min_workers, "min_workers", 1)
+    if min_workers > workers:
+        raise ValueError(f"min_workers is {min_workers}, which is more than the {workers} workers")
     if resume and name is None:
         raise ResumeError("resume=True needs the name of the run to continue")
     every_steps, every_s = _checkpoint_interval(checkpoint_every)
@@ -106,7 +117,7 @@ def train(
         # Settled once, so that every generation's members begin alike.
         libraries=TORCH_MODULES if "torch" in sys.modules else (),
         plans=_plans(data=data, validation=validation),
-        workers=whole_number(workers, "workers", 1),
+        workers=workers,
         slots_per_worker=whole_number(slots_per_worker, "slots_per_worker", 1),
         name=name,
         seed=whole_number(seed, "seed", 0),
@@ -118,6 +129,9 @@ def train(
         step_timeout_s=None if step_timeout is None else seconds(step_timeout, "step_timeout"),
         resume=bool(resume),
         deterministic=bool(deterministic),
+        min_workers=min_workers,
+        init_from=init_from,
+        initial=_initial_state(init_from) if init_from and not resume else None,
     )
 
     async def coordinate(call: TrainCall, spec: TrainSpec) -> FinishedRun:
@@ -139,22 +153,35 @@ def load_checkpoint(name: str) -> Checkpoint:
     Raises `ResumeError` if there is none, and `DataLostError` if no copy of it can be reached.
     """
 
-    async def find() -> Saved:
-        if saved := await session.leader.call(FindCheckpoint(name, passed_over)):
-            return saved
-        raise ResumeError(f"there is no saved checkpoint named {name!r}")
-
     async def read(checkpoint: CheckpointReader) -> tuple[CheckpointReader, dict[str, bytes]]:
         tracked = checkpoint.manifest.ranks[0].tracked.values()
         return checkpoint, await checkpoint.read(d for packed in tracked for d in packed.digests())
 
     with session_for_run(name, is_new=False) as session:
-        passed_over = runs_ahead(session)
-        checkpoint, pieces = session.run(read_with_retries(session, find, read))
+        checkpoint, pieces = _read_named(session, name, read)
         manifest, artifact = checkpoint.manifest, checkpoint.saved.artifact
         run = session.run(session.leader.call(GetRun(artifact.owner)))
     state = {key: unpack(packed, pieces) for key, packed in manifest.ranks[0].tracked.items()}
     return Checkpoint(manifest.position.step, state, run.id, _outcome(run, artifact.final), run.error)
+
+
+def _initial_state(name: str) -> InitialState | ResumeError | DataLostError:
+    """Read once and kept here, since that checkpoint may be replaced before this run has one of its own."""
+    try:
+        with session_for_run(name, is_new=False) as session:
+            return _read_named(session, name, CheckpointReader.initial_state)
+    except (ResumeError, DataLostError) as error:
+        return error
+
+
+def _read_named(session: Session, name: str, read: Callable[[CheckpointReader], Awaitable[T]]) -> T:
+    async def find() -> Saved:
+        if saved := await session.leader.call(FindCheckpoint(name, passed_over)):
+            return saved
+        raise ResumeError(f"there is no saved checkpoint named {name!r}")
+
+    passed_over = runs_ahead(session)
+    return session.run(read_with_retries(session, find, read))
 
 
 def _outcome(run: Run, is_final: bool) -> Outcome:

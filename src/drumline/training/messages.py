@@ -7,13 +7,22 @@ from msgspec import Struct
 from drumline.protocol.control_messages import Saved, generation_topic
 from drumline.protocol.node_messages import Part
 from drumline.rpc.frames import R, Request
-from drumline.training.checkpoints.format import Position, RankState
+from drumline.training.checkpoints.format import Packed, Position, RankState
 from drumline.training.collectives.group import Peer
 from drumline.training.loader.messages import RowTicket
 
 HEARTBEAT_S = 2.0
 # A member waits for the other ranks, or for Drumline (rows, a ref, a checkpoint), or runs the user's code.
 Activity = Literal["peers", "drumline", "step", "outside steps"]
+
+
+class InitialState(Struct, frozen=True):
+    """Rank 0's tracked state in the run that `init_from` names."""
+
+    run: str
+    tracked: dict[str, Packed]
+    anchors: Packed
+    pieces: dict[str, bytes]
 
 
 class MemberSpec(Struct, frozen=True):
@@ -27,6 +36,7 @@ class MemberSpec(Struct, frozen=True):
     tickets: dict[str, RowTicket]  # By dataset: "data" and "validation", where they were given.
     deterministic: bool = True
     threads: int = 1  # In each member's BLAS and PyTorch.
+    initial: InitialState | None = None  # Only for a generation that starts at step 0.
 
 
 class Sender(Struct, frozen=True):
@@ -42,6 +52,10 @@ class Resumption(Struct, frozen=True):
     position: Position
     state: RankState
     inline: dict[str, bytes]
+    workers: int  # Of the gang that saved it.
+    rows: int  # That this rank has finished since the epoch's last resize.
+    gang_rows: int  # Likewise, of all ranks.
+    compared: list[RankState]  # If the size has changed: old rank 0, then others for this member to compare.
 
 
 class Launch(Struct, frozen=True):

@@ -4,8 +4,10 @@ from collections.abc import Iterator
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from drumline.errors import ResumeError
+from drumline.training.loader.resizing import Resize, Resizes
 
 VERSION = 2
 # Smaller pieces travel in messages and lie in the manifest, which saves a file and an fsync for each.
@@ -20,6 +22,13 @@ class Position(Struct, frozen=True):
     step: int = 0
     batch_size: int | None = None
     epochs: int | None = None  # How many the function asked for, if it called `epochs`.
+    resizes: Resizes = ()  # Of this epoch.
+
+    def resized(self, workers: int, rows: int) -> "Position":
+        """The same place for another size, after `workers` finished `rows` since the epoch's last resize."""
+        if not (self.batch and rows):
+            return self
+        return replace(self, resizes=(*self.resizes, Resize(workers, rows, self.batch)))
 
 
 class Packed(Struct, frozen=True):
@@ -67,6 +76,7 @@ class RankState(Struct, frozen=True):
     value: Packed | None  # What the function returned, in a final checkpoint.
     carried: Carried | None = None  # None in format 1, and if the function had no loop.
     threads: int = 1  # In its BLAS and PyTorch. Releases that wrote format 1 gave every member one.
+    rows: int | None = None  # Finished in this epoch since its last resize. Format 1 has only full batches.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()

@@ -4,14 +4,15 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from typing import TypeVar
 
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import Saved
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import read_part
-from drumline.training.checkpoints.format import Manifest, decode_manifest
-from drumline.training.messages import Resumption
+from drumline.training.checkpoints.format import Manifest, Position, decode_manifest
+from drumline.training.messages import InitialState, Resumption
 
 T = TypeVar("T")
 
@@ -38,10 +39,33 @@ class CheckpointReader:
         for digest in self.manifest.parts:
             await self._piece(digest)
 
-    def resumption(self, rank: int) -> Resumption:
-        state, inline = self.manifest.ranks[rank], self.manifest.inline
-        own = {digest: inline[digest] for digest in state.digests() if digest in inline}
-        return Resumption(self.saved, self.manifest.position, state, own)
+    async def initial_state(self) -> InitialState:
+        state = self.manifest.ranks[0]
+        packed = [*state.tracked.values(), state.anchors]
+        pieces = await self.read(digest for each in packed for digest in each.digests())
+        return InitialState(self.saved.artifact.owner, state.tracked, state.anchors, pieces)
+
+    def position_for(self, workers: int) -> Position:
+        """Where a gang of this size goes on."""
+        position, before = self.manifest.position, len(self.manifest.ranks)
+        return position if workers == before else position.resized(before, sum(self._rows))
+
+    def resumption(self, rank: int, workers: int) -> Resumption:
+        ranks, inline = self.manifest.ranks, self.manifest.inline
+        state, rows, compared = ranks[rank % len(ranks)], self._rows, []
+        if workers != len(ranks):
+            rows, compared = [0] * workers, [ranks[0], *ranks[rank + workers :: workers]]
+        digests = (digest for each in (state, *compared) for digest in each.digests())
+        own = {digest: inline[digest] for digest in digests if digest in inline}
+        return Resumption(
+            self.saved, self.position_for(workers), state, own, len(ranks), rows[rank], sum(rows), compared
+        )
+
+    @cached_property
+    def _rows(self) -> list[int]:
+        position = self.manifest.position
+        in_full_batches = (position.batch or 0) * (position.batch_size or 0)
+        return [in_full_batches if rank.rows is None else rank.rows for rank in self.manifest.ranks]
 
     async def _piece(self, digest: str) -> bytes:
         if digest in self.manifest.inline:

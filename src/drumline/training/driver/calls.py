@@ -62,7 +62,8 @@ def runs_ahead(session: Session) -> list[str]:
 def _describe(fn: Callable[..., object], spec: TrainSpec) -> TrainNote:
     plans = {name: replay.request_form(plan) for name, plan in spec.plans.items()}
     digester = clock.ClockDigester()
-    digest = digester.digest([fn, plans, spec.workers, str(spec.seed), spec.shuffle])
+    source = [spec.init_from] if spec.init_from else []  # Left out otherwise, since notes are stored.
+    digest = digester.digest([fn, plans, spec.workers, str(spec.seed), spec.shuffle, *source])
     unstable = Digester().digest(digester.unstable)
     on_main_thread = threading.current_thread() is threading.main_thread()
     kept = replay.keep(spec.plans.values())

@@ -43,7 +43,7 @@ from drumline.training.failures import (
     rebuild_error,
 )
 from drumline.training.loader.plan import Rules
-from drumline.training.messages import MemberSpec
+from drumline.training.messages import InitialState, MemberSpec
 from drumline.training.replays import Replays
 
 T = TypeVar("T")
@@ -71,6 +71,10 @@ class TrainSpec:
     step_timeout_s: float | None
     resume: bool
     deterministic: bool
+    min_workers: int
+    init_from: str | None
+    # An error counts only if the state is needed, which it is not once the run has saved a checkpoint.
+    initial: InitialState | Error | None
 
 
 @dataclass(frozen=True)
@@ -107,6 +111,8 @@ class Coordinator:
         self._mover = Mover(session, self._progress, self._make_generation, self._tell)
         self._warned: set[str] = set()
         self._call, self._is_old = call, False
+        self._workers = spec.workers  # Of the newest generation.
+        self._required_workers: int | None = None  # Set if the saved state has refused another size.
         self._inputs = Inputs(
             session, f"train{call.index}", spec.plans, spec.workers, spec.seed, spec.shuffle
         )
@@ -130,6 +136,7 @@ class Coordinator:
 
     def on_saved(self, artifact: Artifact) -> None:
         self._restarts.on_saved()
+        self._required_workers = None
         self.replays.forget_up_to(artifact.step)
         self._progress.saved_step = artifact.step
         self._progress.step = max(self._progress.step, artifact.step)  # The members' reports may lag.
@@ -155,7 +162,16 @@ class Coordinator:
         spec, session = self._spec, self._session
         options = {"seed": str(spec.seed), "shuffle": str(spec.shuffle)}
         size, terms = (spec.workers, spec.slots_per_worker), await self._inputs.terms() | options
-        request = partial(OpenRun, session.caller, self._call.index, spec.name, *size, terms, spec.resume)
+        request = partial(
+            OpenRun,
+            session.caller,
+            self._call.index,
+            spec.name,
+            *size,
+            terms,
+            spec.resume,
+            min_workers=spec.min_workers,
+        )
         try:
             return await session.leader.call(request())
         except OldRunError:
@@ -192,20 +208,34 @@ class Coordinator:
             placement = await self._unless_input_fails(
                 self._admit(max(number, self._mover.newest_generation))
             )
-            number = placement.generation
+            number, workers, start = placement.generation, len(placement.leases), None
             try:
                 start = await self._open_start(number, placement.saved)
-                self._begin_at(start, loss)
+                self._begin_at(start, workers, loss)
                 with self._inputs.lending(self._mover.lend):
                     await self._unless_input_fails(self._mover.run(placement, start))
                 return
             except GenerationLostError as error:
                 loss = error
+            except ResumeError as error:
+                loss = self._keep_saved_size(start, workers, error)
+                continue
             if loss.silent_pair:
                 self._session.health.note_broken_link(loss.silent_pair)
             if loss.checkpoint_unreadable:
                 await read_with_retries(self._session, self._newest_saved, CheckpointReader.verify)
             await asyncio.sleep(self._restarts.on_lost(loss))
+
+    def _keep_saved_size(
+        self, start: CheckpointReader | None, workers: int, error: ResumeError
+    ) -> GenerationLostError:
+        """Another size was our choice, so it must not fail the run. Raises the error if it was not."""
+        saved = len(start.manifest.ranks) if start else workers
+        if saved == workers or not self._spec.min_workers <= saved <= self._spec.workers:
+            raise error
+        self._required_workers = saved
+        self._tell(f"waits for room for {saved} workers, because {str(error).partition('. ')[0]}")
+        return GenerationLostError(f"it could not go on with {workers} workers")
 
     async def _prepare(self, run: Run) -> None:
         """Leave the gang's slots to batch work until its first rows are near."""
@@ -221,6 +251,11 @@ class Coordinator:
             await self._inputs.open(records)
             self._show_position(position, is_saved=True)
             self._tell(f"resumes from step {position.step}")
+        elif initial := self._spec.initial:
+            if isinstance(initial, Error):
+                raise initial
+            self._tell(f"starts from the tracked state of run {initial.run}")
+        self._inputs.resize(self._spec.workers, position)
         with self._session.waiting_for("the first rows to train on"):
             await self._inputs.near(position)
 
@@ -233,13 +268,15 @@ class Coordinator:
         records = await checkpoint.records()
         if checkpoint.saved.artifact.owner != self._progress.run:  # A resumed run may validate on other rows.
             records.pop("validation", None)
-        return checkpoint.manifest.position, records
+        return checkpoint.position_for(self._spec.workers), records
 
     async def _admit(self, after: int) -> Placement:
         session, timeout_s = self._session, self._spec.queue_timeout_s
         lent = bool(self._spec.plans)  # The tasks that make the gang's rows may be using those slots.
-        slots = self._spec.workers * self._spec.slots_per_worker
-        return await admit(session, self._progress.run, after, slots, timeout_s, lent)
+        required = self._required_workers
+        sizes = required or self._spec.min_workers, required or self._spec.workers
+        slots = sizes[0] * self._spec.slots_per_worker
+        return await admit(session, self._progress.run, after, slots, timeout_s, lent, sizes)
 
     async def _open_start(self, number: int, saved: Saved | None) -> CheckpointReader | None:
         try:
@@ -249,14 +286,21 @@ class Coordinator:
             await self._session.leader.call(abort)
             raise GenerationLostError(str(error), checkpoint_unreadable=True) from None
 
-    def _begin_at(self, start: CheckpointReader | None, loss: GenerationLostError | None) -> None:
-        position = start.manifest.position if start else Position()
+    def _begin_at(
+        self, start: CheckpointReader | None, workers: int, loss: GenerationLostError | None
+    ) -> None:
+        position = start.position_for(workers) if start else Position()
+        is_resized, self._workers = workers != self._workers, workers
         self._show_position(position, is_saved=start is not None)
         self._recorder.rewind(self._progress.saved_step)
-        self.replays.forget_up_to(position.step if start else math.inf)
-        if loss:
+        self.replays.forget_up_to(position.step if start and not is_resized else math.inf)
+        self._inputs.resize(workers, position)
+        if loss or is_resized:
             self._inputs.rewind(position)
+        if loss:
             self._tell(f"restarts from step {position.step}: {loss.reason}")
+        if is_resized:
+            self._tell(f"goes on with {workers} of its {self._spec.workers} workers")
 
     def _show_position(self, position: Position, is_saved: bool) -> None:
         progress = self._progress
@@ -277,6 +321,7 @@ class Coordinator:
             self._inputs.tickets,
             spec.deterministic,
             min(threads, spec.slots_per_worker),
+            spec.initial if not start and isinstance(spec.initial, InitialState) else None,
         )
         return Generation(
             self._session,

@@ -159,7 +159,7 @@ class Generation:
 
     async def _run_member(self, rank: int, peers: list[Peer]) -> None:
         sender = Sender(self._run, self.number, rank)
-        resumption = self._start.resumption(rank) if self._start else None
+        resumption = self._start.resumption(rank, len(peers)) if self._start else None
         launch = Launch(
             sender,
             self._spec,

@@ -85,9 +85,14 @@ class Inputs:
         service = self._services.get("data")
         return service.estimate_rows() if service else None
 
+    def resize(self, workers: int, position: Position) -> None:
+        """Call it before `near`, and before a generation takes its tickets."""
+        for dataset, service in self._services.items():
+            service.resize(workers, position.epoch, position.resizes if dataset == "data" else ())
+
     async def near(self, position: Position) -> None:
         if service := self._services.get("data"):
-            await service.near(position.epoch, position.batch or 0, position.batch_size)
+            await service.near(position.epoch, position.batch or 0, position.batch_size, position.resizes)
 
     def rewind(self, position: Position) -> None:
         """For a restart, which does not wait: lost rows are remade while the members start."""

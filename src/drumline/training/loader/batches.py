@@ -1,15 +1,18 @@
 """A member's batches. It blocks, and keeps no thread: the member's node does the reading ahead."""
 
+import contextlib
 from collections import deque
 from collections.abc import Iterator
 from itertools import islice
 
+from drumline.rpc.channel import Channel
 from drumline.runtime.context import current_worker
 from drumline.training.loader.arrays import join, no_rows
 from drumline.training.loader.blocks import Arrays, Columns
-from drumline.training.loader.messages import RowTicket
+from drumline.training.loader.messages import CountRows, RowTicket
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.reader import EpochEnd, Recipient, RowReader, Rows
+from drumline.training.loader.resizing import Resizes, batches_before, rows_before
 
 BUFFERS_AHEAD = 6
 BATCHES_AHEAD = 2
@@ -127,14 +130,26 @@ class Loader:
         self._most_ahead_bytes = int(worker.node.store_capacity * share_of_node * READ_AHEAD_SHARE)
         self._reader: RowReader | None = None
         self._batches: Batches | None = None
+        self._epoch_rows: int | None = None
 
-    def batches(self, epoch: int, epochs: int | None, size: int, start_step: int) -> Batches:
+    def count_batches(self, epoch: int, size: int, resizes: Resizes) -> int:
+        """Of the whole epoch. The first call waits until all rows have been made."""
+        ticket = self._recipient.ticket
+        if self._epoch_rows is None:
+            with contextlib.closing(Channel.open(ticket.address, self._recipient.key)) as channel:
+                self._epoch_rows = channel.call(CountRows(ticket.topic, epoch))
+        rows = max(0, self._epoch_rows - rows_before(resizes))
+        return batches_before(resizes) + ticket.rules.steps(rows, size)
+
+    def batches(
+        self, epoch: int, epochs: int | None, size: int, start_step: int, resizes: Resizes = ()
+    ) -> Batches:
         """Every rank gets the same number of batches. With `epochs=None`, rows are kept for another pass."""
-        rules = self._recipient.ticket.rules
+        rules, start_step = self._recipient.ticket.rules, start_step - batches_before(resizes)
         reader, position = self._reader, (epoch, rules.first_step_read(start_step, size) * size, epochs)
         if reader is None or (reader.epoch, reader.row, reader.epochs) != position or epochs is None:
             self.close()
-            self._reader = reader = RowReader(self._recipient, *position)
+            self._reader = reader = RowReader(self._recipient, *position, resizes)
         self._batches = Batches(reader, rules, self._recipient.rank, size, start_step, self._most_ahead_bytes)
         return self._batches
 

@@ -1,15 +1,15 @@
 """Turns a position in one epoch's plan into byte ranges in the stores."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import islice
 
 from drumline.data.block_stream import Block
-from drumline.training.loader import chunks
+from drumline.training.loader import chunks, resizing
 from drumline.training.loader.assignment import RowRange, ShuffleBuffer, WindowAssignment, assign
 from drumline.training.loader.blocks import Columns, layout_of
-from drumline.training.loader.messages import LocatedBuffer, NextRows, Segment
-from drumline.training.loader.plan import EpochPlan
+from drumline.training.loader.messages import BufferPart, LocatedBuffer, NextRows, Segment
+from drumline.training.loader.plan import EpochPlan, share_of
 from drumline.training.loader.versions import BLOCK_FORMATS
 
 BUFFERS_PER_ANSWER = 16
@@ -25,20 +25,52 @@ class Locator:
         self._layouts: set[bytes] = set()
         self._columns: list[Columns | None] = [None]  # Before each window, the types so far.
 
-    def next_rows(self, rank: int, row: int) -> NextRows:
-        """The row's window must be ready, or the row must lie past the end of a complete plan."""
-        plan, rules = self._plan, self._plan.rules
-        index = plan.window_at(row * rules.workers + rank)
+    def next_rows(
+        self, rank: int, row: int, resizes: resizing.Resizes = (), workers: int | None = None
+    ) -> NextRows:
+        """The row's window must be ready, or the row must lie past the end of a complete plan.
+
+        After `resizes`, rows are those of the streams of the gang that has `workers` now.
+        """
+        plan, finished = self._plan, resizing.rows_before(resizes)
+        workers = workers or plan.rules.workers
+        index = plan.window_at(finished + row * workers + rank)
         buffers = []
         if index < len(plan.windows):
-            assignment = self._assignment(index)
-            next_buffers = islice(assignment.buffers(rank, row), BUFFERS_PER_ANSWER)
-            buffers = [self._locate(buffer, partial(assignment.is_at_home, rank)) for buffer in next_buffers]
+            located = (
+                self._parts(index, rank, row, resizes, workers) if resizes else self._whole(index, rank, row)
+            )
+            buffers = list(islice(located, BUFFERS_PER_ANSWER))
             row = buffers[-1].first_row + buffers[-1].rows
-        known_rows = plan.forming.first_index
-        ended = plan.complete and row >= rules.rows_below(known_rows, rank)
+        known_rows = max(0, plan.forming.first_index - finished)
+        ended = plan.complete and row >= share_of(known_rows, rank, workers)
         columns = self._columns_through(min(index, len(plan.windows) - 1))
-        return NextRows(buffers, columns, known_rows // rules.workers, known_rows if ended else None)
+        return NextRows(buffers, columns, known_rows // workers, known_rows if ended else None)
+
+    def _whole(self, index: int, rank: int, row: int) -> Iterator[LocatedBuffer]:
+        assignment = self._assignment(index)
+        for buffer in assignment.buffers(rank, row):
+            yield self._locate(buffer, partial(assignment.is_at_home, rank))
+
+    def _parts(
+        self, index: int, rank: int, row: int, resizes: resizing.Resizes, workers: int
+    ) -> Iterator[LocatedBuffer]:
+        """A part is the same wherever in it `row` lies, so that a restart cuts and aligns batches alike."""
+        window = self._plan.windows[index]
+        share = resizing.share_in(window, resizes, workers, rank)
+        at = share.start
+        for owner, start, stop in resizing.sources(window, resizes, workers, share):
+            shift, at = at - start, at + stop - start
+            if at <= row:
+                continue
+            for buffer in self._assignment(index).buffers(owner, max(start, row - shift)):
+                if (first := max(start, buffer.first_row)) >= stop:
+                    break
+                located = self._locate(buffer, lambda rows, block: False)
+                located.part = BufferPart(owner, buffer.rows, first - buffer.first_row)
+                located.first_row = first + shift
+                located.rows = min(stop, buffer.first_row + buffer.rows) - first
+                yield located
 
     def _assignment(self, index: int) -> WindowAssignment:
         if index not in self._assignments:

@@ -7,6 +7,7 @@ from drumline.rpc.frames import Request
 from drumline.training.loader.blocks import Columns
 from drumline.training.loader.chunks import Cut
 from drumline.training.loader.plan import Rules
+from drumline.training.loader.resizing import Resizes
 
 
 class RowTicket(Struct, frozen=True):
@@ -23,12 +24,21 @@ class Segment(Struct, array_like=True):
     cuts: list[Cut]  # One for each range.
 
 
+class BufferPart(Struct, array_like=True):
+    """After a resize, a rank takes only some rows of a buffer, in the order of the rank that first had it."""
+
+    rank: int
+    rows: int  # Of the whole buffer.
+    skipped: int
+
+
 class LocatedBuffer(Struct, array_like=True):
     first_row: int
     rows: int
     size: int
     segments: list[Segment]
     at_home: list[int]  # The ranges, counted over all segments, that the next epoch is likely to read too.
+    part: BufferPart | None = None
 
 
 class NextRows(Struct):
@@ -47,6 +57,14 @@ class AskForRows(Request[NextRows]):
     rank: int
     epoch: int
     row: int
+    resizes: Resizes = ()  # Of this epoch.
+
+
+class CountRows(Request[int]):
+    """Answered with the rows of an epoch, once all of them have been made."""
+
+    topic: str
+    epoch: int
 
 
 class RowsReached(Request[None]):
@@ -57,6 +75,7 @@ class RowsReached(Request[None]):
     epoch: int
     row: int
     epochs: int | None  # None if this pass will be repeated.
+    resizes: Resizes = ()
 
 
 class RowsAwaited(Request[None]):

@@ -1,7 +1,9 @@
 """Which partitions to have ready and which to let go, given where the readers are. It does no I/O."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from drumline.data.block_stream import Block
 from drumline.training.loader.blocks import Labels
@@ -25,8 +27,9 @@ class PrefetchPolicy:
         rules: Rules,
         blocks_of: Callable[[int], Sequence[Block] | None],
         labels_of: Callable[[Block], Labels],
+        began_with: Mapping[int, int] | None = None,
     ) -> None:
-        self._rules = rules
+        self._rules, self._began_with = rules, began_with or {}
         self.partitions: int | None = None  # Must be set before asking for a plan or for orders.
         self._blocks_of, self._labels_of = blocks_of, labels_of
         self._plans: dict[int, EpochPlan] = {}
@@ -38,12 +41,15 @@ class PrefetchPolicy:
         self._demanded = (-1, 0, 0)  # An epoch, and a stretch of its order that may run into the next one's.
         self._released = 0  # A prefix of the last epoch's order.
 
+    def workers_in(self, epoch: int) -> int:
+        """The size of the gang that began the epoch, which settles its plan."""
+        return self._began_with.get(epoch, self._rules.workers)
+
     def plan(self, epoch: int) -> EpochPlan:
         if epoch not in self._plans:
             assert self.partitions is not None
-            self._plans[epoch] = EpochPlan(
-                self._rules, epoch, self.partitions, self._blocks_of, self._labels_of
-            )
+            rules = replace(self._rules, workers=self.workers_in(epoch))
+            self._plans[epoch] = EpochPlan(rules, epoch, self.partitions, self._blocks_of, self._labels_of)
         self._plans[epoch].extend()
         return self._plans[epoch]
 

@@ -21,6 +21,7 @@ from drumline.training.loader.arrays import Picker, arrange
 from drumline.training.loader.blocks import Arrays, Columns, Layout
 from drumline.training.loader.buffer_read import BufferRead, Scratch
 from drumline.training.loader.messages import AskForRows, RowsAwaited, RowsReached, RowsUnreadable, RowTicket
+from drumline.training.loader.resizing import Resizes
 
 BUFFERS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
 UNHURRIED_FROM = 2  # Buffers this far down the queue are read only as fast as buffers are used.
@@ -54,12 +55,15 @@ class RowReader:
     `epoch` and `row` say what `take` returns next. After any failure, it reads again from there.
     """
 
-    def __init__(self, recipient: Recipient, epoch: int, row: int, epochs: int | None) -> None:
+    def __init__(
+        self, recipient: Recipient, epoch: int, row: int, epochs: int | None, resizes: Resizes
+    ) -> None:
         self.epoch, self.row, self.epochs = epoch, row, epochs
         self.known_rows = 0  # Every rank has at least this many in the epoch of the rows taken last.
         self.ahead_bytes = 0
         self.piece_rows = 1
         self._recipient = recipient
+        self._resizes = {epoch: resizes}
         self._channel: Channel | None = None
         self._unreadable: str | None = None
         self._coming: deque[BufferRead | EpochEnd] = deque()
@@ -138,7 +142,10 @@ class RowReader:
 
     def _begin_buffer(self, channel: Channel, read: BufferRead) -> None:
         buffer, self.known_rows = read.buffer, read.known_rows
-        order = self._buffer_order(self.epoch, self._recipient.rank, buffer.rows)
+        if part := buffer.part:
+            order = self._buffer_order(self.epoch, part.rank, part.rows)[part.skipped :][: buffer.rows]
+        else:
+            order = self._buffer_order(self.epoch, self._recipient.rank, buffer.rows)
         if plain := read.plain_records():
             self._pieces = self._pick(*plain, order, buffer.first_row)
         else:
@@ -184,8 +191,8 @@ class RowReader:
                 raise ConnectionLostError("the driver hung up")
             self._receive(channel, self._asked)
         if self._asked is None and self._to_ask is not None and len(self._coming) <= BUFFERS_KNOWN_AHEAD:
-            ticket = self._recipient.ticket
-            self._asked = channel.begin(AskForRows(ticket.topic, self._recipient.rank, *self._to_ask))
+            topic, resizes = self._recipient.ticket.topic, self._resizes.get(self._to_ask[0], ())
+            self._asked = channel.begin(AskForRows(topic, self._recipient.rank, *self._to_ask, resizes))
         store, reads = self._recipient.store, [read for read in self._coming if isinstance(read, BufferRead)]
         sizes = accumulate(read.buffer.size for read in reads[:MOST_GATHERS])
         fitting = reads[: max(1, bisect_right(list(sizes), self.ahead_bytes))]
@@ -215,9 +222,8 @@ class RowReader:
         return self.epochs is not None and epoch + 1 < self.epochs
 
     def _report(self, channel: Channel, epoch: int, row: int) -> None:
-        channel.notify(
-            RowsReached(self._recipient.ticket.topic, self._recipient.rank, epoch, row, self.epochs)
-        )
+        topic, resizes = self._recipient.ticket.topic, self._resizes.get(epoch, ())
+        channel.notify(RowsReached(topic, self._recipient.rank, epoch, row, self.epochs, resizes))
 
 
 def _wait_for_any(*sources: Channel | Gathering | None) -> None:

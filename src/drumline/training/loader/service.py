@@ -6,6 +6,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from drumline.data.block_stream import Block, BlockStream, Plan, open_block_stream
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
@@ -15,6 +17,7 @@ from drumline.training.loader import chunks
 from drumline.training.loader.locator import Locator
 from drumline.training.loader.messages import (
     AskForRows,
+    CountRows,
     NextRows,
     RowsAwaited,
     RowsReached,
@@ -23,6 +26,7 @@ from drumline.training.loader.messages import (
 )
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.prefetch import EpochRow, PrefetchPolicy
+from drumline.training.loader.resizing import Resizes, batches_before, rows_before
 from drumline.training.loader.versions import BLOCK_FORMATS, header_of, read_header
 from drumline.training.loader.waiting import WaitingRoom
 
@@ -31,11 +35,15 @@ BUDGET_SHARE = 1 / 2
 NODE_SHARE = 2 / 3  # Of one store. The free slots may all be on a few nodes.
 
 _ENDED = "the training call has ended"
+_COUNTING = -1  # Stands for a rank, when the gang waits to know how many rows there are.
+_PAST_THE_END = 2**62
 
 
 class _Question(NamedTuple):
     answer: asyncio.Future[Any]
     rank: int | None  # None if the driver asks, and wants only to know when the rows are ready.
+    row: int = 0
+    resizes: Resizes = ()
 
 
 async def open_rows(
@@ -63,20 +71,14 @@ class RowService:
     """
 
     def __init__(self, session: Session, stream: BlockStream, rules: Rules) -> None:
-        self._session, self._stream, self._rules = session, stream, rules
+        self._session, self._stream = session, stream
         self._loop = asyncio.get_running_loop()
-        self.ticket = RowTicket(session.address, f"the training call {secrets.token_hex(8)}", self._rules)
         self.failed: asyncio.Future[BaseException] = self._loop.create_future()
         self.on_starved: Callable[[bool], None] = lambda starved: None
 
         self._starting: asyncio.Task[None] | None = None
-        read_note = BLOCK_FORMATS[rules.version].read_note
-        self._prefetch = PrefetchPolicy(rules, stream.known, lambda block: read_note(block.layout)[1])
-        self._locators: dict[int, Locator] = {}
         self._located: dict[int, list[Block]] = {}  # The partitions that ranks are being told of.
         self._readers: dict[int, Connection] = {}  # By rank.
-        self._waiting: WaitingRoom[_Question] = WaitingRoom(self._prefetch.plan, stream.ready)
-        self._asked: dict[int, tuple[EpochRow, _Question]] = {}  # Each rank's open question.
         self._starved = False
         self._stopped_by: BaseException | None = None
         self._review: asyncio.Handle | None = None
@@ -84,9 +86,32 @@ class RowService:
 
         stream.failed.add_done_callback(lambda done: None if done.cancelled() else self._fail(done.result()))
         stream.on_change(self._on_change)
-        self._subscriptions = [session.on_nodes(self._on_nodes)]
-        requests = AskForRows, RowsAwaited, RowsReached, RowsUnreadable
-        self._subscriptions.append(session.routes.subscribe(self.ticket.topic, requests, self.handle))
+        self._stop_watching_nodes = session.on_nodes(self._on_nodes)
+        self._serve(rules, {})
+
+    def _serve(self, rules: Rules, began_with: dict[int, int]) -> None:
+        """Each size of gang has its own topic, so that a member of an earlier one is not heard."""
+        self._rules, read_note = rules, BLOCK_FORMATS[rules.version].read_note
+        self.ticket = RowTicket(self._session.address, f"the training call {secrets.token_hex(8)}", rules)
+        self._prefetch = PrefetchPolicy(
+            rules, self._stream.known, lambda block: read_note(block.layout)[1], began_with
+        )
+        self._locators: dict[int, Locator] = {}
+        self._waiting: WaitingRoom[_Question] = WaitingRoom(self._prefetch.plan, self._stream.ready)
+        self._asked: dict[int, tuple[EpochRow, _Question]] = {}  # Each rank's open question.
+        requests = AskForRows, CountRows, RowsAwaited, RowsReached, RowsUnreadable
+        self._unsubscribe = self._session.routes.subscribe(self.ticket.topic, requests, self.handle)
+
+    def resize(self, workers: int, epoch: int, resizes: Resizes) -> None:
+        """Serve a gang of this size from this epoch on, with a new ticket if need be. Made rows are kept."""
+        began_with = resizes[0].workers if resizes else workers
+        if (workers, began_with) != (self._rules.workers, self._prefetch.workers_in(epoch)):
+            self._unsubscribe()
+            for question in self._waiting.take_all():
+                question.answer.cancel()
+            partitions = self._prefetch.partitions
+            self._serve(replace(self._rules, workers=workers), {epoch: began_with})
+            self._prefetch.partitions = partitions
 
     @property
     def fingerprint(self) -> str:
@@ -103,10 +128,11 @@ class RowService:
         plan = self._prefetch.plan(0)
         return plan.forming.end_index * len(plan.order) // plan.forming.stop if plan.forming.stop else None
 
-    async def near(self, epoch: int, step: int, batch_size: int | None) -> None:
+    async def near(self, epoch: int, step: int, batch_size: int | None, resizes: Resizes = ()) -> None:
         """Put every rank at this position, and return once its rows are ready."""
+        step -= batches_before(resizes)
         row = self._rules.first_step_read(step, batch_size) * batch_size if batch_size else 0
-        position = EpochRow(epoch, row * self._rules.workers)
+        position = self._position(epoch, 0, row, resizes)
         self._prefetch.restart(position)
         for rank in list(self._asked):
             self._dismiss(rank)
@@ -115,32 +141,41 @@ class RowService:
         await ready
 
     async def close(self) -> None:
-        for unsubscribe in self._subscriptions:
-            unsubscribe()
+        self._stop_watching_nodes()
+        self._unsubscribe()
         if self._starting is not None:
             self._starting.cancel()
         self._stop(Error(_ENDED))
         self._stream.close()
 
-    def handle(self, connection: Connection, request: Any) -> asyncio.Future[NextRows] | None:
+    def handle(self, connection: Connection, request: Any) -> asyncio.Future[Any] | None:
         self._review_soon()
         match request:
             case AskForRows(rank=rank):
                 self._readers[rank] = connection
-                return self._ask(rank, EpochRow(request.epoch, request.row * self._rules.workers + rank))
+                return self._ask(request)
+            case CountRows():
+                end = EpochRow(request.epoch, _PAST_THE_END)
+                self._waiting.add(question := _Question(self._loop.create_future(), _COUNTING), end)
+                self._prefetch.awaits(_COUNTING, end)
+                return question.answer
             case RowsReached(rank=rank):
-                row_index = request.row * self._rules.workers + rank
-                self._prefetch.reached(rank, EpochRow(request.epoch, row_index), request.epochs)
+                position = self._position(request.epoch, rank, request.row, request.resizes)
+                self._prefetch.reached(rank, position, request.epochs)
             case RowsAwaited(rank=rank) if rank in self._asked:
                 self._prefetch.awaits(rank, self._asked[rank][0])
             case RowsUnreadable():
                 self._stream.unreadable(request.source)
         return None
 
-    def _ask(self, rank: int, position: EpochRow) -> asyncio.Future[NextRows]:
-        if rank in self._asked:
+    def _position(self, epoch: int, rank: int, row: int, resizes: Resizes) -> EpochRow:
+        return EpochRow(epoch, rows_before(resizes) + row * self._rules.workers + rank)
+
+    def _ask(self, request: AskForRows) -> asyncio.Future[NextRows]:
+        if (rank := request.rank) in self._asked:
             self._dismiss(rank)
-        question = _Question(self._loop.create_future(), rank)
+        position = self._position(request.epoch, rank, request.row, request.resizes)
+        question = _Question(self._loop.create_future(), rank, request.row, request.resizes)
         self._asked[rank] = position, question
         self._waiting.add(question, position)
         return question.answer
@@ -205,15 +240,17 @@ class RowService:
             self.on_starved(self._starved)
 
     def _answer(self) -> None:
-        for (answer, rank), (epoch, row_index) in self._waiting.take_ready():
+        for (answer, rank, row, resizes), (epoch, _) in self._waiting.take_ready():
+            if rank == _COUNTING:
+                self._prefetch.awaits(rank, None)
             if answer.done():
                 continue
-            if rank is None:
-                answer.set_result(None)
+            if rank is None or rank == _COUNTING:
+                answer.set_result(self._prefetch.plan(epoch).forming.first_index)
                 continue
             if epoch not in self._locators:
                 self._locators[epoch] = Locator(self._prefetch.plan(epoch), self._located_blocks)
-            answer.set_result(self._locators[epoch].next_rows(rank, row_index // self._rules.workers))
+            answer.set_result(self._locators[epoch].next_rows(rank, row, resizes, self._rules.workers))
             del self._asked[rank]
             self._prefetch.awaits(rank, None)
 
@@ -241,7 +278,7 @@ class RowService:
 
     def _stop(self, error: BaseException) -> None:
         self._stopped_by = error
-        for answer, _ in self._waiting.take_all():
+        for answer, *_ in self._waiting.take_all():
             if not answer.done():
                 answer.set_exception(error)
         self._asked.clear()

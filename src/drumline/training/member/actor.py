@@ -57,20 +57,23 @@ class Member:
             seed_generators(launch.spec.seed, rank, launch.spec.tickets.get("data"))
             tracker.call_from(sys._getframe())
             value = function(Gang(launch, group, tracker, steps))
-            final = snapshots.take_final(steps.finish(), value)
+            final = snapshots.take_final(steps.finish(value), steps.epoch_rows, value)
         except BaseException as error:
+            if steps.takeover:
+                steps.takeover.check_error(error)
             steps.reporter.send(steps.step)
             link.halt_for(task_error(error, f"rank {rank} at step {steps.step}"))
         link.halt(final)
 
     def _load_state(self, launch: Launch, link: DriverLink) -> Tracker:
         if not (resumption := launch.resumption):
-            return Tracker()
+            return Tracker(initial=launch.spec.initial)
         holders, pieces = resumption.saved.holders, dict(resumption.inline)
         first = launch.sender.rank % len(holders)  # Spreads the reads over the holders.
         holders = holders[first:] + holders[:first]
         try:
-            for digest in set(resumption.state.digests()) - pieces.keys():
+            states = resumption.state, *resumption.compared
+            for digest in {digest for state in states for digest in state.digests()} - pieces.keys():
                 pieces[digest] = read_part_blocking(
                     self._worker.key, holders, resumption.saved.artifact, digest
                 )

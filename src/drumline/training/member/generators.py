@@ -22,6 +22,13 @@ def seed_generators(seed: int, rank: int, data: RowTicket | None) -> None:
     seed_torch(int(np.random.SeedSequence(seed).generate_state(4)[3]), for_torch, sharing)
 
 
+def global_generators() -> dict[str, Any]:
+    found = {"random": vars(random)["_inst"], "numpy.random": vars(np.random.mtrand)["_rand"]}
+    if torch := sys.modules.get("torch"):
+        found["torch.random"] = torch.default_generator
+    return found
+
+
 def generator_states() -> dict[str, Any]:
     states = {"python": random.getstate(), "numpy": np.random.get_state(legacy=False)}
     if torch := sys.modules.get("torch"):

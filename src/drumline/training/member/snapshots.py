@@ -48,9 +48,9 @@ class Snapshots:
         self.ask_at = math.inf
         return True
 
-    def take(self, position: Position) -> None:
+    def take(self, position: Position, rows: int) -> None:
         self.await_answer()
-        snapshot = self._copy(position, NO_VALUE)
+        snapshot = self._copy(position, rows, NO_VALUE)
         try:
             if self._paces:
                 self._unanswered = self._link.channel.begin(snapshot)
@@ -61,8 +61,8 @@ class Snapshots:
         self._taken_at = time.monotonic()
         self._schedule()
 
-    def take_final(self, position: Position, value: object) -> SnapshotTaken:
-        return self._copy(position, value)
+    def take_final(self, position: Position, rows: int, value: object) -> SnapshotTaken:
+        return self._copy(position, rows, value)
 
     def _schedule(self) -> None:
         if self._paces and not self.every_steps:
@@ -79,11 +79,11 @@ class Snapshots:
             self._unanswered = None
             self._schedule()
 
-    def _copy(self, position: Position, value: object) -> SnapshotTaken:
+    def _copy(self, position: Position, rows: int, value: object) -> SnapshotTaken:
         began, tracker = time.monotonic(), self._tracker
         self._serial += 1
         state, pieces = tracker.capture(value, in_epoch=position.batch is not None)
-        state = replace(state, threads=self._threads)
+        state = replace(state, threads=self._threads, rows=rows)
         has_obstacle = bool(value is NO_VALUE and state.carried and state.carried.obstacle)
         waited_s = self._group.waited_s
         try:

@@ -13,9 +13,11 @@ from drumline.runtime.arguments import whole_number
 from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import Group
 from drumline.training.loader.batches import Loader
+from drumline.training.loader.resizing import Resizes
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.orders import Orders
 from drumline.training.member.reporter import Reporter
+from drumline.training.member.resizing import Takeover
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.summaries import Summariser
 from drumline.training.member.torch_seeds import end_set_up
@@ -36,17 +38,43 @@ class Epoch:
         self._steps = steps
         self._batches: Iterator[Batch] | None = None
 
-    def batches(self, size: int) -> Iterator[Batch]:
+    def batches(self, size: int) -> "EpochBatches":
         """Yield this rank's remaining batches, as dicts of arrays by column that are the caller's to keep.
 
         Every rank gets the same number of batches. Each has at most `size` rows, and may have none.
         """
         if "data" not in self._steps.loaders:
             raise RuntimeError("there are no batches, because dl.train was given no data")
+        self._check_unread()
+        return EpochBatches(self, whole_number(size, "the batch size", 1))
+
+    def _check_unread(self) -> None:
         if self._batches is not None:
-            raise RuntimeError("batches() may be called once in each epoch: a second pass is another epoch")
-        self._batches = self._steps.batches(self, whole_number(size, "the batch size", 1))
+            raise RuntimeError("batches() may be read once in each epoch: a second pass is another epoch")
+
+
+class EpochBatches(Iterator[Batch]):
+    """An epoch's batches. `len` counts those before a restart too, and waits until all rows are made."""
+
+    def __init__(self, epoch: Epoch, size: int) -> None:
+        self._batches = epoch._steps.batches(epoch, size)
+        self._epoch, self._size = epoch, size
+
+    def __iter__(self) -> Iterator[Batch]:
+        """The generator itself, so that a `for` loop pays for no further call."""
+        if self._epoch._batches is not self._batches:
+            self._epoch._check_unread()
+            self._epoch._batches = self._batches
         return self._batches
+
+    def __next__(self) -> Batch:
+        return next(iter(self))
+
+    def __len__(self) -> int:
+        return self._epoch._steps.count_batches(self._epoch, self._size)
+
+    def __bool__(self) -> bool:
+        return True
 
 
 class Pending:
@@ -82,8 +110,14 @@ class StepController:
         snapshots: Snapshots,
         orders: Orders,
     ) -> None:
-        start = launch.resumption.position if launch.resumption else Position()
+        resumption = self._resumption = launch.resumption
+        start = resumption.position if resumption else Position()
         self.step = start.step
+        self.epoch_rows = resumption.rows if resumption else 0  # Finished since the epoch's last resize.
+        self.takeover: Takeover | None = None  # Until the first step after a change of size has ended.
+        if resumption and resumption.compared:
+            self.takeover = Takeover(resumption, launch.spec.seed, link, group, tracker)
+            tracker.take_over = self.takeover.restore
         self.batch_rows: int | None = None
         self.is_validating = False
         self.reporter = Reporter(link, group)
@@ -91,9 +125,9 @@ class StepController:
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
         self._orders, self._is_snapshot_owed = orders, False
         self._start, self._batch_size = start, start.batch_size
-        self._next_epoch, self._next_batch = start.epoch, start.batch
+        self._next_epoch, self._next_batch, self._resizes = start.epoch, start.batch, start.resizes
         self._epoch: Epoch | None = None
-        self._epochs_called = self._batches_begun = False
+        self._epochs_called = False
         self._had_finished = bool(launch.resumption and launch.resumption.saved.artifact.final)
         self._summariser = Summariser(link, tracker, launch.spec.deterministic)
         if launch.resumption:
@@ -160,14 +194,13 @@ class StepController:
     def batches(self, epoch: Epoch, size: int) -> Iterator[Batch]:
         group = self._group
         self._check_current(epoch)
-        if not self._batches_begun and self._batch_size not in (None, size):
-            self._link.halt_for(
-                ResumeError(f"the batch size is {size}, but the saved run's was {self._batch_size}")
-            )
-        self._batches_begun, self._batch_size, self.reporter.batch_size = True, size, size
+        resizes = self._resizes_for(epoch, size)
+        if self._next_batch is None or resizes != self._resizes:
+            self.epoch_rows = 0
+        self._resizes, self._batch_size, self.reporter.batch_size = resizes, size, size
         self.guarded(self._tracker.enter, "batches", True, epoch._batches)
         group.batch = self._next_batch = self._next_batch or 0
-        for batch, rows in self._read("data", epoch.index, self.reporter.epochs, size, group.batch):
+        for batch, rows in self._read("data", epoch.index, self.reporter.epochs, size, group.batch, resizes):
             calls = group.calls
             if self.step < self._summariser.until:
                 self._summariser.before_step()
@@ -184,21 +217,44 @@ class StepController:
         # Should the function return now, a longer run would go on with the next epoch.
         self._next_epoch, self._next_batch = epoch.index + 1, None
 
+    def count_batches(self, epoch: Epoch, size: int) -> int:
+        count = self.loaders["data"].count_batches
+        return self.guarded(count, (self._epoch or epoch).index, size, self._resizes_for(epoch, size))
+
     def validation(self, size: int) -> Iterator[Batch]:
         outer = self.batch_rows, self.is_validating
         self.is_validating = True
         try:
-            for batch, self.batch_rows in self._read("validation", 0, None, size, 0):  # noqa: B020
+            for batch, self.batch_rows in self._read("validation", 0, None, size, 0, ()):  # noqa: B020
                 yield batch
         finally:
             self.batch_rows, self.is_validating = outer
 
-    def finish(self) -> Position:
+    def finish(self, value: object) -> Position:
         """Wait until the function has returned on every rank."""
         self._check_restored()
+        if self.takeover:
+            self.takeover.check_return(value)
         self.collective(self._group.mark, "return")
         self.reporter.send(self.step)
         return self._position()
+
+    def _resizes_for(self, epoch: Epoch, size: int) -> Resizes:
+        """Only the epoch in which this generation began can have any."""
+        start, resumption = self._start, self._resumption
+        if not resumption or epoch.index != start.epoch:
+            return ()
+        if size == start.batch_size or not start.batch:
+            return start.resizes
+        if resumption.saved.artifact.owner == self._link.sender.run and not resumption.compared:
+            self._link.halt_for(
+                ResumeError(f"the batch size is {size}, but before the restart it was {start.batch_size}")
+            )
+        return start.resized(self._group.size, resumption.gang_rows).resizes
+
+    def _leave_epochs(self) -> None:
+        is_spoiled = self.takeover and self.takeover.has_spoiled
+        self._tracker.leave_epochs("it changed size with no step left to take" if is_spoiled else None)
 
     def _is_summarised(self) -> bool:
         return self.step < self._summariser.until and self.batch_rows is not None and not self.is_validating
@@ -217,7 +273,7 @@ class StepController:
             try:
                 yield self._epoch
             except GeneratorExit:
-                tracker.leave_epochs()
+                self._leave_epochs()
                 raise
             self._check_restored()
             self._epoch = self.batch_rows = None
@@ -225,11 +281,15 @@ class StepController:
             self._next_epoch, self._next_batch = index + 1, None
             if self._snapshots.is_put_off:
                 self._take_snapshot()
-        tracker.leave_epochs()
+        self._leave_epochs()
 
     def _end_step(self, rows: int) -> None:
         group, reporter, every_steps = self._group, self.reporter, self._snapshots.every_steps
+        if self.takeover:
+            self.takeover.check_step()
+            self.takeover = self._tracker.take_over = None
         self.step += 1
+        self.epoch_rows += rows
         group.batch = self._next_batch = group.batch + 1
         if self.step <= self._summariser.until:
             self._summariser.on_step(self._position())
@@ -254,7 +314,7 @@ class StepController:
         if self._is_snapshot_owed:
             return
         self.reporter.send_metrics()
-        self._snapshots.take(position := self._position())
+        self._snapshots.take(position := self._position(), self.epoch_rows)
         self._summariser.begin_at(self.step)
         if self._orders.steps_to_compare and not self._snapshots.is_put_off:
             self._snapshots.await_answer()
@@ -271,12 +331,12 @@ class StepController:
             )
 
     def _read(
-        self, dataset: str, epoch: int, epochs: int | None, size: int, first: int
+        self, dataset: str, epoch: int, epochs: int | None, size: int, first: int, resizes: Resizes
     ) -> Iterator[tuple[Batch, int]]:
         reporter, loader = self.reporter, self.loaders[dataset]
         try:
             began = monotonic()
-            batches = loader.batches(epoch, epochs, size, first)
+            batches = loader.batches(epoch, epochs, size, first, resizes)
             for index, batch in enumerate(batches):
                 if not index:
                     self._group.expect_batches(sum(column.nbytes for column in batch.values()))
@@ -293,4 +353,5 @@ class StepController:
 
     def _position(self) -> Position:
         epochs = self.reporter.epochs if self._epochs_called else None
-        return Position(self._next_epoch, self._next_batch, self.step, self._batch_size, epochs)
+        resizes = self._resizes if self._next_batch else ()
+        return Position(self._next_epoch, self._next_batch, self.step, self._batch_size, epochs, resizes)

@@ -1,12 +1,12 @@
 """One rank's state, tracked and carried: what goes into a snapshot, and what comes back from a checkpoint."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from itertools import islice
 from types import FrameType
 from typing import Any, Literal
 
 from drumline.errors import ResumeError
-from drumline.training.checkpoints.format import RankState
+from drumline.training.checkpoints.format import Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member import in_place
 from drumline.training.member.carried.arrays import Path, arrays_in, is_dense, memory_of
@@ -15,6 +15,7 @@ from drumline.training.member.carried.digests import StateDigests
 from drumline.training.member.generators import generator_states, restore_generators
 from drumline.training.member.gradient_weights import GradientWeights
 from drumline.training.member.rebinding import Holders
+from drumline.training.messages import InitialState
 
 Point = Literal["track", "epochs", "batches"]  # The places in the user's function where state returns.
 NO_VALUE = object()
@@ -35,20 +36,25 @@ class Tracker:
         saved: RankState | None = None,
         pieces: Mapping[str, bytes] | None = None,
         tracked_wins: bool = False,
+        initial: InitialState | None = None,
     ) -> None:
         self.objects: dict[str, Any] = {}
         self.gradient_weights = GradientWeights()
         self.carrier = Carrier()
         self.unsaved: list[str] = []  # As of the last capture.
+        # Set if several ranks' states must be compared where the checkpoint was saved.
+        self.take_over: Callable[[Callable[[RankState], None]], None] | None = None
+        self._initial = initial
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._holders: dict[str, Holders] = {}
         self._has_looped = False
         self._at_loop_end: tuple[dict[str, Any], Capture] | None = None
-        self._saved, self._pieces, self._tracked_wins = saved, pieces or {}, tracked_wins
-        self._owed = dict(saved.tracked) if saved else {}  # Names that have yet to be restored for good.
-        self._kept: dict[tuple[str, Point], in_place.Kept] = (
-            unpack(saved.anchors, self._pieces) if saved else {}
-        )
+        self._pieces, self._tracked_wins = pieces or {}, tracked_wins
+        self._saved = saved
+        self._owed: dict[str, Packed] = {}  # Names that have yet to be restored for good.
+        self._kept: dict[tuple[str, Point], in_place.Kept] = {}
+        if saved:
+            self._use(saved)
 
     @property
     def awaits_its_loop(self) -> bool:
@@ -70,11 +76,13 @@ class Tracker:
             if self._saved and name not in self._owed:
                 known = ", ".join(self._saved.tracked)
                 raise ResumeError(f"{name!r} is tracked now, but the checkpoint holds only: {known}")
-            self.objects[name] = obj
+            is_first, self.objects[name] = name not in self.objects, obj
             self._holders[name] = Holders(self.carrier.top, name, obj)
             if not self._has_looped:  # Before restoring, so that every generation sees the same.
                 saved_anyway = {memory_of(array) for _, array in arrays_in(_state_of(obj))}
                 self.carrier.baseline.add({name: obj}, saved_anyway)
+            if self._initial and is_first:
+                _initialise(name, obj, self._initial)
         for name in objects:
             self._pass(name, "track", restore=name in self._owed)
             if not self._saved:
@@ -90,26 +98,42 @@ class Tracker:
             labels = carried.functions if carried else []
             self.carrier.enter_epochs(source, _arrays_in(self._states()), labels)
         self._has_looped = True
-        if not self._tracked_wins:
-            self._pass_all(point, restore=restore and saved is not None)
-        if saved and carried:
-            states = {name: unpack(packed, self._pieces) for name, packed in saved.tracked.items()}
-            self.carrier.restore(carried, self._pieces, _arrays_in(states), in_epoch=point == "batches")
-        if self._tracked_wins:
-            self._pass_all(point, restore=restore and saved is not None)
+        if not saved:
+            self._pass_all(point, restore=False)
+        elif restore and self.take_over:
+            self.take_over(lambda state: self._restore(state, point, is_here=True))
+        else:
+            self._restore(saved, point, is_here=restore)
         if saved and restore:
-            # Only here, so that set-up code above the loop draws the same numbers in every generation.
-            restore_generators(states := unpack(saved.generators, self._pieces))
-            self.gradient_weights.restore(states.get("gradient weights"))
             self._saved = None
             self._owed = {name: packed for name, packed in self._owed.items() if name not in self.objects}
             if not self._owed:
                 self._pieces = {}
 
-    def leave_epochs(self) -> None:
+    def _restore(self, saved: RankState, point: Point, is_here: bool) -> None:
+        self._use(saved)
+        if not self._tracked_wins:
+            self._pass_all(point, is_here)
+        if saved.carried:
+            states = {name: unpack(packed, self._pieces) for name, packed in saved.tracked.items()}
+            self.carrier.restore(saved.carried, self._pieces, _arrays_in(states), in_epoch=point == "batches")
+        if self._tracked_wins:
+            self._pass_all(point, is_here)
+        if is_here:
+            # Only here, so that set-up code above the loop draws the same numbers in every generation.
+            restore_generators(states := unpack(saved.generators, self._pieces))
+            self.gradient_weights.restore(states.get("gradient weights"))
+
+    def _use(self, saved: RankState) -> None:
+        self._saved, self._owed = saved, dict(saved.tracked)
+        self._kept = unpack(saved.anchors, self._pieces)
+
+    def leave_epochs(self, obstacle: str | None = None) -> None:
         """Code below the loop must not move the state of a run that is later given more epochs."""
         tracked = _arrays_in(self._states())
-        capture = self.carrier.capture(tracked, in_epoch=False, is_last=True)
+        capture = (
+            Capture(obstacle) if obstacle else self.carrier.capture(tracked, in_epoch=False, is_last=True)
+        )
         capture.set_aside(tracked)
         self._at_loop_end = generator_states(), capture
 
@@ -173,13 +197,27 @@ class Tracker:
         # The first object of a rebound name may have other uses. The new one comes with the carried state.
         if not restore or (self._saved and self._saved.carried and name in self._saved.carried.rebound):
             return
-        saved = unpack(self._owed[name], self._pieces)
-        if in_place.has_state_dict(obj):
-            obj.load_state_dict(saved)
-        elif problem := in_place.misfit(obj, saved):
-            raise ResumeError(f"tracked {name!r} does not fit the checkpoint: {problem}")
-        else:
-            in_place.overwrite(obj, saved, self._kept.get((name, point), {}))
+        _load(name, obj, unpack(self._owed[name], self._pieces), self._kept.get((name, point), {}))
+
+
+def _load(name: str, obj: Any, saved: Any, kept: in_place.Kept) -> None:
+    if in_place.has_state_dict(obj):
+        obj.load_state_dict(saved)
+    elif problem := in_place.misfit(obj, saved):
+        raise ResumeError(f"tracked {name!r} does not fit the checkpoint: {problem}")
+    else:
+        in_place.overwrite(obj, saved, kept)
+
+
+def _initialise(name: str, obj: Any, initial: InitialState) -> None:
+    if name not in initial.tracked:
+        raise ResumeError(
+            f"{name!r} is tracked now, but run {initial.run}, which init_from names, tracked only: "
+            f"{', '.join(initial.tracked) or 'nothing'}. Leave {name!r} untracked to start it afresh: it is "
+            "still saved and restored"
+        )
+    kept = unpack(initial.anchors, initial.pieces).get((name, "track"), {})
+    _load(name, obj, unpack(initial.tracked[name], initial.pieces), kept)
 
 
 def _state_of(obj: Any) -> Any:

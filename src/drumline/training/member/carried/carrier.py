@@ -15,7 +15,7 @@ from drumline.training.checkpoints.format import Carried, CarriedValue
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried import arrays, frames
 from drumline.training.member.carried.arrays import Path
-from drumline.training.member.carried.baseline import Baseline, Node
+from drumline.training.member.carried.baseline import MISSING, Baseline, Node
 from drumline.training.member.carried.changes import ChangeReader, ChangeWriter
 from drumline.training.member.carried.frames import Call
 from drumline.training.member.carried.kinds import (
@@ -142,7 +142,7 @@ class Carrier:
             return Capture(f"its variables cannot be pickled: {error}")
         counts = [frames.count_of(each) for each in self._counters(self._batches)] if wrappers else []
         loop = {
-            "numbers": self._numbers if in_epoch else {},
+            "numbers": self._changed_numbers(outer) if in_epoch else {},
             "batch counts": counts if in_epoch else [],
             "epoch counts": self._epoch_counts(in_epoch) if wrappers else [],
         }
@@ -168,9 +168,7 @@ class Carrier:
             for path, numbers in loop["numbers"].items():
                 if node := self.baseline.nodes.get(id(self.baseline.find(path))):
                     put_back(node.obj, node.kind, contents(node.obj, node.kind) | numbers)
-        for label, frame in self._frames(calls).items():
-            named = ((name.rpartition("."), value) for name, value in values.items())
-            frames.write_variables(frame, {name: value for (at, _, name), value in named if at == label})
+        self._write(calls, values)
         if counts := loop["batch counts" if in_epoch else "epoch counts"]:
             counters = self._counters(self._batches if in_epoch else self._epochs)
             for counter, count in zip(counters, counts, strict=False):
@@ -178,9 +176,29 @@ class Carrier:
 
     def live_variables(self) -> dict[str, Any]:
         """Those of the frames that wait for a batch, and the globals that their code uses."""
-        calls = (self._epoch_calls or []) + (frames.calls_below(self.top) or [])
-        roots = self.baseline.roots
+        calls, roots = self._waiting_calls(), self.baseline.roots
         return self._variables(calls) | {name: each for name, each in roots.items() if type(each) is Globals}
+
+    def assign(self, values: Mapping[str, Any]) -> None:
+        """Set variables, by the names that `live_variables` gives them."""
+        self._write(self._waiting_calls(), values)
+
+    def _changed_numbers(self, outer: list[Call]) -> dict[Path, dict[Any, Any]]:
+        """The others need no note, and one that is a constant may be edited before a resume."""
+        now = {node.path: node for node in self._holding_numbers}
+        changed = {}
+        for path, numbers in self._numbers.items():
+            held = contents(now[path].obj, now[path].kind) if path else self._variables(outer)
+            changed[path] = {key: then for key, then in numbers.items() if held.get(key, MISSING) is not then}
+        return changed
+
+    def _waiting_calls(self) -> list[Call]:
+        return (self._epoch_calls or []) + (frames.calls_below(self.top) or [])
+
+    def _write(self, calls: list[Call], values: Mapping[str, Any]) -> None:
+        for label, frame in self._frames(calls).items():
+            named = ((name.rpartition("."), value) for name, value in values.items())
+            frames.write_variables(frame, {name: value for (at, _, name), value in named if at == label})
 
     def _wrappers(self, calls: list[Call], in_epoch: bool) -> list[Any]:
         """The search takes a pass over the heap, so it is not repeated where it found nothing."""

@@ -13,7 +13,7 @@ import sys
 import warnings
 import weakref
 from collections import defaultdict
-from collections.abc import Callable, Collection, Hashable, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
 from types import FunctionType, GeneratorType
 from typing import Any
 
@@ -179,7 +179,10 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             return None
         if not (is_drumlines or (kind == "fixed" and isinstance(obj, io.IOBase))) and pickle_digest(obj):
             return None
-        self._leave_out(obj, has_moved=True)
+        if not (
+            is_drumlines and isinstance(obj, Iterator)
+        ):  # Code above the loop asks for its batches again.
+            self._leave_out(obj, has_moved=True)
         return ("missing",)
 
     def _leave_out(self, obj: Any, has_moved: bool) -> None:

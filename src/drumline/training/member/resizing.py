@@ -1,0 +1,104 @@
+"""How a member takes over the state of a checkpoint that a gang of another size saved."""
+
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+from drumline.errors import ResumeError
+from drumline.training.checkpoints.format import RankState
+from drumline.training.collectives.group import Group
+from drumline.training.member import in_place
+from drumline.training.member.carried import uneven
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.generators import global_generators
+from drumline.training.member.tracking import Tracker
+from drumline.training.messages import Resumption
+
+MOST_NAMED = 5
+
+
+class Takeover:
+    """Guarantees that no step is saved which has read a value on which the old ranks differed.
+
+    The member starts from one old rank's state. Between them, the members compare all old ranks with rank 0.
+    """
+
+    def __init__(
+        self, resumption: Resumption, seed: int, link: DriverLink, group: Group, tracker: Tracker
+    ) -> None:
+        self._resumption, self._seed = resumption, seed
+        self._link, self._group, self._tracker = link, group, tracker
+        self._spoiled: uneven.Spoiled | None = None
+        states = [resumption.state, *resumption.compared]
+        # The names whose contents differ, for those that no comparison in place will see.
+        self._uncompared = {
+            name
+            for state in states
+            for name in state.tracked.keys() | resumption.state.tracked.keys()
+            if state.tracked.get(name) != resumption.state.tracked.get(name)
+        }
+
+    def restore(self, restore: Callable[[RankState], None]) -> None:
+        """Call at the place where the checkpoint was saved. `restore` puts one rank's state there."""
+        resumption, tracker = self._resumption, self._tracker
+        first, *others = resumption.compared
+        restore(first)
+        reference, found = uneven.Reference(self._leaves(tracker.carrier.live_variables())), []
+        for state in (*others, resumption.state):
+            restore(state)
+            found.append(reference.differences(self._leaves(tracker.carrier.live_variables())))
+        differences = uneven.merged(self._group.all_gather(uneven.merged(found)))
+        if late := self._uncompared - tracker.objects.keys():
+            self._refuse(sorted(late))
+        self._uncompared = set()
+        # Spoiling a copy would show nothing, and only the object knows whether its `state_dict` is one.
+        described = tuple(f"{name}.state_dict()" for name in tracker.objects)
+        if names := [name for name in differences if name.startswith(described)]:
+            self._refuse(sorted(names))
+        is_new_rank = self._group.rank >= resumption.workers
+        seed = [self._seed, self._group.rank, resumption.position.step] if is_new_rank else None
+        variables = tracker.carrier.live_variables()
+        self._spoiled = uneven.Spoiled(self._refuse)
+        self._spoiled.spoil(self._leaves(variables), differences, seed)
+        tracker.carrier.assign(variables)
+
+    @property
+    def has_spoiled(self) -> bool:
+        return bool(self._spoiled and self._spoiled.names)
+
+    def check_step(self) -> None:
+        """Call at the end of the first step."""
+        assert self._spoiled
+        self._spoiled.check(self._leaves(self._tracker.carrier.live_variables()))
+
+    def check_return(self, value: object) -> None:
+        """Call if the function returns without a step."""
+        if self._uncompared:
+            self._refuse(sorted(self._uncompared))
+        if self._spoiled:
+            self._spoiled.check(self._leaves({"the return value": value}))
+
+    def check_error(self, error: BaseException) -> None:
+        """Call if the function raises in its first step, since a NaN may be the cause."""
+        if self._spoiled and self._spoiled.names:
+            self._refuse(self._spoiled.names, f". Without them, the first step raised {error!r}")
+
+    def _leaves(self, variables: dict[str, Any]) -> dict[str, uneven.Leaf]:
+        objects = self._tracker.objects
+        described = {
+            f"{name}.state_dict()": obj.state_dict()
+            for name, obj in objects.items()
+            if in_place.has_state_dict(obj)
+        }
+        return uneven.leaves_of(variables, objects | described | global_generators())
+
+    def _refuse(self, names: list[str], more: str = "") -> NoReturn:
+        names = list(dict.fromkeys(names))
+        listed = ", ".join(names[:MOST_NAMED]) + (" and more" if len(names) > MOST_NAMED else "")
+        before = self._resumption.workers
+        self._link.halt_for(
+            ResumeError(
+                f"the checkpoint's {before} ranks each have their own {listed}, so {self._group.size} "
+                f"workers cannot go on from it{more}. Resume with workers={before}, or keep such state equal "
+                "on all ranks, as by adding up what all_reduce returns. The checkpoint is kept"
+            )
+        )

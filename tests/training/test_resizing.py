@@ -1,0 +1,267 @@
+"""A run goes on with another number of workers or another batch size, or starts from another run's state."""
+
+import os
+import random
+import signal
+from types import SimpleNamespace
+
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved, order_sensitive
+
+pytestmark = pytest.mark.usefixtures("connected")
+ROWS = 403
+
+
+class Stop(Exception):
+    pass
+
+
+def stop_once_saved(gang, name, step):
+    while gang.step == step:
+        try:
+            if dl.load_checkpoint(name).step == step:
+                raise Stop
+        except dl.ResumeError:
+            pass
+
+
+def train(fit, name, workers, data=None, **options):
+    rows = data or dl.range(ROWS, blocks=7)
+    return dl.train(fit, rows, workers=workers, name=name, checkpoint_every=1, **options)
+
+
+def stopped(fit, name, workers, **options):
+    with pytest.raises(dl.TaskError, match="Stop"):
+        train(fit, name, workers, **options)
+
+
+def counting(size, at_step=lambda gang: None, epochs=2):
+    def fit(gang):
+        seen, order = np.zeros((epochs, ROWS), np.int64), []
+        gang.track(seen=seen)
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(size):
+                at_step(gang)
+                assert len(batch["id"]) <= size
+                seen[epoch.index] += gang.all_reduce(np.bincount(batch["id"], minlength=ROWS))
+                order.append(gang.all_gather(batch["id"].tolist()))
+        return seen.min(), seen.max(), order
+
+    return fit
+
+
+@pytest.mark.parametrize(
+    ("parts", "options"),
+    [
+        ([(4, 10, 3), (3, 10, None)], {}),
+        ([(2, 10, 3), (2, 7, None)], {"shuffle": False}),
+        ([(3, 10, 2), (1, 25, 5), (4, 6, 9), (2, 6, None)], {}),
+        ([(4, 10, 10), (3, 4, None)], {}),  # Between two batches that share the epoch's last rows.
+        ([(4, 10, 11), (3, 4, None)], {}),  # After the epoch's last batch.
+        ([(2, 50, 7), (3, 9, None)], {"data": dl.range(ROWS).with_columns(t=pl.col("id").cast(pl.String))}),
+    ],
+)
+def test_each_remaining_row_comes_once(parts, options, request):
+    name = request.node.name
+    for index, (workers, size, stop) in enumerate(parts):
+        fit = counting(size, lambda gang, stop=stop: stop_once_saved(gang, name, stop))
+        result = (stopped if stop else train)(fit, name, workers, resume=index > 0, **options)
+    assert [value[:2] for value in result.values] == [(1, 1)] * workers
+
+
+@pytest.mark.parametrize("crash_at", [3, 6])
+def test_a_fault_after_a_resize_changes_no_batch(crash_at):
+    def orders(name, at_step):
+        stopped(counting(10, lambda gang: stop_once_saved(gang, name, 3)), name, 4)
+        return train(counting(7, at_step), name, 3, resume=True)
+
+    name = f"struck-{crash_at}"
+    struck = orders(name, lambda gang: crash_once_saved(gang, name, crash_at))
+    assert struck.generations == 2
+    assert struck.values == orders(f"calm-{crash_at}", lambda gang: None).values
+
+
+def with_scratch(name, stop):
+    def fit(gang):
+        weights, gradient, cache = np.zeros(2), np.zeros(3), SimpleNamespace(rank=gang.rank)
+        rng, last, draws = np.random.default_rng(gang.rank), {}, []
+        gang.track(weights=weights, last=last)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                stop_once_saved(gang, name, stop)
+                cache.ids, last["first"] = batch["id"], int(batch["id"][0])
+                gradient[:2] = len(cache.ids), cache.ids.sum()
+                weights += gang.all_reduce(gradient)[:2]
+                draws.append(gang.all_gather((rng.random(), random.random(), np.random.random())))
+        return weights.tolist(), cache.rank, draws
+
+    return fit
+
+
+def test_scratch_values_and_generators_are_no_obstacle():
+    stopped(with_scratch("scratch", 4), "scratch", 2)
+    values = train(with_scratch("scratch", None), "scratch", 4, resume=True).values
+    assert [value[:2] for value in values] == [([ROWS, sum(range(ROWS))], rank) for rank in range(4)]
+    draws = [number for step in values[0][2] for rank in step for number in rank]
+    assert len(set(draws)) == len(draws)
+
+
+def add_to_a_number(state, ids):
+    state.number += float(ids.sum())
+
+
+def add_to_floats(state, ids):
+    state.floats += ids.sum()
+
+
+def add_to_integers(state, ids):
+    state.integers += ids.sum()
+
+
+def append(state, ids):
+    state.history.append(int(ids[0]))
+
+
+def read_then_overwrite(state, ids):
+    state.mixed = state.gang.all_reduce(state.floats)
+    state.floats[:] = ids.sum()
+
+
+def assert_finite(state, ids):
+    assert np.isfinite(state.floats).all()
+    state.floats[:] = ids.sum()
+
+
+@pytest.mark.parametrize(
+    ("step", "named"),
+    [
+        (add_to_a_number, "number"),
+        (add_to_floats, "floats"),
+        (add_to_integers, "integers"),
+        (append, "history.0"),
+        (read_then_overwrite, "floats"),
+        (assert_finite, "floats"),
+    ],
+)
+def test_state_that_differs_by_rank_is_refused_by_name_and_the_checkpoint_stays(step, named):
+    def make(stop):
+        def fit(gang):
+            state = SimpleNamespace(number=0.0, floats=np.zeros(2), integers=np.zeros(2, int), history=[])
+            state.gang = gang
+            for epoch in gang.epochs(1):
+                for batch in epoch.batches(50):
+                    stop_once_saved(gang, step.__name__, stop)
+                    step(state, batch["id"])
+
+        return fit
+
+    stopped(make(2), step.__name__, 3)
+    with pytest.raises(dl.ResumeError, match=rf"own fit\.state\.{named}.*workers=3"):
+        train(make(None), step.__name__, 2, resume=True)
+    assert train(make(None), step.__name__, 3, resume=True).steps == 3
+
+
+def test_a_run_without_a_loop_refuses_tracked_state_that_differs():
+    def fit(gang):
+        gang.track(shared=np.zeros(1), own=np.full(1, gang.rank))
+
+    dl.train(fit, workers=2, name="loopless")
+    with pytest.raises(dl.ResumeError, match="their own own,"):
+        dl.train(fit, workers=1, name="loopless", resume=True)
+
+
+def test_a_finished_run_takes_more_epochs_at_another_size():
+    train(order_sensitive(1), "finished", 2)
+    assert train(order_sensitive(3, size=11), "finished", 3, resume=True).values[0][0] == 3 * ROWS
+
+
+def test_a_pytorch_model_goes_on_with_more_workers():
+    torch = pytest.importorskip("torch")
+    from drumline.torch import average_gradients
+
+    def make(stop):
+        def fit(gang):
+            layers = torch.nn.Linear(1, 4), torch.nn.BatchNorm1d(4), torch.nn.Dropout(), torch.nn.Linear(4, 1)
+            model = torch.nn.Sequential(*layers)
+            optimiser = torch.optim.AdamW(model.parameters())
+            scheduler = torch.optim.lr_scheduler.StepLR(optimiser, 1)
+            gang.track(model=model, optimiser=optimiser, scheduler=scheduler)
+            for epoch in gang.epochs(2):
+                for batch in epoch.batches(20):
+                    stop_once_saved(gang, "torch", stop)
+                    optimiser.zero_grad()
+                    loss = model(torch.from_numpy(batch["id"]).float()[:, None]).square().mean()
+                    loss.backward()
+                    average_gradients(gang, model)
+                    optimiser.step()
+                scheduler.step()
+                gang.report(loss=loss)
+            return model[0].weight.tolist(), int(optimiser.state[model[0].weight]["step"])
+
+        return fit
+
+    stopped(make(4), "torch", 2)
+    result = train(make(None), "torch", 3, resume=True)
+    assert result.values == [(result.values[0][0], result.steps)] * 3
+
+
+def test_len_counts_the_whole_epoch_through_a_restart_and_a_resize():
+    def make(name, stop, size):
+        def fit(gang):
+            counts, steps = [], 0
+            for epoch in gang.epochs(2):
+                before = len(epoch.batches(size))
+                batches = epoch.batches(size)
+                for steps, _ in enumerate(batches, 1):
+                    crash_once_saved(gang, name, 6)
+                    stop_once_saved(gang, name, stop)
+                    assert len(batches) >= steps
+                counts.append((steps, len(batches), before))
+            return counts
+
+        return fit
+
+    result = train(make("len", None, 10), "len", 2)
+    assert (result.values[0], result.generations) == ([(21, 21, 21)] * 2, 2)
+    stopped(make("len-resized", 3, 10), "len-resized", 2)
+    counts = train(make("len-resized", None, 20), "len-resized", 3, resume=True).values[0]
+    assert [count[:2] for count in counts] == [(3 + 6, 3 + 6), (7, 7)]
+
+
+def test_init_from_starts_at_step_0_from_the_tracked_state():
+    def warm(gang):
+        assert gang.step == 0 or gang.generation
+        return order_sensitive(1, at_step=lambda gang: crash_once_saved(gang, "warm", 2))(gang)
+
+    train(order_sensitive(2), "cold", 2)
+    result = train(warm, "warm", 3, data=dl.range(100), init_from="cold")
+    assert (result.steps, result.generations, result.values[0][0]) == (4, 2, 2 * ROWS + 100)
+    # Each night may start from the last one of the same name, also if it is lost before its first checkpoint.
+    crash = order_sensitive(1, at_step=lambda gang: gang.generation or os.kill(os.getpid(), signal.SIGKILL))
+    assert train(crash, "warm", 1, data=dl.range(10), init_from="warm").values[0][0] == 2 * ROWS + 110
+
+
+@pytest.mark.parametrize(
+    ("source", "tracked", "message"),
+    [
+        ("never run", {}, "no saved checkpoint named 'never run'"),
+        ("source", {"bias": np.zeros(3)}, "'bias' is tracked now.*only: weights"),
+        ("source", {"weights": np.zeros(4)}, "'weights' does not fit"),
+    ],
+)
+def test_init_from_refuses_what_does_not_fit(source, tracked, message):
+    dl.train(lambda gang: gang.track(weights=np.ones(3)), workers=1, name="source")
+    with pytest.raises(dl.ResumeError, match=message):
+        dl.train(lambda gang: gang.track(**tracked), workers=1, init_from=source)
+
+
+def test_min_workers_starts_as_many_as_fit():
+    assert dl.train(lambda gang: gang.size, workers=999, min_workers=2).values == [6] * 6
+    with pytest.raises(dl.GangRefusedError):
+        dl.train(lambda gang: None, workers=999, min_workers=998)
+    with pytest.raises(ValueError, match="min_workers"):
+        dl.train(lambda gang: None, workers=2, min_workers=3)
