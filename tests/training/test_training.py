@@ -141,7 +141,7 @@ def second_epochs(gang):
 
 def second_batches(gang):
     for epoch in gang.epochs(1):
-        epoch.batches(1), epoch.batches(1)
+        list(epoch.batches(1)), list(epoch.batches(1))
 
 
 def stale_epoch(gang):

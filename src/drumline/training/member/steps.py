@@ -50,7 +50,9 @@ class Epoch:
 
     def _check_unread(self) -> None:
         if self._batches is not None:
-            raise RuntimeError("batches() may be read once in each epoch: a second pass is another epoch")
+            raise RuntimeError(
+                "batches() may be called once in each epoch, apart from len(): a second pass is another epoch"
+            )
 
 
 class EpochBatches(Iterator[Batch]):
@@ -125,7 +127,8 @@ class StepController:
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
         self._orders, self._is_snapshot_owed = orders, False
         self._start, self._batch_size = start, start.batch_size
-        self._next_epoch, self._next_batch, self._resizes = start.epoch, start.batch, start.resizes
+        self._next_epoch, self._next_batch = start.epoch, start.batch
+        self._resizes = start.resizes
         self._epoch: Epoch | None = None
         self._epochs_called = False
         self._had_finished = bool(launch.resumption and launch.resumption.saved.artifact.final)
