@@ -55,6 +55,14 @@ WRITTEN_BY_HAND = [
     lambda rows: rows.select(when.dt.date().cum_max().over("k"), x.rolling_mean_by(when.dt.date(), "2d")),
     lambda rows: rows.select(x.cast(pl.Decimal(9, 2)).cum_sum(), (x > 0).cum_sum().over(x / x).alias("b")),
     lambda rows: rows.select((x / n).cum_max().over("j"), r=(x * 0 / n).rank().over("j")),
+    lambda rows: rows.select(
+        x.cum_sum().over(pl.concat_list("j")), n.shift().over(pl.struct("k")), t.diff().over(x > 0)
+    ),
+    lambda rows: rows.select(
+        pl.when(x > 50).then(pl.concat_list(t, "hours")).forward_fill().over("k"),
+        s=pl.when(x > 50).then(pl.struct("k", "s")).backward_fill(),
+        k=pl.when(x > 50).then("k").forward_fill().over("j"),
+    ),
 ]
 WITH_SELECTORS = [
     lambda rows: rows.with_columns(((cs.numeric() - cs.numeric().mean()) / x.std()).name.suffix("_z")),
@@ -95,6 +103,18 @@ def test_an_input_runs_once_however_many_windows_read_it(connected, monkeypatch,
 def test_windows_with_the_same_keys_and_order_share_a_sort():
     lags = {f"lag {rows}": x.shift(rows).cum_sum().over("k", order_by="t") for rows in range(5)}
     assert dl.from_polars(ROWS).with_columns(**lags).explain().count("in order of") == 1
+
+
+@pytest.mark.parametrize("wrong", [x.ewm_mean(alpha=0.5) - x.mean(), pl.col("nothing").shift()])
+def test_a_refusal_shows_only_what_the_user_wrote(wrong):
+    with pytest.raises(dl.PlanError, match=r"^with_columns") as refusal:
+        dl.from_polars(ROWS).with_columns(wrong)
+    assert "__drumline" not in str(refusal.value)
+
+
+def test_a_window_in_a_very_deep_expression_is_refused_with_a_remedy():
+    with pytest.raises(dl.PlanError, match="two steps"):
+        dl.from_polars(ROWS).select(sum([x] * 200).shift())
 
 
 def test_a_function_after_a_window_still_sees_whole_keys(connected, monkeypatch):

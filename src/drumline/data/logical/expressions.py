@@ -116,6 +116,12 @@ def check_row_wise(operator: str, expressions: Iterable[pl.Expr], schema: pl.Sch
     return varying
 
 
+def check_row_wise_tree(tree: Tree) -> None:
+    """The checks that need no schema, for use within `refusals`."""
+    check_deterministic(tree, "", None, may_draw=False)
+    _varies(tree, None)
+
+
 def check_aggregates(operator: str, expressions: Iterable[pl.Expr], schema: pl.Schema | None) -> None:
     """An aggregate sees whole groups, so it need only give the same answer in every process."""
     for expression in expressions:

@@ -15,6 +15,12 @@ def by_output(expression: pl.Expr, schema: pl.Schema | None) -> list[Tree]:
     """Trees with no selector and no `name.keep()`. Raises `RefusedError`."""
     check_rewritable(text := expression.meta.serialize(format="json"))
     trees = [tree := json.loads(text)]
+    try:
+        from_tree(tree)
+    except pl.exceptions.ComputeError:
+        raise RefusedError(
+            "it is nested too deeply for Polars to rewrite. Compute it in two steps."
+        ) from None
     if _has_selector(tree):
         if schema is None:
             raise RefusedError(

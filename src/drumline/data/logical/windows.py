@@ -16,6 +16,7 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.determinism import RefusedError, made_deterministic
 from drumline.data.logical.expressions import (
     check_row_wise,
+    check_row_wise_tree,
     is_constant,
     plan_errors,
     refusals,
@@ -111,17 +112,16 @@ class _Lifter:
             return expressions
         lifted = []
         with plan_errors(self._operator), deep_recursion():
+            if self._plan.schema is not None:  # So that Polars' own complaints name no added column.
+                nodes.without_rows(self._plan.schema).select(expressions).collect_schema()
             is_one_row = may_be_one_row and all(_is_scalar(_finite_tree(each)) for each in expressions)
         for expression, has_windows in zip(expressions, is_across, strict=True):
             with refusals(self._operator, expression):
                 if has_windows or '{"Selector":' in expression.meta.serialize(format="json"):
                     trees = by_output(expression, self._plan.schema)
-                    lifted += [from_tree(self._lift(tree, _Over(), is_one_row)) for tree in trees]
+                    lifted += [from_tree(self._lift_whole(tree, _Over(), is_one_row)) for tree in trees]
                 else:
                     lifted.append(expression)
-        if self._totals.calls:
-            # What was not recognised must not be taken for a row-wise step on the one row.
-            check_row_wise(self._operator, lifted, None)
         return lifted
 
     def input(self) -> Plan:
@@ -154,10 +154,9 @@ class _Lifter:
             return with_operands(node, partial(self._lift, over=over, is_one_row=is_one_row))
         return {"Alias": [lifted, from_tree(node).meta.output_name()]}
 
-    def _lift_whole(self, node: Tree, over: _Over) -> Tree:
-        """Raises `PlanError` if any part is not recognised."""
-        lifted = self._lift(node, over)
-        check_row_wise(self._operator, [from_tree(lifted)], None)
+    def _lift_whole(self, node: Tree, over: _Over, is_one_row: bool = False) -> Tree:
+        """Raises `RefusedError` if any part is not recognised."""
+        check_row_wise_tree(lifted := self._lift(node, over, is_one_row))
         return lifted
 
     def _lift_over(self, body: Tree, outer: _Over) -> Tree:
@@ -193,7 +192,7 @@ class _Lifter:
                 before = [replace(layer, calls=dict(layer.calls)) for layer in self._layers]
                 try:
                     return self._lift_whole(values, over)
-                except PlanError:  # `group_by` takes it as it is.
+                except RefusedError:  # `group_by` takes it as it is.
                     self._layers = before
             is_plain &= is_constant(values)
             return values
@@ -315,8 +314,7 @@ def _is_scalar(node: Tree) -> bool:
 
 def _is_row_wise(expression: pl.Expr) -> bool:
     try:
-        with deep_recursion():
-            check_row_wise("", [expression], None)
+        check_row_wise("", [expression], None)
     except PlanError:
         return False
     return True
