@@ -87,6 +87,19 @@ A mean of times is now a mean of their ticks, and one of decimals shares the exa
 | Rows and partials in one frame, padded with nulls | Not built. It shuffles as many bytes as the rows |
 | **A list of the values beside each group's partials** | For 500,000 rows, 5.8 ms against 5.7 for a plain median with 3 groups, and 20.5 against 19.9 with 100,000 |
 
+## Result
+
+On 16 cores of a quiet machine, old and new took turns three times. The aim was a geometric mean of 2, with no query over 3. Both are missed.
+
+| | Geometric mean | Largest ratio |
+|---|---|---|
+| Before | 4.91. Twice more without query 1: 4.58 and 4.47 | 65 (query 1), then 25 (query 19) |
+| After | 2.24, 2.19 and 2.19 | 3.9, 3.4 and 3.9 (queries 2 and 11) |
+| After, at scale 5 from one file a table, on 8 cores | 2.66 | 4.0 |
+
+The old code ran each query once in a turn, and the new three times. Query 13 gained nothing (0.82 s before, 0.85 s now). It pays for
+samples and a key filter that drops no row.
+
 ## Other data
 
 After the tuning I wrote six new queries on a star schema: 25 million events with Zipf keys, in five PyArrow files with row groups of a
@@ -111,6 +124,8 @@ were equal. These are medians of three, in seconds, with the worst in brackets.
 
 ## Left
 
+- With 64 MB stores and one slot, query 13 took a fresh node to 232 MB, against 178 with 0.2.0's plan, and query 18 to 184 against 230.
+  Seven queries in a row, on the same executors, reached 297 MB.
 - Queries that Polars ends in a few dozen milliseconds. Query 2 is a chain of about ten stages, and each costs 3 to 5 ms however small.
   Storing and broadcasting a one-task side could be one stage.
 - A shuffle's rows are copied into one chunk, into bucket order, into pieces and into the store. Kept blocks now skip the third of those.
