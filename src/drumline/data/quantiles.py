@@ -19,6 +19,8 @@ from polars._typing import QuantileMethod
 from drumline.data import actions
 from drumline.data.logical.plan import MapBatches, Plan
 
+Floats = NDArray[np.float64]
+
 SAMPLED_VALUES = 2**23  # The program holds about this many, for all intervals of a pass.
 LEAST_SAMPLE, MOST_SAMPLE = 2**12, 2**19  # For one interval.
 
@@ -83,7 +85,7 @@ def _values_at(
 
 
 def _narrowed(
-    interval: _Interval, edges: list[int], sample: NDArray[np.float64], rank: int, counts: Mapping[str, int]
+    interval: _Interval, edges: list[int], sample: Floats, rank: int, counts: Mapping[str, int]
 ) -> float | _Interval:
     """The value of that rank, or where to look next."""
     name, low, high, _ = interval
@@ -102,18 +104,27 @@ def _narrowed(
     return _Interval(name, low, high, min(inside * 2 * margin // max(len(sample), 1), inside))
 
 
+def _cut(values: Floats, low: float, high: float) -> tuple[list[int], Floats]:
+    """The counts below and up to `low`, and below and up to `high`, and the values strictly between."""
+    if not len(values) or (low == -math.inf and low < values.min() and values.max() < high):
+        return [0, 0, len(values), len(values)], values
+    is_below, is_up_to = values < low, values <= high
+    below, within = int(np.count_nonzero(is_below)), values[is_below ^ is_up_to]
+    at_low, at_high = (int(np.count_nonzero(within == end)) for end in (low, high))
+    edges = [below, below + at_low, below + len(within) - at_high, below + len(within)]
+    return edges, within[(within > low) & (within < high)]
+
+
 def _survey(intervals: list[_Interval], sample_size: int, seed: int, frame: pl.DataFrame) -> pl.DataFrame:
     counts, samples = [], []
     for name, own in itertools.groupby(intervals, lambda interval: interval.column):
         column = frame[name].drop_nulls()
         values = (column.to_physical() if column.dtype.is_temporal() else column).cast(pl.Float64).to_numpy()
         for _, low, high, size in own:
-            above_low, below_high = values > low, values < high
-            edges = values < low, values <= low, below_high, values <= high
-            counts.append([np.count_nonzero(each) for each in edges])
-            inside = values[above_low & below_high]
+            edges, inside = _cut(values, low, high)
+            counts.append(edges)
             if size > sample_size:  # Seeded by the values, so that frames are not sampled alike.
-                random = np.random.default_rng([seed, int(inside.view(np.uint64).sum())])
+                random = np.random.default_rng([seed, int(inside[:1024].view(np.uint64).sum())])
                 taken = random.binomial(len(inside), sample_size / size)
                 inside = inside[random.choice(len(inside), taken, replace=False, shuffle=False)]
             samples.append(pl.Series(inside))
