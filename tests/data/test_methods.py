@@ -151,6 +151,11 @@ def test_percentiles_are_exact_when_they_take_many_passes(monkeypatch, misleads)
     assert_frame_equal(rows.describe(**options), rows.collect().describe(**options), rel_tol=1e-12)
 
 
+def test_describe_straight_from_files(tmp_path):
+    in_blocks(MIXED).write_parquet(tmp_path)
+    assert_frame_equal(dl.read_parquet(tmp_path).describe(), MIXED.describe())
+
+
 def test_describe_without_rows():
     assert_frame_equal(in_blocks(MIXED).filter(False).describe(), MIXED.clear().describe())
 

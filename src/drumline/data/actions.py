@@ -31,12 +31,12 @@ __all__ = ["collect", "count", "explain", "head", "iter_batches", "materialize",
 T = TypeVar("T")
 
 
-def collect(plan: Plan) -> pl.DataFrame:
+def collect(plan: Plan, pins: Sequence[bytes] | None = None) -> pl.DataFrame:
     async def work(query: Query) -> tuple[list[pl.DataFrame], pl.Schema]:
         results = await Results.open(query)
         return await results.all(), results.schema
 
-    return _concat(*_run(plan, work))
+    return _concat(*_run(plan, work, pins))
 
 
 def count(plan: Plan) -> int:
@@ -178,8 +178,8 @@ def _call_soon(session: Session, callback: Callable[[], None]) -> None:
         session.thread.loop.call_soon_threadsafe(callback)
 
 
-def _run(plan: Plan, work: Callable[[Query], Awaitable[T]]) -> T:
-    session, pinned = current_session(), pin(plan)
+def _run(plan: Plan, work: Callable[[Query], Awaitable[T]], pins: Sequence[bytes] | None = None) -> T:
+    session, pinned = current_session(), pin(plan, pins)
 
     async def run() -> T:
         with contextlib.closing(Query(session, pinned)) as query:

@@ -17,7 +17,8 @@ from numpy.typing import NDArray
 from polars._typing import QuantileMethod
 
 from drumline.data import actions
-from drumline.data.logical.plan import MapBatches, Plan
+from drumline.data.logical.pinning import Pinned
+from drumline.data.logical.plan import MapBatches, Select
 
 Floats = NDArray[np.float64]
 
@@ -35,12 +36,12 @@ class _Interval(NamedTuple):
 
 
 def quantiles(
-    plan: Plan, counts: Mapping[str, int], shares: Sequence[float], method: QuantileMethod
+    pinned: Pinned, counts: Mapping[str, int], shares: Sequence[float], method: QuantileMethod
 ) -> dict[tuple[str, float], float]:
     """By column and share. `counts` has each column's values that are not null. The plan runs repeatedly."""
     places = {(name, q): _place(count, q, method) for name, count in counts.items() if count for q in shares}
     ranks = {(name, side(place)) for (name, _), place in places.items() for side in (math.floor, math.ceil)}
-    values, found = _values_at(plan, counts, sorted(ranks)), {}
+    values, found = _values_at(pinned, counts, sorted(ranks)), {}
     for (name, share), place in places.items():
         low, high = values[name, math.floor(place)], values[name, math.ceil(place)]
         found[name, share] = low if low == high or not place % 1 else low + (high - low) * (place % 1)
@@ -61,7 +62,7 @@ def _place(count: int, share: float, method: QuantileMethod) -> float:
 
 
 def _values_at(
-    plan: Plan, counts: Mapping[str, int], wanted: Iterable[tuple[str, int]]
+    pinned: Pinned, counts: Mapping[str, int], wanted: Iterable[tuple[str, int]]
 ) -> dict[tuple[str, int], float]:
     found, pending = {}, defaultdict[_Interval, list[int]](list)
     for name, rank in wanted:
@@ -71,7 +72,9 @@ def _values_at(
             break
         searches, pending = pending, defaultdict(list)
         size = min(max(SAMPLED_VALUES // len(searches), LEAST_SAMPLE), MOST_SAMPLE)
-        surveys = actions.collect(MapBatches((plan,), partial(_survey, list(searches), size, seed), _SURVEY))
+        columns = Select((pinned.plan,), tuple(map(pl.col, sorted({each.column for each in searches}))))
+        survey = MapBatches((columns,), partial(_survey, list(searches), size, seed), _SURVEY)
+        surveys = actions.collect(survey, list(pinned.pins.values()))
         for at, (interval, ranks) in enumerate(searches.items()):
             own = surveys.filter(at=at)
             edges = own["counts"].to_numpy().sum(axis=0).tolist()

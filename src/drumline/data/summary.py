@@ -9,7 +9,9 @@ from polars._typing import QuantileMethod
 
 from drumline.data import actions
 from drumline.data.logical.expressions import plan_errors
-from drumline.data.logical.plan import Plan
+from drumline.data.logical.lowered import Materialized
+from drumline.data.logical.pinning import pin
+from drumline.data.logical.plan import Plan, Reshape, Scan, Select, walk
 from drumline.data.logical.window_nodes import Totals
 from drumline.data.quantiles import quantiles
 
@@ -23,15 +25,17 @@ def describe(
         table = pl.DataFrame(schema=schema).describe(percentiles, interpolation=interpolation)
     shares = sorted([percentiles] if isinstance(percentiles, int | float) else percentiles or ())
     amounts = [name for name, dtype in schema.items() if dtype.is_numeric() or dtype.is_temporal()]
-    if shares and amounts:
-        plan = actions.materialize(plan)  # Quantiles take several passes, which must see the same rows.
+    # Quantiles take several passes, which must see the same rows.
+    if shares and amounts and not all(map(_is_cheap_to_repeat, walk(plan))):
+        plan = actions.materialize(plan)
+    pinned = pin(plan)
     cells = (
         statistic.alias(f"{row} {name}")
         for name, dtype in schema.items()
         for row, statistic in _statistics(pl.col(name), dtype, name in amounts).items()
     )
-    found = actions.collect(Totals((plan,), tuple(cells))).row(0, named=True)
-    ranked = quantiles(plan, {name: found[f"count {name}"] for name in amounts}, shares, interpolation)
+    found = actions.collect(Totals((plan,), tuple(cells)), list(pinned.pins.values())).row(0, named=True)
+    ranked = quantiles(pinned, {name: found[f"count {name}"] for name in amounts}, shares, interpolation)
 
     def column(name: str) -> pl.Series:
         *first, last = (found.get(f"{row} {name}") for row in ROWS)
@@ -41,6 +45,14 @@ def describe(
         return pl.Series(name, [None if each is None else shown(each) for each in values], table.schema[name])
 
     return table.with_columns(map(column, schema))
+
+
+def _is_cheap_to_repeat(node: Plan) -> bool:
+    if isinstance(node, Scan):
+        return node.source.is_columnar
+    return isinstance(node, Materialized | Reshape) or (
+        isinstance(node, Select) and all(each.meta.is_column_selection() for each in node.expressions)
+    )
 
 
 def _statistics(values: pl.Expr, dtype: pl.DataType, is_amount: bool) -> dict[str, pl.Expr]:

@@ -22,6 +22,7 @@ from drumline.runtime.failures import task_error
 # A function's first frame is this small, in case it returns a thousand times as much.
 TRIAL_BYTES = 8 * 2**10
 TRIAL_STEP = 64  # Each further frame is at most this much larger, since a small one may show too little.
+ALL_ROWS = "__drumline_all"  # A key that is true in every row.
 
 
 def collect(query: pl.LazyFrame) -> pl.DataFrame:
@@ -38,7 +39,12 @@ class Operation:
 
 
 def aggregate(keys: Sequence[str], expressions: Sequence[pl.Expr], rows: pl.LazyFrame) -> pl.LazyFrame:
-    return rows.group_by(keys, maintain_order=True).agg(expressions)
+    grouped = rows.group_by(keys, maintain_order=True).agg(expressions)
+    if list(keys) == [ALL_ROWS]:  # Polars is several times faster without groups.
+        whole = rows.select(pl.first(ALL_ROWS), *expressions).drop_nulls(ALL_ROWS)
+        if whole.collect_schema() == grouped.collect_schema():  # Or one of them gives several values.
+            return whole
+    return grouped
 
 
 def select_names(names: Sequence[str], rows: pl.LazyFrame) -> pl.LazyFrame:

@@ -44,7 +44,6 @@ from drumline.errors import OutOfSpaceError, PlanError
 T = TypeVar("T")
 Names = tuple[str, ...]
 
-_ALL_ROWS = "__drumline_all"
 _RESULT_BYTES = 16  # A guess for each row and result, which only sizes partitions.
 _NS_PER_TICK = {"ns": 1, "us": 10**3, "ms": 10**6}
 
@@ -185,7 +184,7 @@ class WindowPlanner:
         return replace(flow, branches=(branch,), schema=pl.Schema({n: flow.schema[n] for n in names}))
 
     async def _aggregated(self, flow: Flow, expressions: tuple[pl.Expr, ...], window: Window | None) -> Flow:
-        keys = (window and window.named_keys) or {_ALL_ROWS: pl.lit(True)}
+        keys = (window and window.named_keys) or {steps.ALL_ROWS: pl.lit(True)}
         names = _read_by(expressions, flow)
         flow = _with_columns(flow, keys | (window.named_order if window else {}))
         flow = _select(flow, [*keys, *(window.named_order if window else ()), *names])
