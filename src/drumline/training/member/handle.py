@@ -101,6 +101,10 @@ class Gang:
         if not is_in_step and monotonic() >= reporter.send_at:
             reporter.send(steps.step)
 
+    def _expect_buckets(self) -> None:
+        """Gradients are laid out anew after a restart, so an all-reduce cannot stand for a repeated step."""
+        self._steps._summariser.samples_reductions = False
+
     def _gradient_weight(self, module: object) -> tuple[int, bool]:
         """Return this rank's weight in an averaging of gradients, and whether no earlier step had one."""
         weights, rows = self._tracker.gradient_weights, self.batch_rows

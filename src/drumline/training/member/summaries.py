@@ -41,6 +41,7 @@ class Summariser:
 
     def __init__(self, link: DriverLink, tracker: Tracker, is_wanted: bool) -> None:
         self.until = 0
+        self.samples_reductions = True
         self._link, self._tracker, self._is_wanted = link, tracker, is_wanted
         self._largest: tuple[int, Sample] | None = None
         self._before: dict[str, Sample] | None = None  # As of the checkpoint.
@@ -56,7 +57,7 @@ class Summariser:
 
     def on_reduced(self, result: np.ndarray) -> None:
         """Stands for the model if no array is tracked. A step's largest all-reduce is its gradient."""
-        if result.size > (self._largest[0] if self._largest else 0):
+        if self.samples_reductions and result.size > (self._largest[0] if self._largest else 0):
             self._largest = result.size, sample_of(result)
 
     def on_step(self, position: Position) -> None:

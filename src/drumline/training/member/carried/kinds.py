@@ -41,6 +41,10 @@ _VALUES = (
 _LINKS = (tuple, frozenset, types.MethodType, types.BuiltinMethodType, functools.partial)
 _DESCRIPTORS = (staticmethod, classmethod, property)
 _LIBRARY_FOLDERS = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
+# A DistributedDataParallel's reducer cannot be saved. These attributes describe it, so they stay with it.
+_OF_THE_REDUCER = frozenset(
+    {"reducer", "logger", "_has_rebuilt_buckets", "_lazy_init_ran", "_static_graph_delay_allreduce_enqueued"}
+)
 _users_packages: set[str] = set()
 
 
@@ -98,7 +102,7 @@ def _has_plain_memory(array: Any) -> bool:
 
 def count_as_users(module: str) -> None:
     """The package that runs the training loop is part of the program, even if it is installed."""
-    if not is_users(module):
+    if not is_users(module) and not module.startswith("drumline."):
         _users_packages.add(module.partition(".")[0])
         is_users.cache_clear()
         _kind_of_instances.cache_clear()
@@ -163,6 +167,8 @@ def _attributes(obj: Any) -> dict[str, Any]:
     if isinstance(obj, type | types.ModuleType):
         return {name: each for name, each in vars(obj).items() if not name.startswith(("__", "_abc_", "@"))}
     found = dict(getattr(obj, "__dict__", ()))
+    if "_used_unsynced" in found:  # `drumline.torch` has made this wrapper fit to be carried.
+        return {name: each for name, each in found.items() if name not in _OF_THE_REDUCER}
     cls: Any = type(obj)
     for name in _slot_names(cls):
         try:

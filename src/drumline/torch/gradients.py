@@ -1,17 +1,17 @@
-"""PyTorch on a gang. Needs the `torch` extra."""
+"""Averaging gradients over a gang, weighted by each rank's rows."""
 
 from collections.abc import Sequence
 from functools import reduce
+from typing import cast
 from weakref import WeakSet
 
 import numpy as np
 import torch
+import torch.distributed as dist
 
 from drumline.training.checkpoints.packing import pack
 from drumline.training.member.handle import Gang
 from drumline.training.member.torch_seeds import end_set_up
-
-__all__ = ["average_gradients"]
 
 _compared: WeakSet[torch.nn.Module] = WeakSet()
 
@@ -63,6 +63,33 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
         if count % (gang.size + 1):
             terms.append(torch.empty_like(parameter).copy_(_shaped_like(parameter, pieces[index])))
         parameter.grad = _sum(terms) if terms else None
+
+
+def weigh_by_rows(gang: Gang, bucket: dist.GradBucket) -> torch.futures.Future[torch.Tensor]:
+    """A communication hook for `DistributedDataParallel`, with the weights of `average_gradients`.
+
+    Register it with `model.register_comm_hook(gang, weigh_by_rows)`.
+    """
+    gradients = bucket.buffer()
+    weight, _ = gang._gradient_weight(bucket.parameters()[0])
+    if gradients.is_sparse:
+        total = max(sum(gang.all_gather(weight)), 1)
+        gradients = gradients * (weight / total) if weight else torch.zeros_like(gradients)
+        summed = dist.all_reduce(gradients, async_op=True).get_future()
+        return cast(torch.futures.Future[torch.Tensor], summed.then(lambda _: gradients))
+
+    # The total weight travels as the last element.
+    sums = torch.empty(len(gradients) + 1, dtype=torch.promote_types(gradients.dtype, torch.float32))
+    sums[-1] = weight
+    if weight:
+        torch.mul(gradients.to(sums.dtype), weight, out=sums[:-1])
+    else:
+        sums.zero_()
+    summed = dist.all_reduce(sums, async_op=True).get_future()
+    return cast(
+        torch.futures.Future[torch.Tensor],
+        summed.then(lambda _: torch.div(sums[:-1], max(sums[-1].item(), 1), out=gradients)),
+    )
 
 
 def _make_equal(gang: Gang, parameters: Sequence[torch.Tensor]) -> None:

@@ -1,0 +1,6 @@
+"""PyTorch on a gang. Needs the `torch` extra."""
+
+from drumline.torch.gradients import average_gradients, weigh_by_rows
+from drumline.torch.process_group import init_process_group
+
+__all__ = ["average_gradients", "init_process_group", "weigh_by_rows"]

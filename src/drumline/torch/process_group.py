@@ -1,0 +1,208 @@
+"""A backend for `torch.distributed` that makes its calls through a gang."""
+
+from collections.abc import Callable
+from functools import reduce
+from typing import Any, NoReturn
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from drumline.torch.reducers import watch_new_wrappers
+from drumline.training.member.handle import Gang, Op, Pending
+
+BACKEND = "drumline"
+# A smaller all-reduce blocks even if asked not to, since handing it to a thread costs more than it hides.
+OVERLAP_FROM_BYTES = 128 * 2**10
+
+_Kind = dist.ReduceOp.RedOpType
+_GANG_OPS: dict[_Kind, Op] = {_Kind.SUM: "sum", _Kind.AVG: "mean", _Kind.MIN: "min", _Kind.MAX: "max"}
+_GATHERED_OPS: dict[_Kind, Callable[[Tensor, Tensor], Tensor]] = {
+    _Kind.SUM: torch.add,
+    _Kind.PRODUCT: torch.mul,
+    _Kind.BAND: torch.bitwise_and,
+    _Kind.BOR: torch.bitwise_or,
+    _Kind.BXOR: torch.bitwise_xor,
+}
+
+
+def init_process_group(gang: Gang) -> None:
+    """Make the gang the default group of `torch.distributed`, in place of `dist.init_process_group`.
+
+    Call it above the epoch loop, on every rank. A second call does nothing.
+    """
+    if dist.is_initialized() and dist.get_backend() == BACKEND:
+        return
+
+    def create(store: dist.Store, rank: int, size: int, timeout: object) -> GangProcessGroup:
+        if (rank, size) != (gang.rank, gang.size):
+            raise NotImplementedError("a gang has no subgroups: every collective call involves all ranks")
+        return GangProcessGroup(gang)
+
+    gang._expect_buckets()
+    watch_new_wrappers()
+    dist.Backend.register_backend(BACKEND, create, devices=["cpu"])
+    dist.init_process_group(BACKEND, rank=gang.rank, world_size=gang.size, store=dist.HashStore())
+
+
+class _Work(dist.Work):
+    """A call's handle. Its future gives the call's output tensors."""
+
+    def __init__(self, outputs: list[Tensor]) -> None:
+        super().__init__()
+        self.pending: Pending | None = None
+        self._outputs = outputs
+        self._future: torch.futures.Future[list[Tensor]] = torch.futures.Future()
+
+    def complete(self) -> "_Work":
+        self._future.set_result(self._outputs)
+        return self
+
+    def wait(self, timeout: object = None) -> bool:
+        if self.pending and not self._future.done():
+            self.pending.wait()
+        return True
+
+    def is_completed(self) -> bool:
+        return self._future.done()
+
+    def get_future(self) -> torch.futures.Future[list[Tensor]]:
+        return self._future
+
+    def result(self) -> list[Tensor]:
+        return self._outputs
+
+
+class GangProcessGroup(dist.ProcessGroup):
+    """Turns PyTorch's collective calls into the gang's, so they are fenced and ordered with its others.
+
+    Each element of a sum is added in an order that depends only on the number of ranks. So the bits do not
+    depend on the buckets of a `DistributedDataParallel`, which differ in the first step after a restart.
+    """
+
+    def __init__(self, gang: Gang) -> None:
+        super().__init__(gang.rank, gang.size)
+        self._gang = gang
+        self._name = self._description = ""
+
+    def allreduce(self, tensors: list[Tensor], opts: Any = None) -> _Work:  # type: ignore[override]
+        [tensor], work = tensors, _Work(tensors)
+        kind, values = opts.reduceOp.op if opts else _Kind.SUM, tensor.detach()
+        if tensor.is_sparse or kind not in _GANG_OPS:
+            self._reduce_gathered(tensor, kind)
+            return work.complete()
+        wide = values.to(_exchanged_type(values.dtype))
+        array = wide.numpy()
+
+        def deliver(_: object = None) -> _Work:
+            if wide is not values:
+                values.copy_(wide)
+            return work.complete()
+
+        if array.nbytes < OVERLAP_FROM_BYTES or (opts and not opts.asyncOp):
+            self._gang.all_reduce(array, _GANG_OPS[kind], array)
+            return deliver()
+        work.pending = self._gang.all_reduce_async(array, _GANG_OPS[kind], array, deliver)
+        if torch._C._current_graph_task_id() != -1:
+            # The reducer waits for the future in C++, where the time would count as this rank's arithmetic.
+            torch.autograd.Variable._execution_engine.queue_callback(work.wait)
+        return work
+
+    def reduce(self, tensors: list[Tensor], opts: Any) -> _Work:  # type: ignore[override]
+        is_root = opts.rootRank == self._gang.rank
+        return self.allreduce(tensors if is_root else [each.clone() for each in tensors], opts)
+
+    def broadcast(self, tensors: list[Tensor], opts: Any) -> _Work:  # type: ignore[override]
+        [tensor], is_root = tensors, opts.rootRank == self._gang.rank
+        data = self._gang.broadcast(_bytes_of(tensor) if is_root else b"", opts.rootRank)
+        if not is_root:
+            _fill(tensor, data)
+        return _Work(tensors).complete()
+
+    def allgather(  # type: ignore[override]
+        self, outputs: list[list[Tensor]], inputs: list[Tensor], opts: Any = None
+    ) -> _Work:
+        """`gather` is the same call, with no outputs on the other ranks."""
+        gathered = self._gang.all_gather(_bytes_of(inputs[0]))
+        for by_rank in outputs:
+            for output, data in zip(by_rank, gathered, strict=True):
+                _fill(output, data)
+        return _Work(outputs[0] if outputs else []).complete()
+
+    gather = allgather  # type: ignore[assignment]
+
+    def all_gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> _Work:
+        _fill(output, b"".join(self._gang.all_gather(_bytes_of(input))))
+        return _Work([output]).complete()
+
+    def scatter(  # type: ignore[override]
+        self, outputs: list[Tensor], inputs: list[list[Tensor]], opts: Any
+    ) -> _Work:
+        by_rank = self._gang.broadcast([_bytes_of(each) for part in inputs for each in part], opts.rootRank)
+        _fill(outputs[0], by_rank[self._gang.rank])
+        return _Work(outputs).complete()
+
+    def reduce_scatter(  # type: ignore[override]
+        self, outputs: list[Tensor], inputs: list[list[Tensor]], opts: Any
+    ) -> _Work:
+        whole = torch.cat([each.detach().reshape(-1) for each in inputs[0]])
+        self.allreduce([whole], opts).wait()
+        own = whole.split([each.numel() for each in inputs[0]])[self._gang.rank]
+        outputs[0].detach().copy_(own.view(outputs[0].shape))
+        return _Work(outputs).complete()
+
+    def reduce_scatter_single(self, output: Tensor, input: Tensor, opts: Any) -> _Work:
+        return self.reduce_scatter([output], [list(input.reshape(self._gang.size, -1))], opts)
+
+    def barrier(self, opts: Any = None) -> _Work:  # type: ignore[override]
+        self._gang.barrier()
+        return _Work([]).complete()
+
+    def _refuse(self, *_: object) -> NoReturn:
+        raise NotImplementedError("a gang has no send, recv or all_to_all: use all_gather or broadcast")
+
+    send = recv = recv_anysource = alltoall = all_to_all_single = _refuse
+
+    def getBackendName(self) -> str:
+        return BACKEND
+
+    # PyTorch keeps these two in a native backend, which this group does not have.
+    def setGroupName(self, name: str) -> None:
+        self._name = name
+
+    def getGroupName(self) -> str:
+        return self._name
+
+    def setGroupDesc(self, description: str) -> None:
+        self._description = description
+
+    def getGroupDesc(self) -> str:
+        return self._description
+
+    @torch.no_grad()
+    def _reduce_gathered(self, tensor: Tensor, kind: _Kind) -> None:
+        """For what the gang cannot combine itself. Rank order gives every rank the same bits."""
+        if kind not in _GATHERED_OPS:
+            raise NotImplementedError(f"a gang cannot reduce a {tensor.layout} tensor with {kind.name}")
+        own = tensor.detach().coalesce() if tensor.is_sparse else tensor.detach().clone()
+        total = reduce(_GATHERED_OPS[kind], self._gang.all_gather(own))
+        tensor.copy_(total.coalesce() if total.is_sparse else total)
+
+
+def _exchanged_type(dtype: torch.dtype) -> torch.dtype:
+    """The narrowest of the gang's types that holds every value."""
+    return torch.promote_types(dtype, torch.float32) if dtype.is_floating_point else torch.int64
+
+
+def _bytes_of(tensor: Tensor) -> bytes:
+    flat = tensor.detach().contiguous().view(-1)
+    return flat.as_strided(flat.shape, [1]).view(torch.uint8).numpy().tobytes()
+
+
+def _fill(tensor: Tensor, data: bytes) -> None:
+    if len(data) != tensor.nbytes:
+        raise ValueError(f"received {len(data)} bytes for a {tensor.dtype} tensor of {list(tensor.shape)}")
+    received = torch.empty(tensor.numel(), dtype=tensor.dtype)
+    received.view(torch.uint8).numpy()[:] = np.frombuffer(data, np.uint8)
+    tensor.detach().copy_(received.view(tensor.shape))

@@ -1,0 +1,61 @@
+"""Makes the new reducer of a restarted `DistributedDataParallel` give the bits that the old one would have.
+
+A reducer is native, and cannot be saved. Two things in it reach the gradients, and both are dealt with here.
+"""
+
+from functools import cache, partial
+from weakref import WeakSet, ref
+
+import torch
+import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
+
+_prepared: WeakSet[DistributedDataParallel] = WeakSet()
+
+
+@cache
+def watch_new_wrappers() -> None:
+    torch.nn.modules.module.register_module_module_registration_hook(_on_submodule)
+
+
+def _on_submodule(parent: torch.nn.Module, name: str, _: object) -> None:
+    if isinstance(parent, DistributedDataParallel) and name == "module":
+        # As an attribute, it is carried across a restart.
+        vars(parent)["_used_unsynced"] = set()
+        parent.register_forward_pre_hook(_before_forward)
+
+
+def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
+    if ddp not in _prepared:
+        _prepared.add(ddp)
+        _prepare(ddp)
+    if (used := vars(ddp)["_used_unsynced"]) and ddp.require_backward_grad_sync and torch.is_grad_enabled():
+        # Tell the reducer which parameters were used under `no_sync`, in case that was before a restart.
+        parameters = _parameters_of(ddp)
+        for index in used:
+            gradient = parameters[index].grad
+            if gradient is None:  # It was dropped since, and the reducer would pass over the parameter.
+                parameters[index].grad = torch.zeros_like(parameters[index])
+            ddp.reducer._autograd_hook(index)  # type: ignore[attr-defined]
+            parameters[index].grad = gradient
+        used.clear()
+
+
+def _prepare(ddp: DistributedDataParallel) -> None:
+    if ddp.find_unused_parameters and not ddp.static_graph:
+        for index, parameter in enumerate(_parameters_of(ddp)):
+            parameter.register_post_accumulate_grad_hook(partial(_on_gradient, ref(ddp), index))  # type: ignore[no-untyped-call]
+    # Without a hook, the reducer divides a view of its bucket by N, but multiplies a restored gradient by 1/N.
+    if ddp.gradient_as_bucket_view and not ddp._get_ddp_logging_data().get("comm_hook"):  # type: ignore[no-untyped-call]
+        ddp._register_builtin_comm_hook(dist.BuiltinCommHookType.ALLREDUCE)  # type: ignore[no-untyped-call]
+
+
+def _on_gradient(wrapper: ref[DistributedDataParallel], index: int, _: object) -> None:
+    # That flag is down if the last forward pass was under `no_sync`.
+    if (ddp := wrapper()) is not None and not ddp.require_forward_param_sync:
+        vars(ddp)["_used_unsynced"].add(index)
+
+
+def _parameters_of(ddp: DistributedDataParallel) -> list[torch.Tensor]:
+    """In the reducer's order."""
+    return list(ddp._build_params_for_reducer()[0])  # type: ignore[no-untyped-call]
