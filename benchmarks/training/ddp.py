@@ -73,9 +73,9 @@ def main() -> None:
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="drumline-benchmark-") as folder:
         if args.delay_ms and not args.running:
-            with contextlib.closing(Hosts(folder, nodes=args.nodes, slots=args.slots)) as cluster:
+            with contextlib.closing(Hosts(folder, nodes=args.nodes, slots=args.slots, memory='2GB')) as cluster:
                 cluster.env["PYTHONPATH"] = str(ROOT)
-                cluster.network.delay(args.delay_ms / 1e3)
+                cluster.delay(args.delay_ms / 1e3)
                 options = [f"--{name.replace('_', '-')}={value}" for name, value in vars(args).items()]
                 print(
                     cluster.up().run(Path(__file__), *options[:-1], "--running", timeout=900).stdout, end=""

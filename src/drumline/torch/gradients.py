@@ -8,6 +8,7 @@ from weakref import WeakSet
 import numpy as np
 import torch
 import torch.distributed as dist
+from torch._C._distributed_c10d import GradBucket
 
 from drumline.training.checkpoints.packing import pack
 from drumline.training.member.handle import Gang
@@ -65,7 +66,7 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
         parameter.grad = _sum(terms) if terms else None
 
 
-def weigh_by_rows(gang: Gang, bucket: dist.GradBucket) -> torch.futures.Future[torch.Tensor]:
+def weigh_by_rows(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.Tensor]:
     """A communication hook for `DistributedDataParallel`, with the weights of `average_gradients`.
 
     Register it with `model.register_comm_hook(gang, weigh_by_rows)`.

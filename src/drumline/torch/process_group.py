@@ -82,11 +82,11 @@ class GangProcessGroup(dist.ProcessGroup):
     """
 
     def __init__(self, gang: Gang) -> None:
-        super().__init__(gang.rank, gang.size)
+        super().__init__(gang.rank, gang.size)  # type: ignore[call-arg, arg-type]
         self._gang = gang
         self._name = self._description = ""
 
-    def allreduce(self, tensors: list[Tensor], opts: Any = None) -> _Work:  # type: ignore[override]
+    def allreduce(self, tensors: list[Tensor], opts: Any = None) -> _Work:
         [tensor], work = tensors, _Work(tensors)
         kind, values = opts.reduceOp.op if opts else _Kind.SUM, tensor.detach()
         if tensor.is_sparse or kind not in _GANG_OPS:
@@ -106,21 +106,21 @@ class GangProcessGroup(dist.ProcessGroup):
         work.pending = self._gang.all_reduce_async(array, _GANG_OPS[kind], array, deliver)
         if torch._C._current_graph_task_id() != -1:
             # The reducer waits for the future in C++, where the time would count as this rank's arithmetic.
-            torch.autograd.Variable._execution_engine.queue_callback(work.wait)
+            torch.autograd.Variable._execution_engine.queue_callback(work.wait)  # type: ignore[arg-type]
         return work
 
-    def reduce(self, tensors: list[Tensor], opts: Any) -> _Work:  # type: ignore[override]
+    def reduce(self, tensors: list[Tensor], opts: Any) -> _Work:
         is_root = opts.rootRank == self._gang.rank
         return self.allreduce(tensors if is_root else [each.clone() for each in tensors], opts)
 
-    def broadcast(self, tensors: list[Tensor], opts: Any) -> _Work:  # type: ignore[override]
+    def broadcast(self, tensors: list[Tensor], opts: Any) -> _Work:
         [tensor], is_root = tensors, opts.rootRank == self._gang.rank
         data = self._gang.broadcast(_bytes_of(tensor) if is_root else b"", opts.rootRank)
         if not is_root:
             _fill(tensor, data)
         return _Work(tensors).complete()
 
-    def allgather(  # type: ignore[override]
+    def allgather(
         self, outputs: list[list[Tensor]], inputs: list[Tensor], opts: Any = None
     ) -> _Work:
         """`gather` is the same call, with no outputs on the other ranks."""
@@ -130,20 +130,20 @@ class GangProcessGroup(dist.ProcessGroup):
                 _fill(output, data)
         return _Work(outputs[0] if outputs else []).complete()
 
-    gather = allgather  # type: ignore[assignment]
+    gather = allgather
 
     def all_gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> _Work:
         _fill(output, b"".join(self._gang.all_gather(_bytes_of(input))))
         return _Work([output]).complete()
 
-    def scatter(  # type: ignore[override]
+    def scatter(
         self, outputs: list[Tensor], inputs: list[list[Tensor]], opts: Any
     ) -> _Work:
         by_rank = self._gang.broadcast([_bytes_of(each) for part in inputs for each in part], opts.rootRank)
         _fill(outputs[0], by_rank[self._gang.rank])
         return _Work(outputs).complete()
 
-    def reduce_scatter(  # type: ignore[override]
+    def reduce_scatter(
         self, outputs: list[Tensor], inputs: list[list[Tensor]], opts: Any
     ) -> _Work:
         whole = torch.cat([each.detach().reshape(-1) for each in inputs[0]])
@@ -155,7 +155,7 @@ class GangProcessGroup(dist.ProcessGroup):
     def reduce_scatter_single(self, output: Tensor, input: Tensor, opts: Any) -> _Work:
         return self.reduce_scatter([output], [list(input.reshape(self._gang.size, -1))], opts)
 
-    def barrier(self, opts: Any = None) -> _Work:  # type: ignore[override]
+    def barrier(self, opts: Any = None) -> _Work:
         self._gang.barrier()
         return _Work([]).complete()
 

@@ -36,7 +36,7 @@ def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
             gradient = parameters[index].grad
             if gradient is None:  # It was dropped since, and the reducer would pass over the parameter.
                 parameters[index].grad = torch.zeros_like(parameters[index])
-            ddp.reducer._autograd_hook(index)  # type: ignore[attr-defined]
+            ddp.reducer._autograd_hook(index)
             parameters[index].grad = gradient
         used.clear()
 
@@ -44,10 +44,10 @@ def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
 def _prepare(ddp: DistributedDataParallel) -> None:
     if ddp.find_unused_parameters and not ddp.static_graph:
         for index, parameter in enumerate(_parameters_of(ddp)):
-            parameter.register_post_accumulate_grad_hook(partial(_on_gradient, ref(ddp), index))  # type: ignore[no-untyped-call]
-    # Without a hook, the reducer divides a view of its bucket by N, but multiplies a restored gradient by 1/N.
-    if ddp.gradient_as_bucket_view and not ddp._get_ddp_logging_data().get("comm_hook"):  # type: ignore[no-untyped-call]
-        ddp._register_builtin_comm_hook(dist.BuiltinCommHookType.ALLREDUCE)  # type: ignore[no-untyped-call]
+            parameter.register_post_accumulate_grad_hook(partial(_on_gradient, ref(ddp), index))
+    # With no hook, a view of a bucket is divided by N, but a restored gradient is multiplied by 1/N.
+    if ddp.gradient_as_bucket_view and not ddp._get_ddp_logging_data().get("comm_hook"):
+        ddp._register_builtin_comm_hook(dist.BuiltinCommHookType.ALLREDUCE)
 
 
 def _on_gradient(wrapper: ref[DistributedDataParallel], index: int, _: object) -> None:
@@ -58,4 +58,4 @@ def _on_gradient(wrapper: ref[DistributedDataParallel], index: int, _: object) -
 
 def _parameters_of(ddp: DistributedDataParallel) -> list[torch.Tensor]:
     """In the reducer's order."""
-    return list(ddp._build_params_for_reducer()[0])  # type: ignore[no-untyped-call]
+    return list(ddp._build_params_for_reducer()[0])
