@@ -73,7 +73,9 @@ def main() -> None:
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="drumline-benchmark-") as folder:
         if args.delay_ms and not args.running:
-            with contextlib.closing(Hosts(folder, nodes=args.nodes, slots=args.slots, memory='2GB')) as cluster:
+            with contextlib.closing(
+                Hosts(folder, nodes=args.nodes, slots=args.slots, memory="2GB")
+            ) as cluster:
                 cluster.env["PYTHONPATH"] = str(ROOT)
                 cluster.delay(args.delay_ms / 1e3)
                 options = [f"--{name.replace('_', '-')}={value}" for name, value in vars(args).items()]

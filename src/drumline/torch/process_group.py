@@ -120,9 +120,7 @@ class GangProcessGroup(dist.ProcessGroup):
             _fill(tensor, data)
         return _Work(tensors).complete()
 
-    def allgather(
-        self, outputs: list[list[Tensor]], inputs: list[Tensor], opts: Any = None
-    ) -> _Work:
+    def allgather(self, outputs: list[list[Tensor]], inputs: list[Tensor], opts: Any = None) -> _Work:
         """`gather` is the same call, with no outputs on the other ranks."""
         gathered = self._gang.all_gather(_bytes_of(inputs[0]))
         for by_rank in outputs:
@@ -136,16 +134,12 @@ class GangProcessGroup(dist.ProcessGroup):
         _fill(output, b"".join(self._gang.all_gather(_bytes_of(input))))
         return _Work([output]).complete()
 
-    def scatter(
-        self, outputs: list[Tensor], inputs: list[list[Tensor]], opts: Any
-    ) -> _Work:
+    def scatter(self, outputs: list[Tensor], inputs: list[list[Tensor]], opts: Any) -> _Work:
         by_rank = self._gang.broadcast([_bytes_of(each) for part in inputs for each in part], opts.rootRank)
         _fill(outputs[0], by_rank[self._gang.rank])
         return _Work(outputs).complete()
 
-    def reduce_scatter(
-        self, outputs: list[Tensor], inputs: list[list[Tensor]], opts: Any
-    ) -> _Work:
+    def reduce_scatter(self, outputs: list[Tensor], inputs: list[list[Tensor]], opts: Any) -> _Work:
         whole = torch.cat([each.detach().reshape(-1) for each in inputs[0]])
         self.allreduce([whole], opts).wait()
         own = whole.split([each.numel() for each in inputs[0]])[self._gang.rank]
