@@ -82,7 +82,7 @@ class GangProcessGroup(dist.ProcessGroup):
     """
 
     def __init__(self, gang: Gang) -> None:
-        super().__init__(gang.rank, gang.size)  # type: ignore[call-arg, arg-type]
+        super().__init__(gang.rank, gang.size)  # type: ignore[call-arg]
         self._gang = gang
         self._name = self._description = ""
 
