@@ -55,6 +55,8 @@ and sends up to seven records in one call. The receiver decrypts straight into t
 - **The framing is our code:** nonces, lengths and key updates. The tests have OpenSSL read and write our records under all three
   cipher suites and across key updates, and feed in changed, replayed, reflected, short and long records. They also passed
   once under the address and undefined-behaviour sanitizers. Padded records are refused, since no peer of ours sends them.
+- **A second reader found what those tests had not:** a forked child inherited the key and the record number, so parent and child could
+  have sealed two records with one nonce. A cipher now refuses to work in any process but the one that made it.
 - **A node that encrypts is 14 MB larger,** 43 against 29, because it loads `cryptography`. A cluster on loopback does not.
 - **A handshake takes 4.5 ms of CPU for both ends, against 3.4 to 3.9** with records by `ssl`. Four fifths of it is inside OpenSSL's
   handshake. An idle connection holds 7 KB at each end, against 26.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import socket
 import ssl
@@ -290,3 +291,16 @@ def test_a_node_on_loopback_does_not_load_the_cryptography_library():
     code = "import sys, drumline.node.main, drumline.rpc.auth as a; a.Gate(b'key', '127.0.0.1'); "
     code += "print(*sys.modules)"
     assert "cryptography" not in subprocess.check_output([sys.executable, "-c", code], text=True).split()
+
+
+def test_a_forked_child_cannot_seal_a_record_with_its_parents_nonce(pair):
+    caller, server = pair
+    if (child := os.fork()) == 0:
+        try:
+            caller.sendall(b"child")
+        except OSError:
+            os._exit(0)
+        os._exit(1)
+    assert os.waitpid(child, 0)[1] == 0
+    caller.sendall(b"parent")
+    assert bytes(receive_exactly(server, 6)) == b"parent"

@@ -7,6 +7,7 @@
 #define Py_LIMITED_API 0x030b0000
 #include <Python.h>
 #include <errno.h>
+#include <pthread.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
@@ -23,7 +24,7 @@ static const char KEY_UPDATE[] = {24, 0, 0, 1, 0};
 enum { RAISED = -100000 };
 
 typedef struct { char *start; size_t at, end; } Bytes; /* Freed when drained, so that an idle socket has none. */
-typedef struct { PyObject *keys, *crypt_into; unsigned char iv[NONCE]; uint64_t number; int busy; } Direction;
+typedef struct { PyObject *keys, *crypt_into; unsigned char iv[NONCE]; uint64_t number, forks; int busy; } Direction;
 typedef struct {
     PyObject_HEAD
     Direction own, peer;
@@ -32,6 +33,10 @@ typedef struct {
     size_t unsent_text;
     int damaged;
 } Cipher;
+
+/* A forked child inherits keys and record numbers. If it sealed a record too, a nonce would be used twice. */
+static uint64_t forks;
+static void count_fork(void) { forks++; }
 
 static size_t least(size_t a, size_t b) { return a < b ? a : b; }
 static size_t held(const Bytes *bytes) { return bytes->end - bytes->at; }
@@ -93,6 +98,7 @@ static int update_keys(Direction *way, const char *method) {
 /* Encrypts or decrypts the body of the next record. Each call takes a nonce of its own. */
 static int crypt_body(Direction *way, char *header, char *from, size_t from_size, char *to, size_t to_size) {
     if (!way->crypt_into) return -EBADMSG; /* A key update failed. */
+    if (way->forks != forks) return -ENOTCONN;
     char nonce[NONCE];
     memcpy(nonce, way->iv, NONCE);
     for (uint64_t at = NONCE - 1, number = way->number++; number; at--, number >>= 8) nonce[at] ^= number & 0xff;
@@ -293,6 +299,7 @@ static PyObject *py_decrypt(Cipher *self, PyObject *data) {
 static PyObject *py_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     PyObject *own, *peer;
     Cipher *self = (Cipher *)PyType_GenericAlloc(type, 0);
+    if (self) self->own.forks = self->peer.forks = forks;
     if (self && (!PyArg_ParseTuple(args, "OOK", &own, &peer, &self->records_per_key) ||
                  use_keys(&self->own, Py_NewRef(own), "encrypt_into") ||
                  use_keys(&self->peer, Py_NewRef(peer), "decrypt_into")))
@@ -318,6 +325,7 @@ static PyType_Spec spec = {"drumline.rpc._tls_records.Cipher", sizeof(Cipher), 0
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_tls_records", NULL, -1};
 
 PyMODINIT_FUNC PyInit__tls_records(void) {
+    if (pthread_atfork(NULL, NULL, count_fork)) return PyErr_NoMemory();
     PyObject *module = PyModule_Create(&definition), *type = module ? PyType_FromSpec(&spec) : NULL;
     if (!type || PyModule_AddObjectRef(module, "Cipher", type)) Py_CLEAR(module);
     Py_XDECREF(type);

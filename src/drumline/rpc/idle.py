@@ -1,5 +1,6 @@
 """A bounded cache of sockets that are between requests."""
 
+import os
 import select
 import socket
 from collections import deque
@@ -14,9 +15,13 @@ class IdleSockets:
 
     def __init__(self) -> None:
         self._idle: deque[tuple[str, socket.socket]] = deque()
+        self._pid = os.getpid()
 
     def take(self, address: str) -> socket.socket | None:
         """The newest first, so that a thread's next request follows its last notice on one socket."""
+        if self._pid != os.getpid():  # A forked child must leave its parent's connections alone.
+            self._pid = os.getpid()
+            self.close()
         for entry in [entry for entry in reversed(self._idle.copy()) if entry[0] == address]:
             if self._withdraw(entry):
                 if not is_readable(entry[1]):
