@@ -17,7 +17,7 @@ REFUSAL = "the controller runs Drumline"
 def other_code(tmp_path):
     """An environment whose Drumline has this one's version number, and one message changed."""
     package = shutil.copytree(Path(dl.__file__).parent, tmp_path / "other" / "drumline")
-    messages = package / "wire" / "control_messages.py"
+    messages = package / "protocol" / "control_messages.py"
     messages.write_text(
         messages.read_text().replace("class Heartbeat(", "class Pulse(") + "Heartbeat = Pulse\n"
     )

@@ -147,9 +147,10 @@ class TlsSocket(socket.socket):
                     rest = self._queued.popleft()
                     while rest:
                         rest = rest[self.sendmsg([rest]) :]
-            except BaseException:
-                with contextlib.suppress(OSError):  # Nothing can follow half a message.
-                    self.shutdown(socket.SHUT_WR)
+            except BaseException as error:
+                if getattr(error, "errno", None) != errno.ENOTCONN:  # From a child, which has sent nothing.
+                    with contextlib.suppress(OSError):  # Nothing can follow half a message.
+                        self.shutdown(socket.SHUT_WR)
                 raise
             finally:
                 self._sending.release()
