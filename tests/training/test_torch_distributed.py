@@ -46,6 +46,7 @@ def test_collectives_give_what_pytorch_documents(connected):
             assert strided.tolist() == [2, rank, 2, rank]
         for given, op, expected in [
             (float(rank), ops.AVG, 1),
+            (rank**2, ops.AVG, 1),
             (rank == 1, ops.SUM, True),
             (1 << rank, ops.BOR, 7),
             (rank * 1j, ops.SUM, 3j),

@@ -92,7 +92,8 @@ class GangProcessGroup(dist.ProcessGroup):
         if tensor.is_sparse or kind not in _GANG_OPS:
             self._reduce_gathered(tensor, kind)
             return work.complete()
-        wide = values.to(_exchanged_type(values.dtype))
+        is_whole_mean = kind == _Kind.AVG and not values.is_floating_point()
+        wide = values.to(torch.float64 if is_whole_mean else _exchanged_type(values.dtype))
         array = wide.numpy()
 
         def deliver(_: object = None) -> _Work:

@@ -101,6 +101,10 @@ class Gang:
         if not is_in_step and monotonic() >= reporter.send_at:
             reporter.send(steps.step)
 
+    def _count_batches(self, size: int) -> int:
+        """Of the current epoch or, above the epoch loop, of the first that will run."""
+        return len(Epoch(self._steps, self._group.epoch).batches(size))
+
     def _expect_buckets(self) -> None:
         """Gradients are laid out anew after a restart, so an all-reduce cannot stand for a repeated step."""
         self._steps._summariser.samples_reductions = False
