@@ -53,6 +53,8 @@ def test_a_vocabulary_counts_from_the_commonest_and_gives_the_rest_zero(rows):
     new = pl.DataFrame({"city": ["z", "a"], "user": [7, -1]}, {"city": pl.Categorical, "user": pl.Int8})
     assert vocabulary.transform(dl.from_polars(new)).collect().rows() == [(0, 1), (3, 0)]
     assert vocabulary.transform(pl.DataFrame({"city": [None], "user": [None]})).rows() == [(0, 0)]
+    assert dl.Vocabulary.fit(rows, "user", min_count=9).transform(rows).collect()["user"].to_list() == [0] * 6
+    assert vocabulary.transform(rows).filter(city=1).select("km").collect()["km"].to_list() == [None, 7]
     assert dl.Vocabulary.fit(rows, "city", min_count=2).values == {"city": ["b"]}
     assert dl.Vocabulary.fit(rows, "city", max_size=2).values == {"city": ["b", ""]}
 

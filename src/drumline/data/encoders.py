@@ -7,6 +7,7 @@ from typing import Any, ClassVar, Self, TypeVar
 import polars as pl
 
 from drumline.data.dataset import Dataset, check_count, check_dataset
+from drumline.data.logical.recode import Recode, codes
 from drumline.errors import PlanError
 
 Rows = TypeVar("Rows", Dataset, pl.DataFrame, pl.LazyFrame)
@@ -152,24 +153,28 @@ class Vocabulary(_Encoder):
 
     def transform(self, rows: Rows) -> Rows:
         """Replaces the columns with their codes."""
-        operator, known, coded = "Vocabulary.transform", self._columns, []
-        for name, dtype in _types(operator, rows, known).items():
-            labels, values = _labels(operator, name, dtype), known[name]
-            if dtype == pl.Null or not values:
-                coded.append(pl.lit(0, pl.Int64).alias(name))
-                continue
-            if dtype.is_integer() != isinstance(values[0], int):
-                raise PlanError(
-                    f"{operator}: {name!r} is {dtype}, but was fitted on values like {values[0]!r}."
-                )
-            table = pl.DataFrame(
-                {"old": pl.Series(values, dtype=pl.Int128 if dtype.is_integer() else pl.String)}
-            )
-            table = table.with_row_index("new", 1)
-            if dtype.is_integer():  # A narrower type cannot hold all that was fitted.
-                table = table.cast({"old": dtype}, strict=False).drop_nulls()
-            coded.append(labels.replace_strict(table["old"], table["new"], default=0, return_dtype=pl.Int64))
-        return rows.with_columns(coded)
+        known = self._columns
+        for name, dtype in _types("Vocabulary.transform", rows, known).items():
+            table = _code_table(name, dtype, known[name])
+            if isinstance(rows, Dataset):
+                rows = Dataset(Recode((rows.plan,), name, table))
+            else:
+                rows = rows.with_columns(codes(pl.col(name), table))
+        return rows
+
+
+def _code_table(name: str, dtype: pl.DataType, values: list[Any]) -> pl.DataFrame:
+    _labels("Vocabulary.transform", name, dtype)
+    if dtype == pl.Null:
+        values = []
+    if values and dtype.is_integer() != isinstance(values[0], int):
+        raise PlanError(
+            f"Vocabulary.transform: {name!r} is {dtype}, but was fitted on values like {values[0]!r}."
+        )
+    # A narrower integer type cannot hold all that was fitted.
+    column = pl.Series("value", values, pl.Int128 if dtype.is_integer() else pl.String)
+    column = column.cast(dtype, strict=False) if dtype.is_integer() else column
+    return column.to_frame().with_row_index("code", 1).drop_nulls()
 
 
 def _chosen(operator: str, data: Dataset, columns: str | pl.Expr | Iterable[str]) -> pl.Schema:

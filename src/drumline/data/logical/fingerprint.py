@@ -10,6 +10,7 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, walk
+from drumline.data.logical.recode import Recode
 from drumline.data.logical.subsets import KeySplit, Limit, Sample, Validated
 from drumline.data.logical.window_nodes import GroupWindow, JoinAsof, OrderedWindow, Totals
 
@@ -44,6 +45,7 @@ NODE_FORMS: dict[type[Plan], tuple[str, tuple[str, ...]]] = {
     Totals: ("totals", ("expressions",)),
     KeySplit: ("key_split", ("by", "low", "high", "seed")),
     Limit: ("limit", ("rows",)),
+    Recode: ("recode", ("column", "table")),
     Sample: ("sample", ("rows", "fraction", "seed", "rank")),
     Validated: ("validated", ("side", "validate")),
     Materialized: ("materialized", ("columns", "version")),

@@ -19,6 +19,7 @@ from drumline.data.logical.lowered import DRAW, Draw, Project, Read
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.predicates import all_of, cannot_fail, implied
 from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
+from drumline.data.logical.recode import Recode
 from drumline.data.logical.subsets import ByPlace, KeySplit
 from drumline.data.logical.window_nodes import AcrossRows
 from drumline.data.planner.features import ALL_FEATURES, Feature, Features
@@ -293,6 +294,8 @@ def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
             return {}, [_union(wanted, _named_columns(node.arguments))]
         case nodes.Repartition(by=keys) | nodes.Sort(by=keys) | KeySplit(by=keys):
             return {}, [_union(wanted, keys)]
+        case Recode():
+            return {}, [_union(wanted, [node.column])]
         case nodes.Unique():
             return {}, [_union(wanted, node.subset)]
         case AcrossRows():

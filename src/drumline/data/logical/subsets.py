@@ -75,7 +75,7 @@ class Validated(AcrossRows):
 
     @property
     def operator(self) -> str:
-        return "join"
+        return "validate"
 
     def narrowed(self, wanted: Names) -> tuple[dict[str, Any], list[Names]]:
         return {}, [wanted, None]
