@@ -6,19 +6,25 @@ import sys
 import time
 from pathlib import Path
 
-from tests.independent import check
+from tests.independent import check, check_everyday
+from tests.independent.everyday import TRAINERS, Everyday
 from tests.independent.rig import UNSHARE, Rig, random_faults
 from tests.independent.workload import Workload
 
 
 def judge(record):
-    found = check.breaches(record)
-    print(check.summary(record))
-    for name in (each.__name__ for each in check.CHECKS):
+    checker = check_everyday if any(load["name"] == "Everyday" for load in record["load"]) else check
+    found = check.breaches(record, checker.CHECKS)
+    print(checker.summary(record))
+    for name in (each.__name__ for each in checker.CHECKS):
         print(f"{name}: {f'{len(found[name])} BREACHES' if name in found else 'held'}")
         for breach in found.get(name, [])[:5]:
             print(f"    {breach}")
     return bool(found)
+
+
+def chosen_load(options, record, shared):
+    return Everyday(record, shared, options.trainers) if options.everyday else Workload(record, shared)
 
 
 def local(options):
@@ -26,15 +32,18 @@ def local(options):
         os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, "-m", "tests.independent", *sys.argv[1:]])
     record = options.folder.resolve() / "record"
     record.mkdir(parents=True)
-    workload = Workload(record, shared=record.parent)
+    workload = chosen_load(options, record, shared=record.parent)
     rig = Rig(record.parent, workload, options.seed)
-    faults = options.faults or random_faults(options.seed, options.seconds)
+    if options.everyday:
+        workload.send_secrets(rig.network.capture)
+    slowdowns = ["slow:member"] * 4 * options.everyday
+    faults = options.faults or random_faults(options.seed, options.seconds, slowdowns)
     workload.run(lambda: rig.inject(faults))
     return judge(check.read(record))
 
 
 def load(options):
-    Workload(options.record, options.shared).run(lambda: time.sleep(options.seconds))
+    chosen_load(options, options.record, options.shared).run(lambda: time.sleep(options.seconds))
 
 
 def check_folders(options):
@@ -44,16 +53,23 @@ def check_folders(options):
 
 
 parser = argparse.ArgumentParser(prog="python -m tests.independent")
+loads = argparse.ArgumentParser(add_help=False)
+loads.add_argument("--everyday", action="store_true", help="the load of ordinary programs")
+loads.add_argument("--trainers", nargs="+", choices=TRAINERS, default=TRAINERS, help="of that load")
 commands = parser.add_subparsers(required=True)
 
-command = commands.add_parser("local", help="start a cluster on this host, load it, break it and check it")
+command = commands.add_parser(
+    "local", parents=[loads], help="start a cluster on this host, load it, break it and check it"
+)
 command.add_argument("folder", type=Path, help="a new folder for the disks, the logs and the record")
 command.add_argument("--seed", type=int, default=0)
 command.add_argument("--seconds", type=float, default=300, help="for how long to draw random faults")
 command.add_argument("--faults", nargs="+", help="these instead, such as kill:leader:old or pause:member")
 command.set_defaults(run=local)
 
-command = commands.add_parser("load", help="load a running cluster, while you inject the faults")
+command = commands.add_parser(
+    "load", parents=[loads], help="load a running cluster, while you inject the faults"
+)
 command.add_argument("record", type=Path, help="an empty folder, which every host has at this path")
 command.add_argument("--seconds", type=float, default=300)
 command.add_argument("--shared", type=Path, help="a folder that all hosts share, to read and write files in")

@@ -290,11 +290,18 @@ def actors_in_order(record):
         counts[life], current = count, life
 
 
-def only_time_is_lost(record):
+def programs_finish(record, kinds):
     """All programs finish, and the record has something for each check to judge."""
     for entry in record["exit"]:
         if entry["code"] != 0:
             yield f"{entry['name']} ended with {entry['code']}: {entry['output']}"
+    for kind in (*kinds, "status", "exit", "end"):
+        if not record[kind]:
+            yield f"the record has no entry of kind {kind}"
+
+
+def only_time_is_lost(record):
+    yield from programs_finish(record, ["got", "loaded", "task", "actor", "query", "bulk", "gang"])
     for entry in record["stored"]:
         if "error" in entry:
             yield f"a put failed: {entry}"
@@ -303,9 +310,6 @@ def only_time_is_lost(record):
         yield f"{run} gave no result"
     if not any(run.endswith("-clean") for run in final):
         yield "there is no clean run"
-    for kind in "got", "loaded", "status", "task", "actor", "query", "bulk", "gang", "exit", "end":
-        if not record[kind]:
-            yield f"the record has no entry of kind {kind}"
 
 
 CHECKS = [
@@ -326,8 +330,12 @@ CHECKS = [
 ]
 
 
-def breaches(record):
-    return {check.__name__: found for check in CHECKS if (found := list(check(record)))}
+def breaches(record, checks=CHECKS):
+    return {check.__name__: found for check in checks if (found := list(check(record)))}
+
+
+def fault_counts(record):
+    return dict(Counter(re.sub(":[a-z]+", "", fault["what"], count=1) for fault in record["fault"]))
 
 
 def summary(record):
@@ -335,7 +343,7 @@ def summary(record):
     generations = grouped(record["restored"], "run", "generation")
     nodes = [node for status in record["status"] for node in status["nodes"]]
     return {
-        "faults": dict(Counter(re.sub(":[a-z]+", "", f["what"], count=1) for f in record["fault"])),
+        "faults": fault_counts(record),
         "runs": len(trails(record)),
         "restarts": sum(generation > 0 for _, generation in generations),
         "restarts from a checkpoint": sum(bool(starts[0]["makers"]) for starts in generations.values()),

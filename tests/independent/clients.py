@@ -10,6 +10,7 @@ import numpy as np
 import polars as pl
 
 import drumline as dl
+from tests.independent import features
 from tests.independent.program import connect, digest, note, note_second_passes
 
 VALUES = 40_000  # Over 100 KB, so that the value lives in a store.
@@ -156,9 +157,21 @@ def small_gang(workers, queue_timeout):
     return dl.train(count, workers=workers, queue_timeout=queue_timeout).values
 
 
+def feature_queries(record):
+    def answer(query, seed):
+        return features.fingerprint(query(features.trips(dl.range(features.ROWS, blocks=12), seed)).collect())
+
+    for seed in itertools.cycle(range(features.SEEDS)):
+        for name, query in features.QUERIES.items():
+            ask(record, "feature", lambda query=query, seed=seed: answer(query, seed), name=name, seed=seed)
+            yield
+
+
+ROLES = {"calls": calls, "datasets": datasets, "shuffles": shuffles, "features": feature_queries}
+
 if __name__ == "__main__":
     role, record, *options = sys.argv[1:]
     with connect():
-        for _ in {"calls": calls, "datasets": datasets, "shuffles": shuffles}[role](record, *options):
+        for _ in ROLES[role](record, *options):
             if Path(record, "stop").exists():
                 break

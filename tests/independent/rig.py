@@ -18,6 +18,7 @@ from pathlib import Path
 from tests.independent.program import note
 from tests.independent.workload import DRUMLINE, PATIENCE
 from tests.support.network import Network, address_of
+from tests.support.throttle import throttled
 
 UNSHARE = ["unshare", "--user", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 CONTROLLERS = ",".join(f"{address_of(n)}:7450" for n in range(3))
@@ -199,6 +200,11 @@ class Rig:
     def unlink(self, machine):
         self.cut(machine, [self.random.choice(self.neighbours(machine))], ["input"])
 
+    def slow(self, machine):
+        """Leave a machine a sixth of its time, for long enough that a gang may move off it."""
+        with throttled(machine.daemons["node"].pid, 6):
+            time.sleep(10)
+
     def crash(self, machine):
         """Kill one process, whichever it is."""
         with contextlib.suppress(ProcessLookupError):
@@ -213,7 +219,7 @@ class Rig:
         machine.signal(signal.SIGCONT)
 
 
-def random_faults(seed, seconds):
+def random_faults(seed, seconds, more=()):
     """Every kind of fault in a shuffled order, again and again, until the time is up."""
     chance, deadline = random.Random(seed), time.monotonic() + seconds
     kinds = [
@@ -224,6 +230,7 @@ def random_faults(seed, seconds):
         for a in ("kill", "overlap", "blackout")
         for d in ("intact", "empty", "old", "corrupt")
     ]
+    kinds += more
     while True:
         for kind in chance.sample(kinds, len(kinds)):
             if time.monotonic() > deadline:

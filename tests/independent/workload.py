@@ -42,19 +42,28 @@ class Workload:
         self.latest = {"gangs": []}
         self.watching = True
 
-    def run(self, faults):
-        """Make a clean run on each version of the dataset's record, then load while `faults()` lasts."""
+    def run_clean(self):
+        """One run on each version of the dataset's record."""
         for name, variables in ("clean", {}), ("v1-clean", VERSION_1):
             words = [program.__file__, self.record, f"{self.prefix}-{name}"]
             self.finish(name, self.start(name, *words, **variables))
+
+    def loads(self):
+        return [
+            self.submit_jobs,
+            self.kill_and_resume,
+            lambda: self.client("calls"),
+            lambda: self.client("datasets", *self.shared),
+            lambda: self.client("shuffles"),
+        ]
+
+    def run(self, faults):
+        """Make the clean runs, then load while `faults()` lasts."""
+        note(self.record, "load", name=type(self).__name__)
+        self.run_clean()
         with ThreadPoolExecutor(8) as threads, dl.connect():
             watchers = [threads.submit(watch) for watch in (self.watch_status, self.watch_checkpoints)]
-            loads = [threads.submit(self.submit_jobs), threads.submit(self.kill_and_resume)]
-            loads += [
-                threads.submit(self.client, "calls"),
-                threads.submit(self.client, "datasets", *self.shared),
-                threads.submit(self.client, "shuffles"),
-            ]
+            loads = [threads.submit(load) for load in self.loads()]
             try:
                 note(self.record, "ready")
                 print("The clean run is done. Faults may begin.", flush=True)
@@ -66,9 +75,12 @@ class Workload:
             for error in filter(None, errors + [watcher.exception() for watcher in watchers]):
                 raise error
             self.sample()
-            for gang in self.own_gangs():
-                self.load_checkpoint(gang["name"], last=True)
+            self.read_last_checkpoints()
         self.wait_until_idle()
+
+    def read_last_checkpoints(self):
+        for gang in self.own_gangs():
+            self.load_checkpoint(gang["name"], last=True)
 
     def rounds(self):
         return itertools.takewhile(lambda _: not (self.record / "stop").exists(), itertools.count())
@@ -97,13 +109,15 @@ class Workload:
     def submit_jobs(self):
         for number in self.rounds():
             name = f"{self.prefix}-submitted{number}"
-            words = ["submit", program.__file__, "--", self.record, f"{name}a", f"{name}b"]
-            process = self.start(name, "-m", "drumline", *words)
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                process.wait(PATIENCE)
-            # A cluster that is down may refuse a new job. One that it did start must still give results.
-            if not re.match("error: the cluster at .* is down", (self.record / f"{name}.log").read_text()):
-                self.finish(name, process, patience=0)
+            self.submit(name, program.__file__, "--", self.record, f"{name}a", f"{name}b")
+
+    def submit(self, name, *words):
+        process = self.start(name, "-m", "drumline", "submit", *words)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(PATIENCE)
+        # A cluster that is down may refuse a new job. One that it did start must still give results.
+        if not re.match("error: the cluster at .* is down", (self.record / f"{name}.log").read_text()):
+            self.finish(name, process, patience=0)
 
     def kill_and_resume(self):
         for number in self.rounds():

@@ -1,0 +1,77 @@
+"""A second load, of programs as users write them. It leaves slots free, so that gangs can move."""
+
+import itertools
+import json
+import os
+import secrets
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from pathlib import Path
+
+from tests.independent.program import note
+from tests.independent.workload import Workload, command
+
+HERE = Path(__file__).parent
+TRAINERS = ["untracked", "compressed", "steady"]
+SWEEP_PARTS = ["warm start", "recent", "sweep"]
+
+
+class Everyday(Workload):
+    def __init__(self, record, shared=None, trainers=TRAINERS):
+        super().__init__(record, shared)
+        self.trainers = trainers
+
+    def run_clean(self):
+        with ThreadPoolExecutor(3) as threads:
+            runs = [threads.submit(self.sweep, "clean")]
+            runs += [threads.submit(self.train, trainer, "clean") for trainer in self.trainers]
+        for run in runs:
+            run.result()
+
+    def loads(self):
+        long = [trainer for trainer in self.trainers if trainer == "steady"]
+        short = [trainer for trainer in self.trainers if trainer != "steady"]
+        return [
+            lambda: self.train_in_turn(long),
+            lambda: self.train_in_turn(short),
+            self.sweep_again_and_again,
+            lambda: self.client("features"),
+        ]
+
+    def train(self, trainer, label):
+        run = f"{self.prefix}-{trainer}-{label}"
+        self.submit(run, HERE / "trainers.py", "--", self.record, run, trainer)
+
+    def train_in_turn(self, trainers):
+        for number, trainer in zip(self.rounds(), itertools.cycle(trainers)):
+            self.train(trainer, number)
+
+    def sweep(self, label, *options):
+        run = f"{self.prefix}-sweep-{label}"
+        words = [self.record, run, datetime.now().isoformat(), *(f"--shared={each}" for each in self.shared)]
+        self.submit(run, HERE / "sweep.py", "--", *words, *options)
+
+    def sweep_again_and_again(self):
+        for number, part in zip(self.rounds(), itertools.cycle(SWEEP_PARTS)):
+            self.sweep(number, "--die-in", part)
+
+    def watch_checkpoints(self):
+        """These programs keep no trail to compare."""
+
+    def read_last_checkpoints(self):
+        """What the cluster still says of each run after all the faults."""
+        for name in {gang["name"] for gang in self.own_gangs() if not gang["name"].endswith("-recent")}:
+            note(self.record, "history", run=name, rows=command("metrics", name))
+
+    def send_secrets(self, capture):
+        """Run a program whose every message holds a secret, and look for it in all that the hosts exchange."""
+        secret, path = secrets.token_hex(16), self.record.parent / "packets"
+        with capture(path):
+            self.submit("secret", HERE / "secret.py", "--env", f"SECRET={secret}")
+        packets = path.read_bytes()
+        shown = json.dumps([command(name) for name in ("status", "events", "jobs", "runs")])
+        token = os.environ["DRUMLINE_TOKEN"]
+        found = {"on the wire": secret.encode() in packets, "token on the wire": token.encode() in packets}
+        note(
+            self.record, "wire", bytes=len(packets), found=found | {"in a command's output": secret in shown}
+        )

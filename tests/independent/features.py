@@ -1,0 +1,101 @@
+"""Queries that read the same on a dataset and on a Polars frame, which is how the checker gets their answers."""
+
+import hashlib
+from datetime import datetime
+
+import numpy as np
+import polars as pl
+
+ROWS, SEEDS = 600_000, 3
+row, delay, fare = pl.col("id"), pl.col("delay"), pl.col("fare")
+
+
+def trips(table, seed):
+    """One route has a third of the rows. Routes, times and delays have nulls, and times have ties."""
+
+    def draw(number, below):
+        return (row.hash(seed * 10 + number) % below).cast(pl.Int64)
+
+    route = pl.when(draw(0, 3) == 0).then(0).when(draw(1, 50) > 0).then(draw(2, 5000))
+    at = datetime(2026, 3, 1) + pl.duration(seconds=draw(3, 400_000))
+    return table.with_columns(
+        route="R" + route.cast(pl.String),
+        airport=draw(4, 3),
+        at=at,
+        reported=pl.when(draw(8, 100) > 0).then(at),
+        delay=pl.when(draw(5, 10) > 0).then(draw(6, 200) - 50),
+        fare=draw(7, 100_000) / 100,
+    )
+
+
+def as_of(left, right, **options):
+    if isinstance(left, pl.DataFrame):  # As docs/windows.md defines it.
+        left, right = (side.sort(options["on"], maintain_order=True) for side in (left, right))
+        return left.join_asof(right, check_sortedness=False, **options).sort("id")
+    return left.join_asof(right, **options)
+
+
+def weather(rows):
+    return rows.filter(row % 3 == 0).select("airport", "route", "at", "reported", wind=row)
+
+
+def by_time(expression, key="route", **options):
+    return expression.over(key, order_by="at", **options)
+
+
+QUERIES = {
+    "lags": lambda rows: rows.select(
+        "id",
+        before=by_time(delay.shift()),
+        after=by_time(delay.shift(-3, fill_value=0)),
+        change=by_time(delay.diff(), descending=True),
+        recent=by_time(delay.shift().rolling_mean(20, min_samples=1)),
+    ),
+    "running totals": lambda rows: rows.select(
+        total=by_time(delay.cum_sum(), "airport"),
+        left=by_time(delay.cum_count(reverse=True), "airport"),
+        filled=delay.forward_fill().over("route", order_by="reported", nulls_last=True),
+        worst=fare.cum_max(),
+    ),
+    "ranks": lambda rows: rows.select(
+        dense=delay.rank("dense").over("route"),
+        mean=fare.rank(descending=True).over("airport"),
+        visit=by_time(pl.int_range(pl.len())),
+    ),
+    "last hour": lambda rows: rows.select(
+        "id", delay.fill_null(0).rolling_sum_by("at", "1h").over("airport")
+    ),
+    "scaled": lambda rows: rows.with_columns(
+        scaled=(fare - fare.mean()) / fare.std(),
+        share=fare / fare.sum().over("route"),
+        kinds=delay.n_unique().over("route", "airport"),
+    ).filter(delay > delay.median().over("route")),
+    "latest trip": lambda rows: rows.filter(pl.col("at") == pl.col("at").max().over("route")),
+    "weather before": lambda rows: as_of(
+        rows, weather(rows).drop("route", "at"), on="reported", by="airport"
+    ),
+    "nearest weather": lambda rows: as_of(
+        rows,
+        weather(rows).select("route", "at", "wind"),
+        on="at",
+        by="route",
+        strategy="nearest",
+        tolerance="2h",
+    ),
+    "next weather": lambda rows: as_of(
+        rows, weather(rows).select("at", "wind"), on="at", strategy="forward", allow_exact_matches=False
+    ),
+}
+
+
+def fingerprint(frame):
+    """Each column's type and digest. Floats may round otherwise, so they get sums with random weights."""
+    weights = np.random.default_rng(0).normal(size=(3, frame.height))
+    columns = {}
+    for column in frame:
+        is_float = column.dtype.is_float()
+        exact = column.is_null() if is_float else column
+        digest = hashlib.sha1(exact.to_frame().write_csv().encode()).hexdigest()[:16]
+        sums = (weights * column.fill_null(0).to_numpy()).sum(axis=1).tolist() if is_float else []
+        columns[column.name] = {"exact": [str(column.dtype), len(column), digest], "sums": sums}
+    return columns

@@ -1,0 +1,109 @@
+"""A submitted program that does a whole night's work, and is killed once on the way.
+
+It adds one to a table in place, sweeps over learning rates, improves last night's model, and trains on recent rows.
+"""
+
+import argparse
+import functools
+import os
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+from program import connect, note
+from trainers import note_result, plain, table
+
+import drumline as dl
+
+RATES = 0.01, 0.03, 0.1
+TICK = timedelta(milliseconds=100)
+RECENT_ROWS = 10_000
+
+parser = argparse.ArgumentParser()
+parser.add_argument("record")
+parser.add_argument("run")
+parser.add_argument("began", type=datetime.fromisoformat, help="when the job was submitted")
+parser.add_argument("--shared", type=Path)
+parser.add_argument("--die-in", help="the part in which to be killed, once on each host")
+options = parser.parse_args()
+record, run, began = options.record, options.run, options.began
+quick = functools.partial(plain, batch_rows=64, work=20)
+
+
+def kill_me_in(part, name):
+    """Stands for the loss of this program's machine, once the run has saved something."""
+    marker = Path(record, f"{run}.killed")
+
+    def wait_and_die():
+        while not marker.exists():
+            try:
+                saved = dl.load_checkpoint(name)
+            except dl.Error:
+                time.sleep(0.1)
+                continue
+            if saved.outcome == "running":
+                marker.touch()
+                os.kill(os.getpid(), signal.SIGKILL)
+            time.sleep(0.1)
+
+    if part == options.die_in:
+        threading.Thread(target=wait_and_die, daemon=True).start()
+
+
+def fit_with(rate, name=None):
+    return dl.train(lambda gang: quick(gang, rate), table(), workers=2, name=name)
+
+
+def rows_seen(gang):
+    seen = np.zeros((3, RECENT_ROWS), np.int64)
+    for epoch in gang.epochs(3):
+        for batch in epoch.batches(32):
+            np.add.at(seen[epoch.index], batch["id"], 1)
+            time.sleep(0.003)
+    seen = gang.all_reduce(seen)
+    return [[int(row.argmax()), int(row.sum()), int(row.max())] for row in seen]
+
+
+connect()
+note(record, "attempt", run=run)
+if options.shared:
+    folder = options.shared / run
+    dl.range(5000, blocks=5).with_columns(nights=0).write_parquet(folder / "ledger")
+    for _ in range(2):
+        ledger = dl.read_parquet(folder / "ledger").with_columns(pl.col("nights") + 1)
+        ledger.write_parquet(folder / "ledger", overwrite=True)
+
+kill_me_in("sweep", f"{run}-{RATES[1]}")
+for rate in RATES:
+    note_result(record, f"rate {rate}", f"{run}-{rate}", fit_with(rate, f"{run}-{rate}"))
+with ThreadPoolExecutor(2) as threads:  # These have no name, and differ only in a variable that `fn` uses.
+    for rate, result in zip(RATES[:2], threads.map(fit_with, RATES[:2]), strict=True):
+        note_result(record, f"rate {rate}", f"{run}-unnamed", result)
+
+model = f"{run}-{RATES[0]}"
+yesterday = dl.load_checkpoint(model).state["weights"]
+kill_me_in("warm start", model)
+warm = dl.train(lambda gang: quick(gang, start=yesterday), table(), workers=2, name=model)
+note_result(record, "warm start", model, warm)
+
+cutoff = datetime.now() - timedelta(minutes=1)
+note(record, "cutoff", run=run, first_row=(cutoff - began + timedelta(minutes=1)) // TICK + 1)
+events = dl.range(RECENT_ROWS, blocks=4).with_columns(at=began - timedelta(minutes=1) + pl.col("id") * TICK)
+kill_me_in("recent", f"{run}-recent")
+recent = dl.train(rows_seen, events.filter(pl.col("at") > cutoff), workers=2, name=f"{run}-recent")
+note(record, "recent", run=run, epochs=recent.values[0], rows=RECENT_ROWS)
+
+if options.shared:
+    written = pl.read_parquet(folder / "ledger" / "*.parquet").sort("id")
+    note(
+        record,
+        "ledger",
+        run=run,
+        ids=written["id"].to_list() == list(range(5000)),
+        nights=written["nights"].unique().to_list(),
+    )
