@@ -3,6 +3,7 @@
 Usage: capture.py FILE. Prints a line when it is listening, and at the end how many frames it missed.
 """
 
+import contextlib
 import select
 import socket
 import struct
@@ -14,7 +15,9 @@ ETHERNET_BYTES = 14
 
 with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(EVERY_PROTOCOL)) as tap:
     tap.setsockopt(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)
-    tap.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 2**28)
+    tap.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**28)
+    with contextlib.suppress(PermissionError):  # In a user namespace, the system's limit holds.
+        tap.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 2**28)
     print("listening", flush=True)
     streams = defaultdict(bytearray)
     while tap in select.select([tap, sys.stdin], [], [])[0]:
