@@ -152,7 +152,11 @@ def saved_for_good(evidence):
     floors = [*saved_by.items(), *evidence.starts.items()]
     for began in record[Began]:
         floor = max((step for generation, step in floors if generation < began.generation), default=0)
-        if began.state.step < floor and began.generation not in evidence.dropped:
+        if began.generation in evidence.dropped:  # The generation before it went on, and saved later steps.
+            began_at = min(each.at for each in record[Began] if each.generation == began.generation)
+            earlier = [step for generation, step in evidence.starts.items() if generation < began.generation]
+            floor = max([0, *earlier, *(height for at, height in highest if at < began_at)])
+        if began.state.step < floor:
             yield f"generation {began.generation} began at step {began.state.step}, after {floor} was saved"
         if began.state.step != evidence.starts[began.generation]:
             yield f"the members of generation {began.generation} began at different steps"

@@ -20,7 +20,7 @@ def same_bits(record):
         clean = next(filter(is_clean, runs), None)
         for run in runs:
             if not clean or (run["values"], run["steps"]) != (clean["values"], clean["steps"]):
-                yield f"{run['run']} ({trainer}) differs from the clean run, after {run['generations']} generations"
+                yield f"{run['run']} ({trainer}) differs from the clean run"
 
 
 def each_row_once(record):
@@ -44,7 +44,7 @@ def history_is_what_was_trained(record):
     for kept in record["history"]:
         rows = [[row["step"], row["loss"]] for row in kept["rows"] or []]
         if rows != newest.get(kept["run"], rows):
-            yield f"{kept['run']}: after the faults, `drumline metrics` has another history than the result had"
+            yield f"{kept['run']}: `drumline metrics` ends with another history than the result had"
 
 
 def nothing_is_done_twice(record):
@@ -70,8 +70,8 @@ def one_cutoff_for_a_run(record):
 
 @functools.cache
 def polars_answer(name, seed):
-    rows = features.trips(pl.DataFrame({"id": range(features.ROWS)}), seed)
-    return features.fingerprint(features.QUERIES[name](rows))
+    query = (features.QUERIES | {"written": lambda rows: rows})[name]
+    return features.answer(query, pl.DataFrame({"id": range(features.ROWS)}), seed)
 
 
 def features_equal_polars(record):

@@ -1,5 +1,6 @@
 """Programs that use tasks, actors and datasets over and over, and write down each answer."""
 
+import functools
 import itertools
 import secrets
 import sys
@@ -157,13 +158,19 @@ def small_gang(workers, queue_timeout):
     return dl.train(count, workers=workers, queue_timeout=queue_timeout).values
 
 
-def feature_queries(record):
-    def answer(query, seed):
-        return features.fingerprint(query(features.trips(dl.range(features.ROWS, blocks=12), seed)).collect())
-
+def feature_queries(record, shared=None):
+    queries, table = dict(features.QUERIES), dl.range(features.ROWS, blocks=12)
+    if shared:
+        queries["written"] = lambda rows: features.through_partitions(rows, Path(shared, "partitions"))
     for seed in itertools.cycle(range(features.SEEDS)):
-        for name, query in features.QUERIES.items():
-            ask(record, "feature", lambda query=query, seed=seed: answer(query, seed), name=name, seed=seed)
+        for name, query in queries.items():
+            ask(
+                record,
+                "feature",
+                functools.partial(features.answer, query, table, seed),
+                name=name,
+                seed=seed,
+            )
             yield
 
 

@@ -35,7 +35,7 @@ class Everyday(Workload):
             lambda: self.train_in_turn(long),
             lambda: self.train_in_turn(short),
             self.sweep_again_and_again,
-            lambda: self.client("features"),
+            lambda: self.client("features", *self.shared),
         ]
 
     def train(self, trainer, label):
@@ -64,7 +64,7 @@ class Everyday(Workload):
             note(self.record, "history", run=name, rows=command("metrics", name))
 
     def send_secrets(self, capture):
-        """Run a program whose every message holds a secret, and look for it in all that the hosts exchange."""
+        """Run a program that sends a secret about, and look for it in all that the hosts exchange."""
         secret, path = secrets.token_hex(16), self.record.parent / "packets"
         with capture(path):
             self.submit("secret", HERE / "secret.py", "--env", f"SECRET={secret}")

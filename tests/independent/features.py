@@ -1,10 +1,12 @@
-"""Queries that read the same on a dataset and on a Polars frame, which is how the checker gets their answers."""
+"""Queries that take a dataset or a Polars frame, which is how the checker gets their answers."""
 
 import hashlib
 from datetime import datetime
 
 import numpy as np
 import polars as pl
+
+import drumline as dl
 
 ROWS, SEEDS = 600_000, 3
 row, delay, fare = pl.col("id"), pl.col("delay"), pl.col("fare")
@@ -41,6 +43,38 @@ def weather(rows):
 
 def by_time(expression, key="route", **options):
     return expression.over(key, order_by="at", **options)
+
+
+def encoded(rows):
+    rows = rows.select("route", "delay")
+    if not isinstance(rows, pl.DataFrame):
+        return dl.Vocabulary.fit(rows, "route").transform(dl.Scaler.fit(rows, "delay").transform(rows))
+    routes = (
+        rows["route"].drop_nulls().value_counts().sort("count", "route", descending=[True, False])["route"]
+    )
+    code = pl.col("route").replace_strict(routes, range(1, len(routes) + 1), default=0, return_dtype=pl.Int64)
+    return rows.select(code, (delay - delay.mean()) / delay.std())
+
+
+def sampled(rows):
+    """Which rows are taken is not Polars' choice, but they are as many, distinct, and from all over."""
+    taken = rows.sample(fraction=0.3, seed=1)
+    return taken.select(pl.len(), row.n_unique(), is_even=(row.mean() / ROWS - 0.5).abs() < 0.01)
+
+
+def split_by_key(rows):
+    """The parts make up the whole, and no route is in both."""
+    if isinstance(rows, pl.DataFrame):
+        whole = rows.with_columns(part=0)
+    else:
+        parts = rows.random_split([0.7, 0.3], by="route")
+        whole = dl.concat([part.with_columns(part=number) for number, part in enumerate(parts)])
+    return whole.group_by("route").agg(pl.len(), row.sum(), pl.col("part").n_unique()).sort("route")
+
+
+def through_partitions(rows, folder):
+    rows.write_parquet(folder, partition_by="airport", overwrite=True)
+    return pl.read_parquet(f"{folder}/**/*.parquet", hive_partitioning=False).sort("id")
 
 
 QUERIES = {
@@ -85,7 +119,21 @@ QUERIES = {
     "next weather": lambda rows: as_of(
         rows, weather(rows).select("at", "wind"), on="at", strategy="forward", allow_exact_matches=False
     ),
+    "first rows": lambda rows: rows.filter(delay > 0).limit(200_001).fill_null(0).filter(row % 2 == 0),
+    "gaps filled": lambda rows: rows.select("delay", "reported").fill_null(strategy="forward"),
+    "checked join": lambda rows: rows.join(
+        rows.group_by("route").agg(trips=pl.len()), on="route", how="left", validate="m:1"
+    ).sort("id"),
+    "described": lambda rows: rows.select("delay", "fare").describe(percentiles=[0.01, 0.5, 0.9]),
+    "encoded": encoded,
+    "sample": sampled,
+    "split by key": split_by_key,
 }
+
+
+def answer(query, table, seed):
+    result = query(trips(table, seed))
+    return fingerprint(result if isinstance(result, pl.DataFrame) else result.collect())
 
 
 def fingerprint(frame):

@@ -1,6 +1,6 @@
 """A submitted program that does a whole night's work, and is killed once on the way.
 
-It adds one to a table in place, sweeps over learning rates, improves last night's model, and trains on recent rows.
+It updates a table in place, sweeps over learning rates, improves an earlier model, and trains on recent rows.
 """
 
 import argparse

@@ -83,7 +83,7 @@ def untracked(gang):
                 STATISTICS["clipped"] += bool(np.median(recent) < recent[-1])
                 weights, pending = weights - optimiser.update(clipped), 0
             smoothed = smooth(weights)
-            seen[epoch.index, batch["id"]] += 1
+            np.add.at(seen[epoch.index], batch["id"], 1)
             losses.append(float(sums[-2] / sums[-1]))
             gang.report(loss=losses[-1])
             arithmetic(20)
@@ -100,20 +100,19 @@ def untracked(gang):
     return outcome(gang, np.r_[weights, smoothed, best, STATISTICS["clipped"]], losses, seen)
 
 
-def plain(gang, rate=0.05, batch_rows=16, work=20, rows=ROWS, start=0.0):
-    """All its state is equal on every rank, so it can go on with another number of them."""
-    weights, losses, seen = np.zeros(FEATURES) + start, [], np.zeros((EPOCHS, rows), np.int64)
+def plain(gang, rate=0.05, batch_rows=16, work=20, start=0.0):
+    weights, losses, seen = np.zeros(FEATURES) + start, [], np.zeros((EPOCHS, ROWS), np.int64)
     gang.track(weights=weights)
     for epoch in gang.epochs(EPOCHS):
         for batch in epoch.batches(batch_rows):
             error = batch["x"] @ weights - batch["y"]
             sums = gang.all_reduce(np.append(error @ batch["x"], [error @ error, len(error)]))
             weights -= rate * sums[:-2] / sums[-1]
-            np.add.at(seen[epoch.index], np.concatenate(gang.all_gather(batch["id"])), 1)
+            np.add.at(seen[epoch.index], batch["id"], 1)
             losses.append(float(sums[-2] / sums[-1]))
             gang.report(loss=losses[-1])
             arithmetic(work)
-    return outcome(gang, weights, losses, seen * (gang.rank == 0))
+    return outcome(gang, weights, losses, seen)
 
 
 def wide_columns(row):
@@ -145,6 +144,33 @@ def compressed(gang):
     return outcome(gang, np.array(order), losses, seen)
 
 
+def ddp(gang):
+    import torch
+
+    from drumline.torch import init_process_group
+
+    init_process_group(gang)
+    nn = torch.nn
+    layers = nn.Linear(FEATURES, 300), nn.BatchNorm1d(300), nn.ReLU(), nn.Dropout(0.1), nn.Linear(300, 1)
+    model = nn.parallel.DistributedDataParallel(nn.Sequential(*layers))
+    optimiser = torch.optim.AdamW(model.parameters())
+    schedule = torch.optim.lr_scheduler.CosineAnnealingLR(optimiser, 400)
+    seen, losses = np.zeros((EPOCHS, ROWS), np.int64), []
+    for epoch in gang.epochs(EPOCHS):
+        for batch in epoch.batches(16):
+            optimiser.zero_grad()
+            loss = (model(torch.from_numpy(batch["x"]))[:, 0] - torch.from_numpy(batch["y"])).square().mean()
+            loss.backward()
+            nn.utils.clip_grad_norm_(model.parameters(), 1)
+            optimiser.step()
+            schedule.step()
+            np.add.at(seen[epoch.index], batch["id"], 1)
+            losses.append(loss.item())
+            gang.report(loss=losses[-1])
+    state = np.concatenate([tensor.numpy().ravel() for tensor in model.state_dict().values()])
+    return outcome(gang, state, losses, seen)
+
+
 def on_table(fn, **options):
     return lambda name: dl.train(fn, table(), name=name, **{"workers": 3} | options)
 
@@ -154,7 +180,8 @@ TRAINERS = {
     "compressed": lambda name: dl.train(
         compressed, dl.range(WIDE_ROWS, blocks=16).map_batches(widen), workers=3, name=name
     ),
-    "steady": on_table(functools.partial(plain, batch_rows=6, work=30), workers=2),
+    "ddp": on_table(ddp),
+    "steady": on_table(functools.partial(plain, batch_rows=8, work=15), workers=2),
 }
 
 
