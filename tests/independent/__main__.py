@@ -36,7 +36,7 @@ def local(options):
     rig = Rig(record.parent, workload, options.seed)
     if options.everyday:
         workload.send_secrets(rig.network.capture)
-    slowdowns = ["slow:member"] * 4 * options.everyday
+    slowdowns = ["slow:longest"] * 4 * options.everyday
     faults = options.faults or random_faults(options.seed, options.seconds, slowdowns)
     workload.run(lambda: rig.inject(faults))
     return judge(check.read(record))

@@ -127,7 +127,7 @@ def saved_on_two_machines(record):
             holders = [
                 machine
                 for machine, artifacts in entry["disks"].items()
-                if any(names.get(owner) == run and step >= saved for owner, step in artifacts)
+                if any(names.get(owner, owner) == run and step >= saved for owner, step in artifacts)
             ]
             if len(holders) < 2:
                 yield f"{run} was saved at step {saved}, but only {holders} had it when all were killed"

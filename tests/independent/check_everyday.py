@@ -1,7 +1,7 @@
 """Holds a record of the everyday load against each promise, as `check.py` does."""
 
 import functools
-from collections import Counter
+from collections import Counter, defaultdict
 
 import numpy as np
 import polars as pl
@@ -16,11 +16,25 @@ def is_clean(entry):
 
 def same_bits(record):
     """Tracked or not, through restarts, moves and new attempts of the program."""
-    for (trainer,), runs in grouped(record["trained"], "trainer").items():
+    steady_sized = [run for run in record["trained"] if run["trainer"] != "elastic"]
+    for (trainer,), runs in grouped(steady_sized, "trainer").items():
         clean = next(filter(is_clean, runs), None)
         for run in runs:
             if not clean or (run["values"], run["steps"]) != (clean["values"], clean["steps"]):
                 yield f"{run['run']} ({trainer}) differs from the clean run"
+
+
+def resizing_changes_no_step(record):
+    """The model is the one that its batches give, and each generation has an allowed size."""
+    for run in record["trained"]:
+        if run["trainer"] == "elastic":
+            values, least = run["values"], run["min_workers"] or run["workers"]
+            if not run["error"] < 1e-9 or any(value != values[0] for value in values):
+                yield f"{run['run']}: its ranks differ, or its weights are off by {run['error']}"
+            if not least <= len(values) <= run["workers"] or min(values[0]["sizes"]) < (
+                run["min_workers"] or 1
+            ):
+                yield f"{run['run']} ended with {len(values)} members, after sizes of {values[0]['sizes']}"
 
 
 def each_row_once(record):
@@ -56,6 +70,16 @@ def nothing_is_done_twice(record):
         is_continued = name.endswith("-0.01") or "-resized" in name
         if count > 1 + is_continued:
             yield f"{name} was started {count} times"
+
+
+def no_stale_answers(record):
+    """A warm start has the name of an earlier run, but counts its own steps from 0."""
+
+    def named(gang):
+        return gang if "-resized" in gang["name"] else {**gang, "name": f"{gang['name']} {gang['run']}"}
+
+    statuses = [{**status, "gangs": list(map(named, status["gangs"]))} for status in record["status"]]
+    return check.no_stale_answers(defaultdict(list, status=statuses))
 
 
 def one_cutoff_for_a_run(record):
@@ -106,6 +130,7 @@ def only_time_is_lost(record):
 
 CHECKS = [
     same_bits,
+    resizing_changes_no_step,
     each_row_once,
     history_is_what_was_trained,
     nothing_is_done_twice,
@@ -113,7 +138,7 @@ CHECKS = [
     features_equal_polars,
     secrets_stay_secret,
     check.saved_on_two_machines,
-    check.no_stale_answers,
+    no_stale_answers,
     check.all_slots_or_none,
     check.bounded_stores,
     only_time_is_lost,
@@ -129,6 +154,7 @@ def summary(record):
         "runs": dict(Counter(trainer for trainer, _ in runs)),
         "runs of several generations": dict(Counter(trainer for (trainer, _), n in runs.items() if n > 1)),
         "programs started again": len(record["attempt"]) - len(grouped(record["attempt"], "run")),
+        "runs of several sizes": sum(len(run["values"][0].get("sizes", [])) > 1 for run in record["trained"]),
         "trials": events["trial started"],
         "moves": events["gang moved"],
         "queries": len(record["feature"]),

@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import random
 import secrets
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -12,11 +13,14 @@ from tests.independent.program import note
 from tests.independent.workload import Workload, command
 
 HERE = Path(__file__).parent
-TRAINERS = ["untracked", "compressed", "steady"]
+TRAINERS = ["untracked", "compressed", "steady", "elastic", "ddp"]
+SIZES = [(1, 50), (2, 16), (3, 16), (3, 21), (4, 9)]  # Workers, and the rows in a batch.
 SWEEP_PARTS = ["warm start", "recent", "sweep"]
 
 
 class Everyday(Workload):
+    slots = 3
+
     def __init__(self, record, shared=None, trainers=TRAINERS):
         super().__init__(record, shared)
         self.trainers = trainers
@@ -34,13 +38,18 @@ class Everyday(Workload):
         return [
             lambda: self.train_in_turn(long),
             lambda: self.train_in_turn(short),
-            self.sweep_again_and_again,
+            self.sweep_and_resize,
             lambda: self.client("features", *self.shared),
         ]
 
     def train(self, trainer, label):
         run = f"{self.prefix}-{trainer}-{label}"
-        self.submit(run, HERE / "trainers.py", "--", self.record, run, trainer)
+        if trainer == "elastic":  # A gang on every slot no longer fits once any machine is lost.
+            slots = sum(node["slots"] for node in (self.sample() or self.latest)["nodes"])
+            words = ["--workers", slots, "--min-workers", 2, "--batch", 8]
+            self.submit(run, HERE / "elastic.py", "--", self.record, run, *words)
+        else:
+            self.submit(run, HERE / "trainers.py", "--", self.record, run, trainer)
 
     def train_in_turn(self, trainers):
         for number, trainer in zip(self.rounds(), itertools.cycle(trainers)):
@@ -51,8 +60,15 @@ class Everyday(Workload):
         words = [self.record, run, datetime.now().isoformat(), *(f"--shared={each}" for each in self.shared)]
         self.submit(run, HERE / "sweep.py", "--", *words, *options)
 
-    def sweep_again_and_again(self):
+    def resize(self, number):
+        run = f"{self.prefix}-resized{number}"
+        sizes = random.Random(number).sample(SIZES, 2)
+        before, after = (["--workers", workers, "--batch", batch] for workers, batch in sizes)
+        self.interrupt(run, [HERE / "elastic.py", self.record, run], before, after)
+
+    def sweep_and_resize(self):
         for number, part in zip(self.rounds(), itertools.cycle(SWEEP_PARTS)):
+            self.resize(number)
             self.sweep(number, "--die-in", part)
 
     def watch_checkpoints(self):

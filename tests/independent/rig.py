@@ -26,10 +26,10 @@ CLIENT = 5  # The host after the machines, where programs and commands run.
 
 
 class Machine:
-    def __init__(self, index, folder, namespace):
+    def __init__(self, index, folder, namespace, slots):
         self.name, self.address = f"m{index}", address_of(index)
         self.disk, self.backup = folder / self.name, folder / f"{self.name}.old"
-        self.roles = {"node": ["--id", self.name, "--slots", "2", "--memory", "32MB"]}
+        self.roles = {"node": ["--id", self.name, "--slots", str(slots), "--memory", "32MB"]}
         if index < 3:
             self.roles["controller"] = ["--address", f"{self.address}:7450", "--peers", CONTROLLERS]
         self.daemons = {}
@@ -90,7 +90,8 @@ class Rig:
         self.network.hosts[CLIENT].enter()
         self.record, self.sample, self.random = workload.record, workload.sample, random.Random(seed)
         self.machines = {
-            f"m{index}": Machine(index, Path(folder), self.network.hosts[index]) for index in range(CLIENT)
+            f"m{index}": Machine(index, Path(folder), self.network.hosts[index], workload.slots)
+            for index in range(CLIENT)
         }
         self.recover()
 
@@ -114,7 +115,9 @@ class Rig:
         """The machine that has this role now, or any machine if none has."""
         gangs = [gang for gang in self.status["gangs"] if gang["state"] == "running"]
         leaders = [c["address"].split(":")[0] for c in self.status["controllers"] if c["leader"]]
+        longest = sorted(gangs, key=lambda gang: gang["left_s"] or 0)[-1:]
         names = {
+            "longest": [member["node"] for gang in longest for member in gang["members"]],
             "leader": [name for name, machine in self.machines.items() if machine.address in leaders],
             "member": [member["node"] for gang in gangs for member in gang["members"]],
             "holder": [name for gang in gangs for name in gang["saved_on"]],
@@ -161,7 +164,8 @@ class Rig:
             for each in self.machines.values():
                 step(each)
         gangs = [gang for gang in self.status["gangs"] if gang["saved_step"]]
-        saved = {gang["name"]: gang["saved_step"] for gang in sorted(gangs, key=lambda g: g["saved_step"])}
+        gangs.sort(key=lambda gang: gang["saved_step"])
+        saved = {gang["name"] or gang["run"]: gang["saved_step"] for gang in gangs}
         disks = {name: list(each.artifacts()) for name, each in self.machines.items()}
         note(self.record, "disks", saved=saved, disks=disks)
         machine.spoil(disk)

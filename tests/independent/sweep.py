@@ -91,6 +91,9 @@ kill_me_in("warm start", model)
 warm = dl.train(lambda gang: quick(gang, start=yesterday), table(), workers=2, name=model)
 note_result(record, "warm start", model, warm)
 
+larger = dl.train(quick, table(), workers=3, init_from=f"{run}-{RATES[2]}")
+note_result(record, "init_from", f"{run}-unnamed", larger)
+
 cutoff = datetime.now() - timedelta(minutes=1)
 note(record, "cutoff", run=run, first_row=(cutoff - began + timedelta(minutes=1)) // TICK + 1)
 events = dl.range(RECENT_ROWS, blocks=4).with_columns(at=began - timedelta(minutes=1) + pl.col("id") * TICK)

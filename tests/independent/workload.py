@@ -35,6 +35,8 @@ def command(*words):
 
 
 class Workload:
+    slots = 2  # On each of the rig's machines.
+
     def __init__(self, record, shared=None):
         self.shared = [shared] if shared else []
         self.record = Path(record).resolve()
@@ -124,19 +126,23 @@ class Workload:
             is_old = number % 2 == 0  # Begun as 0.1.0 would, and resumed with nothing to say so.
             name = f"{self.prefix}-{'v1-' * is_old}resumed{number}"
             words = [program.__file__, self.record, name, "--every", 5]
-            process = self.start(name, *words, "--stall-at", 100, **VERSION_1 if is_old else {})
-            deadline = time.monotonic() + PATIENCE
-            while process.poll() is None and time.monotonic() < deadline:
-                if any(gang["name"] == name and gang["saved_step"] for gang in self.own_gangs()):
-                    process.kill()
-                    process.wait()
-                    note(self.record, "fault", what="kill a program", target=name)
-                    while time.monotonic() < deadline and name in self.unended_runs():
-                        time.sleep(0.1)
-                    process = self.start(name, *words, "--resume")
-                    break
-                time.sleep(0.05)
-            self.finish(name, process)
+            self.interrupt(name, words, **VERSION_1 if is_old else {})
+
+    def interrupt(self, name, words, before=(), after=(), **variables):
+        """Kill a program once it has saved a step, and resume it. Each time has words of its own."""
+        process = self.start(name, *words, *before, "--stall-at", 100, **variables)
+        deadline = time.monotonic() + PATIENCE
+        while process.poll() is None and time.monotonic() < deadline:
+            if any(gang["name"] == name and gang["saved_step"] for gang in self.own_gangs()):
+                process.kill()
+                process.wait()
+                note(self.record, "fault", what="kill a program", target=name)
+                while time.monotonic() < deadline and name in self.unended_runs():
+                    time.sleep(0.1)
+                process = self.start(name, *words, *after, "--resume")
+                break
+            time.sleep(0.05)
+        self.finish(name, process)
 
     def own_gangs(self, status=None):
         gangs = (status or self.latest)["gangs"]
