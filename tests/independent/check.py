@@ -219,6 +219,11 @@ def bounded_stores(record):
     for bulk in record["bulk"]:
         if bulk.get("answer") != BULK_SUMS:
             yield f"rows that overflowed the stores did not all come back: {bulk}"
+    nodes = [node for status in record["status"] for node in status["nodes"]]
+    stores = {node["id"]: node["store_capacity"] for node in nodes}
+    must_spill = record["bulk"] and sum(stores.values()) < 200e6
+    if must_spill and not any(node["spilled_bytes"] for node in nodes):
+        yield "nothing was seen to spill, so the load did not press on the stores"
     for end in record["end"]:
         if end["held"]:
             yield f"slots, store and spill bytes outlived their jobs: {end['held']}"

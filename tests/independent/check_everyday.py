@@ -20,7 +20,7 @@ def same_bits(record):
     for (trainer,), runs in grouped(steady_sized, "trainer").items():
         clean = next(filter(is_clean, runs), None)
         for run in runs:
-            if not clean or (run["values"], run["steps"]) != (clean["values"], clean["steps"]):
+            if not clean or any(run[field] != clean[field] for field in ("values", "steps")):
                 yield f"{run['run']} ({trainer}) differs from the clean run"
 
 
@@ -46,17 +46,20 @@ def each_row_once(record):
 
 def history_is_what_was_trained(record):
     """No step that a restart undid, and none missing unless the history is too long to keep whole."""
-    newest = {}
+    newest, by_trainer = {}, grouped(record["trained"], "trainer")
     for run in sorted(record["trained"], key=lambda run: (run["trainer"] == "warm start", run["time"])):
         newest[run["run"]] = run["history"]
         losses, steps = run["values"][0]["losses"], [step for step, _ in run["history"]]
+        if losses is None:  # A boosting library reports them itself.
+            clean = next((each for each in by_trainer[run["trainer"],] if is_clean(each)), run)
+            losses = [loss for _, loss in clean["history"]]
         if any(losses[step - 1 : step] != [loss] for step, loss in run["history"]):
             yield f"{run['run']}: its history has a loss that the result did not"
         is_whole = len(steps) == len(losses) if len(losses) <= 1000 else len(steps) >= 500
         if not is_whole or steps != sorted(set(steps)) or steps[-1] != run["steps"]:
             yield f"{run['run']}: its history has {len(steps)} of {len(losses)} steps, up to {steps[-1:]}"
     for kept in record["history"]:
-        rows = [[row["step"], row["loss"]] for row in kept["rows"] or []]
+        rows = [list(row.values()) for row in kept["rows"] or []]
         if rows != newest.get(kept["run"], rows):
             yield f"{kept['run']}: `drumline metrics` ends with another history than the result had"
 

@@ -13,7 +13,7 @@ from tests.independent.program import note
 from tests.independent.workload import Workload, command
 
 HERE = Path(__file__).parent
-TRAINERS = ["untracked", "compressed", "steady", "elastic", "ddp"]
+TRAINERS = ["untracked", "compressed", "steady", "ddp", "xgboost", "lightgbm", "elastic"]
 SIZES = [(1, 50), (2, 16), (3, 16), (3, 21), (4, 9)]  # Workers, and the rows in a batch.
 SWEEP_PARTS = ["warm start", "recent", "sweep"]
 
@@ -67,9 +67,12 @@ class Everyday(Workload):
         self.interrupt(run, [HERE / "elastic.py", self.record, run], before, after)
 
     def sweep_and_resize(self):
-        for number, part in zip(self.rounds(), itertools.cycle(SWEEP_PARTS)):
-            self.resize(number)
-            self.sweep(number, "--die-in", part)
+        parts = itertools.cycle(SWEEP_PARTS)
+        for number in self.rounds():
+            if number % 2:
+                self.sweep(number, "--die-in", next(parts))
+            else:
+                self.resize(number)
 
     def watch_checkpoints(self):
         """These programs keep no trail to compare."""

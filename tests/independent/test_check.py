@@ -1,44 +1,22 @@
 """One short run under faults must keep every promise, and its record, once doctored, must not."""
 
-import pickle
-import shutil
-import subprocess
-import sys
-from pathlib import Path
-
 import pytest
 
 from tests.independent import check
-from tests.independent.rig import UNSHARE
+from tests.independent.support import first, is_rejected, run_locally, shift
 
 FAULTS = ["kill:driver:empty", "pause:leader", "blackout:holder:old"]
 
 
 @pytest.fixture(scope="module")
 def record(tmp_path_factory):
-    if not all(map(shutil.which, ["etcd", "ip", "unshare", "nsenter"])):
-        pytest.skip("needs etcd, iproute2 and util-linux")
-    if subprocess.run([*UNSHARE, "ip", "link", "add", "name", "switch", "type", "bridge"]).returncode:
-        pytest.skip("needs the right to make network namespaces")
-    folder = tmp_path_factory.mktemp("independent")
-    words = [sys.executable, "-m", "tests.independent", "local", folder, "--faults", *FAULTS]
-    done = subprocess.run(words, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=False)
-    assert done.returncode == 0, done.stdout + done.stderr
-    return check.read(folder / "record")
+    return run_locally(tmp_path_factory.mktemp("independent"), "--faults", *FAULTS)
 
 
 def test_every_promise_holds_under_faults(record):
     assert check.breaches(record) == {}
     assert [fault["what"] for fault in record["fault"] if ":" in fault["what"]] == FAULTS
     assert check.summary(record)["restarts from a checkpoint"] > 0
-
-
-def first(record, kind, condition=lambda entry: True):
-    return next(entry for entry in record[kind] if condition(entry))
-
-
-def shift(container, key, amount=1):
-    container[key] += amount
 
 
 def batch(record, step):
@@ -142,6 +120,4 @@ DOCTORED = {
 @pytest.mark.parametrize("name", DOCTORED)
 def test_a_doctored_record_is_rejected(record, name):
     promise, doctor = DOCTORED[name]
-    doctored = pickle.loads(pickle.dumps(record))  # Far quicker than deepcopy.
-    doctor(doctored)
-    assert list(getattr(check, promise)(doctored))
+    assert is_rejected(record, getattr(check, promise), doctor)

@@ -171,6 +171,33 @@ def ddp(gang):
     return outcome(gang, state, losses, seen)
 
 
+def boosted(gang, rows, model):
+    seen = np.bincount(rows["id"], minlength=ROWS)
+    return outcome(gang, np.frombuffer(model, np.uint8), None, seen[None])
+
+
+def xgboost(gang):
+    import drumline.xgboost
+    import xgboost as xgb
+
+    rows = gang.share()
+    data = xgb.DMatrix(rows["x"], rows["y"])
+    params = {"max_depth": 6, "eta": 0.05, "subsample": 0.8, "colsample_bytree": 0.7}
+    booster = drumline.xgboost.train(gang, params, data, 200, evals=[(data, "train")])
+    return boosted(gang, rows, booster.save_raw())
+
+
+def lightgbm(gang):
+    import drumline.lightgbm
+    import lightgbm as lgb
+
+    rows = gang.share()
+    data = lgb.Dataset(rows["x"], rows["y"])
+    params = {"objective": "l2", "bagging_fraction": 0.8, "bagging_freq": 5, "feature_fraction": 0.7}
+    booster = drumline.lightgbm.train(gang, params | {"verbose": -1}, data, 200, valid_sets=[data])
+    return boosted(gang, rows, str(booster.dump_model()["tree_info"]).encode())
+
+
 def on_table(fn, **options):
     return lambda name: dl.train(fn, table(), name=name, **{"workers": 3} | options)
 
@@ -181,12 +208,14 @@ TRAINERS = {
         compressed, dl.range(WIDE_ROWS, blocks=16).map_batches(widen), workers=3, name=name
     ),
     "ddp": on_table(ddp),
+    "xgboost": on_table(xgboost),
+    "lightgbm": on_table(lightgbm),
     "steady": on_table(functools.partial(plain, batch_rows=8, work=15), workers=2),
 }
 
 
 def note_result(record, trainer, run, result, **more):
-    history = result.metrics.select("step", "loss").rows()
+    history = result.metrics.rows()
     facts = {"values": result.values, "steps": result.steps, "generations": result.generations}
     note(record, "trained", trainer=trainer, run=run, history=history, **facts, **more)
 
