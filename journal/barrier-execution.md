@@ -23,17 +23,18 @@ marks what was reasoned from the code.
 **The whole gang restarts, at the same size and with the same ranks.** Like Spark's map stage and torch
 elastic, unlike torchft. Going on with fewer members changes which rows meet in a step, and so the bits.
 Equal bits make one comparison a test of fencing, of exactly-once rows and of checkpoints together. The
-price is that every loss stops everyone, so the restart itself must be quick.
+price is that every loss stops everyone, so the restart itself must be quick. This is still the default. Since 0.3.0, a run
+can ask to go on with fewer members, through `min_workers`.
 
 **One durable generation number fences three things.** The controller issues it. Members connect with a key
-that only that generation has; the driver's `Switchboard` drops any message of another generation; and the
+that only that generation has; the driver drops any message of another generation; and the
 commit and the abort are writes to one record. Spark fences only its own barrier messages, and Ray Train
 does not fence the checkpoint record.
 
 **The coordinator is the user's program,** not the controller or a special actor. It already has the plan,
 the block locations and the function, and the controller then sees no steps or snapshots. Ray Train's
 controller is an actor that is not restarted. Ours may die: a submitted job's successor opens the same run
-by its call index, and reads the rest from the checkpoint.
+and reads the rest from the checkpoint. It found the run by its call index until 0.3.0: see [reruns](reruns.md).
 
 **The gang queues only when its first rows are near.** Until then its slots do the preprocessing. On a
 restart it queues at once, and lost rows are remade while the members start.

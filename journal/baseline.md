@@ -4,7 +4,7 @@ Commit 7914183, tag `baseline`, was the first to do the nightly job from start t
 same fresh logs in each of three rounds, on [a busy 32-core machine](../docs/performance.md#hardware-and-method).
 
 ```sh
-python benchmarks/nightly.py --size host
+python benchmarks/nightly.py --size host    # Now python -m benchmarks.jobs.nightly
 ```
 
 | | `baseline` | `ae0e67d` |

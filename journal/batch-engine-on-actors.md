@@ -19,7 +19,7 @@ marks what was reasoned from the code.
 
 ## What Drumline does, and why it differs
 
-**Executors are actors, as in RayDP, but they own nothing.** An executor is a leased actor with one method
+**Executors are actors, as in RayDP, but they own nothing.** An executor is an [ordinary actor](one-actor-system.md) on a lease, with one method
 that matters, `run(task)`. Whatever it makes goes into its node's store, and the gang reads it there. So an
 executor can be stopped at any moment for a gang, or after a second of idleness, and nothing is lost.
 RayDP cannot shrink without losing Spark's cache, and holds each row twice.
@@ -65,5 +65,5 @@ barrier after each. On the nightly job the barriers and one-task stages idle the
   the node for unreachable, and shunned it. A cluster's only node is never shunned. A store now checks its
   spill files' lengths when it is asked for its list, and forgets the damaged ones.
 
-Still open: a reader does not check the digest of what it reads, since it reads ranges. A bit that flips in
-a spill file would go unnoticed.
+A reader does not check the digest of what it reads, since it reads ranges. A bit that flipped in
+a spill file went unnoticed until those files got [checksums](spill-checksums.md).

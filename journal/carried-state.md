@@ -58,7 +58,7 @@ so its count is written through `ctypes`, after a check that the field holds wha
 
 ## Results
 
-`python -m tests.gang.loops 0 500`, run in five parts on Python 3.11, found no difference and no error. It killed members
+`python -m tests.training.loops 0 500`, run in five parts on Python 3.11, found no difference and no error. It killed members
 in 419 programs and the driver in 81. In 347 the last generation began from a checkpoint. The rest began at step 0,
 because their loop is saved less often, or they had stopped or been killed too early. Sixty more programs, without
 PyTorch, agreed on each of Python 3.12, 3.13 and 3.14.

@@ -9,7 +9,7 @@
 4. The driver joins the ranks' snapshots into a manifest, and has two nodes fetch and fsync every piece.
 5. The controller commits it if the generation is still current, the holders note that, and a third copy follows.
 
-Members stop only for steps 2 and 3. Rank 0 asks for the next checkpoint once this one is saved, so they never pile up.
+Since 0.3.0, step 2 also takes [the state that the loop carries](carried-state.md). Members stop only for steps 2 and 3. Rank 0 asks for the next checkpoint once this one is saved, so they never pile up.
 
 ## Measuring it
 

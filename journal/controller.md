@@ -59,7 +59,8 @@ to wait for.
 
 The limit: nodes that the old disk believes dead are waited for only 3 s, and nodes that it never knew not at
 all. Otherwise two machines that are gone for good would block every restart. If both holders of a newer
-checkpoint are among those and late, the controller finds out only when one of them registers.
+checkpoint are among those and late, the controller finds out only when one of them registers. [Old records](old-records.md) has
+the later work that narrowed this limit.
 
 ## Fewer than two machines
 

@@ -23,7 +23,7 @@ The last row was not on the list. It came from reading how a sort's ranges are s
 
 No fix of these can keep the old blocks. A stored block is read whole, and sinks cut a frame by its total size, which is
 unknown until all of it exists. `top_k` returns its values in an order that depends on every input row.
-So the dataset's record is version 2, and the planner asks it at three places. Results that are small stay whole in both versions.
+So the dataset's record became version 2, and the planner asked it at three places. ([Version 3](physical-plan.md) records the plan instead.) Results that are small stay whole in both versions.
 Of 16 plans, all gave the first release's counts and digests when given its record. Without it, the 11 ordinary ones did
 too, the nightly job among them.
 

@@ -18,7 +18,7 @@ Only the last was built (`operators/hot_keys.py`). The key's rows are in the sto
   thousandth of the values. It finds the two neighbours, and Polars interpolates them, so that result types and
   methods are not written twice. 10 million values took 2.3 s, with the shuffle.
 - A distinct count splits the key's rows again, by the value's hash. 10 million texts took 11 s.
-- Anything else loads only the columns that it reads.
+- Anything else loads only the columns that it reads. Moments, correlations and nested aggregates [got passes later](cliffs.md).
 
 **Found on the way.**
 

@@ -1,5 +1,7 @@
 # Getting a batch from the store into a step
 
+What this entry calls a hand is now called a shuffle buffer. [Row traffic](row-traffic.md) has the later compression of its rows.
+
 ## The problem
 
 At `host` size the median step took 0.84 ms and the p99 step 4.2 ms, and 4.1% of training time went to waits

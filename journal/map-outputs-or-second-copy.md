@@ -6,6 +6,8 @@ After a shuffle, every feature row depends on every input split. If a machine's 
 was kept, the whole input is read again. Either the intermediate outputs stay, so that only the lost share of
 each stage reruns, or each block of rows is copied to a second machine.
 
+The sizes here are from before shuffles were [compressed](two-pass-shuffle.md).
+
 ## Both, measured
 
 The second copy is commit 3422eeb, "Try a second copy of the feature rows". Once all rows are made, each node's

@@ -32,7 +32,8 @@ refuses writes too, and gives `OutOfSpaceError` after 20 s.
 - **No `sendfile`.** The socket would keep references to arena pages after the call returns, and a freed
   extent could be overwritten before a slow reader had copied it.
 - **No cache of feature rows on trainers' nodes.** 6 TB of rows cannot fit there, so the uncached path
-  has to be fast anyway. With one path, the one-host benchmarks measure the path that matters.
+  has to be fast anyway. With one path, the one-host benchmarks measure the path that matters. This held until
+  0.3.0, whose nodes [keep the rows that they will read again](row-traffic.md) while they have room.
 - **Pins belong to a connection that views keep alive.** The first draft released all pins in
   `Store.close()`. An array from `dl.get` that outlived its `with dl.connect()` block would then have been
   overwritten silently by the next job. `test_a_view_outlives_deletion_and_its_closed_store` holds this.

@@ -1,5 +1,7 @@
 # Preprocessing: where the time goes, and what moved it
 
+The figures are from before 0.3.0, which [skips CSV lines](csv-line-skipping.md) and has [another shuffle](two-pass-shuffle.md).
+
 ## The profile
 
 The nightly job on 4 GB, with 4 nodes of 4 slots on 16 virtual cores of an AMD EPYC. Times come from the

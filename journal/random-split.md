@@ -11,7 +11,7 @@ do not help, because they compare attempts within one query. This was found by r
 | Store the input once, for all sides | Nothing could stream, and the split would hold the whole dataset for as long as it lives. Left to the user: `materialize()` |
 | **Note each partition's order, and compare between queries** | Costs a hash of the rows, and only if a function comes before the split |
 
-Only the last was built (`engine/random_split.py`). Float and nested columns are left out of the digest unless there
+Only the last was built (`data/planner/random_split.py`). Float and nested columns are left out of the digest unless there
 are no others, so that added noise, which moves no row, is not refused.
 
 **Not covered.** The notes live in the driver, so sides made by different programs are not compared. Nor are

@@ -17,7 +17,7 @@ And a plan needs its schema before anything runs, so that mistakes are reported 
 | Let each block keep its types, and unify at the shuffle | An expression would mean different things in different blocks, such as `//` or an overflow |
 | **Sample ten files from first to last, and hold all others to the result** | A bounded start. A surprise later is an error with the file, the place and the option |
 
-These were compared by reasoning. The rules are in `sources/drift.py` and `docs/datasets.md`. A Parquet column
+These were compared by reasoning. The rules are in `data/io/drift.py` and `docs/files.md`. A Parquet column
 outside the sample is cast, and cast back, and accepted only if it is unchanged. Comparing types alone would
 refuse an Int64 file of small numbers in an Int32 dataset.
 

@@ -3,7 +3,8 @@
 ## What it is
 
 `python -m tests.simulation --seeds 100000` runs the production controller, the node's lease table and the
-store's budget. `--replay SEED` prints every input and effect. Nodes' disks, drivers and the records are models.
+store's budget. `--replay SEED` prints every input and effect. Nodes' disks, drivers and the records are models. This entry describes
+its first version. Since 0.3.0 it also drives the production code of placement, a gang's generations and its moves.
 Each seed has one to five nodes and jobs, and up to 14 faults in 7.5 simulated seconds: kills, power cuts,
 pauses, wiped disks, corrupt copies, cut and stalled links, cancellations, leader restarts, a replaced leader
 that wakes, and old disks under one controller or under three. Requests are late and are repeated. Then the faults stop, and every

@@ -30,4 +30,5 @@ each move of any rank costs the whole gang a cold cache: 12% for the first desig
 No run of the whole job showed a gain beyond the noise. It was never measured at full size on an idle host.
 Where cores are real, or their topology is exposed, the kernel does this already.
 
-The MPI script waits for slow cores just as we do, so this is the largest cost that both have left.
+The MPI script waits for slow cores just as we do, so this is the largest cost that both have left. Leaving a slow *machine*
+is another matter, and [was built later](moving.md).

@@ -1,5 +1,8 @@
 # The task runtime: one keeper, and batches
 
+The keeper and the `Ledger` of this entry are now called the task manager and the reference table. Datasets and gangs had
+actors of their own until 0.3.0: see [one actor system](one-actor-system.md).
+
 ## The problem
 
 Tasks and actor calls should mean what they mean in Ray, and run three times as fast, both one at a time and in
