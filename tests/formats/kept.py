@@ -1,17 +1,19 @@
-"""Clusters' disks as this version leaves them, and putting them back.
+"""Clusters' disks as each release left them, and putting them back.
 
-`python -m tests.formats.kept` writes the archives anew. Do that only when a format's version is raised.
+`python -m tests.formats.kept sqlite` (or `etcd`) adds this release's archive. Those of earlier releases stay.
 """
 
 import asyncio
 import contextlib
 import shutil
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
 
 import msgspec
 
+import drumline as dl
 from drumline.control.records import ControllerPeer
 from drumline.control.records.etcd.client import EtcdClient
 from drumline.rpc.certificates import write_credentials
@@ -64,17 +66,17 @@ def keep(store):
                 (cluster.dir / "etcd.json").write_bytes(msgspec.json.encode(asyncio.run(_dump_etcd(etcd))))
         cluster.down()
         patterns = "nodes/*/node.json", "nodes/*/vault/*", "controllers/c0/records.sqlite*", "etcd.json"
-        with tarfile.open(HERE / f"{store}.tar.gz", "w:gz") as archive:
+        with tarfile.open(HERE / f"{store}-{dl.__version__}.tar.gz", "w:gz") as archive:
             for path in sorted(path for pattern in patterns for path in cluster.dir.glob(pattern)):
                 archive.add(path, path.relative_to(cluster.dir))
 
 
-def put_back(store, cluster):
+def put_back(store, release, cluster):
     """Replace all that a running cluster knows, and start it again."""
     cluster.wipe(*NODES)
     if store == "sqlite":
         cluster.wipe("c0")
-    shutil.unpack_archive(HERE / f"{store}.tar.gz", cluster.dir, filter="data")
+    shutil.unpack_archive(HERE / f"{store}-{release}.tar.gz", cluster.dir, filter="data")
     if store == "etcd":
         dump = msgspec.json.decode((cluster.dir / "etcd.json").read_bytes(), type=EtcdDump)
         with _etcd_of(cluster) as etcd:
@@ -84,5 +86,4 @@ def put_back(store, cluster):
 
 
 if __name__ == "__main__":
-    for store in CONTROLLERS:
-        keep(store)
+    keep(sys.argv[1])

@@ -7,10 +7,12 @@ import pytest
 from tests.formats.kept import CONTROLLERS, PROGRAM, SIZE, put_back
 
 
-@pytest.mark.parametrize("store", CONTROLLERS)
-def test_a_kept_cluster_resumes_with_the_bits_of_a_straight_run(make_cluster, store):
+@pytest.mark.parametrize(("store", "release"), [("sqlite", "0.1.0"), ("etcd", "0.1.0"), ("sqlite", "0.3.0")])
+def test_a_kept_cluster_resumes_with_the_bits_of_a_straight_run(make_cluster, store, release):
     cluster = make_cluster(**SIZE, controllers=CONTROLLERS[store])
-    put_back(store, cluster)
+    put_back(store, release, cluster)
+    if release == "0.3.0":  # From that release on, a lone controller knows a copy of its files.
+        cluster.cli("confirm-records")
     [listed] = cluster.json("checkpoints", "list")
     assert (listed["name"], listed["saved_step"]) == ("kept", 20)
     resumed, straight = (json.loads(cluster.run(PROGRAM, mode).stdout) for mode in ("resume", "straight"))

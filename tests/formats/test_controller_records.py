@@ -1,0 +1,57 @@
+"""The fields and call notes that 0.3.0 added to the controller's records. Never write the file again."""
+
+from pathlib import Path
+
+import msgspec
+
+from drumline.control import schema
+from drumline.data.logical.clock_readings import Interval, Reading
+from drumline.data.replay import PlanNote
+from drumline.data.writes import WriteNote
+from drumline.protocol.types import Artifact
+from drumline.training.driver.calls import TrainNote
+
+FIXTURE = Path(__file__).with_name("controller-records-1.bin")
+RUN = schema.RunRecord(
+    id="r1",
+    job="j1",
+    index=0,
+    name="nightly",
+    workers=4,
+    slots_per_worker=2,
+    terms={"seed": "0"},
+    saved=Artifact("r1", 1, 50, False, "root"),
+    state="failed",
+    generations=3,
+    processor="AuthenticAMD avx2",
+    running=1,
+    started_at=100.0,
+    ended_at=160.0,
+    cancelled=True,
+    members=3,
+)
+TRAIN = TrainNote(
+    digest="call",
+    readings=[Reading("2027-01-02", 1798848000.0)],
+    unstable="refs",
+    interval=Interval(90.0, 100.0),
+    on_main_thread=True,
+    kept=PlanNote(settings={1: b"filter"}, materialized={2: ("rows", [b"pin"])}),
+)
+WRITE = WriteNote(folder="s3://logs/clean", stack=[("__main__", 12)], digest="plan", finished=True)
+
+
+def stored(kind):
+    return schema.load(msgspec.msgpack.decode(FIXTURE.read_bytes()), kind)
+
+
+def test_a_stored_run_keeps_its_processor_generation_size_and_times():
+    [run] = stored(schema.RunRecord)
+    assert run == RUN
+    assert (run.current, run.size) == (1, 3)
+
+
+def test_stored_call_notes_open_whole():
+    calls = stored(schema.CallRecord)
+    assert [(call.job, call.index) for call in calls] == [("j1", 0), ("j1", 1)]
+    assert [msgspec.msgpack.decode(call.note, type=TrainNote | WriteNote) for call in calls] == [TRAIN, WRITE]
