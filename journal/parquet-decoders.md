@@ -67,3 +67,23 @@ lower.
 The layer held each span a second time, so the S3 reader is now only told which ranges to expect. Coalescing costs
 15 MiB. The rest of the rise over 0.2.0 is there without it; the S3 client was replaced in between, and that share was
 not traced. On a file of 99 MB and 50 columns, a cluster makes 22 requests, where 0.2.0 made 1,006 and Polars makes 21.
+
+## Beside 0.2.0
+
+[The manual](../docs/parquet.md#speed) has the method.
+
+| Input | CPU s, 0.2.0 | CPU s | MiB, 0.2.0 | MiB | Requests, 0.2.0 | Requests |
+|---|---|---|---|---|---|---|
+| 8 million rows in 8 files, in groups of 120,000 | 0.22 (0.23) | 0.22 (0.23) | 143 | 144 | | |
+| The same with checksums | 0.21 (0.21) | 0.31 (0.33) | 143 | 145 | | |
+| The same with an INT96 column | 0.22 (0.22) | 0.26 (0.27) | 143 | 166 | | |
+| 8 million rows in one group | 0.28 (0.28) | 0.32 (0.33) | 222 | 224 | | |
+| The same with an INT96 column | 0.36 (0.43) | 0.32 (0.48) | 203 | 216 | | |
+| 2 million rows in groups of 1,000 | 0.22 (0.23) | 0.23 (0.24) | 164 | 166 | | |
+| 5,000 files of 10 rows | 0.68 (0.75) | 0.66 (0.71) | 139 | 142 | | |
+| S3: 8 files, in groups of 120,000 | 0.89 (0.89) | 0.62 (0.69) | 202 | 255 | 1,038 | 52 |
+| S3: groups of 1,000 | 2.20 (2.26) | 1.61 (1.79) | 160 | 184 | 2,021 | 16 |
+| S3: one group | 0.56 (0.67) | 0.53 (0.63) | 233 | 233 | 375 | 128 |
+
+Release 0.2.0 did not check checksums, INT96 years or the UTF-8 that Arrow decodes. An INT96 column in a large row
+group is decoded twice; in other series, that input took 1.4 to 1.8 times as long as in 0.2.0.
