@@ -8,7 +8,7 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import islice, pairwise
+from itertools import islice, pairwise, product
 
 import numpy as np
 
@@ -46,6 +46,12 @@ class Evidence:
     @cached_property
     def steps(self):
         return {(entry.generation, entry.rank, entry.step): entry for entry in self.record[Stepped]}
+
+    @cached_property
+    def sizes(self):
+        """By generation."""
+        resized = {began.generation: began.size for began in self.record[Began] if began.size}
+        return defaultdict(lambda: self.workers, resized)
 
     @cached_property
     def starts(self):
@@ -88,15 +94,16 @@ def _stretches(state):
 
 def exact_members(evidence):
     """1. Each all-reduce involves exactly one generation's members. Aborted work reaches no checkpoint."""
-    ranks, tokens, sums = range(evidence.workers), {}, {}
+    tokens, sums = {}, {}
     for began in evidence.record[Began]:
         if tokens.setdefault((began.generation, began.rank), began.token) != began.token:
             yield f"two processes were rank {began.rank} of generation {began.generation}"
     for entry in evidence.record[Stepped]:
         what = f"step {entry.step} of generation {entry.generation} gave rank {entry.rank}"
+        ranks = range(evidence.sizes[entry.generation])
         if entry.tokens != (members := [tokens.get((entry.generation, rank)) for rank in ranks]):
             yield f"{what} the tokens {entry.tokens}, and its members' are {members}"
-        elif entry.steps != [entry.step] * evidence.workers:
+        elif entry.steps != [entry.step] * len(ranks):
             yield f"{what} contributions from the steps {entry.steps}"
         elif sums.setdefault((entry.generation, entry.step), entry.sums) != entry.sums:
             yield f"{what} other sums than its peers"
@@ -114,9 +121,10 @@ def each_row_once(evidence):
     """2. In the steps that made the result, each epoch has every row exactly once."""
     for trained in evidence.record[Trained][-1:]:
         by_epoch = defaultdict(list)
-        for rank, state in enumerate(trained.states):
+        for last_rank, state in enumerate(trained.states):
             for generation, steps in _stretches(state):
-                for step in steps:
+                ranks = range(last_rank, evidence.sizes[generation], len(trained.states))
+                for rank, step in product(ranks, steps):
                     if entry := evidence.steps.get((generation, rank, step)):
                         by_epoch[entry.epoch].append(entry.row_ids)
                     else:
@@ -162,7 +170,8 @@ def saved_for_good(evidence):
             yield f"the members of generation {began.generation} began at different steps"
 
     for where, rank, state in evidence.checkpoints:
-        made = state.lineage and evidence.steps.get((state.lineage[-1][0], rank, state.step - 1))
+        maker = state.lineage and state.lineage[-1][0]
+        made = maker and evidence.steps.get((maker, rank % evidence.sizes[maker], state.step - 1))
         if (state.step or state.lineage) and not (made and made.digest == state.digest):
             yield f"{where} gave rank {rank} a state that it never had after {state.step} steps"
     for trained in record[Trained][-1:]:
@@ -203,7 +212,7 @@ def _members_without_the_rest(evidence):
             has_died = pids.difference(running, sample.stopped) and sample.at < done_at.get(
                 generation, math.inf
             )
-            if not (held := len(pids & in_reach)) or len(pids & running) == evidence.workers:
+            if not (held := len(pids & in_reach)) or len(pids & running) == evidence.sizes[generation]:
                 partial_s[generation] = 0
                 seen_at.pop(generation, None)
             elif sample.at > admitted_at[generation]:

@@ -28,7 +28,7 @@ from tests.faults.hosts import Hosts
 from tests.faults.injector import Injector
 from tests.faults.record import Began, Called, Injected, Sampled, Stepped, Trained
 from tests.faults.schedule import draw, draw_with_move
-from tests.faults.trial import SMALL, Job, Trial, generate_logs, prepare
+from tests.faults.trial import RESIZING, SMALL, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 from tests.support.network import namespaces_work
 
@@ -42,6 +42,7 @@ class Outcome:
     problems: dict[str, list[str]] = field(default_factory=dict)
     faults: list[tuple[str, str]] = field(default_factory=list)  # What landed, and in which phase.
     generations: int = 0
+    sizes: list[int] = field(default_factory=list)  # Of each generation, if the gang may be resized.
     longest_stall_s: float = 0  # From a step, fault or cure to the next step.
     spilled: bool = False
     seconds: float = 0
@@ -84,6 +85,7 @@ def _count(record, cured_at, job, outcome):
         if (phase := _phase(record, job, fault)) != TOO_LATE:
             outcome.faults.append((f"{fault.kind}: {fault.target}", phase))
     outcome.generations = len({began.generation for began in record[Began]})
+    outcome.sizes = [began.size for began in record[Began] if began.size and not began.rank]
     outcome.spilled = any(any(sample.spilled_bytes.values()) for sample in record[Sampled])
     steps = {entry.at for entry in record[Stepped] + record[Trained][:1]}
     times = sorted([*steps, *cured_at, *(entry.at for entry in record[Called][:1] + record[Injected])])
@@ -147,6 +149,8 @@ def _summarise(outcomes, schedules, seconds):
     print("Runs:", traits)
     print(f"{len(faults)} of {sum(len(s.faults) for s in schedules)} faults landed while the job ran.")
     print(f"{sum(outcome.generations for outcome in outcomes)} generations began.")
+    if resized := [outcome.seed for outcome in outcomes if len(set(outcome.sizes)) > 1]:
+        print(f"The gang changed size in {len(resized)} seeds: {sorted(resized)}")
     print(f"The longest stall was {max(outcome.longest_stall_s for outcome in outcomes):.1f} s.")
     print(
         f"{len(outcomes) - len(failed)} of {len(outcomes)} seeds passed in {seconds:.0f} s. Failed: {failed}"
@@ -189,6 +193,7 @@ def main():
     parser.add_argument("--data", type=Path, help="from examples/nightly/generate.py; made if not given")
     parser.add_argument("--epochs", type=int, default=20, help="3 meets as many faults for half the CPU")
     parser.add_argument("--moves", action="store_true", help="throttle a node, and strike as the gang moves")
+    parser.add_argument("--resizes", action="store_true", help="a gang of 7 that may shrink to 2")
     args = parser.parse_args()
     drawing = draw_with_move if args.moves else draw
 
@@ -197,7 +202,7 @@ def main():
     with tempfile.TemporaryDirectory(dir=scratch) as shared:
         with open(Path(shared, "clean.txt"), "w") as story, contextlib.redirect_stdout(story):
             data = args.data.absolute() if args.data else generate_logs(Path(shared, "data"))
-            job = prepare(data, shared, epochs=args.epochs)
+            job = prepare(data, shared, epochs=args.epochs, **RESIZING if args.resizes else {})
         schedules = [drawing(seed, job.steps, job.epochs) for seed in args.seeds]
         if any(schedule.namespaces for schedule in schedules) and not namespaces_work():
             sys.exit("Some of these seeds need iproute2, nftables and the right to make network namespaces.")

@@ -41,6 +41,7 @@ class Began(Entry):
     token: int  # Random. This process adds it to each all-reduce, in its rank's lane.
     state: State
     trial_steps: int = 0  # If it was started for a move, the steps after which it must be accepted to go on.
+    size: int = 0  # Of its generation, if the gang may be resized.
 
 
 class Stepped(Entry):

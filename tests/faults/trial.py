@@ -22,6 +22,7 @@ HERE = Path(__file__).parent
 REPOSITORY = HERE.parent.parent
 NIGHTLY = REPOSITORY / "examples" / "nightly"
 SMALL = {"nodes": 4, "slots": 2, "memory": "256MB"}
+RESIZING = {"workers": 7, "min_workers": 2}  # It cannot lose a node and stay whole.
 SAMPLE_INTERVAL_S = 0.25
 FINISH_PATIENCE_S = 300
 
@@ -33,6 +34,7 @@ class Job:
     data: Path
     row_ids: np.ndarray
     workers: int = 4
+    min_workers: int | None = None  # A run that is resized has other bits than the clean one.
     epochs: int = 20
     workload: str = "workload"  # A module under tests.faults, whose `main` is the program.
     clean: dict[tuple[int, int], str] | None = None
@@ -74,6 +76,7 @@ class Trial:
         self._arguments = [job.data, self.record.folder, f"--name={name}", f"--workers={job.workers}"]
         self._arguments += [f"--epochs={job.epochs}", *(f"--hold={point}" for point in holds)]
         self._arguments += [f"--checkpoint-every={every}"] if every else []
+        self._arguments += [f"--min-workers={job.min_workers}"] if job.min_workers else []
         self._nodes = {node["id"]: node for node in cluster.status()["nodes"]}
         self.disks = {id: Path(node["dir"]) for id, node in self._nodes.items()}
         self._done = threading.Event()
@@ -146,7 +149,8 @@ class Trial:
     def violations(self):
         job, node = self.job, next(iter(self._nodes.values()))
         sizes = job.workers, job.epochs, node["slots"], node["store_capacity"]
-        found = violations(Evidence(self.record.refresh(), *sizes, job.row_ids, job.clean))
+        clean = None if job.min_workers else job.clean
+        found = violations(Evidence(self.record.refresh(), *sizes, job.row_ids, clean))
         self._was_violated = bool(found)
         return found
 

@@ -39,7 +39,7 @@ def hold(folder, point):
         time.sleep(0.002)
 
 
-def fit(gang, job, folder, epochs, holds):
+def fit(gang, job, folder, epochs, holds, resizes=False):
     generation, rank, size = (job, gang.generation), gang.rank, gang.size
     recorder, token = Recorder(folder, "member"), 1 + secrets.randbelow(EXACT_IN_FLOAT32 - 1)
     model, lineage, last = Model(), [], {}
@@ -48,7 +48,8 @@ def fit(gang, job, folder, epochs, holds):
     tracked |= {"lineage": lineage, "last": last}
     gang.track(**tracked)
     trial_steps = gang._steps._orders.steps_to_compare  # The one thing that a user could not see.
-    recorder.add(Began(generation, rank, os.getpid(), token, state_of(gang.step, **tracked), trial_steps))
+    first_state = state_of(gang.step, **tracked)
+    recorder.add(Began(generation, rank, os.getpid(), token, first_state, trial_steps, size * resizes))
     sent = np.zeros(2 * size + len(model.sums), np.float32)
     sent[rank] = token
     for epoch in gang.epochs(epochs):
@@ -57,11 +58,13 @@ def fit(gang, job, folder, epochs, holds):
                 hold(folder, gang.step)
             if not lineage or lineage[-1][0] != generation:
                 lineage.append((generation, gang.step))
-            sent[size + rank], sent[2 * size :] = gang.step, model.backward(batch["x"], batch["y"])
-            got = gang.all_reduce(sent)
+            lanes = sent.copy() if resizes else sent  # No state may depend on the rank or the size then.
+            lanes[size + rank], lanes[2 * size :] = gang.step, model.backward(batch["x"], batch["y"])
+            got = gang.all_reduce(lanes)
             tokens, steps, sums = got[:size].tolist(), got[size : 2 * size].tolist(), got[2 * size :]
             last["loss"] = model.update(sums)
-            eaten[0] = int(digest_of(eaten, batch["row_id"], batch["x"], batch["y"]), 16)
+            inputs = [sums] if resizes else [batch["row_id"], batch["x"], batch["y"]]
+            eaten[0] = int(digest_of(eaten, *inputs), 16)
             where, ids = (generation, rank, epoch.index, gang.step), batch["row_id"].tobytes()
             after = state_of(gang.step + 1, **tracked).digest
             recorder.add(Stepped(*where, ids, tokens, steps, digest_of(sums), after))
@@ -100,6 +103,7 @@ def main(rows=feature_rows, fit=fit):
     parser.add_argument("record", type=Path)
     parser.add_argument("--name", required=True)
     parser.add_argument("--workers", type=int, required=True)
+    parser.add_argument("--min-workers", type=int)
     parser.add_argument("--epochs", type=int, required=True)
     parser.add_argument("--checkpoint-every", type=int)
     parser.add_argument("--hold", action="append", default=[])
@@ -110,11 +114,13 @@ def main(rows=feature_rows, fit=fit):
     try:
         session = connect_when_up() if args.resume else dl.connect()
         job = int(session.caller.job.removeprefix("j"))
+        fit = partial(fit, resizes=True) if args.min_workers else fit
         train = partial(
             dl.train,
             partial(fit, job=job, folder=args.record, epochs=args.epochs, holds=set(args.hold)),
             rows(args.data),
             workers=args.workers,
+            min_workers=args.min_workers,
             name=args.name,
             checkpoint_every=args.checkpoint_every,
         )

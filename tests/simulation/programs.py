@@ -22,6 +22,7 @@ class Workload:
     slots_per_worker: int
     steps: int
     lends: bool
+    sizes: tuple[int, int] | None = None
     job: str | None = None
     finished: bool = False
     excused: bool = False  # A fault or an operator has ended it, as the design allows.
@@ -158,7 +159,9 @@ class Driver(Client):
         run = yield messages.OpenRun(self.caller, 0, workload.name, *shape, {}, False)
         self._newest, is_over = run.generations - 1, run.state == "finished"
         while not is_over:
-            placement = yield messages.AdmitGang(self.caller, run.id, self._newest, None, lent=workload.lends)
+            placement = yield messages.AdmitGang(
+                self.caller, run.id, self._newest, None, lent=workload.lends, sizes=workload.sizes
+            )
             self._newest = placement.generation
             try:
                 is_over = yield from self._run_generation(run.id, placement)

@@ -6,9 +6,10 @@ from tests.simulation.fleet import Fleet
 from tests.simulation.generation import Generation
 from tests.simulation.moves import Moves
 from tests.simulation.moving_cluster import MovingCluster
+from tests.simulation.resizing_cluster import ResizingCluster
 from tests.simulation.store import Store
 
-MOVING_EVERY = 3  # A cluster is most of a seed's time.
+MOVING_EVERY, RESIZING_EVERY = 3, 6  # A cluster is most of a seed's time.
 
 
 def simulate(seed, trace=False):
@@ -21,6 +22,8 @@ def simulate(seed, trace=False):
     Moves(seed).run()
     if seed % MOVING_EVERY == 0:
         MovingCluster(seed, trace).run()
+    if seed % RESIZING_EVERY == 1:
+        ResizingCluster(seed, trace).run()
 
 
 def failure_of(seed):

@@ -131,7 +131,19 @@ def let_trials_commit(commit, runs, call, request):
     commit(runs, call, request)
 
 
+def never_shrink(add, queue, ticket):
+    ticket.workers = ticket.most_workers
+    add(queue, ticket)
+
+
+def shrink_to_one(add, queue, ticket):
+    ticket.workers = 1
+    add(queue, ticket)
+
+
 DEFECTS = {
+    "a gang waits instead of shrinking": ("progress", wrapped(gang_queue.GangQueue, "add", never_shrink)),
+    "a gang shrinks too far": ("gang size", wrapped(gang_queue.GangQueue, "add", shrink_to_one)),
     "lost state passes for a clock": (
         "same result",
         wrapped(MoveState, "_on_new_paused", excuse_every_difference),

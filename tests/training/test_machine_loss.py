@@ -71,6 +71,31 @@ def test_losing_a_machine_gives_the_same_bits(cluster, clean, fault):
     assert "restarts from step 20" in program.stderr
 
 
+SHRINKING = PROGRAM.replace("workers=4,", "workers=6, min_workers=3,").replace("range(800", "range(2400")
+
+
+def lose_a_machine(cluster, source):
+    program = cluster.start(source, gate := cluster.work / "go")
+    program.wait_for_output("holding")
+    cluster.wipe(held_gang(cluster)["members"][-1]["node"])
+    gate.touch()
+    return program
+
+
+def test_a_gang_that_no_longer_fits_goes_on_smaller(cluster):
+    program = lose_a_machine(cluster, SHRINKING)
+    assert [value[0] for value in result_of(program)["values"]] == [3 * 2400] * 4
+    assert "goes on with 4 of its 6 workers" in program.stderr
+
+
+def test_a_gang_whose_ranks_have_their_own_state_waits_for_its_size(cluster):
+    own_state = "def hold(gang, steps=[]):\n        steps.append(gang.rank)"
+    program = lose_a_machine(cluster, SHRINKING.replace("def hold(gang):", own_state))
+    program.wait_for_output("waits for room for 6 workers")
+    cluster.cli("up")
+    assert [value[0] for value in result_of(program)["values"]] == [3 * 2400] * 6
+
+
 def test_a_silent_machine_is_blamed_however_late_its_death_is_recorded(cluster, clean):
     program = cluster.start(PROGRAM, gate := cluster.work / "go")
     program.wait_for_output("holding")

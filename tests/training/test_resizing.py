@@ -91,12 +91,14 @@ def with_scratch(name, stop):
         rng, last, draws = np.random.default_rng(gang.rank), {}, []
         gang.track(weights=weights, last=last)
         for epoch in gang.epochs(1):
+            began_in = os.getpid()
             for batch in epoch.batches(10):
                 stop_once_saved(gang, name, stop)
                 cache.ids, last["first"] = batch["id"], int(batch["id"][0])
                 gradient[:2] = len(cache.ids), cache.ids.sum()
                 weights += gang.all_reduce(gradient)[:2]
                 draws.append(gang.all_gather((rng.random(), random.random(), np.random.random())))
+            assert began_in == os.getpid()
         return weights.tolist(), cache.rank, draws
 
     return fit
@@ -163,6 +165,23 @@ def test_state_that_differs_by_rank_is_refused_by_name_and_the_checkpoint_stays(
     with pytest.raises(dl.ResumeError, match=rf"own fit\.state\.{named}.*workers=3"):
         train(make(None), step.__name__, 2, resume=True)
     assert train(make(None), step.__name__, 3, resume=True).steps == 3
+
+
+def test_a_plain_variable_is_refused_too():
+    def make(stop):
+        def fit(gang):
+            for epoch in gang.epochs(1):
+                total = 0
+                for batch in epoch.batches(50):
+                    stop_once_saved(gang, "variable", stop)
+                    total += int(batch["id"].sum())
+                print(total)
+
+        return fit
+
+    stopped(make(2), "variable", 3)
+    with pytest.raises(dl.ResumeError, match=r"own fit\.total,"):
+        train(make(None), "variable", 4, resume=True)
 
 
 def test_a_run_without_a_loop_refuses_tracked_state_that_differs():

@@ -40,13 +40,7 @@ class Takeover:
     def restore(self, restore: Callable[[RankState], None]) -> None:
         """Call at the place where the checkpoint was saved. `restore` puts one rank's state there."""
         resumption, tracker = self._resumption, self._tracker
-        first, *others = resumption.compared
-        restore(first)
-        reference, found = uneven.Reference(self._leaves(tracker.carrier.live_variables())), []
-        for state in (*others, resumption.state):
-            restore(state)
-            found.append(reference.differences(self._leaves(tracker.carrier.live_variables())))
-        differences = uneven.merged(self._group.all_gather(uneven.merged(found)))
+        differences, remade = self._compare(restore)
         if late := self._uncompared - tracker.objects.keys():
             self._refuse(sorted(late))
         self._uncompared = set()
@@ -56,7 +50,7 @@ class Takeover:
             self._refuse(sorted(names))
         is_new_rank = self._group.rank >= resumption.workers
         seed = [self._seed, self._group.rank, resumption.position.step] if is_new_rank else None
-        variables = tracker.carrier.live_variables()
+        variables = tracker.carrier.live_variables() | remade
         self._spoiled = uneven.Spoiled(self._refuse)
         self._spoiled.spoil(self._leaves(variables), differences, seed)
         tracker.carrier.assign(variables)
@@ -81,6 +75,28 @@ class Takeover:
         """Call if the function raises in its first step, since a NaN may be the cause."""
         if self._spoiled and self._spoiled.names:
             self._refuse(self._spoiled.names, f". Without them, the first step raised {error!r}")
+
+    def _compare(self, restore: Callable[[RankState], None]) -> tuple[uneven.Differences, dict[str, Any]]:
+        """Ends with this member's own state restored.
+
+        Also returns new values for what differs only because code above the batch loop made it, such as the
+        epoch's start time. That code has run again in this member.
+        """
+        carrier, (first, *others) = self._tracker.carrier, self._resumption.compared
+        restore(first)
+        reference = uneven.Reference(self._leaves(carrier.live_variables()))
+        found, left_as_made = [], set(carrier.left_as_made)
+        for state in (*others, self._resumption.state):
+            restore(state)
+            found.append(reference.differences(self._leaves(carrier.live_variables())))
+            left_as_made.intersection_update(carrier.left_as_made)
+        gathered = self._group.all_gather((uneven.merged(found), left_as_made))
+        differences = uneven.merged([each for each, _ in gathered])
+        names = left_as_made.intersection(differences, carrier.made_above, *(each for _, each in gathered))
+        return (
+            {name: bits for name, bits in differences.items() if name not in names},
+            {name: carrier.made_above[name] for name in names},
+        )
 
     def _leaves(self, variables: dict[str, Any]) -> dict[str, uneven.Leaf]:
         objects = self._tracker.objects

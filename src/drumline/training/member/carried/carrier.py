@@ -86,6 +86,8 @@ class Carrier:
         self._saved_labels: list[str] = []
         self._numbers: dict[Path, dict[Any, Any]] = {}
         self._holding_numbers: list[Node] = []
+        self.made_above: dict[str, Any] = {}  # Plain values that this epoch made before its first batch.
+        self.left_as_made: list[str] = []  # Those that the batch loop had not changed, in the state restored.
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
 
     def enter_epochs(self, source: object, tracked: TrackedArrays, saved_labels: list[str]) -> None:
@@ -116,6 +118,8 @@ class Carrier:
 
     def enter_batches(self, source: object) -> None:
         self._batches = _Loop(_weakly(source), frames.calls_below(self.top))
+        now, older = self._variables(self._batches.first or []), self._variables(self._epoch_calls or [])
+        self.made_above = {name: now[name] for name in now if type(now[name]) in PLAIN and name not in older}
 
     def capture(self, tracked: TrackedArrays, in_epoch: bool, is_last: bool = False) -> Capture:
         outer = self._epoch_calls
@@ -136,13 +140,15 @@ class Carrier:
 
         memory = set(map(arrays.memory_of, tracked.values()))
         writer = ChangeWriter(self.baseline, memory, self.epoch_index, is_the_loops)
+        variables = self._variables(outer + calls)
         try:
-            writer.write(self._variables(outer + calls))
+            writer.write(variables)
         except Exception as error:  # Any object's own pickling code may raise anything.
             return Capture(f"its variables cannot be pickled: {error}")
         counts = [frames.count_of(each) for each in self._counters(self._batches)] if wrappers else []
         loop = {
             "numbers": self._changed_numbers(outer) if in_epoch else {},
+            "left as made": [name for name, made in self.made_above.items() if variables.get(name) is made],
             "batch counts": counts if in_epoch else [],
             "epoch counts": self._epoch_counts(in_epoch) if wrappers else [],
         }
@@ -162,6 +168,7 @@ class Carrier:
             if value.arrays
         }
         loop = unpack(saved.loop, pieces)
+        self.left_as_made = loop.get("left as made", [])
         values = ChangeReader(self.baseline, streams, data, self.epoch_at).apply(self._variables(calls))
         if not in_epoch:
             values |= loop["numbers"].pop((), {})

@@ -1,0 +1,47 @@
+"""A seed's cluster once more, with gangs that may shrink, and a node that stays away until they finish."""
+
+from drumline.protocol.control_messages import AdmitGang
+from tests.simulation.checkers import Checkers
+from tests.simulation.cluster import FAULTS_BEGIN_S, FAULTS_END_S, Cluster
+from tests.simulation.nodes import Node
+
+
+class ResizeCheckers(Checkers):
+    def _on_reply(self, request, acknowledged_before, value):
+        if type(request) is AdmitGang:
+            (fewest, most), ranks = request.sizes, [lease.rank for lease in value.leases]
+            is_whole = fewest <= len(ranks) <= most and ranks == list(range(len(ranks)))
+            self.require(is_whole, "gang size", f"{request.run} got the ranks {ranks}")
+        super()._on_reply(request, acknowledged_before, value)
+
+
+class ResizingCluster(Cluster):
+    checkers_class = ResizeCheckers
+
+    def __init__(self, seed, trace=False):
+        super().__init__(seed, trace)
+        if len(self.nodes) > 2:  # A checkpoint needs two.
+            self._may_lose_a_disk = False
+            self.world.after(self.random.uniform(FAULTS_BEGIN_S, FAULTS_END_S), self._take_node_away)
+
+    def _draw_workload(self, name, slots):
+        workload = super()._draw_workload(name, slots)
+        per_node = slots // workload.slots_per_worker
+        workload.workers = self.random.choice((workload.workers or 1, len(self.nodes) * per_node))
+        without_a_node = max(1, len(self.nodes) - 1) * per_node
+        workload.sizes = self.random.randint(1, min(workload.workers, without_a_node)), workload.workers
+        return workload
+
+    def _take_node_away(self):
+        def return_once_all_have_finished():
+            if all(each.finished or each.excused for each in self.workloads.values()):
+                self.nodes[node.info.id] = Node(self, self._infos[node.info.id], node.disk)
+            else:
+                self.world.after(1.0, return_once_all_have_finished)
+
+        if (node := self.random.choice(list(self.nodes.values()))).alive:
+            self.world.log("FAULT", "_take_node_away", node.info.id)
+            self.checkers.disturbed.add(node.info.id)
+            self.checkers.restart_hold_clocks()
+            node.kill(self.random.random() < 0.5)
+            self.world.after(1.0, return_once_all_have_finished)
