@@ -36,6 +36,23 @@ def drivers(bench):
     return [(id, order.caller.attempt) for id, node in bench.nodes.items() for order in node.drivers]
 
 
+def test_a_gang_that_has_shrunk_outlasts_its_leader_and_grows_at_a_restart():
+    def admit(after):
+        answer = program.send(messages.AdmitGang(program.caller, run.id, after, None, sizes=(5, 8)))
+        bench.wait(0.2)
+        return answer
+
+    program, run, _ = train(bench := Bench(), workers=8)
+    bench.kill("n3")
+    assert len((smaller := admit(0).result()).leases) == 6
+    bench.restart_controller(reporting=["n0", "n1", "n2", "n3"])
+    program.reconnect()
+    assert admit(0).result() == smaller
+    assert len(admit(1).result().leases) == 8
+    bench.kill("n2"), bench.kill("n3")
+    assert not admit(2).done
+
+
 def test_silence_takes_two_seconds_and_the_node_rejoins_as_a_new_incarnation():
     bench = Bench()
     bench.nodes["n1"].is_silent = True
