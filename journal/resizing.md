@@ -1,0 +1,69 @@
+# Going on with another size
+
+## The problem
+
+In 0.2.0 a checkpoint named a batch in each rank's own stream of rows, and held each rank's own state. Both mean nothing to a
+gang of another size, so such a resume was refused, and a gang that had lost a machine waited for it. Two things were needed: a
+way to give out the unread rows, and a way to tell which state a new gang may take.
+
+In each table, only the chosen option was built. The others were rejected by argument, and have no figures.
+
+## The rows
+
+| Option | Why not |
+|---|---|
+| Start the epoch again, or skip its rest | Rows come twice or never |
+| One global order that any size cuts into batches | A member shuffles its own buffers and keeps its own chunks, which is what makes rows cheap. Every run would pay for a rare event |
+| Store the unread rows' ids | The checkpoint grows with the data |
+| Plan the unread rows anew | Half-read buffers leave single scattered rows, and each would be a range to fetch |
+| **Let new ranks read stretches of the old streams** | Chosen |
+
+Ranks never differ by more than a row, even in an epoch's shared last batches. So the finished rows are always the first
+global indexes, and a resize is three numbers: the workers, the rows and the batch. The epoch keeps the windows of the size
+that began it. In each window, the old ranks' unread rows are laid end to end and cut into new shares. A second resize
+applies the same step to the result. A new rank fetches whole buffers and takes a slice of their old order, so it reads two
+partly used buffers for each stretch. A buffer samples its whole window, so the mixing stays as it was. Prefetching needed no
+change but an offset.
+
+The batch size is known only when `fn` asks for batches, so the resizes travel in each request for rows. The row count comes
+from the members. Computing it from the step would need the epoch's length, which a streaming first epoch does not know yet.
+
+## The state
+
+The nightly model keeps its gradient in an array that differs on every rank and is overwritten in every step. A rank's running
+loss looks just the same in a checkpoint. The first must not stop a resume, and the second must.
+
+| Option | Why not |
+|---|---|
+| Give every rank the state of rank 0 | A sum over each rank's own rows is silently wrong |
+| Refuse all that differs | It refuses the nightly example |
+| Carry only tracked state | An untracked optimiser silently starts again |
+| Read the bytecode | It shows dead variables, which are left out already, but not what happens to an attribute or inside NumPy |
+| Run two trial generations from different ranks' states, and compare | It would also see the reads that NaN misses. But it takes two more generations just after a loss, tries only two ranks' values, and cannot serve `deterministic=False` |
+| **Spoil what differs, and look after one step** | Chosen |
+
+Each member restores a few old ranks' states in turn and compares them with rank 0's, element by element, and one gather joins
+the findings. Pickles could not be compared, since they share a memo and name a variable, not the attribute that differs. No
+snapshot can precede the end of the first step, so nothing spoiled is ever saved. The price is that a read which leaves no trace
+passes: `x is None`, or a comparison with NaN.
+
+Three kinds of state differ by rank in most PyTorch programs and are let through by rule: random generators, batch-norm
+statistics, and plain values such as a start time that the epoch makes above its batch loop.
+
+With `min_workers`, a refusal does not fail the run. The gang waits for the size that saved the checkpoint, as it would have
+without the option.
+
+## What went wrong on the way
+
+The first tests with another batch size got batches of the old size. A checkpoint noted every number as of the epoch's start,
+constants included, so code above the batch loop saw the saved value of an edited constant. Only numbers that have since changed
+are noted now.
+
+## Results
+
+- 6 million rows of 72 bytes, read once through three stores of 64 MB, went from 4 workers and 512 rows to 3 and 700, and then to 5
+  and 300. The count and two sums of the ids were exact. Both examples went on at other sizes with their `fit` unchanged, and
+  so did a run that 0.2.0 had stopped in mid-epoch.
+- `random_runs --resizes --seeds 0:16 --epochs 3` passed every seed, with 60 faults. The gang changed size in seven seeds.
+- The simulator's resizing cluster passed seeds 0 to 1,233.
+- STEPCOST
