@@ -66,4 +66,5 @@ are noted now.
   so did a run that 0.2.0 had stopped in mid-epoch.
 - `random_runs --resizes --seeds 0:16 --epochs 3` passed every seed, with 60 faults. The gang changed size in seven seeds.
 - The simulator's resizing cluster passed seeds 0 to 1,233.
-- STEPCOST
+- A step gained one test and one addition. An empty step's median CPU time, in eight alternating runs on a crowded host, fell in two
+  groups: 4.41 to 4.53 and 6.57 to 7.23 µs before, and 4.53 to 4.59 and 6.23 to 6.96 µs after.

@@ -4,6 +4,7 @@ import pytest
 
 from tests.faults.random_runs import run_seed
 from tests.faults.schedule import draw, draw_with_move
+from tests.faults.trial import RESIZING, prepare
 from tests.support.network import namespaces_work
 
 
@@ -21,3 +22,10 @@ def test_a_fault_beside_a_move_breaks_no_promise(job, tmp_path):
     outcome = run_seed(0, job, tmp_path, draw_with_move)
     assert outcome.problems == {}
     assert outcome.generations > 1
+
+
+def test_faults_that_resize_a_gang_break_no_promise(small_logs, tmp_path):
+    """Two lost nodes, a power loss and a killed program."""
+    outcome = run_seed(3, prepare(small_logs, tmp_path, epochs=3, **RESIZING), tmp_path)
+    assert outcome.problems == {}
+    assert len(set(outcome.sizes)) > 1
