@@ -7,7 +7,7 @@ from drumline.training.collectives.group import Peer
 from drumline.training.driver import generation_state as state
 from drumline.training.driver.stalls import HEARTBEAT_S, TICK_S
 from drumline.training.failures import GenerationLostError
-from drumline.training.messages import MemberCutOff, MemberFailed, MemberHeartbeat, Sender
+from drumline.training.messages import MemberCutOff, MemberFailed, MemberHeartbeat, MemberPresent, Sender
 from tests.simulation.world import World, require
 
 TRAINING_S, STEP_TIMEOUT_S, LONG_ENOUGH_S = 3.0, 8.0, 30.0
@@ -30,6 +30,8 @@ class Generation:
         for rank in self.ranks:
             self.world.after(self.random.random(), self.start, rank)
         fault = self.random.choice(["none", "crash", "machine", "raises", "hangs", "silent link"])
+        # Its connections may tell of a loss long before the lost member's node or the controller does.
+        self.uses_library = self.random.random() < 0.5
         if fault != "none":
             self.world.after(self.random.uniform(0, TRAINING_S + 2), self.strike, fault)
         self.world.run_until(LONG_ENOUGH_S)
@@ -46,6 +48,8 @@ class Generation:
                     whole = [peer.address for peer in peers] == [f"a{rank}" for rank in self.ranks]
                     require(whole and not self.launched, "exact members", f"launched with {peers}")
                     self.launch()
+                case state.CallRoll():
+                    self.answer_roll_call()
                 case state.SetTimer(after_s, later):
                     self.world.after(after_s, self.deliver, later)
                 case state.AbortAtController():
@@ -75,6 +79,13 @@ class Generation:
         if not self.ends:
             self.world.after(HEARTBEAT_S, self.beat)
 
+    def answer_roll_call(self):
+        """Lost members cannot answer, and nor can one that holds the interpreter's lock."""
+        for rank in self.ranks:
+            is_lost = rank == self.victim and self.fault in ("crash", "machine")
+            if not is_lost and self.random.random() < 0.9:
+                self.send(MemberPresent(self.sender(rank)))
+
     def finish(self):
         """The commit ends the members' leases, and their nodes may say so before the controller answers."""
         if not self.fault:
@@ -96,13 +107,16 @@ class Generation:
             self.send(MemberCutOff(self.sender(others[0]), "silence", victim, silent=True))
         elif fault != "hangs":
             died = f"rank {victim} on node n{victim} died"
-            self.send(
-                state.MemberExited(victim, ActorExit("exited" if fault == "crash" else "machine lost", died))
-            )
-            self.send(GenerationAborted("r1", 0, died))
+            has_library = self.uses_library and not is_early
+            late_s = self.random.choice([0, 0.1, 3]) if has_library else 0
+            exit = ActorExit("exited" if fault == "crash" else "machine lost", died)
+            self.send(state.MemberExited(victim, exit), late_s)
+            self.send(GenerationAborted("r1", 0, died), late_s)
             for rank in others:
-                self.send(state.MemberExited(rank, ActorExit("aborted", died)), after_s=0.002)
-                if not is_early:  # A peer sees a reset, and may name the hub that passed it on.
+                self.send(state.MemberExited(rank, ActorExit("aborted", died)), late_s + 0.002)
+                if has_library:
+                    self.send(MemberFailed(self.sender(rank), f"TaskError: rank {rank} raised: any text"))
+                elif not is_early:  # A peer sees a reset, and may name the hub that passed it on.
                     self.send(MemberCutOff(self.sender(rank), "reset", self.random.choice(self.ranks)))
 
     def check(self):

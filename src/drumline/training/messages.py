@@ -102,6 +102,14 @@ class MemberHeartbeat(FromMember[None]):
     has_advanced: bool  # Since the last heartbeat.
 
 
+class AwaitRollCall(FromMember[None]):
+    """Answered once any member has failed. The member then says that it is `MemberPresent`."""
+
+
+class MemberPresent(FromMember[None]):
+    """The member was still alive after the driver had heard of another's failure."""
+
+
 class SnapshotTaken(FromMember[float]):
     """Only rank 0 asks for the answer: the seconds to leave between this snapshot and the next.
 
@@ -130,7 +138,7 @@ class StepSummary(FromMember[None]):
 
 
 class MemberFailed(FromMember[None]):
-    """Something that a restart would not cure."""
+    """Something that a restart would not cure, unless it came of another member's loss."""
 
     error: str  # From `describe_error`.
 

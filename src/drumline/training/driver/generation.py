@@ -22,6 +22,7 @@ from drumline.training.driver.recorder import Recorder
 from drumline.training.driver.stalls import TICK_S
 from drumline.training.failures import GenerationLostError
 from drumline.training.messages import (
+    AwaitRollCall,
     FromMember,
     Launch,
     MemberMetrics,
@@ -66,6 +67,7 @@ class Generation:
         self._snapshot_group = f"{session.caller.job}/snapshots-{self._run}-{self.number}"
         self._saver = Saver(session, owner, nodes, self._snapshot_group)
         self._outcome: asyncio.Future[Artifact] = asyncio.get_running_loop().create_future()
+        self._roll_called = asyncio.Event()
         self._members: list[ActorHandle] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._stall_shown = contextlib.ExitStack()
@@ -122,6 +124,8 @@ class Generation:
             match instruction:
                 case state.LaunchMembers(peers):
                     self._launch(peers)
+                case state.CallRoll():
+                    self._roll_called.set()
                 case state.SetTimer(after_s, later):
                     asyncio.get_running_loop().call_later(after_s, self._handle, later)
                 case state.ShowStall(description):
@@ -194,8 +198,12 @@ class Generation:
                         await ended
 
     def _on_message(
-        self, _: Connection, message: state.Event | SnapshotTaken | StepSummary | MemberMetrics | MoveMessage
+        self,
+        _: Connection,
+        message: state.Event | SnapshotTaken | StepSummary | MemberMetrics | MoveMessage | AwaitRollCall,
     ) -> object:
+        if isinstance(message, AwaitRollCall):
+            return self._await_roll_call()
         if isinstance(message, SnapshotTaken):
             return self._on_snapshot(message)
         if isinstance(message, StepSummary):
@@ -211,6 +219,13 @@ class Generation:
             self._on_move_message(message)
         self._handle(message)
         return None
+
+    def _await_roll_call(self) -> asyncio.Task[None]:
+        async def called() -> None:
+            await self._roll_called.wait()
+
+        self._tasks.append(spawn(called()))
+        return self._tasks[-1]
 
     def _on_summary(self, summary: StepSummary) -> None:
         if not self._is_on_trial:

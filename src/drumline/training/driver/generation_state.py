@@ -17,6 +17,7 @@ from drumline.training.messages import (
     MemberCutOff,
     MemberFailed,
     MemberHeartbeat,
+    MemberPresent,
     MemberProgress,
     NoEpochsLeft,
 )
@@ -25,6 +26,8 @@ from drumline.training.messages import (
 DETAIL_WAIT_S = 0.05
 # A closed socket or an ended lease names a member but no cause. Wait this long for a report that has one.
 CAUSE_WAIT_S = 2.0
+# A member that holds the interpreter's lock cannot answer a roll call. A lost one is reported sooner.
+ROLL_CALL_S = 5.0
 
 
 class Phase(Enum):
@@ -72,6 +75,11 @@ class NoBetterCause:
 
 
 @dataclass(frozen=True)
+class RollCallOver:
+    pass
+
+
+@dataclass(frozen=True)
 class Ticked:
     """`stalls.TICK_S` has passed."""
 
@@ -83,12 +91,14 @@ Event = (
     | FinalCheckpointSaved
     | DriverFailed
     | NoBetterCause
+    | RollCallOver
     | Ticked
     | CheckpointUnreadable
     | GenerationAborted
     | MemberCutOff
     | MemberFailed
     | MemberHeartbeat
+    | MemberPresent
     | MemberProgress
     | NoEpochsLeft
 )
@@ -100,6 +110,11 @@ Event = (
 @dataclass(frozen=True)
 class LaunchMembers:
     peers: list[Peer]
+
+
+@dataclass(frozen=True)
+class CallRoll:
+    """Answer every member's `AwaitRollCall`, now or when it comes."""
 
 
 @dataclass(frozen=True)
@@ -125,11 +140,15 @@ class End:
     outcome: Artifact | BaseException
 
 
-Instruction = LaunchMembers | SetTimer | ShowStall | AbortAtController | End
+Instruction = LaunchMembers | CallRoll | SetTimer | ShowStall | AbortAtController | End
 
 
 class GenerationState:
-    """Members launch only once all have started. The last instruction is one `End`, with the first cause."""
+    """Members launch only once all have started. The last instruction is one `End`, with the first cause.
+
+    A library with connections of its own raises when a peer is lost, often before Drumline hears of the loss.
+    So a member's failure is the cause only if every other member outlives it, which a roll call shows.
+    """
 
     def __init__(self, nodes: list[str], step_timeout_s: float | None) -> None:
         self.phase = Phase.STARTING
@@ -137,6 +156,9 @@ class GenerationState:
         self._peers: dict[int, Peer] = {}
         self._stalls = StallDetector(nodes, step_timeout_s)
         self._is_stalled = False
+        self._failure: MemberFailed | None = None  # The first.
+        self._present: set[int] = set()
+        self._has_sign_of_loss = False
 
     def handle(self, event: Event) -> list[Instruction]:
         if self.phase is Phase.ENDED:
@@ -148,7 +170,7 @@ class GenerationState:
                 self._stalls.on_step(event.sender.rank, event.step)
             case MemberHeartbeat():
                 self._stalls.on_heartbeat(event.sender.rank, event.activity, event.line, event.has_advanced)
-            case Ticked() if self.phase is Phase.RUNNING:
+            case Ticked() if self.phase is Phase.RUNNING and not self._failure:
                 return self._on_tick()
             case FinalSnapshotTaken():
                 self.phase = Phase.FINISHING
@@ -157,7 +179,11 @@ class GenerationState:
             case DriverFailed(error):
                 return self._end(error)
             case MemberFailed():
-                return self._end(rebuild_error(event.error))
+                return self._on_failed(event)
+            case MemberPresent():
+                return self._on_present(event.sender.rank)
+            case RollCallOver():
+                return self._end_with_failure()
             case NoEpochsLeft():
                 return self._end(AlreadyFinishedError())
             case CheckpointUnreadable():
@@ -167,7 +193,7 @@ class GenerationState:
             case MemberCutOff():
                 return self._on_cut_off(event)
             case GenerationAborted():
-                return [SetTimer(DETAIL_WAIT_S, NoBetterCause(event.reason))]
+                return self._lose_after(DETAIL_WAIT_S, event.reason)
             case NoBetterCause(reason):
                 return self._lose(reason)
         return []
@@ -188,24 +214,42 @@ class GenerationState:
             return self._lose(f"step_timeout passed waiting for {stall.description}")
         return [ShowStall(stall.description)]
 
+    def _on_failed(self, failure: MemberFailed) -> list[Instruction]:
+        if self.phase is Phase.FINISHING:
+            return self._end(rebuild_error(failure.error))
+        if self._failure:
+            return []  # This rank may have raised first and been lost since, so it too must answer.
+        self._failure = failure
+        return self._on_present(failure.sender.rank) or [CallRoll(), SetTimer(ROLL_CALL_S, RollCallOver())]
+
+    def _on_present(self, rank: int) -> list[Instruction]:
+        self._present.add(rank)
+        return self._end_with_failure() if len(self._present) == len(self._nodes) else []
+
+    def _end_with_failure(self) -> list[Instruction]:
+        assert self._failure
+        return [] if self._has_sign_of_loss else self._end(rebuild_error(self._failure.error))
+
     def _on_exit(self, exit: ActorExit) -> list[Instruction]:
         # Restarting at once after a lost machine measured slower.
         waits_s = {"aborted": DETAIL_WAIT_S, "machine lost": DETAIL_WAIT_S, "lease ended": CAUSE_WAIT_S}
         if self.phase is not Phase.STARTING and exit.cause in waits_s:
-            return [SetTimer(waits_s[exit.cause], NoBetterCause(exit.message))]
+            return self._lose_after(waits_s[exit.cause], exit.message)
         return self._lose(exit.message)
 
     def _on_cut_off(self, message: MemberCutOff) -> list[Instruction]:
         rank, peer = message.sender.rank, message.peer
         if peer is None:
-            return [
-                SetTimer(DETAIL_WAIT_S, NoBetterCause(f"{self._name(rank)} was cut off: {message.detail}"))
-            ]
+            return self._lose_after(DETAIL_WAIT_S, f"{self._name(rank)} was cut off: {message.detail}")
         if not message.silent:
-            return [SetTimer(CAUSE_WAIT_S, NoBetterCause(f"{self._name(peer)} was lost: {message.detail}"))]
+            return self._lose_after(CAUSE_WAIT_S, f"{self._name(peer)} was lost: {message.detail}")
         one, other = sorted((self._nodes[rank], self._nodes[peer]))
         reason = f"{self._name(rank)} could not talk to {self._name(peer)}"
         return self._lose(reason, (one, other) if one != other else None)
+
+    def _lose_after(self, wait_s: float, reason: str) -> list[Instruction]:
+        self._has_sign_of_loss = True
+        return [SetTimer(wait_s, NoBetterCause(reason))]
 
     def _lose(self, reason: str, silent_pair: tuple[str, str] | None = None) -> list[Instruction]:
         # The final commit ends the members, so their exits are then expected. The saver reports a real loss.

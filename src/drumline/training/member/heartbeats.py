@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import sys
 import threading
 import time
@@ -14,27 +15,44 @@ from drumline.errors import Error
 from drumline.rpc.channel import Channel
 from drumline.training import collectives
 from drumline.training.member.reporter import until_next_tick_s
-from drumline.training.messages import HEARTBEAT_S, Activity, MemberHeartbeat, Sender
+from drumline.training.messages import (
+    HEARTBEAT_S,
+    Activity,
+    AwaitRollCall,
+    MemberHeartbeat,
+    MemberPresent,
+    Sender,
+)
 
 _OURS, _COLLECTIVES = (os.path.join(package.__path__[0], "") for package in (drumline, collectives))
+_TRAINERS = tuple(
+    _OURS + name for name in ("boosting", "lightgbm", "xgboost")
+)  # They stand for the user's loop.
+CONNECT_AFTER_S_PER_RANK = 0.01  # So that the driver is not kept from launching a large gang.
 
 
 def send_heartbeats(
     driver: str, key: bytes, sender: Sender, progress: Callable[[], object], is_in_step: Callable[[], bool]
 ) -> None:
-    """Watch the calling thread until the process ends. `progress` must change whenever it advances."""
+    """Watch the calling thread until the process ends, and answer the roll call.
+
+    `progress` must change whenever the thread advances.
+    """
     watched, last = threading.get_ident(), progress()
     outer_frames = len(traceback.extract_stack()) - 1
 
     def beat() -> None:
         nonlocal last
-        time.sleep(HEARTBEAT_S)
+        time.sleep(min(HEARTBEAT_S, CONNECT_AFTER_S_PER_RANK * (sender.rank + 1)))
         with contextlib.suppress(Error):  # The member's own connection to the driver reports a loss.
             channel = Channel.open(driver, key, timeout_s=None)
-            while True:
+            roll_call = channel.begin(AwaitRollCall(sender))
+            (answer := select.poll()).register(channel, select.POLLIN)
+            while not answer.poll(1000 * until_next_tick_s(HEARTBEAT_S) + 1):
                 activity, line = _look_at(watched, outer_frames, is_in_step())
                 channel.notify(MemberHeartbeat(sender, activity, line, last != (last := progress())))
-                time.sleep(until_next_tick_s(HEARTBEAT_S))
+            channel.finish(AwaitRollCall, roll_call)
+            channel.notify(MemberPresent(sender))
 
     threading.Thread(target=beat, name="drumline-heartbeats", daemon=True).start()
 
@@ -43,6 +61,7 @@ def _look_at(thread: int, outer_frames: int, is_in_step: bool) -> tuple[Activity
     """The thread's activity, and if it is in the user's code, the line of the training function."""
     frames = traceback.walk_stack(sys._current_frames()[thread])
     places = [(frame.f_code.co_filename, line) for frame, line in frames][::-1][outer_frames:]
+    places = [place for place in places if not place[0].startswith(_TRAINERS)]
     if any(path.startswith(_COLLECTIVES) for path, _ in places):
         return "peers", ""
     places = list(dropwhile(lambda place: place[0].startswith(_OURS), places))  # Those that call `fn`.
