@@ -4,7 +4,7 @@ import weakref
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
 from time import monotonic
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from drumline.errors import Error, ResumeError
 from drumline.runtime.arguments import whole_number
 from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import Group
+from drumline.training.loader.arrays import join
 from drumline.training.loader.batches import Loader
 from drumline.training.loader.resizing import Resizes
 from drumline.training.member.driver_link import DriverLink
@@ -28,6 +29,7 @@ T = TypeVar("T")
 Batch = dict[str, np.ndarray]
 
 SNAPSHOT_FLAG, ORDER_FLAG = 1, 2
+SHARE_BATCH_ROWS = 2**16
 
 
 class Epoch:
@@ -179,20 +181,31 @@ class StepController:
         except Error as error:
             self._link.halt_for(error)
 
+    def halt_for(self, error: Error) -> NoReturn:
+        self._link.halt_for(error)
+
     def on_reduced(self, result: np.ndarray) -> None:
         if self._is_summarised():
             self._summariser.on_reduced(result)
 
     def epochs(self, count: int) -> Iterator[Epoch]:
-        if self._epochs_called:
-            raise RuntimeError("epochs() may be called once: a checkpoint could not say which loop it is in")
-        self.reporter.epochs = whole_number(count, "the number of epochs", 0)
-        self._epochs_called = True
-        if self._had_finished and self.reporter.epochs <= (self._start.epochs or self._start.epoch):
-            self._link.halt(NoEpochsLeft(self._link.sender))
+        self._begin_loop(whole_number(count, "the number of epochs", 0))
         epochs = self._epochs(self.reporter.epochs)
         self._epochs_iterator = weakref.ref(epochs)  # Weakly, so that `break` closes it.
         return epochs
+
+    def rounds(self, count: int, rows: int, watch: Callable[[], dict[str, np.ndarray]]) -> Iterator[int]:
+        """The steps that remain of a library's loop, each of which uses this rank's `rows` rows again.
+
+        Only tracked state is saved, and `watch` stands for it in the check of repeated steps. A round is
+        shown as an epoch, but the saved position stays in epoch 0, whose rows a restart reads.
+        """
+        self._begin_loop(count)
+        self.takeover = None  # All ranks have the same model, so a gang of any size can go on with it.
+        return self._rounds(count, rows, watch)
+
+    def share(self, dataset: str) -> Batch:
+        return join([batch for batch, _ in self._read(dataset, 0, None, SHARE_BATCH_ROWS, 0, ())])
 
     def batches(self, epoch: Epoch, size: int) -> Iterator[Batch]:
         group = self._group
@@ -215,6 +228,8 @@ class StepController:
                 self.collective(group.mark, "step")
             elif group.background.is_busy:
                 self.guarded(group.background.finish)
+            self.epoch_rows += rows
+            group.batch = self._next_batch = group.batch + 1
             self._end_step(rows)
         self.batch_rows = None
         # Should the function return now, a longer run would go on with the next epoch.
@@ -265,6 +280,31 @@ class StepController:
     def _epoch_at(self, index: int) -> Epoch:
         return self._epoch if self._epoch and self._epoch.index == index else Epoch(self, index)
 
+    def _begin_loop(self, count: int) -> None:
+        if self._epochs_called:
+            raise RuntimeError(
+                "epochs() may be called once, or a booster trained once in its place: a checkpoint could not "
+                "say which loop it is in"
+            )
+        self.reporter.epochs, self._epochs_called = count, True
+        if self._had_finished and count <= (self._start.epochs or self._start.epoch):
+            self._link.halt(NoEpochsLeft(self._link.sender))
+
+    def _rounds(self, count: int, rows: int, watch: Callable[[], dict[str, np.ndarray]]) -> Iterator[int]:
+        self._tracker.enter_rounds(watch)
+        self._group.epoch = self.step
+        try:
+            while self.step < count:
+                if self.step < self._summariser.until:
+                    self._summariser.before_step()
+                self.batch_rows = rows
+                yield self.step
+                self.collective(self._group.mark, "step")
+                self._group.epoch += 1
+                self._end_step(rows)
+        finally:
+            self.batch_rows = None
+
     def _epochs(self, count: int) -> Generator[Epoch, None, None]:
         end_set_up()
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
@@ -292,8 +332,6 @@ class StepController:
             self.takeover.check_step()
             self.takeover = self._tracker.take_over = None
         self.step += 1
-        self.epoch_rows += rows
-        group.batch = self._next_batch = group.batch + 1
         if self.step <= self._summariser.until:
             self._summariser.on_step(self._position())
         reporter.rows += rows

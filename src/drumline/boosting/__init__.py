@@ -1,0 +1,1 @@
+"""What `drumline.xgboost` and `drumline.lightgbm` are made of."""

@@ -1,0 +1,156 @@
+"""XGBoost and LightGBM learn from all ranks' rows, and end with the same bits whatever happens on the way."""
+
+import contextlib
+import json
+import uuid
+from pathlib import Path
+
+import cloudpickle
+import numpy as np
+import pytest
+
+import drumline as dl
+from tests.boosting import program
+from tests.faults.hosts import Hosts
+from tests.support.network import namespaces_work
+from tests.support.throttle import throttled
+from tests.support.waiting import wait_for
+
+xgb, lgb = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
+cloudpickle.register_pickle_by_value(program)
+
+PROGRAM = Path(program.__file__)
+SAMPLED = {
+    "xgboost": {"subsample": 0.8, "colsample_bytree": 0.8, "colsample_bynode": 0.8},
+    "lightgbm": {
+        "subsample": 0.8,
+        "subsample_freq": 3,
+        "colsample_bytree": 0.8,
+        "feature_fraction_bynode": 0.8,
+    },
+}
+each_library = pytest.mark.parametrize("library", SAMPLED)
+
+
+def run(library, params=None, train=None, **options):
+    train = {"name": uuid.uuid4().hex} | (train or {})
+    params = SAMPLED[library] if params is None else params
+    return program.run({"library": library, "params": params, "train": train} | options)
+
+
+def output_of(job):
+    return json.loads(job.wait().stdout.splitlines()[-1])
+
+
+def test_the_shares_hold_every_row_once(connected):
+    def fit(gang):
+        return (
+            gang.share()["id"].tolist(),
+            gang.share()["id"].tolist(),
+            gang.share("validation")["id"].tolist(),
+        )
+
+    values = dl.train(fit, dl.range(200_001, blocks=7), validation=dl.range(2), workers=3).values
+    first, again, validation = zip(*values, strict=True)
+    assert first == again
+    assert sorted(np.concatenate(first)) == list(range(200_001))
+    assert sorted(np.concatenate(validation)) == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("library", "params"),
+    [
+        ("xgboost", {}),
+        ("xgboost", SAMPLED["xgboost"]),
+        ("lightgbm", {}),
+        ("lightgbm", SAMPLED["lightgbm"]),
+        ("lightgbm", {"data_sample_strategy": "goss", "extra_trees": True, "learning_rate": 0.5}),
+    ],
+)
+def test_a_restart_goes_on_from_the_saved_round_to_the_same_bits(connected, library, params):
+    clean, _ = run(library, params)
+    crashed, facts = run(library, params, crash_at=6)
+    assert crashed == clean
+    assert (facts["generations"], facts["first"]) == (2, [4])
+    assert clean["steps"] == clean["model"][0] == 12
+    assert clean["metrics"]["step"] == list(range(1, 13))
+
+
+@each_library
+def test_a_gang_learns_as_the_library_does_from_all_rows(connected, library):
+    rows = program.table(6000)
+    (x, y), (held_x, held_y) = ([each[c].to_numpy() for c in "xy"] for each in (rows[1000:], rows[:1000]))
+    if library == "xgboost":
+        guesses = xgb.train({}, xgb.QuantileDMatrix(x, y), 30).inplace_predict(held_x)
+    else:
+        guesses = lgb.train({"verbosity": -1}, lgb.Dataset(x, y, categorical_feature=[5]), 30).predict(held_x)
+    found, _ = run(library, {}, rounds=30)
+    assert found["metrics"]["held-own"][-1] == pytest.approx(np.abs(guesses - held_y).mean(), rel=0.04)
+
+
+@each_library
+def test_early_stopping_outlasts_a_restart_and_keeps_the_best_round(connected, library):
+    options = {"params": {"learning_rate": 0.9}, "rounds": 100, "patience": 6}
+    clean, _ = run(library, train={"name": f"early-{library}"}, **options)
+    best = int(np.argmin(clean["metrics"]["held-own"])) + 1
+    assert (clean["model"][0], clean["steps"]) == (best, best + 6)
+    assert run(library, crash_at=best + 5, **options)[0] == clean
+    saved = getattr(dl, library).load_booster(dl.load_checkpoint(f"early-{library}"))
+    assert program.describe(saved) == clean["model"]
+
+
+@each_library
+def test_a_finished_model_gets_more_rounds_by_resume_or_init_from(connected, library):
+    whole, _ = run(library)
+    run(library, train={"name": (name := f"first-{library}")}, rounds=5)
+    warm, _ = run(library, train={"init_from": name}, rounds=7, crash_at=5)
+    assert (warm["model"], warm["steps"]) == (whole["model"], 7)
+    assert run(library, train={"name": name, "resume": True})[0] == whole
+
+
+def test_bins_that_differ_between_ranks_are_refused(connected):
+    def fit(gang):
+        ids = gang.share()["id"]
+        dl.xgboost.train(gang, {}, xgb.QuantileDMatrix(ids[:, None], ids))
+
+    with pytest.raises(dl.TaskError, match=r"call drumline\.xgboost\.connect"):
+        dl.train(fit, dl.range(100), workers=2)
+
+
+@each_library
+def test_a_gang_leaves_a_slow_node_with_the_same_bits(make_cluster, library):
+    cluster = make_cluster(nodes=3, slots=1)
+    options = {
+        "library": library,
+        "params": SAMPLED[library] | {"max_depth": 2},
+        "rounds": 1200,
+        "rows": 2000,
+    }
+    options |= {"slow_until_released": True, "released": str(released := cluster.work / "released")}
+    options |= {"train": {"workers": 2, "checkpoint_every": None, "max_restarts": 0}}
+    job = cluster.start(PROGRAM, json.dumps(options))
+    [gang] = cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])
+    with throttled(cluster.pid(gang["members"][1]["node"]), 8):
+        wait_for(
+            lambda: [event for event in cluster.json("events") if event["kind"] == "gang moved"], "a move"
+        )
+    released.touch()
+    moved, facts = output_of(job)
+    assert facts["generations"] > 1
+    assert moved == output_of(cluster.start(PROGRAM, json.dumps(options)))[0]
+
+
+@pytest.mark.skipif(not namespaces_work(), reason="needs the right to make network namespaces")
+@each_library
+def test_between_hosts_only_drumline_listens_and_a_cut_link_restarts_the_gang(tmp_path, connected, library):
+    options = {"library": library, "params": SAMPLED[library], "hold_at": 6}
+    with contextlib.closing(Hosts(tmp_path, nodes=4, slots=1, memory="128MB")) as cluster:
+        job = cluster.up().start(PROGRAM, json.dumps(options | {"released": str(go := tmp_path / "go")}))
+        job.wait_for_output("holding")
+        [gang] = cluster.wait_for_status(lambda status: [g for g in status["gangs"] if g["saved_step"] == 4])
+        cluster.cut(*(member["node"] for member in gang["members"][:2]))
+        go.touch()
+        found, facts = output_of(job)
+    assert found == run(library)[0] and facts["generations"] > 1
+    for addresses in facts["listening"]:
+        assert "0.0.0.0" not in addresses and "::" not in addresses
