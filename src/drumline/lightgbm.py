@@ -122,7 +122,7 @@ class _Trainer:
 
     @property
     def rows(self) -> int:
-        return self._train_set.num_data()
+        return int(self._train_set.num_data())
 
     def boost(self, number: int) -> list[Score]:
         self._update(number)
@@ -141,10 +141,10 @@ class _Trainer:
         ]
 
     def predictions(self) -> np.ndarray:
-        return np.asarray(self._booster._Booster__inner_predict(data_idx=0))  # type: ignore[attr-defined]
+        return np.asarray(self._booster._Booster__inner_predict(data_idx=0))
 
     def dump(self) -> bytes:
-        return self._booster.model_to_string().encode()
+        return str(self._booster.model_to_string()).encode()
 
     @staticmethod
     def load(saved: Saved) -> lgb.Booster:

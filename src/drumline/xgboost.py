@@ -102,7 +102,7 @@ class _Trainer:
         model = bytearray(saved.model) if rounds_done else self.load(saved) if saved.model else None
         matrices = [self._dtrain, *(matrix for matrix, _ in self._evals)]
         self._booster = xgb.Booster(self._params, matrices, model)
-        return self._booster.num_boosted_rounds() - rounds_done
+        return int(self._booster.num_boosted_rounds()) - rounds_done
 
     def boost(self, number: int) -> list[Score]:
         if self._samples:
