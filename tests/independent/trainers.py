@@ -177,8 +177,9 @@ def boosted(gang, rows, model):
 
 
 def xgboost(gang):
-    import drumline.xgboost
     import xgboost as xgb
+
+    import drumline.xgboost
 
     rows = gang.share()
     data = xgb.DMatrix(rows["x"], rows["y"])
@@ -188,8 +189,9 @@ def xgboost(gang):
 
 
 def lightgbm(gang):
-    import drumline.lightgbm
     import lightgbm as lgb
+
+    import drumline.lightgbm
 
     rows = gang.share()
     data = lgb.Dataset(rows["x"], rows["y"])
