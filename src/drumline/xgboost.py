@@ -35,7 +35,7 @@ def _connect(gang: Gang) -> RabitTracker | None:
     if gang.rank == 0:
         tracker = RabitTracker(gang.size, address_of(0), sortby="task")
         tracker.start()
-    arguments = gang.broadcast(tracker.worker_args() if tracker else {})
+    arguments: dict[str, Any] = gang.broadcast(tracker.worker_args() if tracker else {})
     with contextlib.redirect_stdout(io.StringIO()):  # Each rank would announce itself.
         xgb.collective.init(**arguments, dmlc_task_id=f"{gang.rank:08}", dmlc_timeout=NEVER_S)
     return tracker
