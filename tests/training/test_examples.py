@@ -46,7 +46,7 @@ HELD = """
 """
 
 
-@pytest.mark.parametrize(("example", "library"), [("ddp.py", "torch")])
+@pytest.mark.parametrize(("example", "library"), [("ddp.py", "torch"), ("lightning_trainer.py", "lightning")])
 def test_a_trainer_ends_with_the_same_bits_after_losing_a_machine(cluster, example, library):
     if not importlib.util.find_spec(library):
         pytest.skip(f"needs {library}")
