@@ -1,6 +1,6 @@
 """`torch.distributed` over a gang against gloo. Both groups live in the same members, and take turns.
 
-With `--delay-ms`, each node is a network namespace, which needs the right to make them.
+With `--delay-ms`, even of 0, each node is a network namespace, which needs the right to make them.
 """
 
 import argparse
@@ -43,7 +43,7 @@ def median_ms(gang: dl.Gang, call: Callable[[], object], seconds: float) -> floa
 
 
 def measure(gang: dl.Gang, args: argparse.Namespace, folder: str) -> dict[tuple, list[float]]:
-    os.environ["GLOO_SOCKET_IFNAME"] = "eth0" if args.delay_ms else "lo"
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo" if args.delay_ms is None else "eth0"
     times = {}
     for turn in range(args.turns):
         for backend in ("drumline", "gloo"):
@@ -66,18 +66,19 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--slots", type=int, default=2)
     parser.add_argument("--rows", type=int, default=256, help="for each worker")
-    parser.add_argument("--delay-ms", type=float, default=0, help="each way")
+    parser.add_argument("--delay-ms", type=float, help="each way")
     parser.add_argument("--seconds", type=float, default=0.2, help="for each case and turn")
     parser.add_argument("--turns", type=int, default=3)
     parser.add_argument("--running", action="store_true", help="use the running cluster")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="drumline-benchmark-") as folder:
-        if args.delay_ms and not args.running:
+        if args.delay_ms is not None and not args.running:
             with contextlib.closing(
                 Hosts(folder, nodes=args.nodes, slots=args.slots, memory="2GB")
             ) as cluster:
                 cluster.env["PYTHONPATH"] = str(ROOT)
-                cluster.delay(args.delay_ms / 1e3)
+                if args.delay_ms:
+                    cluster.delay(args.delay_ms / 1e3)
                 options = [f"--{name.replace('_', '-')}={value}" for name, value in vars(args).items()]
                 print(
                     cluster.up().run(Path(__file__), *options[:-1], "--running", timeout=900).stdout, end=""

@@ -42,6 +42,7 @@ class Trainer(pl.Trainer):
         if options.get("max_epochs") in (None, -1) and options.get("max_steps", -1) < 0:
             raise ValueError("give max_epochs or max_steps: a gang must know how many epochs to prepare")
         self.gang, self.batch_size = gang, whole_number(batch_size, "the batch size", 1)
+        self._epoch_length = 0  # As Lightning last heard it.
         self._stopping = SimpleNamespace(is_asked=False)
         init_process_group(gang)
         super().__init__(
@@ -75,10 +76,11 @@ class Trainer(pl.Trainer):
     def _carried(self) -> list[object]:
         """What changes from step to step. Checkpoints do not look into Drumline's objects, such as this."""
         loop = self.fit_loop
+        callbacks = [each for each in self.callbacks if not isinstance(each, pl.callbacks.ProgressBar)]
         return [
             *(self.strategy.model, self.optimizers, [each.scheduler for each in self.lr_scheduler_configs]),
             *(loop.epoch_progress, loop.epoch_loop, self._validation.batch_progress, self._stopping),
-            *(self.callbacks, self.precision_plugin, vars(self._logger_connector), self._validation._results),
+            *(callbacks, self.precision_plugin, vars(self._logger_connector), self._validation._results),
         ]
 
 
@@ -95,7 +97,8 @@ class _GangLoop(_FitLoop):
         gang.track(model=self.trainer.lightning_module)
         carried = self.trainer._carried()
         for epoch in gang.epochs(epochs):
-            self._combined_loader = None  # Ask for the length again: a change of workers changes it.
+            if gang._count_batches(self.trainer.batch_size) != self.trainer._epoch_length:
+                self._combined_loader = None  # The number of workers has changed, so Lightning asks again.
             self.on_advance_start()
             self.epoch_loop.reset()
             for batch in epoch.batches(self.trainer.batch_size):
@@ -144,7 +147,9 @@ class _EpochLength:
         self._trainer = trainer
 
     def __len__(self) -> int:
-        return self._trainer.gang._count_batches(self._trainer.batch_size)
+        trainer = self._trainer
+        trainer._epoch_length = trainer.gang._count_batches(trainer.batch_size)
+        return trainer._epoch_length
 
     def __iter__(self) -> Iterator[Batch]:
         return iter(())

@@ -1,3 +1,4 @@
+import contextlib
 import importlib.util
 from functools import partial
 
@@ -6,6 +7,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from tests.support.waiting import wait_for
 from tests.training.programs import crash_once_saved
 
 pytestmark = pytest.mark.skipif(not importlib.util.find_spec("lightning"), reason="needs Lightning")
@@ -67,6 +69,11 @@ def train(name=None, resume=False, **options):
     return dl.train(partial(fit, **options), rows, validation=held_out, **run)
 
 
+def saved_step(name):
+    with contextlib.suppress(dl.ResumeError):
+        return dl.load_checkpoint(name).step
+
+
 @pytest.fixture(scope="module")
 def clean(connected):
     return train(max_epochs=9)
@@ -93,6 +100,37 @@ def test_a_restart_skips_no_batch_and_gives_the_same_bits(clean, step):
 def test_a_finished_run_goes_on_with_more_epochs(clean):
     train("lightning-more", max_epochs=2)
     np.testing.assert_equal(train("lightning-more", resume=True, max_epochs=9).values, clean.values)
+
+
+def test_a_run_goes_on_with_other_workers(connected):
+    def fit(gang, stop_at=None):
+        import lightning
+        import torch
+
+        from drumline.lightning import Trainer
+
+        class Model(lightning.LightningModule):
+            def __init__(self):
+                super().__init__()
+                self.weight, self.ids = torch.nn.Parameter(torch.zeros(1)), []
+
+            def training_step(self, batch):
+                if gang.step == stop_at:
+                    wait_for(lambda: saved_step("lightning-resized") == stop_at, "the checkpoint")
+                    raise ValueError("stop")
+                self.ids += [row for rank in gang.all_gather(batch["id"].tolist()) for row in rank]
+                return self.weight.sum()
+
+            def configure_optimizers(self):
+                return torch.optim.SGD(self.parameters(), lr=1)
+
+        Trainer(gang, 4, max_epochs=2).fit(model := Model())
+        return sorted(model.ids)
+
+    run = {"data": dl.range(ROWS), "name": "lightning-resized", "checkpoint_every": 2}
+    with pytest.raises(dl.TaskError, match="stop"):
+        dl.train(partial(fit, stop_at=2), workers=3, **run)
+    assert dl.train(fit, workers=1, resume=True, **run).values == [sorted([*range(ROWS)] * 2)]
 
 
 def test_max_steps_ends_the_run_in_mid_epoch(clean):

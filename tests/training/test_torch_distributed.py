@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import drumline as dl
+from tests.support.waiting import wait_for
 from tests.training.programs import crash_once_saved
 
 # Not imported here: every test process collects this file, and its gangs would all wait for PyTorch.
@@ -36,7 +37,7 @@ def test_collectives_give_what_pytorch_documents(connected):
 
         for dtype in (torch.float32, torch.float64, torch.bfloat16, torch.int32, torch.uint8):
             for op, expected in [(ops.SUM, 9), (ops.MIN, 2), (ops.MAX, 4), (ops.PRODUCT, 24)]:
-                for shape in [(), (0,), (3, 2), (300, 200)]:
+                for shape in [(), (0,), (3, 2), (600, 500)]:
                     tensor = torch.full(shape, rank + 2, dtype=dtype).t()
                     work = dist.all_reduce(tensor, op, async_op=True)
                     assert work.wait() and work.is_completed()
@@ -177,31 +178,44 @@ def test_ddp_ends_with_the_same_bits_after_a_restart_in_mid_epoch(connected, opt
     np.testing.assert_equal(*(values["module.rare.weight"] for values in crashed.values[:2]))
 
 
-def test_a_bucket_is_exchanged_while_the_backward_pass_goes_on(connected):
-    def fit(gang):
-        import threading
-
+def test_ddp_with_buffers_resumes_on_other_workers(connected):
+    def fit(gang, epochs):
         import torch
-        from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook
+
+        from drumline.torch import init_process_group
+
+        init_process_group(gang)
+        model = torch.nn.parallel.DistributedDataParallel(torch.nn.BatchNorm1d(1))
+        gang.track(model=model.module)
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(4):
+                model(torch.from_numpy(batch["id"]).float()[:, None]).sum().backward()
+        return int(model.module.num_batches_tracked)
+
+    dl.train(partial(fit, epochs=1), dl.range(24), workers=2, name="resized")
+    resumed = dl.train(partial(fit, epochs=2), dl.range(24), workers=3, name="resized", resume=True)
+    assert resumed.values == [3 + 2] * 3
+
+
+def test_the_backward_pass_goes_on_while_a_bucket_is_exchanged(connected, tmp_path):
+    reached = tmp_path / "rank 0 reached the first layer"
+
+    def fit(gang):
+        import torch
 
         from drumline.torch import init_process_group
 
         init_process_group(gang)
         layers = torch.nn.Sequential(torch.nn.Linear(4, 600), torch.nn.Linear(600, 600, bias=False))
         model = torch.nn.parallel.DistributedDataParallel(layers)
-        exchanged, futures = threading.Event(), []
+        model(torch.ones(1, 4)).sum().backward()  # The first step has only one bucket.
+        model.zero_grad()
+        loss = model(torch.full((1, 4), float(gang.rank))).sum()
+        if gang.rank == 0:
+            layers[0].bias.register_hook(lambda _: reached.touch())
+        else:
+            wait_for(reached.exists, "rank 0 to pass the last layer's bucket")
+        loss.backward()
+        return layers[1].weight.grad.numpy()
 
-        def hook(_, bucket):
-            futures.append(allreduce_hook(None, bucket))
-            futures[-1].add_done_callback(lambda _: exchanged.set())
-            return futures[-1]
-
-        model.register_comm_hook(None, hook)
-        model(torch.ones(1, 4)).sum().backward()  # The first step has one bucket.
-        exchanged.clear()
-        seen = []
-        layers[0].bias.register_hook(lambda _: seen.append(exchanged.wait(60)))
-        model(torch.ones(1, 4)).sum().backward()
-        return seen, len(futures)
-
-    assert dl.train(fit, workers=2).values == [([True], 3)] * 2
+    np.testing.assert_array_equal(*dl.train(fit, workers=2).values)

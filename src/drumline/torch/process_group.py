@@ -14,7 +14,8 @@ from drumline.training.member.handle import Gang, Op, Pending
 
 BACKEND = "drumline"
 # A smaller all-reduce blocks even if asked not to, since handing it to a thread costs more than it hides.
-OVERLAP_FROM_BYTES = 128 * 2**10
+# By default, only the last bucket of a backward pass is smaller, and it has nothing left to overlap with.
+OVERLAP_FROM_BYTES = 2**20
 
 _Kind = dist.ReduceOp.RedOpType
 _GANG_OPS: dict[_Kind, Op] = {_Kind.SUM: "sum", _Kind.AVG: "mean", _Kind.MIN: "min", _Kind.MAX: "max"}

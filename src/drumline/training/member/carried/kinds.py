@@ -41,9 +41,11 @@ _VALUES = (
 _LINKS = (tuple, frozenset, types.MethodType, types.BuiltinMethodType, functools.partial)
 _DESCRIPTORS = (staticmethod, classmethod, property)
 _LIBRARY_FOLDERS = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
-# A DistributedDataParallel's reducer cannot be saved. These attributes describe it, so they stay with it.
-_OF_THE_REDUCER = frozenset(
+# Each process keeps its own of these in a DistributedDataParallel: the native reducer, flags that describe
+# it, and lists that are made again for every exchange.
+_OF_ONE_PROCESS = frozenset(
     {"reducer", "logger", "_has_rebuilt_buckets", "_lazy_init_ran", "_static_graph_delay_allreduce_enqueued"}
+    | {"modules_buffers", "named_module_buffers"}
 )
 _users_packages: set[str] = set()
 
@@ -168,7 +170,7 @@ def _attributes(obj: Any) -> dict[str, Any]:
         return {name: each for name, each in vars(obj).items() if not name.startswith(("__", "_abc_", "@"))}
     found = dict(getattr(obj, "__dict__", ()))
     if "_used_unsynced" in found:  # `drumline.torch` has made this wrapper fit to be carried.
-        return {name: each for name, each in found.items() if name not in _OF_THE_REDUCER}
+        return {name: each for name, each in found.items() if name not in _OF_ONE_PROCESS}
     cls: Any = type(obj)
     for name in _slot_names(cls):
         try:
