@@ -57,7 +57,7 @@ install_promtool() {
 }
 
 install_for_tests() {
-    install_python --constraint requirements-dev.txt --editable '.[dev]' torch==2.13.0 &
+    install_python --constraint requirements-dev.txt --editable '.[dev]' torch==2.13.0 lightning==2.6.6 &
     local python=$!
     install_program etcd etcd-server 'etcd=3.4'
     install_program weed "" seaweedfs

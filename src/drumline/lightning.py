@@ -57,8 +57,8 @@ class Trainer(pl.Trainer):
         self.fit_loop.epoch_loop = stock.epoch_loop
         stock.epoch_loop.val_loop = self._validation = _ValidationLoop(self)
         # Drumline stops a gang itself. Lightning would catch SIGTERM, and ask about it in every step.
-        self._signal_connector.register_signal_handlers = lambda: None  # type: ignore[method-assign]
-        stock.epoch_loop._broadcast_sigterm_tensor = lambda: None  # type: ignore[method-assign]
+        self._signal_connector.register_signal_handlers = lambda: None
+        stock.epoch_loop._broadcast_sigterm_tensor = lambda: None
 
     @property
     def should_stop(self) -> bool:
@@ -68,7 +68,7 @@ class Trainer(pl.Trainer):
     def should_stop(self, is_asked: bool) -> None:
         self._stopping.is_asked = is_asked
 
-    def fit(self, model: pl.LightningModule) -> None:  # type: ignore[override]
+    def fit(self, model: pl.LightningModule) -> None:
         """Train on the gang's rows, and validate on its validation rows. `model` is tracked as "model"."""
         validates = "validation" in self.gang._steps.loaders and is_overridden("validation_step", model)
         super().fit(model, _EpochLength(self), self._validation if validates else None)
