@@ -477,11 +477,11 @@ def _check_terms(record: RunRecord, request: OpenRun, refusal: str, ignored: str
     changed = [name for name in before | after if name != ignored and before.get(name) != after.get(name)]
     changes = "; ".join(f"{name} was {before.get(name)} and is now {after.get(name)}" for name in changed)
     if DATA_TERM in changed or FILES_TERM in changed:
-        if _is_old(record, request):
-            changes += f". {MISREAD_ADVICE}"
         changes += (
             ". If Drumline 0.1.0 began the run, and the program builds its data from the results of earlier "
             f"queries, run it with {DATASET_VERSION_VARIABLE}=1, and if 0.2.0 did, with 2"
         )
+        if _is_old(record, request):
+            changes += f". {MISREAD_ADVICE}"
     if changed:
         raise (OtherDataError if DATA_TERM in changed else ResumeError)(f"{refusal}: {changes}")
