@@ -60,6 +60,18 @@ def test_any_file_gives_its_stored_rows_by_every_route(tmp_path, monkeypatch, op
         assert_frame_equal(read(dataset, 3_000, some, wanted), stored.filter(wanted)[some], check_exact=True)
 
 
+@pytest.mark.parametrize(
+    ("kind", "day"),
+    [(pa.time32("ms"), 86_400_000), (pa.time64("us"), 864 * 10**8), (pa.time64("ns"), 864 * 10**11)],
+)
+def test_the_end_of_the_day_is_refused_and_not_read_as_null(tmp_path, load, kind, day):
+    columns = {"late": pa.array([0, day - 1], kind), "closes": pa.array([0, day], kind)}
+    path = save(tmp_path / "a.parquet", columns, row_group_size=1)
+    assert load(path, columns=["late"])["late"].dt.hour().to_list() == [0, 23]
+    with pytest.raises(dl.InputError, match=r"a\.parquet: the column 'closes' has the time 24:00:00"):
+        load(path)
+
+
 def test_statistics_do_not_hide_nan_from_a_filter(tmp_path, open_by):
     path = save(tmp_path / "a.parquet", {"x": [1.0, np.nan, 2.0, 3.0]}, row_group_size=2)
     for route in ROUTES:

@@ -1,6 +1,7 @@
 """What a Parquet file's footer says. The types of its columns are decided here, for both decoders."""
 
 import io
+import json
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import cached_property
@@ -19,6 +20,7 @@ POLARS_ERRORS = (pl.exceptions.PolarsError, pl.exceptions.PanicException)
 _MAGIC = b"PAR1"
 _TAIL_BYTES = 64 << 10  # Holds most footers whole, which saves a request.
 _HINT = b"ARROW:schema"  # The key under which writers note the types that Parquet itself lacks.
+_TICKS_PER_S = {"milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
 
 
 class Columns:
@@ -36,6 +38,11 @@ class Columns:
         self.paths: list[str] = [leaf.path for leaf in leaves]
         int96 = [f"{leaf.path}." for leaf in leaves if leaf.physical_type == "INT96"]
         self.int96 = {name for path in int96 for name in self.schema if path.startswith(f"{name}.")}
+        self.midnights = {  # The stored form of 24:00:00, by the position of each time of day.
+            at: 86_400 * _TICKS_PER_S[json.loads(leaf.logical_type.to_json())["timeUnit"]]
+            for at, leaf in enumerate(leaves)
+            if leaf.logical_type.type == "TIME"
+        }
 
     def leaves(self, names: Iterable[str]) -> list[int]:
         """The positions, within a row group, of the chunks that hold these columns."""
@@ -90,6 +97,17 @@ class Footer:
         if (hint := (self.metadata.metadata or {}).get(_HINT)) is None:
             return self.metadata
         return _parse(_replace_last(self._footer, hint, hint_without_dictionaries(hint)))
+
+    def check_times_of_day(self, leaves: Iterable[int]) -> None:
+        """Both decoders would give a null for 24:00:00, so only the statistics can show it."""
+        for at in self.columns.midnights.keys() & leaves:
+            for group in range(self.metadata.num_row_groups):
+                found = self.metadata.row_group(group).column(at).statistics
+                if found is not None and found.has_min_max and found.max_raw >= self.columns.midnights[at]:
+                    raise InputError(
+                        f"{self.file.path}: the column {self.columns.paths[at]!r} has the time 24:00:00, "
+                        "which Polars cannot hold. Leave it out with columns=, or store it as a duration."
+                    )
 
     def all_null_columns(self) -> set[str]:
         """Those that the statistics show to have no value."""
