@@ -24,7 +24,7 @@ marks what was reasoned from the code.
 elastic, unlike torchft. Going on with fewer members changes which rows meet in a step, and so the bits.
 Equal bits make one comparison a test of fencing, of exactly-once rows and of checkpoints together. The
 price is that every loss stops everyone, so the restart itself must be quick. This is still the default. Since 0.3.0, a run
-can ask to go on with fewer members, through `min_workers`.
+can ask to go on with fewer members, through [`min_workers`](resizing.md).
 
 **One durable generation number fences three things.** The controller issues it. Members connect with a key
 that only that generation has; the driver drops any message of another generation; and the
