@@ -67,7 +67,7 @@ def test_any_file_gives_its_stored_rows_by_every_route(tmp_path, monkeypatch, op
 def test_the_end_of_the_day_is_refused_and_not_read_as_null(tmp_path, load, kind, day):
     columns = {"late": pa.array([0, day - 1], kind), "closes": pa.array([0, day], kind)}
     path = save(tmp_path / "a.parquet", columns, row_group_size=1)
-    assert load(path, columns=["late"])["late"].dt.hour().to_list() == [0, 23]
+    assert read(dl.read_parquet(path), columns=["late"])["late"].dt.hour().to_list() == [0, 23]
     with pytest.raises(dl.InputError, match=r"a\.parquet: the column 'closes' has the time 24:00:00"):
         load(path)
 
