@@ -59,6 +59,9 @@ The first tests with another batch size got batches of the old size. A checkpoin
 constants included, so code above the batch loop saw the saved value of an edited constant. Only numbers that have since changed
 are noted now.
 
+Batch-norm statistics were first known by their names. `DistributedDataParallel` keeps them in a list too, which is a shorter path
+to them, so its first resize was refused. They are now known by their memory.
+
 ## Results
 
 - 6 million rows of 72 bytes, read once through three stores of 64 MB, went from 4 workers and 512 rows to 3 and 700, and then to 5

@@ -198,24 +198,29 @@ def test_a_finished_run_takes_more_epochs_at_another_size():
     assert train(order_sensitive(3, size=11), "finished", 3, resume=True).values[0][0] == 3 * ROWS
 
 
-def test_a_pytorch_model_goes_on_with_more_workers():
+@pytest.mark.parametrize("name", ["averaged", "ddp"])
+def test_a_pytorch_model_goes_on_with_more_workers(name):
     torch = pytest.importorskip("torch")
-    from drumline.torch import average_gradients
+    from drumline.torch import average_gradients, init_process_group
 
     def make(stop):
         def fit(gang):
             layers = torch.nn.Linear(1, 4), torch.nn.BatchNorm1d(4), torch.nn.Dropout(), torch.nn.Linear(4, 1)
-            model = torch.nn.Sequential(*layers)
+            model = forward = torch.nn.Sequential(*layers)
+            if name == "ddp":
+                init_process_group(gang)
+                forward = torch.nn.parallel.DistributedDataParallel(model)
             optimiser = torch.optim.AdamW(model.parameters())
             scheduler = torch.optim.lr_scheduler.StepLR(optimiser, 1)
             gang.track(model=model, optimiser=optimiser, scheduler=scheduler)
             for epoch in gang.epochs(2):
                 for batch in epoch.batches(20):
-                    stop_once_saved(gang, "torch", stop)
+                    stop_once_saved(gang, name, stop)
                     optimiser.zero_grad()
-                    loss = model(torch.from_numpy(batch["id"]).float()[:, None]).square().mean()
+                    loss = forward(torch.from_numpy(batch["id"]).float()[:, None]).square().mean()
                     loss.backward()
-                    average_gradients(gang, model)
+                    if forward is model:
+                        average_gradients(gang, model)
                     optimiser.step()
                 scheduler.step()
                 gang.report(loss=loss)
@@ -223,8 +228,8 @@ def test_a_pytorch_model_goes_on_with_more_workers():
 
         return fit
 
-    stopped(make(4), "torch", 2)
-    result = train(make(None), "torch", 3, resume=True)
+    stopped(make(4), name, 2)
+    result = train(make(None), name, 3, resume=True)
     assert result.values == [(result.values[0][0], result.steps)] * 3
 
 

@@ -9,7 +9,7 @@ import math
 import random
 import sys
 from collections import deque
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Hashable, Mapping
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
@@ -19,8 +19,6 @@ from drumline.training.member.carried.baseline import pickle_digest
 from drumline.training.member.carried.kinds import PLAIN, behind, contents, kind_of, put_back
 
 MOST_ENTRIES = 256  # A larger container of plain values is compared as a whole.
-# Each rank's estimate of the same statistic, so any one of them will do.
-BATCH_NORM_BUFFERS = (".running_mean", ".running_var")
 
 # By name: a bit for each element of a float array that differs, or None for the whole value.
 Differences = dict[str, bytes | None]
@@ -59,10 +57,11 @@ class Reference:
     """A copy of one rank's state, to compare the others with."""
 
     def __init__(self, leaves: Mapping[str, Leaf]) -> None:
+        statistics = _batch_norm_statistics(leaves)
         self._values = {
             name: arrays.copy_of(value) if _is_float_array(value) else _summary(value)
             for name, (value, _) in leaves.items()
-            if not name.endswith(BATCH_NORM_BUFFERS)
+            if not (_is_float_array(value) and arrays.memory_of(value) in statistics)
         }
 
     def differences(self, leaves: Mapping[str, Leaf]) -> Differences:
@@ -139,6 +138,16 @@ _OTHER_USES = (
 )
 for _use in (*_OTHER_USES.split(), *(side + each for each in _OPERATORS.split() for side in ("", "r"))):
     setattr(_Unusable, f"__{_use}__", _Unusable._use)
+
+
+def _batch_norm_statistics(leaves: Mapping[str, Leaf]) -> set[Hashable]:
+    """By their memory. Each is a rank's estimate of the same number, so any rank's will do."""
+    if not (torch := sys.modules.get("torch")):
+        return set()
+    layers = (
+        value for value, _ in leaves.values() if isinstance(value, torch.nn.modules.batchnorm._NormBase)
+    )
+    return {arrays.memory_of(buffer) for layer in layers for buffer in layer.buffers()}
 
 
 def _is_flat(value: Any) -> bool:
