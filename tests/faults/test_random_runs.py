@@ -3,7 +3,7 @@
 import pytest
 
 from tests.faults.random_runs import run_seed
-from tests.faults.schedule import draw, draw_with_move
+from tests.faults.schedule import ROOMY, Fault, Schedule, draw, draw_with_move
 from tests.faults.trial import RESIZING, prepare
 from tests.support.network import namespaces_work
 
@@ -25,7 +25,14 @@ def test_a_fault_beside_a_move_breaks_no_promise(job, tmp_path):
 
 
 def test_faults_that_resize_a_gang_break_no_promise(small_logs, tmp_path):
-    """Two lost nodes, a power loss and a killed program."""
-    outcome = run_seed(3, prepare(small_logs, tmp_path, epochs=3, **RESIZING), tmp_path)
+    """The faults are written out, because whether a drawn one changes the size depends on timing."""
+    faults = (
+        Fault("wipe", "node", point=50, delay_s=0, duration_s=6, for_good=False, pick=0),
+        Fault("kill process", "worker", point=130, delay_s=0, duration_s=0, for_good=False, pick=0),
+    )
+    schedule = Schedule(
+        1, ROOMY, namespaces=False, submitted=False, load=False, checkpoint_every=40, faults=faults
+    )
+    outcome = run_seed(0, prepare(small_logs, tmp_path, epochs=3, **RESIZING), tmp_path, lambda *_: schedule)
     assert outcome.problems == {}
     assert len(set(outcome.sizes)) > 1
