@@ -73,12 +73,15 @@ class Trainer(pl.Trainer):
         validates = "validation" in self.gang._steps.loaders and is_overridden("validation_step", model)
         super().fit(model, _EpochLength(self), self._validation if validates else None)
 
+    def _optimisation(self) -> list[object]:
+        return [*self.optimizers, *(each.scheduler for each in self.lr_scheduler_configs)]
+
     def _carried(self) -> list[object]:
         """What changes from step to step. Checkpoints do not look into Drumline's objects, such as this."""
         loop = self.fit_loop
         callbacks = [each for each in self.callbacks if not isinstance(each, pl.callbacks.ProgressBar)]
         return [
-            *(self.strategy.model, self.optimizers, [each.scheduler for each in self.lr_scheduler_configs]),
+            *(self.strategy.model, *self._optimisation()),
             *(loop.epoch_progress, loop.epoch_loop, self._validation.batch_progress, self._stopping),
             *(callbacks, self.precision_plugin, vars(self._logger_connector), self._validation._results),
         ]
@@ -100,6 +103,11 @@ class _GangLoop(_FitLoop):
             if gang._count_batches(self.trainer.batch_size) != self.trainer._epoch_length:
                 self._combined_loader = None  # The number of workers has changed, so Lightning asks again.
             self.on_advance_start()
+            if not set(map(id, self.trainer._optimisation())) <= set(map(id, carried)):
+                raise RuntimeError(
+                    "an optimiser or scheduler was replaced during training, as StochasticWeightAveraging "
+                    "does, and a restart would lose the new one. Make them all in configure_optimizers"
+                )
             self.epoch_loop.reset()
             for batch in epoch.batches(self.trainer.batch_size):
                 if not self._train_on(batch):
