@@ -13,7 +13,8 @@ MAX_IDLE_SOCKETS = 128
 class IdleSockets:
     """Safe to share between threads: each change is one operation on a deque."""
 
-    def __init__(self) -> None:
+    def __init__(self, limit: int = MAX_IDLE_SOCKETS) -> None:
+        self._limit = limit
         self._idle: deque[tuple[str, socket.socket]] = deque()
         self._pid = os.getpid()
 
@@ -36,7 +37,7 @@ class IdleSockets:
 
     def give(self, address: str, sock: socket.socket) -> None:
         self._idle.append((address, sock))
-        if len(self._idle) > MAX_IDLE_SOCKETS:
+        if len(self._idle) > self._limit:
             self._idle.popleft()[1].close()
 
     def close(self) -> None:

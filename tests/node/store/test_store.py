@@ -16,7 +16,7 @@ import pytest
 import uvloop
 
 import drumline as dl
-from drumline.node.store import sender
+from drumline.node.store import fetcher, sender
 from drumline.node.store import service as service_module
 from drumline.node.store.service import StoreService
 from drumline.node.store.space import Space
@@ -208,6 +208,44 @@ def test_an_unreadable_source_is_named(start_node):
         a.store.read_buckets("j1/g", {b.store.address: ["missing"]}, 0, 1)
     assert caught.value.source == b.store.address
     assert a.service.stored_bytes == 0
+
+
+@pytest.fixture
+def dials(monkeypatch):
+    """What the stores have dialled, and the most that one loop was dialling at once."""
+    seen, dial = SimpleNamespace(addresses=[], now=0, most=0), fetcher.dial_async
+
+    async def counted(address, *arguments):
+        seen.addresses.append(address)
+        seen.now += 1
+        seen.most = max(seen.most, seen.now)
+        try:
+            return await dial(address, *arguments)
+        finally:
+            seen.now -= 1
+
+    monkeypatch.setattr(fetcher, "dial_async", counted)
+    return seen
+
+
+def test_many_gathers_share_a_few_connections_that_are_dialled_a_few_at_a_time(start_node, dials):
+    reader, holders = start_node("reader"), [start_node(f"holder{n}") for n in range(20)]
+    for n, holder in enumerate(holders):
+        holder.store.put("j1/g/0", [bytes([n])], Keep.ROWS)
+    ranges = [Range(holder.store.address, "j1/g/0", 0, 1) for holder in holders]
+    for gathering in [reader.store.gather(ranges) for _ in range(16)]:
+        assert gathering.result() == bytes(range(20))
+    assert max(map(dials.addresses.count, dials.addresses)) <= fetcher.GATHERS_PER_SOURCE
+    assert dials.most <= fetcher.HANDSHAKES_AT_ONCE
+
+
+def test_gathers_that_wait_for_a_silent_source_fail_together(start_node, dials):
+    node, silent = start_node("a"), Gate(KEY, "127.0.0.1")
+    for gathering in [node.store.gather([Range(silent.address, "j1/g/0", 0, 8)]) for _ in range(8)]:
+        with pytest.raises(UnreadableError) as caught:
+            gathering.result()
+        assert caught.value.source == silent.address
+    assert len(dials.addresses) == fetcher.GATHERS_PER_SOURCE
 
 
 @pytest.mark.parametrize("is_noticed", [True, False], ids=["waited for", "only cancelled"])

@@ -7,17 +7,21 @@ import socket
 from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
+from weakref import WeakValueDictionary
 
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.pacing import Spread
 from drumline.node.store.sender import copy_pieces, pieces_of
 from drumline.protocol.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError
 from drumline.rpc import frames
-from drumline.rpc.auth import dial_async
+from drumline.rpc.auth import HANDSHAKES_AT_ONCE, dial_async
 from drumline.rpc.idle import IdleSockets
 from drumline.rpc.sockets import receive_frame_async, scatter_async, send_async
 
 SOURCES_AT_ONCE = 16
+# A handshake takes each node's loop milliseconds, which is longer than waiting for a connection that exists.
+GATHERS_PER_SOURCE = 2
+IDLE_SOCKETS = 1024  # Members read from every store in turn, so a smaller cache would miss every time.
 
 
 def part_of(ranges: Sequence[Range], offset: int, length: int) -> list[Range]:
@@ -30,10 +34,18 @@ def part_of(ranges: Sequence[Range], offset: int, length: int) -> list[Range]:
     return part
 
 
+class _Turns(asyncio.Semaphore):
+    """The gathers that want one source. If it is silent, they all fail together, and not one by one."""
+
+    outage: str | None = None
+
+
 class Fetcher:
     def __init__(self, catalog: Catalog, key: bytes) -> None:
         self._catalog, self._key = catalog, key
-        self._idle = IdleSockets()
+        self._idle = IdleSockets(IDLE_SOCKETS)
+        self._turns: WeakValueDictionary[str, _Turns] = WeakValueDictionary()
+        self._dials = asyncio.Semaphore(HANDSHAKES_AT_ONCE)
 
     def close(self) -> None:
         self._idle.close()
@@ -70,7 +82,7 @@ class Fetcher:
         """Yield a socket that is about to deliver the ranges, and their lengths."""
         sock = None
         try:
-            sock = self._idle.take(source) or await dial_async(source, self._key, SILENT_SOURCE_S)
+            sock = self._idle.take(source) or await self._dial(source)
             await send_async(sock, [frames.request_frame(ReadRanges(ranges, may_wait), 1)], SILENT_SOURCE_S)
             header, body = await receive_frame_async(sock, SILENT_SOURCE_S)
             if header.kind == frames.Kind.FAILURE:
@@ -79,10 +91,17 @@ class Fetcher:
             self._idle.give(source, sock)
             sock = None
         except OSError as error:
-            raise UnreadableError(f"{source} cannot be read: {str(error) or 'it is silent'}") from None
+            outage = f"{source} cannot be read: {str(error) or 'it is silent'}"
+            if turns := self._turns.pop(source, None):
+                turns.outage = outage
+            raise UnreadableError(outage) from None
         finally:
             if sock:
                 sock.close()
+
+    async def _dial(self, source: str) -> socket.socket:
+        async with self._dials:
+            return await dial_async(source, self._key, SILENT_SOURCE_S)
 
     async def _fill(self, source: str, ranges: list[Range], targets: list[memoryview]) -> None:
         if source == self._catalog.address:
@@ -92,5 +111,8 @@ class Fetcher:
                     extents, partial(copy_pieces, self._catalog, pieces, targets)
                 )
             return
-        async with self.stream(source, ranges) as (sock, _):
-            await scatter_async(sock, targets, SILENT_SOURCE_S)
+        async with (turns := self._turns.setdefault(source, _Turns(GATHERS_PER_SOURCE))):
+            if turns.outage:
+                raise UnreadableError(turns.outage)
+            async with self.stream(source, ranges) as (sock, _):
+                await scatter_async(sock, targets, SILENT_SOURCE_S)

@@ -10,7 +10,8 @@ SNAPSHOT_SHARE = 0.006
 MAX_SAVING_SHARE = 0.25  # Leaves the holders' disks and links mostly to the rows.
 # Storing a megabyte holds up a gang that has every core for 1 to 2 ms, and its own clock does not show that.
 STORED_BYTES_PER_S = 8e6
-COLD_FACTOR = 3  # The first snapshot also pays for cold pages and connections.
+# The first snapshot also pays for cold pages and connections, and in a large gang for the others' start.
+COLD_FACTOR, LONGEST_AFTER_FIRST_S = 3, 10.0
 
 
 class CheckpointPace:
@@ -40,4 +41,7 @@ class CheckpointPace:
         if not self._needed_s:
             return DEFAULT_INTERVAL_S
         # Use the cheapest recent snapshot, so that one delayed rank does not stretch the interval.
-        return max(DEFAULT_INTERVAL_S, min(self._needed_s), self._new_bytes / STORED_BYTES_PER_S)
+        needed_s = min(self._needed_s)
+        if len(self._needed_s) == 1:
+            needed_s = min(needed_s, LONGEST_AFTER_FIRST_S)
+        return max(DEFAULT_INTERVAL_S, needed_s, self._new_bytes / STORED_BYTES_PER_S)
