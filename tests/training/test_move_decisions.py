@@ -24,12 +24,12 @@ def probed(rank, speed=100.0, share=1.0, **round_trips_ms):
 
 
 class Run:
-    """Four ranks on sound machines, which answer every probe."""
+    """Ranks on sound machines, which answer every probe."""
 
-    def __init__(self, steps_per_epoch=10**9, epochs=1):
+    def __init__(self, steps_per_epoch=10**9, epochs=1, nodes=NODES):
         self.moves, self.step, self.probes = MoveState(), 0, 0
         self.steps_per_epoch, self.epochs = steps_per_epoch, epochs
-        self.moves.begin(0, NODES)
+        self.moves.begin(0, nodes)
 
     def train(self, seconds, computes_s, data_s=0.0):
         step_s = max(computes_s) + data_s + 0.001
@@ -43,7 +43,7 @@ class Run:
                 ):
                     assert isinstance(instruction, ProbeMachines)
                     self.probes += 1
-                    assert not any(self.moves.handle(probed(each)) for each in range(4))
+                    assert not any(self.moves.handle(probed(each)) for each in range(len(computes_s)))
         return self
 
 
@@ -68,6 +68,13 @@ def test_these_are_no_slowdown(spell):
 @pytest.mark.parametrize(("epochs", "probes"), [(6, 0), (60, 1)])
 def test_a_run_that_would_end_before_a_move_has_paid_is_left_alone(epochs, probes):
     assert Run(100, epochs).train(5, [0.01] * 4).train(4, [0.01, 0.01, 0.01, 0.03]).probes == probes
+
+
+@pytest.mark.parametrize(("size", "probes"), [(4, 1), (256, 0)])
+def test_a_large_gang_bears_a_slowdown_longer_since_it_takes_longer_to_start(size, probes):
+    run, sound = Run(nodes=NODES * (size // 4)), [0.01] * size
+    assert run.train(5, sound).train(8, [*sound[1:], 0.03]).probes == probes
+    assert run.train(30, [*sound[1:], 0.03]).probes == 1
 
 
 @pytest.mark.parametrize(

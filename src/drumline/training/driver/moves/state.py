@@ -17,6 +17,9 @@ from drumline.training.move_messages import LIBRARY_PREFIX, Paused, Probed
 
 COMPARED_S, FEWEST_COMPARED_STEPS, MOST_COMPARED_STEPS = 0.3, 4, 2000
 PROBE_S, START_S = 0.2, 0.2  # What a probe takes, and a generation before its set-up code.
+# Each member beyond a few adds to the start, since the driver greets and answers them in turn. A large gang's
+# nodes are then still reading ahead for a while, so more of its steps are compared.
+FEW_MEMBERS, START_PER_MEMBER_S, COMPARED_PER_MEMBER_S = 16, 0.04, 0.025
 SHORTEST_TRIAL_LIMIT_S, TRIAL_LIMIT_FACTOR = 8.0, 3
 LEAST_GAIN = 0.08  # Of a step's time.
 # After an attempt, the next one waits. The wait doubles each time, and halves with each calm spell.
@@ -195,8 +198,9 @@ class MoveState:
             or self._now_s < self._attempted_at_s + self._wait_s
         ):
             return []
+        compared_s = COMPARED_S + COMPARED_PER_MEMBER_S * self._further_members
         steps = min(
-            max(round(COMPARED_S / slowdown.sound_step_s), FEWEST_COMPARED_STEPS), MOST_COMPARED_STEPS
+            max(round(compared_s / slowdown.sound_step_s), FEWEST_COMPARED_STEPS), MOST_COMPARED_STEPS
         )
         attempt = _Attempt(slowdown, steps)
         price_s = PROBE_S + self._trial_s(attempt)
@@ -206,6 +210,10 @@ class MoveState:
         self.phase, self._attempt = Phase.PROBING, attempt
         return [ProbeMachines(slowdown.suspects_cores)]
 
+    @property
+    def _further_members(self) -> int:
+        return max(len(self._nodes) - FEW_MEMBERS, 0)
+
     def _still_to_lose_s(self, report: MemberProgress, slowdown: Slowdown) -> float:
         """The length of an epoch is not known before the first has ended."""
         if not report.epoch:
@@ -214,7 +222,8 @@ class MoveState:
         return steps_left * (slowdown.step_s - slowdown.sound_step_s)
 
     def _trial_s(self, attempt: _Attempt) -> float:
-        start_s = START_S + self.checkpoint_s + max(self._set_ups_s.values())
+        start_s = START_S + START_PER_MEMBER_S * self._further_members
+        start_s += self.checkpoint_s + max(self._set_ups_s.values())
         return start_s + attempt.steps * attempt.slowdown.sound_step_s
 
     def _on_probed(self, attempt: _Attempt, probe: Probed) -> list[Instruction]:
