@@ -16,6 +16,7 @@ from drumline.protocol.control_messages import FindLeader, NotLeaderError
 from drumline.protocol.leader_link import LeaderLink
 from drumline.rpc import handshake, tls
 from drumline.rpc.auth import Gate, WrongKeyError, dial
+from drumline.rpc.certificates import PEM, cluster_identity, private_pem
 from drumline.rpc.connection import Routes, connect, serve
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.handshake import MAGIC, NONCE_BYTES, USE_TLS
@@ -208,25 +209,37 @@ def test_a_caller_that_thinks_itself_near_follows_a_server_that_knows_better(mon
         assert isinstance(caller, TlsSocket) and isinstance(server, TlsSocket)
 
 
-@pytest.mark.parametrize("has_certificate", [True, False])
-def test_an_ordinary_tls_client_is_admitted_only_with_the_clusters_certificate(has_certificate):
-    stranger = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    stranger.check_hostname, stranger.verify_mode = False, ssl.CERT_NONE
-    context = tls.prepare(KEY)[False] if has_certificate else stranger
+def identity_file(folder, key):
+    certificate, private_key = cluster_identity(key)
+    (path := folder / "identity.pem").write_bytes(certificate.public_bytes(PEM) + private_pem(private_key))
+    return path
+
+
+@pytest.mark.parametrize("key", [KEY, b"another", None])
+def test_an_ordinary_tls_client_is_admitted_only_with_the_clusters_certificate(key, tmp_path):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if key:
+        context.load_cert_chain(identity_file(tmp_path, key))
     client, admitted = meet(lambda at: context.wrap_socket(socket.create_connection(split_address(at))))
     with client:
-        assert client.version() == "TLSv1.3" and len(admitted) == has_certificate
+        assert client.version() == "TLSv1.3" and len(admitted) == (key == KEY)
         for server in admitted:
             client.sendall(b"hello")
             assert receive_exactly(server, 5) == b"hello"
+            server.sendall(b"back")
+            assert client.recv(4) == b"back"
 
 
 ECHO_BY_OPENSSL = """
-import socket, sys
-from drumline.rpc import tls
+import socket, ssl, sys
+context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+context.verify_mode, context.num_tickets = ssl.CERT_REQUIRED, 0
+context.load_verify_locations(sys.argv[1])
+context.load_cert_chain(sys.argv[1])
 with socket.create_server(("127.0.0.1", 0)) as listener:
     print(listener.getsockname()[1], flush=True)
-    with tls.prepare(sys.argv[1].encode())[True].wrap_socket(listener.accept()[0], server_side=True) as sock:
+    with context.wrap_socket(listener.accept()[0], server_side=True) as sock:
         sock.sendall(sock.cipher()[0].encode())
         while data := sock.recv(50_000):
             sock.sendall(data)
@@ -243,7 +256,7 @@ def test_openssl_reads_and_writes_our_records_across_key_updates(suite, tmp_path
     settings = f"openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\nCiphersuites={suite}\n"
     (tmp_path / "openssl.cnf").write_text(settings)
     monkeypatch.setenv("OPENSSL_CONF", str(tmp_path / "openssl.cnf"))
-    command = [sys.executable, "-c", ECHO_BY_OPENSSL, KEY]
+    command = [sys.executable, "-c", ECHO_BY_OPENSSL, identity_file(tmp_path, KEY)]
     with (
         subprocess.Popen(command, stdout=subprocess.PIPE) as server,
         dial(f"127.0.0.1:{int(server.stdout.readline())}", KEY) as sock,
@@ -304,3 +317,22 @@ def test_a_forked_child_cannot_seal_a_record_with_its_parents_nonce(pair):
     assert os.waitpid(child, 0)[1] == 0
     caller.sendall(b"parent")
     assert bytes(receive_exactly(server, 6)) == b"parent"
+
+
+def test_forked_children_do_not_share_their_parents_random_numbers(pair):
+    def client_random(is_forked):
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            if not is_forked:
+                next(tls.shake_hands(ours, KEY, serves=False))
+            elif child := os.fork():
+                os.waitpid(child, 0)
+            else:
+                try:
+                    next(tls.shake_hands(ours, KEY, serves=False))
+                finally:
+                    os._exit(0)
+            ours.close()
+            return bytes(receive_exactly(theirs, 43)[11:])
+
+    assert len({client_random(is_forked) for is_forked in (True, True, False)}) == 3

@@ -28,14 +28,14 @@ class Credentials(NamedTuple):
     key: str
 
 
-def cluster_identity(token: bytes) -> bytes:
+def cluster_identity(token: bytes) -> tuple[x509.Certificate, ed25519.Ed25519PrivateKey]:
     """The certificate and key that Drumline's processes show each other, the same bytes on every host.
 
     Each end trusts this one certificate, so a handshake has no chain to send or check.
     """
     key = ed25519.Ed25519PrivateKey.from_private_bytes(hmac.digest(token, b"cluster identity", "sha256"))
     draft = x509.CertificateBuilder(MEMBER, MEMBER, key.public_key(), 1, VALID_FROM, VALID_UNTIL)
-    return draft.sign(key, None).public_bytes(PEM) + _private_pem(key)
+    return draft.sign(key, None), key
 
 
 def write_credentials(dir: Path, token: str, hosts: Iterable[str], purpose: str = "etcd") -> Credentials:
@@ -58,7 +58,7 @@ def write_credentials(dir: Path, token: str, hosts: Iterable[str], purpose: str 
     files = {
         "authority.pem": authority.sign(signer, hashes.SHA256()).public_bytes(PEM),
         "certificate.pem": member.sign(signer, hashes.SHA256()).public_bytes(PEM),
-        "key.pem": _private_pem(key),
+        "key.pem": private_pem(key),
     }
     make_folder(dir)
     for name, data in files.items():
@@ -68,7 +68,7 @@ def write_credentials(dir: Path, token: str, hosts: Iterable[str], purpose: str 
     return Credentials(*(str(dir / name) for name in files))
 
 
-def _private_pem(key: ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey) -> bytes:
+def private_pem(key: ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey) -> bytes:
     return key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
 
 

@@ -8,13 +8,12 @@ text needs both to agree, so nothing on the network can talk either down.
 import hmac
 import os
 import socket
-import ssl
 from collections.abc import Generator
 
 from drumline.errors import ClusterUnavailableError
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.sockets import is_loopback
-from drumline.rpc.tls import HANDSHAKE_RECORD, receive_record, shake_hands
+from drumline.rpc.tls import HANDSHAKE_RECORD, HandshakeError, receive_record, shake_hands
 
 # The choice is part of the token, which is the one setting that a whole cluster must share.
 UNENCRYPTED_PREFIX = "unencrypted-"
@@ -82,9 +81,9 @@ def as_caller(sock: socket.socket, key: bytes, address: str) -> Handshake:
             raise _refused(address, key, settings_differ=True)
     try:
         return (yield from shake_hands(sock, key, serves=False))
-    except ssl.SSLError as error:
-        settings_differ = error.reason == "TLSV1_ALERT_ACCESS_DENIED"
-        if settings_differ or isinstance(error, ssl.SSLCertVerificationError):
+    except HandshakeError as error:
+        settings_differ = "alert access denied" in str(error)
+        if settings_differ or "certificate verify failed" in str(error):
             raise _refused(address, key, settings_differ) from None
         raise
 

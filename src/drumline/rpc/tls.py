@@ -1,80 +1,85 @@
-"""TLS 1.3 connections: the standard library's handshake, and a socket for the records that follow."""
+"""TLS 1.3 connections: OpenSSL's handshake, and a socket for the records that follow."""
 
 import contextlib
 import errno
 import os
 import select
 import socket
-import ssl
 import threading
 from collections import deque
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable
 from functools import cache
 from typing import TYPE_CHECKING, Any, NoReturn
 
 from drumline.rpc.frames import ConnectionLostError
 
 if TYPE_CHECKING:
+    from OpenSSL.SSL import Connection, Context
+
     from drumline.rpc._tls_records import Cipher
 
 HANDSHAKE_RECORD = b"\x16"  # The first byte of a TLS connection.
 RECORD_TYPES = range(20, 24)
 HEADER_BYTES = 5
+FLIGHT_BYTES = 2**14  # Several times the most that one end of a handshake says at once.
 RECORDS_PER_KEY = 2**24  # AES-GCM keeps its safety margin for 2**24.5.
 
-_logging_secrets = threading.Lock()
-os.register_at_fork(  # A child must inherit neither the held lock nor the log.
-    before=_logging_secrets.acquire,
-    after_in_parent=_logging_secrets.release,
-    after_in_child=_logging_secrets.release,
+_in_openssl = threading.RLock()
+os.register_at_fork(  # A child must not inherit one of OpenSSL's locks from the middle of a handshake.
+    before=_in_openssl.acquire, after_in_parent=_in_openssl.release, after_in_child=_in_openssl.release
 )
 
 
+class HandshakeError(ConnectionLostError):
+    """Its text is OpenSSL's reasons."""
+
+
 @cache
-def prepare(key: bytes) -> dict[bool, ssl.SSLContext]:
-    """The contexts, by whether they serve. The first call is slow, and forked children inherit its work."""
+def prepare(key: bytes) -> "Context":
+    """The context for both ends. The first call is slow, and forked children inherit its work."""
     # Not at the top: a cluster on one host is spared the memory of `cryptography`.
+    from OpenSSL import SSL, crypto
+
     from drumline.rpc.certificates import cluster_identity
 
-    identity = cluster_identity(key)
-    contexts = {True: ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), False: ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)}
-    for context in contexts.values():
-        context.minimum_version = ssl.TLSVersion.TLSv1_3
-        context.check_hostname = False  # Having the token is a member's whole identity.
-        context.verify_mode = ssl.CERT_REQUIRED
-        with _as_path(identity) as authority, _as_path(identity) as chain, _as_path(identity) as own:
-            context.load_verify_locations(authority)
-            context.load_cert_chain(chain, own)
-    contexts[True].num_tickets = 0  # OpenSSL must seal no record after the handshake: `Cipher` counts from 0.
-    return contexts
+    certificate, private_key = cluster_identity(key)
+    context = SSL.Context(SSL.TLS_METHOD)
+    context.set_min_proto_version(SSL.TLS1_3_VERSION)
+    context.use_certificate(certificate)
+    context.use_privatekey(private_key)
+    # No name is checked: having the token is a member's whole identity.
+    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+    trusted = context.get_cert_store()
+    assert trusted is not None
+    trusted.add_cert(crypto.X509.from_cryptography(certificate))
+    context.set_options(SSL.OP_NO_TICKET)
+    context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+    context.set_keylog_callback(_keep_secret)
+    return context
 
 
-@contextlib.contextmanager
-def _as_path(data: bytes) -> Iterator[str]:
-    """`ssl` reads keys only from paths. A pipe keeps them off the disk."""
-    reader, writer = os.pipe()
+def _keep_secret(tls: "Connection", line: bytes) -> None:
+    label, _, secret = line.decode().split()
+    tls.get_app_data()[label] = bytes.fromhex(secret)
+
+
+def _advance(tls: "Connection", sock: socket.socket, serves: bool) -> bool:
+    """Go as far as the records that have come allow, and return whether the handshake is over."""
+    from OpenSSL import SSL
+
+    is_over = False
     try:
-        with open(writer, "wb") as pipe:
-            pipe.write(data)
-        yield f"/proc/self/fd/{reader}"
+        with _in_openssl, contextlib.suppress(SSL.WantReadError):
+            tls.do_handshake()
+            is_over = True
+    except SSL.Error as error:
+        raise HandshakeError(f"the TLS handshake failed: {error}") from None
     finally:
-        os.close(reader)
-
-
-@contextlib.contextmanager
-def _collecting_secrets(context: ssl.SSLContext, secrets: dict[str, bytes]) -> Iterator[None]:
-    """`ssl` tells secrets only to a context's log file. So that is a pipe, for one connection at a time."""
-    with _logging_secrets:
-        reader, writer = os.pipe()
-        try:
-            context.keylog_filename = f"/proc/self/fd/{writer}"
-            yield
-        finally:
-            context.keylog_filename = None  # type: ignore[assignment]
-            os.close(writer)
-            with open(reader, "rb") as log:
-                lines = [line.split() for line in log if not line.startswith(b"#")]
-            secrets |= {label.decode(): bytes.fromhex(secret.decode()) for label, _, secret in lines}
+        # A server's last output could only be tickets. They must not leave, since `Cipher` counts from 0.
+        if not (serves and is_over):
+            with contextlib.suppress(SSL.WantReadError):
+                sock.sendall(tls.bio_read(FLIGHT_BYTES))
+    return is_over
 
 
 def receive_record(begun: bytes = b"") -> Generator[int, bytes, bytes]:
@@ -88,29 +93,23 @@ def receive_record(begun: bytes = b"") -> Generator[int, bytes, bytes]:
 def shake_hands(
     sock: socket.socket, key: bytes, serves: bool, begun: bytes = b""
 ) -> Generator[int, bytes, "TlsSocket"]:
-    """Reads as `receive_record` does. Raises `ssl.SSLError` unless the peer has the same key."""
+    """Reads as `receive_record` does. Raises `HandshakeError` unless the peer has the same key."""
+    from OpenSSL import SSL
+
     from drumline.rpc._tls_records import Cipher
     from drumline.rpc.tls_keys import Keys
 
-    context, incoming, outgoing = prepare(key)[serves], ssl.MemoryBIO(), ssl.MemoryBIO()
-    tls = context.wrap_bio(incoming, outgoing, server_side=serves)
     secrets: dict[str, bytes] = {}
-    while True:
-        try:
-            with _collecting_secrets(context, secrets):
-                tls.do_handshake()
-            break
-        except ssl.SSLWantReadError:
-            pass
-        finally:
-            if outgoing.pending:
-                sock.sendall(outgoing.read())
-        incoming.write((yield from receive_record(begun)))
+    tls = SSL.Connection(prepare(key))
+    tls.set_app_data(secrets)
+    (tls.set_accept_state if serves else tls.set_connect_state)()
+    while not _advance(tls, sock, serves):
+        tls.bio_write((yield from receive_record(begun)))
         begun = b""
-    suite = tls.cipher()
+    suite = tls.get_cipher_name()
     assert suite is not None
     sides = ("SERVER", "CLIENT") if serves else ("CLIENT", "SERVER")
-    own, peer = (Keys(suite[0], secrets[f"{side}_TRAFFIC_SECRET_0"]) for side in sides)
+    own, peer = (Keys(suite, secrets[f"{side}_TRAFFIC_SECRET_0"]) for side in sides)
     return TlsSocket(sock, Cipher(own, peer, RECORDS_PER_KEY))
 
 
