@@ -75,6 +75,12 @@ def nothing_is_done_twice(record):
             yield f"{name} was started {count} times"
 
 
+def each_day_gets_its_rows(record):
+    for days in record["days"]:
+        if days["totals"] != [4950, 9900, 14850] * 2:
+            yield f"{days['run']}: a day got another day's rows or result: {days['totals']}"
+
+
 def no_stale_answers(record):
     """A warm start has the name of an earlier run, but counts its own steps from 0."""
 
@@ -137,6 +143,7 @@ CHECKS = [
     each_row_once,
     history_is_what_was_trained,
     nothing_is_done_twice,
+    each_day_gets_its_rows,
     one_cutoff_for_a_run,
     features_equal_polars,
     secrets_stay_secret,

@@ -13,9 +13,9 @@ from tests.independent.program import note
 from tests.independent.workload import Workload, command
 
 HERE = Path(__file__).parent
-TRAINERS = ["untracked", "compressed", "steady", "ddp", "xgboost", "lightgbm", "elastic"]
+TRAINERS = ["untracked", "compressed", "steady", "frames", "ddp", "xgboost", "lightgbm", "elastic"]
 SIZES = [(1, 50), (2, 16), (3, 16), (3, 21), (4, 9)]  # Workers, and the rows in a batch.
-SWEEP_PARTS = ["warm start", "recent", "sweep"]
+SWEEP_PARTS = ["days", "warm start", "recent", "sweep"]
 
 
 class Everyday(Workload):

@@ -35,20 +35,23 @@ record, run, began = options.record, options.run, options.began
 quick = functools.partial(plain, batch_rows=64, work=20)
 
 
-def kill_me_in(part, name):
-    """Stands for the loss of this program's machine, once the run has saved something."""
-    marker = Path(record, f"{run}.killed")
+def die_once():
+    """Stands for the loss of this program's machine."""
+    if not (marker := Path(record, f"{run}.killed")).exists():
+        marker.touch()
+        os.kill(os.getpid(), signal.SIGKILL)
 
+
+def kill_me_in(part, name):
     def wait_and_die():
-        while not marker.exists():
+        while True:
             try:
                 saved = dl.load_checkpoint(name)
             except dl.Error:
                 time.sleep(0.1)
                 continue
             if saved.outcome == "running":
-                marker.touch()
-                os.kill(os.getpid(), signal.SIGKILL)
+                return die_once()
             time.sleep(0.1)
 
     if part == options.die_in:
@@ -69,6 +72,28 @@ def rows_seen(gang):
     return [[int(row.argmax()), int(row.sum()), int(row.max())] for row in seen]
 
 
+def total(gang):
+    return sum(int(batch["id"].sum()) for epoch in gang.epochs(1) for batch in epoch.batches(50))
+
+
+def day_by_day(folder):
+    """Two loops that use one staging folder for every day. The second skips the days that it has done."""
+    totals = []
+    for day in 1, 2, 3:
+        dl.range(100).select(pl.col("id") * day).write_parquet(folder / "read", overwrite=True)
+        totals.append(pl.read_parquet(folder / "read" / "*.parquet")["id"].sum())
+    for day in 1, 2, 3:
+        if not (done := folder / f"day{day}").exists():
+            dl.range(100).select(pl.col("id") * day).write_parquet(folder / "stage", overwrite=True)
+            result = dl.train(total, dl.read_parquet(folder / "stage"), workers=1)
+            (folder / "draft").write_text(str(result.values[0]))
+            (folder / "draft").rename(done)
+        totals.append(int(done.read_text()))
+        if day == 2:
+            die_once()
+    note(record, "days", run=run, totals=totals)
+
+
 connect()
 note(record, "attempt", run=run)
 if options.shared:
@@ -77,6 +102,8 @@ if options.shared:
     for _ in range(2):
         ledger = dl.read_parquet(folder / "ledger").with_columns(pl.col("nights") + 1)
         ledger.write_parquet(folder / "ledger", overwrite=True)
+    if options.die_in == "days":
+        day_by_day(folder)
 
 kill_me_in("sweep", f"{run}-{RATES[1]}")
 for rate in RATES:

@@ -144,6 +144,21 @@ def compressed(gang):
     return outcome(gang, np.array(order), losses, seen)
 
 
+def frames(gang):
+    """Keeps its statistics in Polars objects, which it changes in place."""
+    totals, log = pl.Series([0.0] * 5), pl.DataFrame(schema={"loss": pl.Float64})
+    seen = np.zeros((EPOCHS, ROWS), np.int64)
+    for epoch in gang.epochs(EPOCHS):
+        for batch in epoch.batches(16):
+            loss = float(gang.all_reduce(np.square(batch["y"]).sum(keepdims=True))[0])
+            totals[gang.step % 5] += loss
+            log.extend(pl.DataFrame({"loss": [loss]}))
+            np.add.at(seen[epoch.index], batch["id"], 1)
+            gang.report(loss=loss)
+            arithmetic(20)
+    return outcome(gang, totals.to_numpy(), log["loss"].to_list(), seen)
+
+
 def ddp(gang):
     import torch
 
@@ -209,6 +224,7 @@ TRAINERS = {
     "compressed": lambda name: dl.train(
         compressed, dl.range(WIDE_ROWS, blocks=16).map_batches(widen), workers=3, name=name
     ),
+    "frames": on_table(frames),
     "ddp": on_table(ddp),
     "xgboost": on_table(xgboost),
     "lightgbm": on_table(lightgbm),
