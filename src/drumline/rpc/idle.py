@@ -6,6 +6,7 @@ import socket
 from collections import deque
 
 from drumline.rpc.channel import Channel
+from drumline.rpc.frames import R, Request
 
 MAX_IDLE_SOCKETS = 128
 
@@ -34,6 +35,17 @@ class IdleSockets:
     def channel(self, address: str, key: bytes, timeout_s: float | None) -> Channel:
         """Dial if no socket is idle. Give the socket back after a whole exchange, or else close it."""
         return Channel(sock) if (sock := self.take(address)) else Channel.open(address, key, timeout_s)
+
+    def call(self, address: str, key: bytes, request: Request[R]) -> R:
+        """One whole exchange, for as long as it takes."""
+        channel = self.channel(address, key, timeout_s=None)
+        try:
+            reply = channel.call(request)
+        except BaseException:
+            channel.close()  # It may have been interrupted in the middle of a frame.
+            raise
+        self.give(address, channel.sock)
+        return reply
 
     def give(self, address: str, sock: socket.socket) -> None:
         self._idle.append((address, sock))

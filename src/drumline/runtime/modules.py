@@ -1,6 +1,6 @@
 """The user's own modules reach workers on demand: a worker's import asks the driver for the source.
 
-So nothing is scanned or artifactd, and lazy imports need no special care.
+So nothing is scanned or bundled, and lazy imports need no special care.
 """
 
 import contextlib
@@ -18,8 +18,8 @@ from pathlib import Path
 from types import CodeType, ModuleType
 
 from drumline.protocol.types import SENT_VARIABLES
-from drumline.rpc.channel import Channel
 from drumline.runtime.messages import Environment, FindModule, Module
+from drumline.runtime.session_calls import session_sockets
 
 
 def _installed_folders() -> tuple[str, ...]:
@@ -166,10 +166,7 @@ class _DriverFinder(MetaPathFinder):
         parent = fullname.rpartition(".")[0]
         if fullname in self._standard or (parent and parent not in self._shipped):
             return None
-        # A connection for each import, since imports happen on any thread and in forked children.
-        with contextlib.closing(Channel.open(self._driver, self._key, timeout_s=None)) as channel:
-            module = channel.call(FindModule(fullname))
-        if module is None:
+        if (module := session_sockets.call(self._driver, self._key, FindModule(fullname))) is None:
             return None
         self._shipped.add(fullname)
         loader = _ShippedLoader(fullname, module.path, module.source) if module.path else None

@@ -1,7 +1,6 @@
 """Lets a worker call a function in the process of one of its job's sessions, usually the driver's."""
 
 import asyncio
-import contextlib
 import pickle
 from collections.abc import Callable
 from typing import TypeVar, TypeVarTuple
@@ -18,7 +17,8 @@ Arguments = TypeVarTuple("Arguments")
 
 _RECONNECT_FOR_S = 120
 _RECONNECT_PAUSE_S = 0.2
-_idle = IdleSockets()  # Kept open, since a job may make a call for each of its files.
+# Kept open, since a job may make a call for each of its files, and one driver shakes hands with all workers.
+session_sockets = IdleSockets()
 
 
 class CallInSession(Request[bytes]):
@@ -31,12 +31,7 @@ def call_in_session(address: str | None, function: Callable[[*Arguments], T], *a
     address = address or worker.environment.driver
     for _ in attempts(_RECONNECT_FOR_S, _RECONNECT_PAUSE_S):
         try:
-            with contextlib.ExitStack() as on_failure:
-                channel = _idle.channel(address, worker.key, timeout_s=None)
-                on_failure.callback(channel.close)
-                result: T = pickle.loads(channel.call(request))
-                on_failure.pop_all()
-            _idle.give(address, channel.sock)
+            result: T = pickle.loads(session_sockets.call(address, worker.key, request))
             return result
         except ConnectionLostError as error:
             problem = str(error)
