@@ -74,6 +74,7 @@ class WriteBlocks:
             rows, size = sum(map(len, blocks)), sum(len(part) for parts in buffers for part in parts)
             part = Part(rows, size, codec.digest(blocks), coder.id, len(blocks))
             context.emit_buckets(part, dict(enumerate(buffers)), self.keep)
+            del blocks, buffers
 
 
 class BlockRef(Struct, frozen=True, array_like=True, gc=False):

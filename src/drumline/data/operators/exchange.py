@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
-from drumline.data.operators.batching import rebatched
+from drumline.data.operators.batching import rebatched, transform
 from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.keys import hash_keys, scramble, spread
 from drumline.data.operators.pieces import Locations, MapOutput, Pieces
@@ -34,17 +34,19 @@ FINE_BUCKET = "__drumline_bucket"
 
 
 def _scatter(
-    context: Context, frame: pl.DataFrame, targets: NDArray[Any], count: int
+    context: Context, frame: pl.DataFrame, route: Route, count: int
 ) -> tuple[Part, dict[int, Buffer]]:
+    """Each form of the rows is dropped once the next is made, so the caller should not keep the frame."""
+    frame, targets = route(context, frame, count)
     is_stacked = frame.width >= STACKED_COLUMNS and Feature.STACKED_COLUMNS in context.features
     coder, lowest = codec.codec_for(frame, is_stacked), int(targets.min())
-    narrow = (targets - lowest).astype(np.intp, copy=False)
-    heights = np.bincount(narrow)
+    # NumPy radix-sorts integers of up to 16 bits, with a pass for each byte.
+    targets = (targets - lowest).astype(np.min_scalar_type(int(targets.max()) - lowest))
+    heights = np.bincount(targets)
     frame = coder.portable(frame)
     if count > 1:
-        # NumPy radix-sorts integers of up to 16 bits, with a pass for each byte.
-        order = np.argsort(narrow.astype(np.min_scalar_type(len(heights) - 1)), kind="stable")
-        frame = frame.rechunk()[order]
+        frame = frame.rechunk()
+        frame = frame[np.argsort(targets, kind="stable").astype(np.uint32)]
     batch, start, buckets = coder.batch(frame), 0, {}
     for bucket, rows in zip((used := np.flatnonzero(heights)).tolist(), heights[used].tolist(), strict=True):
         buckets[lowest + bucket] = batch.slice(start, rows).serialize()
@@ -62,8 +64,9 @@ class WriteBuckets:
     def __call__(self, context: Context, frames: Frames) -> None:
         frames = frames if self.combine is None else self.combine(context, frames)
         for frame in rebatched(frames, sizes.FRAME_BYTES):
-            part, buckets = _scatter(context, *self.route(context, frame, self.count), self.count)
-            context.emit_buckets(part, buckets, Keep.INTERMEDIATE)
+            held = [frame]
+            del frame
+            context.emit_buckets(*_scatter(context, held.pop(), self.route, self.count), Keep.INTERMEDIATE)
 
 
 @dataclass(frozen=True)
@@ -139,7 +142,7 @@ class ReducerInput:
         if self.fits:
             yield self._decode(self.locations.read(*wanted) if self.size else [])
             return
-        frames = map(self._decode, self.locations.stream(*wanted))
+        frames = transform(self._decode, self.locations.stream(*wanted))
         yield next(frames, self._decode([]))
         yield from frames
 
@@ -227,11 +230,14 @@ def rewrite(
     cleanup.callback(store.delete, names)
     for frame in side.frames():
         if frame.height:
-            part, buckets = _scatter(side.context, frame, route(frame, keys), count)
+            part, buckets = _scatter(
+                side.context, frame, lambda _, rows, __: (rows, route(rows, keys)), count
+            )
             outputs.append(MapOutput(key := f"scratch.{uuid.uuid4().hex}", store.address, part.schema))
             names.append(f"{group}/{key}")
             store.put_buckets(names[-1], buckets, Keep.INTERMEDIATE, side.context.compresses)
             by_bucket[list(buckets)] += [piece.size for piece in buckets.values()]
+            del frame, buckets
     return replace(side, locations=Locations(group, outputs), is_partial=False), by_bucket
 
 

@@ -1,7 +1,6 @@
 """The actor that runs tasks. Nodes import this module before they fork workers."""
 
 import threading
-import time
 from importlib import import_module
 from itertools import islice
 from typing import Any
@@ -10,7 +9,8 @@ import msgspec
 import polars as pl
 
 from drumline import linux
-from drumline.data.operators import codec
+from drumline.data.operators import allocators, codec
+from drumline.data.operators.batching import flat_map, handed_over
 from drumline.data.operators.context import Context, Frames, StageProgram
 from drumline.data.operators.work import MissingInputError, Output, Part, Receipt, Task
 from drumline.errors import Error
@@ -34,9 +34,6 @@ for _module in (
 ):
     import_module(f"drumline.data.{_module}")
 
-KEPT_BYTES = 96 * 2**20  # An executor that has grown by more gives back what it has freed.
-MEMORY_CHECK_S = 0.05
-
 
 class Executor:
     def __init__(self) -> None:
@@ -44,7 +41,8 @@ class Executor:
         self._programs: dict[str, StageProgram] = {}
         self._cached_for = "", 0
         self._cache: dict[str, Any] = {}
-        threading.Thread(target=_give_back_memory, args=[linux.anonymous_bytes()], daemon=True).start()
+        limit_bytes = linux.anonymous_bytes() + allocators.allowed_growth(current_worker().node.slots)
+        threading.Thread(target=allocators.keep_within, args=[limit_bytes], daemon=True).start()
 
     def ready(self) -> None:
         """Answers once the actor is built."""
@@ -90,28 +88,24 @@ class Executor:
         return output
 
 
-def _give_back_memory(start_bytes: int) -> None:
-    """Large buffers leave holes in glibc's heap. Fresh pages are slow, so a small executor keeps them."""
-    while True:
-        time.sleep(MEMORY_CHECK_S)
-        if linux.anonymous_bytes() > start_bytes + KEPT_BYTES:
-            linux.return_free_memory()
-
-
 def _frames_with_rows(context: Context, program: StageProgram) -> Frames:
     """If there are none, records the schema of an empty one, so that an empty dataset has columns."""
     empty, has_rows = None, False
+
+    def if_it_has_rows(frame: pl.DataFrame) -> Frames:
+        nonlocal empty, has_rows
+        if frame.is_empty():
+            empty = frame
+            return iter(())
+        has_rows = True
+        return handed_over([frame])
+
     for partition in context.task.partitions:
         context.position = partition.position
         reader, branch_steps = program.branches[partition.branch]
         frames = reader(context, partition.input)
         for step in branch_steps:
             frames = step(context, frames)
-        for frame in frames:
-            if frame.height:
-                has_rows = True
-                yield frame
-            else:
-                empty = frame
+        yield from flat_map(if_it_has_rows, frames)
     if not has_rows and empty is not None:
         context.parts.append(Part(0, 0, "", codec.codec_for(empty).id))

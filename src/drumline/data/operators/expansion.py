@@ -11,6 +11,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from drumline.data.operators import codec
+from drumline.data.operators.batching import flat_map, handed_over
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.keys import hash_keys, scramble
 from drumline.data.operators.steps import Fused, Operation, collect
@@ -28,7 +29,9 @@ class Expand:
     whole_keys: tuple[str, ...]  # Rows that are equal in these stay in one part.
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        return Fused((self.operation,))(context, (part for frame in frames for part in self._parts(frame)))
+        return Fused((self.operation,))(
+            context, flat_map(lambda frame: handed_over(self._parts(frame)), frames)
+        )
 
     def _parts(self, frame: pl.DataFrame) -> list[pl.DataFrame]:
         with contextlib.suppress(pl.exceptions.PolarsError):  # The operation itself will raise it.

@@ -8,7 +8,7 @@ import polars as pl
 
 from drumline.data.logical.expressions import check_aggregates
 from drumline.data.operators import codec
-from drumline.data.operators.batching import batched
+from drumline.data.operators.batching import batched, flat_map, handed_over
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import BucketRange, Keys, ReducerInput, Shuffled, subdivide
 from drumline.data.operators.hot_keys import HotKey
@@ -28,8 +28,10 @@ class Combine:
     otherwise: Fused
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        for frame in frames:
-            yield from (self.otherwise if self._is_futile(frame) else self.shrink)(context, iter([frame]))
+        return flat_map(self.results, frames)
+
+    def results(self, frame: pl.DataFrame) -> Frames:
+        return (self.otherwise if self._is_futile(frame) else self.shrink).results(frame)
 
     def _is_futile(self, frame: pl.DataFrame) -> bool:
         sampled = SAMPLED_RUNS * RUN_ROWS
@@ -53,8 +55,12 @@ class Recombine:
     combine: Combine
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        for batch in batched(frames, sizes.FRAME_BYTES):
-            yield from self.combine(context, iter([codec.merge(batch)])) if len(batch) > 1 else batch
+        return flat_map(self._results, batched(frames, sizes.FRAME_BYTES))
+
+    def _results(self, batch: list[pl.DataFrame]) -> Frames:
+        if len(batch) == 1:
+            return handed_over(batch)
+        return self.combine.results(codec.merge(list(handed_over(batch))))
 
 
 @dataclass(frozen=True)

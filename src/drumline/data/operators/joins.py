@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
+from drumline.data.operators.batching import flat_map, handed_over, transform
 from drumline.data.operators.blocks import Broadcast
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import BucketRange, ReducerInput, Shuffled, subdivide
@@ -143,18 +144,24 @@ class _Indexed:
             yield from self._held.join(passing)
             return
         allowed_rows = self._held.rows_at_once(passing)
-        for piece in passing.iter_slices(allowed_rows) if passing.height else ():
-            rows, firsts = self._index.find(self._keys(1 - self._side, piece))
-            if self._spec.how in ("semi", "anti"):
-                matched = as_mask(piece.height, rows)
-                yield piece.filter(matched if self._spec.how == "semi" else ~matched)
-            elif self._index.repeats_keys:
-                pairs = self._many_partners(self._index, piece, rows, firsts, allowed_rows)
-                yield from (self._side_by_side(*pair, empty.columns) for pair in pairs)
-            else:
-                yield self._side_by_side(*self._one_partner(piece, rows, firsts), empty.columns)
         if not passing.height:
             yield empty
+            return
+        pieces = handed_over(list(passing.iter_slices(allowed_rows)))
+        del passing, theirs
+        yield from flat_map(partial(self._join_piece, self._index, empty.columns, allowed_rows), pieces)
+
+    def _join_piece(
+        self, index: KeyIndex, names: list[str], allowed_rows: int, piece: pl.DataFrame
+    ) -> Frames:
+        rows, firsts = index.find(self._keys(1 - self._side, piece))
+        if self._spec.how in ("semi", "anti"):
+            matched = as_mask(piece.height, rows)
+            return handed_over([piece.filter(matched if self._spec.how == "semi" else ~matched)])
+        if index.repeats_keys:
+            pairs = self._many_partners(index, piece, rows, firsts, allowed_rows)
+            return transform(lambda pair: self._side_by_side(*pair, names), pairs)
+        return handed_over([self._side_by_side(*self._one_partner(piece, rows, firsts), names)])
 
     def key_tests(self, schema: pl.Schema) -> tuple[pl.Expr | None, pl.Expr | None]:
         if self._index is None:
@@ -236,15 +243,19 @@ class BroadcastJoin:
         return cast(_Indexed, context.cache[key])
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        small = self.rows.frame(context)
-        for frame in frames:
-            try:
-                yield from self._indexed(context).join(frame)
-            except pl.exceptions.PolarsError:
-                if frame.height:
-                    with plan_errors("join"):
-                        self.spec.run(self.side, small.clear(), frame.clear())
-                    raise
+        return flat_map(partial(self._join, context), frames)
+
+    def _join(self, context: Context, frame: pl.DataFrame) -> Frames:
+        schema, has_rows = frame.schema, frame.height > 0
+        try:
+            results = self._indexed(context).join(frame)
+            del frame
+            yield from results
+        except pl.exceptions.PolarsError:
+            if has_rows:
+                with plan_errors("join"):
+                    self.spec.run(self.side, self.rows.frame(context).clear(), schema.to_frame())
+                raise
 
 
 @dataclass(frozen=True)
@@ -258,8 +269,8 @@ class ShuffleJoin:
             if (side := self._side_to_hold(pair)) is not None:
                 hold = partial(_Indexed, context) if Feature.INDEXED_JOINS in context.features else _Held
                 held = hold(self.spec, side, pair[side].whole())
-                for frame in pair[1 - side].frames():
-                    yield from held.join(frame)
+                yield from flat_map(held.join, pair[1 - side].frames())
+                del held
             elif (joined := self._join_at_once(pair)) is not None:
                 yield joined
             elif not self._is_easy(pair) and (partners := self._stand_in(pair)) is not None:

@@ -12,6 +12,7 @@ import xxhash
 
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
+from drumline.data.operators.batching import flat_map, handed_over, transform
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.keys import hash_keys, scramble
 from drumline.data.operators.work import Part
@@ -62,16 +63,18 @@ class Fused:
     operations: tuple[Operation, ...]
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        for frame in frames:
-            try:
-                yield collect(
-                    reduce(lambda query, op: op.apply(query), self.operations, frame.rechunk().lazy())
-                )
-            except pl.exceptions.PolarsError:
-                # A function's empty frame need not have the columns and types of its others.
-                if frame.height:
-                    self._check(frame.lazy())
-                    raise
+        return flat_map(self.results, frames)
+
+    def results(self, frame: pl.DataFrame) -> Frames:
+        """One frame, or none for a function's empty frame that lacks the columns and types of its others."""
+        try:
+            query = reduce(lambda query, op: op.apply(query), self.operations, frame.rechunk().lazy())
+            return handed_over([collect(query)])
+        except pl.exceptions.PolarsError:
+            if frame.height:
+                self._check(frame.lazy())
+                raise
+            return iter(())
 
     def _check(self, query: pl.LazyFrame) -> None:
         for operation in self.operations:
@@ -146,9 +149,12 @@ class DropNullKeys:
     keys: tuple[str, ...]
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        for frame in frames:  # The shuffle reports a key that a function's frame lacks.
-            nullable = [key for key in self.keys if key in frame and frame[key].has_nulls()]
-            yield frame.drop_nulls(pl.selectors.by_name(nullable)) if nullable else frame
+        return transform(self._drop, frames)
+
+    def _drop(self, frame: pl.DataFrame) -> pl.DataFrame:
+        # The shuffle reports a key that a function's frame lacks.
+        nullable = [key for key in self.keys if key in frame and frame[key].has_nulls()]
+        return frame.drop_nulls(pl.selectors.by_name(nullable)) if nullable else frame
 
 
 @dataclass(frozen=True)

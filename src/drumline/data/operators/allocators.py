@@ -1,0 +1,75 @@
+"""Holds an executor to its share of the node's memory, by having both allocators give back what is free.
+
+Polars allocates from jemalloc, and NumPy and Arrow from glibc. Each keeps freed pages, because fresh ones are
+slow, so together they hold the sum of their peaks. See journal/executor-memory.md.
+"""
+
+import ctypes
+import mmap
+import struct
+import time
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import polars._plr as plr
+
+from drumline import linux
+
+SLOT_BYTES = 150 * 2**20  # What promise 5 allows.
+NODE_BYTES = 52 * 2**20  # The node and the warm parent, which its slots share.
+MARGIN_BYTES = 24 * 2**20  # For pages that are copied from the parent, and growth between two checks.
+CHECK_S, LONGEST_CHECK_S = 0.01, 0.5
+BACK_OFF_BYTES = 8 * 2**20
+
+_SECTION = struct.Struct("<4xI16xQQI20x")  # Of ELF64: type, offset, size and link.
+_SYMBOL = np.dtype([("name", "<u4"), ("kind", "<u4"), ("value", "<u8"), ("size", "<u8")])
+_SYMBOL_TABLE = 2
+
+
+def _symbol_values(path: str, names: list[bytes]) -> list[int] | None:
+    """From a library's full symbol table, which also has what the library does not export."""
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as image:
+        start, count = struct.unpack_from("<Q12xH", image, 0x28)
+        sections = list(_SECTION.iter_unpack(image[start : start + count * _SECTION.size]))
+        for _, offset, size, link in (each for each in sections if each[0] == _SYMBOL_TABLE):
+            symbols = np.frombuffer(image[offset : offset + size], _SYMBOL)
+            _, first, length, _ = sections[link]
+            places = [image.rfind(name + b"\0", first, first + length) - first for name in names]
+            found = [symbols["value"][symbols["name"] == place] for place in places]
+            if all(map(len, found)):
+                return [int(values[0]) for values in found]
+    return None
+
+
+def _find_mallctl() -> Callable[..., Any] | None:
+    """jemalloc's control function. Polars does not export it, and a stripped build does not name it."""
+    entry = "PyInit__polars_runtime"
+    if not plr.__file__ or not (values := _symbol_values(plr.__file__, [b"_rjem_mallctl", entry.encode()])):
+        return None
+    loaded_at = ctypes.cast(ctypes.CDLL(plr.__file__)[entry], ctypes.c_void_p).value or 0
+    signature = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p, *[ctypes.c_void_p] * 3, ctypes.c_size_t)
+    return signature(loaded_at - values[1] + values[0])
+
+
+_mallctl = _find_mallctl()
+
+
+def return_polars_memory() -> None:
+    if _mallctl:
+        _mallctl(b"arena.4096.purge", None, None, None, 0)  # 4096 stands for all arenas.
+
+
+def allowed_growth(slots: int) -> int:
+    return SLOT_BYTES - NODE_BYTES // max(slots, 1) - MARGIN_BYTES
+
+
+def keep_within(limit_bytes: int) -> None:
+    """Runs for good. Below the limit nothing is given back, so a small executor reuses all its pages."""
+    while True:
+        for give_back in (linux.return_free_memory, return_polars_memory):
+            if linux.anonymous_bytes() > limit_bytes:
+                give_back()
+        # What is still over is in use, as by a function's model, and giving back more often would only slow it.
+        excess_bytes = max(linux.anonymous_bytes() - limit_bytes, 0)
+        time.sleep(min(CHECK_S * (1 + excess_bytes / BACK_OFF_BYTES), LONGEST_CHECK_S))
