@@ -142,3 +142,12 @@ def test_a_long_right_side_of_dense_keys_is_broadcast_as_a_bitmap(how, dtype):
     stages = assert_same(query, numbers(50_000), numbers(5_000_000))
     assert any("key set" in stage.name for stage in stages)
     assert not any("shuffle" in stage.name for stage in stages)
+
+
+def test_dense_keys_in_order_are_a_bitmap_though_one_stray_key_widens_every_frame():
+    def query(left, right):
+        key = pl.when(c("id") % 2 == 0).then(c("id")).otherwise(-1)
+        return left.join(right.select(k=key), left_on="id", right_on="k", how="semi")
+
+    stages = assert_same(query, numbers(50_000), numbers(20_000_000))
+    assert not any("shuffle" in stage.name for stage in stages)

@@ -70,6 +70,6 @@ def keep_within(limit_bytes: int) -> None:
         for give_back in (linux.return_free_memory, return_polars_memory):
             if linux.anonymous_bytes() > limit_bytes:
                 give_back()
-        # What is still over is in use, as by a function's model, and giving back more often would only slow it.
+        # What is still over is in use, as by a function's model. Asking more often would only slow it.
         excess_bytes = max(linux.anonymous_bytes() - limit_bytes, 0)
         time.sleep(min(CHECK_S * (1 + excess_bytes / BACK_OFF_BYTES), LONGEST_CHECK_S))

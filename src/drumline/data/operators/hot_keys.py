@@ -21,11 +21,12 @@ from drumline.data.operators.pieces import Locations, MapOutput
 from drumline.data.operators.steps import aggregate, collect
 from drumline.data.planner import aggregates, sizes
 from drumline.data.planner.features import Feature
-from drumline.data.planner.nested_aggregates import with_inner_values
+from drumline.data.planner.nested_aggregates import mode_operand, with_inner_values
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
 PIVOTS = 1024
+_COUNT, _PLACE = "__drumline_count", "__drumline_place"
 
 Names = tuple[str, ...]
 
@@ -60,7 +61,13 @@ class HotKey:
             partials = self._partials(splits, cleanup)
             columns = found.get_columns()
             for at, halves in enumerate(splits):
-                if halves is None:  # Polars needs all of its values at once.
+                column = mode_operand(expressions[at]) if halves is None and is_alone else None
+                if column is not None and column not in keys:
+                    modes = _modes(copies[whole[at]], column)
+                    result = self._of(
+                        found.join(modes, how="cross", maintain_order="right"), [expressions[at]]
+                    )
+                elif halves is None:  # Polars needs all of its values at once.
                     rows = codec.merge(list(map(codec.detached, copies[whole[at]].frames())))
                     result = self._of(rows, [expressions[at]])
                 else:
@@ -133,6 +140,27 @@ def _copy_apart(
         )
         for at, (names, own) in enumerate(outputs.items())
     }
+
+
+def _modes(share: ReducerInput, column: str) -> pl.DataFrame:
+    """The commonest values, once each and in the order of their first rows, which has the same `mode`."""
+    count, place = pl.col(_COUNT), pl.col(_PLACE)
+
+    def tallied(rows: pl.DataFrame) -> pl.DataFrame:
+        return collect(aggregate([column], [count.sum(), place.min()], rows.lazy()))
+
+    def tallies() -> Frames:
+        start = 0
+        for frame in share.frames():
+            places = pl.int_range(start, start := start + frame.height, eager=True).alias(_PLACE)
+            yield tallied(frame[[column]].with_columns(pl.lit(1, pl.Int64).alias(_COUNT), places))
+
+    with ExitStack() as cleanup:
+        [copy] = _copy_apart(share.context, tallies(), [(column, _COUNT, _PLACE)], cleanup).values()
+        best = pl.DataFrame(schema=copy.schema)
+        for [part] in subdivide([copy], [(column,)], lambda sides: sides[0].fits):
+            best = codec.detached(pl.concat([best, tallied(part.whole())]).filter(count == count.max()))
+    return best.sort(place)[[column]]
 
 
 def _statistic(share: ReducerInput, wanted: aggregates.DistinctCount | aggregates.Quantile) -> pl.Series:

@@ -125,8 +125,7 @@ class SideReducer:
         if flow.estimated_rows is not None or not all(map(_can_be_sampled, flow.branches)):
             return flow
         parts = await self._sample(role, flow, steps.weigh_rows)
-        size = sum(int(part.layout) * share for part, share in parts)
-        return replace(flow, estimated_bytes=int(size), estimated_rows=_rows(parts))
+        return replace(flow, estimated_bytes=_bytes(parts), estimated_rows=_rows(parts))
 
     async def _sample(self, role: str, flow: Flow, sink: Sink) -> list[tuple[Part, float]]:
         """The sink's part for each sampled partition, and how many of its kind the whole flow would give."""
@@ -151,10 +150,17 @@ class SideReducer:
         ends, rows = [int(end) for part, _ in parts for end in part.layout.split()] or [0], _rows(parts)
         # At worst, every frame has keys from the whole range.
         frames = right.partitions * (1 + 8 * rows // right.partitions // sizes.FRAME_BYTES)
-        size = frames * (max(ends) - min(ends)) // key_sets.WORD_BITS * key_sets.ROW_BYTES
-        if not self.runner.choose("packs keys", size < min(2 * rows, sizes.BROADCAST_BYTES)):
+        merged_bytes = (max(ends) - min(ends)) // key_sets.WORD_BITS * key_sets.ROW_BYTES
+        size, limit = frames * merged_bytes, min(2 * rows, sizes.BROADCAST_BYTES)
+        words = right.then("key set", key_sets.ToWords(key), schema=None)
+        if self.runner.choose(
+            "samples words", merged_bytes < min(limit, sizes.BLOCK_BYTES) and size >= limit
+        ):
+            # Keys often come in order, and then each frame has few of the words.
+            size = _bytes(await self._sample("words sample", words, steps.weigh_rows))
+        if not self.runner.choose("packs keys", size < limit):
             return None
-        stored = await self.runner.store("words", right.then("key set", key_sets.ToWords(key), schema=None))
+        stored = await self.runner.store("words", words)
         return stored if self.runner.choose("has key set", stored.size <= sizes.BROADCAST_BYTES) else None
 
     def _may_use_key_set(self, flows: list[Flow]) -> bool:
@@ -169,6 +175,10 @@ class SideReducer:
         return (
             len(types) == 2 and set(types) <= key_sets.KEY_TYPES and all(map(_can_be_sampled, right.branches))
         )
+
+
+def _bytes(parts: list[tuple[Part, float]]) -> int:
+    return int(sum(int(part.layout) * share for part, share in parts))
 
 
 def _rows(parts: list[tuple[Part, float]]) -> int:

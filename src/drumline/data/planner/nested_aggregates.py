@@ -52,6 +52,23 @@ def with_inner_values(
     return results
 
 
+def mode_operand(expression: pl.Expr) -> str | None:
+    """The column, if the expression sees its group only through that column's `mode`."""
+    names = set[str]()
+
+    def without_modes(node: Tree) -> Tree:
+        match node:
+            case {"Function": {"function": {"Mode": _}, "input": [{"Column": name}]}}:
+                names.add(name)
+                return None
+        return node
+
+    if _OTHER_SCOPE.search(text := expression.meta.serialize(format="json")) or '"Mode"' not in text:
+        return None
+    rest = json.dumps(rewrite(to_tree(expression), without_modes))
+    return names.pop() if len(names) == 1 and not re.search('"Column"|"Len"', rest) else None
+
+
 def _constant(value: pl.Series) -> pl.Expr:
     """As a scalar, with no loss through a Python type. JSON has no NaN or infinity, so floats go as text."""
     if value.dtype.is_float():
