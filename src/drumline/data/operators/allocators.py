@@ -19,8 +19,8 @@ from drumline import linux
 SLOT_BYTES = 150 * 2**20  # What promise 5 allows.
 NODE_BYTES = 52 * 2**20  # The node and the warm parent, which its slots share.
 MARGIN_BYTES = 24 * 2**20  # For pages that are copied from the parent, and growth between two checks.
-CHECK_S, LONGEST_CHECK_S = 0.01, 0.5
-BACK_OFF_BYTES = 8 * 2**20
+GROWTH_BYTES_PER_S = 2**30  # About as fast as the kernel gives fresh pages.
+SHORTEST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
 
 _SECTION = struct.Struct("<4xI16xQQI20x")  # Of ELF64: type, offset, size and link.
 _SYMBOL = np.dtype([("name", "<u4"), ("kind", "<u4"), ("value", "<u8"), ("size", "<u8")])
@@ -67,9 +67,11 @@ def allowed_growth(slots: int) -> int:
 def keep_within(limit_bytes: int) -> None:
     """Runs for good. Below the limit nothing is given back, so a small executor reuses all its pages."""
     while True:
+        used_bytes = linux.anonymous_bytes()
         for give_back in (linux.return_free_memory, return_polars_memory):
-            if linux.anonymous_bytes() > limit_bytes:
+            if used_bytes > limit_bytes:
                 give_back()
-        # What is still over is in use, as by a function's model. Asking more often would only slow it.
-        excess_bytes = max(linux.anonymous_bytes() - limit_bytes, 0)
-        time.sleep(min(CHECK_S * (1 + excess_bytes / BACK_OFF_BYTES), LONGEST_CHECK_S))
+                used_bytes = linux.anonymous_bytes()
+        # Far below the limit, it takes time to get there. Far above, the memory is in use, as by a model.
+        distance_s = abs(used_bytes - limit_bytes) / GROWTH_BYTES_PER_S
+        time.sleep(min(max(distance_s, SHORTEST_PAUSE_S), LONGEST_PAUSE_S))

@@ -191,8 +191,9 @@ class AddRowIndex:
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
         start = self.offsets[context.position]
+        numbers = np.uint32 if self.dtype == pl.UInt32 else np.int64  # A cast would take seven times as long.
         for frame in frames:
-            index = pl.Series(self.name, np.arange(start, start + frame.height), self.dtype)
+            index = pl.Series(self.name, np.arange(start, start + frame.height, dtype=numbers), self.dtype)
             yield index.to_frame().hstack(frame)
             start += frame.height
 
