@@ -1,6 +1,6 @@
 """LightGBM on a gang: each rank has a share of the rows, and each boosting round is a step."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import lightgbm as lgb
@@ -8,7 +8,7 @@ import numpy as np
 from lightgbm.basic import _ConfigAliases, _InnerPredictor
 
 from drumline.boosting.lightgbm_network import connect
-from drumline.boosting.rounds import Saved, Score, boost
+from drumline.boosting.rounds import Callback, Saved, Score, boost
 from drumline.training.api import Checkpoint, Gang
 
 __all__ = ["load_booster", "train"]
@@ -36,7 +36,7 @@ def train(
     *,
     valid_sets: Sequence[lgb.Dataset] = (),
     valid_names: Sequence[str] | None = None,
-    feval: Callable[..., Any] | None = None,
+    feval: Callback = None,
     early_stopping_rounds: int | None = None,
 ) -> lgb.Booster:
     """As `lightgbm.train`, over all ranks' rows. Call it once, on every rank, in place of `gang.epochs`.
@@ -49,14 +49,11 @@ def train(
             "pass each Dataset before it is constructed, so that all ranks can agree on its bins"
         )
     names = valid_names or [f"valid_{index}" for index in range(len(valid_sets))]
-    return boost(
-        gang,
-        _Trainer(
-            gang, _settle(params, gang.size), train_set, dict(zip(names, valid_sets, strict=True)), feval
-        ),
-        num_boost_round,
-        early_stopping_rounds,
-    )
+    settled, objective = _settle(params, gang.size), None
+    if callable(settled.get("objective")):
+        objective, settled["objective"] = settled["objective"], "none"
+    trainer = _Trainer(gang, settled, train_set, dict(zip(names, valid_sets, strict=True)))
+    return boost(gang, trainer, num_boost_round, early_stopping_rounds, objective, feval)
 
 
 def load_booster(checkpoint: Checkpoint) -> lgb.Booster:
@@ -93,15 +90,11 @@ class _Trainer:
         params: dict[str, Any],
         train_set: lgb.Dataset,
         valid_sets: dict[str, lgb.Dataset],
-        metric: Callable[..., Any] | None,
     ) -> None:
-        self._gang, self._params, self._metric = gang, params, metric
+        self._gang, self._params = gang, params
         self._train_set, self._valid_sets = train_set, valid_sets
-        self._objective = params["objective"] if callable(params.get("objective")) else None
-        if self._objective:
-            params["objective"] = "none"
 
-    def begin(self, saved: Saved, rounds_done: int) -> int:
+    def begin(self, saved: Saved, rounds_done: int, objective: Callback) -> int:
         connect(self._gang)
         repeated = 0 if self._is_continuable() else rounds_done
         if not rounds_done:
@@ -117,20 +110,20 @@ class _Trainer:
                 self._booster.add_valid(rows, name)
         first_round = saved.first_round if rounds_done else model.current_iteration() if model else 0
         for step in range(repeated):
-            self._update(first_round + step)
+            self._update(first_round + step, objective)
         return first_round
 
     @property
     def rows(self) -> int:
         return int(self._train_set.num_data())
 
-    def boost(self, number: int) -> list[Score]:
-        self._update(number)
+    def boost(self, number: int, objective: Callback, metric: Callback) -> list[Score]:
+        self._update(number, objective)
         # LightGBM evaluates only this rank's rows.
         found = [
             (Score(f"{name}-{result[1]}", result[2], result[3]), rows.num_data())
             for name, rows in self._valid_sets.items()
-            for result in self._booster.eval(rows, name, self._metric)
+            for result in self._booster.eval(rows, name, metric)
         ]
         if not found:
             return []
@@ -162,10 +155,10 @@ class _Trainer:
             and all(each.init_score is None for each in (rows, *self._valid_sets.values()))
         )
 
-    def _update(self, number: int) -> None:
+    def _update(self, number: int, objective: Callback) -> None:
         if reseeded := self._seeds_for(number):
             self._booster.reset_parameter(reseeded)
-        self._booster.update(fobj=self._objective)
+        self._booster.update(fobj=objective)
 
     def _seeds_for(self, number: int) -> dict[str, Any]:
         """No model holds the generators' states, so each round gets seeds that follow from its number."""

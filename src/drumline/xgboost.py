@@ -2,7 +2,7 @@
 
 import contextlib
 import io
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from functools import cache
 from typing import Any
 
@@ -10,7 +10,7 @@ import numpy as np
 import xgboost as xgb
 from xgboost.tracker import RabitTracker
 
-from drumline.boosting.rounds import Saved, Score, boost
+from drumline.boosting.rounds import Callback, Saved, Score, boost
 from drumline.boosting.tunnel import Tunnel, address_of
 from drumline.storage.artifact_client import digest_of
 from drumline.training.api import Checkpoint, Gang
@@ -48,8 +48,8 @@ def train(
     num_boost_round: int = 10,
     *,
     evals: Sequence[tuple[xgb.DMatrix, str]] = (),
-    obj: Callable[..., Any] | None = None,
-    custom_metric: Callable[..., Any] | None = None,
+    obj: Callback = None,
+    custom_metric: Callback = None,
     maximize: bool | None = None,
     early_stopping_rounds: int | None = None,
 ) -> xgb.Booster:
@@ -67,12 +67,8 @@ def train(
             raise ValueError(
                 "the ranks' bins differ: call drumline.xgboost.connect(gang) before making a QuantileDMatrix"
             )
-    return boost(
-        gang,
-        _Trainer(params, dtrain, evals, obj, custom_metric, maximize),
-        num_boost_round,
-        early_stopping_rounds,
-    )
+    trainer = _Trainer(params, dtrain, evals, maximize)
+    return boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric)
 
 
 def load_booster(checkpoint: Checkpoint) -> xgb.Booster:
@@ -88,32 +84,30 @@ class _Trainer:
         params: Mapping[str, Any],
         dtrain: xgb.DMatrix,
         evals: Sequence[tuple[xgb.DMatrix, str]],
-        objective: Callable[..., Any] | None,
-        metric: Callable[..., Any] | None,
         maximize: bool | None,
     ) -> None:
         self.rows = dtrain.num_row()
         self._params = {**params, "seed_per_iteration": True}
         self._dtrain, self._evals = dtrain, list(evals)
-        self._objective, self._metric, self._maximize = objective, metric, maximize
+        self._maximize = maximize
         self._samples = any(name in params for name in SAMPLING)
 
-    def begin(self, saved: Saved, rounds_done: int) -> int:
+    def begin(self, saved: Saved, rounds_done: int, objective: Callback) -> int:
         model = bytearray(saved.model) if rounds_done else self.load(saved) if saved.model else None
         matrices = [self._dtrain, *(matrix for matrix, _ in self._evals)]
         self._booster = xgb.Booster(self._params, matrices, model)
         return int(self._booster.num_boosted_rounds()) - rounds_done
 
-    def boost(self, number: int) -> list[Score]:
+    def boost(self, number: int, objective: Callback, metric: Callback) -> list[Score]:
         if self._samples:
             self._renew_updater()
-        self._booster.update(self._dtrain, number, self._objective)
+        self._booster.update(self._dtrain, number, objective)
         if not self._evals:
             return []
-        line = self._booster.eval_set(self._evals, number, self._metric, self._objective is not None)
+        line = self._booster.eval_set(self._evals, number, metric, objective is not None)
         names, values = zip(*(each.rsplit(":", 1) for each in line.split("\t")[1:]), strict=True)
         numbers = np.array(values, np.float64)
-        if self._metric and (ranks := xgb.collective.get_world_size()) > 1:  # It saw only this rank's rows.
+        if metric and (ranks := xgb.collective.get_world_size()) > 1:  # It saw only this rank's rows.
             numbers = xgb.collective.allreduce(numbers, xgb.collective.Op.SUM) / ranks
         return [
             Score(name, value, self._is_maximised(name)) for name, value in zip(names, numbers, strict=True)

@@ -57,6 +57,7 @@ def fit(gang, options):
 
     def metric(predictions, matrix):
         steps.append(gang.step)
+        os.environ.setdefault("FIRST_ROUND", str(gang.step))  # No checkpoint sees this.
         interfere(gang, options)
         return "own", float(np.abs(predictions - matrix.get_label()).mean())
 
@@ -88,7 +89,8 @@ def fit(gang, options):
             early_stopping_rounds=options["patience"],
         )
     listening = [each.laddr.ip for each in psutil.Process().net_connections() if each.status == "LISTEN"]
-    return describe(booster), steps[:1], listening
+    assert steps == list(range(gang.step))
+    return describe(booster), int(os.environ["FIRST_ROUND"]), listening
 
 
 def describe(booster):

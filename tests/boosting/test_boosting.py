@@ -17,6 +17,7 @@ from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
 xgb, lgb = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
+dl.xgboost, dl.lightgbm  # noqa: B018  Once they are imported here, members need not import them.
 cloudpickle.register_pickle_by_value(program)
 
 PROGRAM = Path(program.__file__)
@@ -71,7 +72,7 @@ def test_a_restart_goes_on_from_the_saved_round_to_the_same_bits(connected, libr
     clean, _ = run(library, params)
     crashed, facts = run(library, params, crash_at=6)
     assert crashed == clean
-    assert (facts["generations"], facts["first"]) == (2, [4])
+    assert (facts["generations"], facts["first"]) == (2, 4)
     assert clean["steps"] == clean["model"][0] == 12
     assert clean["metrics"]["step"] == list(range(1, 13))
 
@@ -106,6 +107,14 @@ def test_a_finished_model_gets_more_rounds_by_resume_or_init_from(connected, lib
     warm, _ = run(library, train={"init_from": name}, rounds=7, crash_at=5)
     assert (warm["model"], warm["steps"]) == (whole["model"], 7)
     assert run(library, train={"name": name, "resume": True})[0] == whole
+
+
+@each_library
+def test_a_gang_of_another_size_goes_on_with_the_model(connected, library):
+    first, _ = run(library, train={"name": (name := f"resized-{library}")}, rounds=5)
+    found, facts = run(library, train={"name": name, "resume": True, "workers": 2})
+    assert (found["model"][0], facts["first"]) == (12, 5)
+    assert found["metrics"]["held-own"][-1] < first["metrics"]["held-own"][-1]
 
 
 def test_bins_that_differ_between_ranks_are_refused(connected):

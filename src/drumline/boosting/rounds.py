@@ -1,6 +1,8 @@
 """The loop that both libraries share: a round is a step, and the trees so far are the tracked state."""
 
 import math
+import sys
+from collections.abc import Callable
 from dataclasses import asdict, dataclass
 from typing import Any, Generic, Protocol, TypeVar
 
@@ -11,6 +13,7 @@ from drumline.runtime.arguments import whole_number
 from drumline.training.api import Checkpoint, Gang
 
 B = TypeVar("B", covariant=True)
+Callback = Callable[..., Any] | None
 
 TRACKED_NAME = "booster"
 VERSION = 1
@@ -56,10 +59,10 @@ class Trainer(Protocol[B]):
     def rows(self) -> int:
         """This rank's training rows, once `begin` has returned."""
 
-    def begin(self, saved: Saved, rounds_done: int) -> int:
+    def begin(self, saved: Saved, rounds_done: int, objective: Callback) -> int:
         """Load the model, which has `rounds_done` rounds of this run. Return how many it has from before."""
 
-    def boost(self, number: int) -> list[Score]: ...
+    def boost(self, number: int, objective: Callback, metric: Callback) -> list[Score]: ...
 
     def predictions(self) -> np.ndarray:
         """For this rank's training rows."""
@@ -80,25 +83,34 @@ class _State(Generic[B]):
             self.saved.model = self._trainer.dump()
         return asdict(self.saved)
 
+    def watch(self) -> dict[str, np.ndarray]:
+        return {"the predictions": self._trainer.predictions()}
+
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self.saved = Saved.read(state, self._trainer.library)
+        if not self.has_begun:
+            self.saved = Saved.read(state, self._trainer.library)
 
 
-def boost(gang: Gang, trainer: Trainer[B], count: int, patience: int | None) -> B:
-    """Run the rounds that remain, until the last score has not improved for `patience` of them."""
+def boost(
+    gang: Gang, trainer: Trainer[B], count: int, patience: int | None, objective: Callback, metric: Callback
+) -> B:
+    """Run the rounds that remain, until the last score has not improved for `patience` of them.
+
+    The user's two functions are variables of this frame, so that checkpoints carry whatever they change.
+    """
     count = whole_number(count, "num_boost_round", 1)
     if patience is not None:
         patience = whole_number(patience, "early_stopping_rounds", 1)
     gang.track(**{TRACKED_NAME: (state := _State(trainer))})
     saved = state.saved
-    saved.first_round, state.has_begun = trainer.begin(saved, gang.step), True
+    saved.first_round, state.has_begun = trainer.begin(saved, gang.step, objective), True
     if not gang.step or not patience:  # Another run's best score says nothing about this one's.
         saved.best_rounds, saved.best_loss = None, math.inf
-    for step in gang._steps.rounds(count, trainer.rows, lambda: {"the predictions": trainer.predictions()}):
+    for step in gang._steps.rounds(count, trainer.rows, state.watch, sys._getframe(1)):
         number = saved.first_round + step
         if patience and saved.best_rounds and number - saved.best_rounds >= patience:
             break
-        scores = trainer.boost(number)
+        scores = trainer.boost(number, objective, metric)
         gang.report(**{score.name: score.value for score in scores})
         if patience:
             if not scores:

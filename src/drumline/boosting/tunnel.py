@@ -7,6 +7,7 @@ import os
 import socket
 import struct
 import threading
+import time
 from collections.abc import Callable, Iterator
 from ipaddress import IPv4Address
 
@@ -25,6 +26,7 @@ HELLO = struct.Struct("<32sIH")  # The generation's password, the caller's rank,
 LENGTH = struct.Struct("<I")  # Before each chunk. 0 means that the library closed its end.
 SOCKADDR_IN = struct.Struct("=H2s4s8x")
 SocketCall = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, use_errno=True)
+Poll = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_ulong, ctypes.c_int, use_errno=True)
 
 
 def address_of(rank: int) -> str:
@@ -55,6 +57,7 @@ class Tunnel:
         self._closing = threading.Lock()
         interpose(library, "bind", SocketCall(halting(gang, self._bind)))
         interpose(library, "connect", SocketCall(halting(gang, self._connect)))
+        interpose(library, "poll", Poll(halting(gang, self._poll)))
         self._start(self._serve)
 
     def _bind(self, fd: int, address: int, _: int) -> int:
@@ -71,6 +74,13 @@ class Tunnel:
             _call(libc.connect, fd, *entrance.getsockname())
             self._relay(entrance.accept()[0], link)
         return 0
+
+    def _poll(self, descriptors: int, count: int, timeout_ms: int) -> int:
+        """Waiting for peers must not count as arithmetic, or every rank would look as slow as the slowest."""
+        began = time.perf_counter()
+        ready: int = libc.poll(ctypes.c_void_p(descriptors), ctypes.c_ulong(count), timeout_ms)
+        self._gang._group.library_waited_s += time.perf_counter() - began
+        return ready
 
     def _dial(self, peer: int, port: int) -> Link:
         link, gate = Link(new_socket(), self._gang.rank, peer), self._gates[peer]

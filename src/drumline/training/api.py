@@ -30,8 +30,8 @@ __all__ = ["Checkpoint", "Epoch", "Gang", "Pending", "Result", "load_checkpoint"
 T = TypeVar("T")
 Outcome = Literal["running", "finished", "raised", "failed"]
 
-# Each takes seconds to import and is safe to fork after. Building any optimiser imports the second.
-TORCH_MODULES = ("torch", "torch._dynamo")
+# Each takes seconds to import and is safe to fork after. Building any optimiser imports `_dynamo`.
+PRELOADED = (("torch", "torch._dynamo"), ("drumline.xgboost",), ("drumline.lightgbm",))
 
 
 @dataclass(frozen=True)
@@ -115,7 +115,7 @@ def train(
         member_class=Member,
         function=dumps(fn, "the training function"),
         # Settled once, so that every generation's members begin alike.
-        libraries=TORCH_MODULES if "torch" in sys.modules else (),
+        libraries=tuple(name for names in PRELOADED if names[0] in sys.modules for name in names),
         plans=_plans(data=data, validation=validation),
         workers=workers,
         slots_per_worker=whole_number(slots_per_worker, "slots_per_worker", 1),

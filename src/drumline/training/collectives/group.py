@@ -57,6 +57,7 @@ class Group:
         # Runs while a round trip between nodes is under way. It must neither wait nor raise.
         self.meanwhile: Callable[[], None] = lambda: None
         self.background = Background()
+        self.library_waited_s = 0.0  # On the connections that a library has of its own.
         self._blocked_s = 0.0
         self._waiting = Waiting(rank, peers)
         self._routes = routes = Routes(peers)
@@ -73,7 +74,7 @@ class Group:
 
     @property
     def waited_s(self) -> float:
-        return self._blocked_s + self.background.waited_s
+        return self._blocked_s + self.background.waited_s + self.library_waited_s
 
     def expect_batches(self, size: int) -> None:
         """About this many bytes of rows will arrive for each step."""

@@ -4,6 +4,7 @@ import weakref
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
 from time import monotonic
+from types import FrameType
 from typing import Any, NoReturn, TypeVar
 
 import numpy as np
@@ -133,6 +134,7 @@ class StepController:
         self._resizes = start.resizes
         self._epoch: Epoch | None = None
         self._epochs_called = False
+        self._epochs_iterator: Callable[[], object] = lambda: None
         self._had_finished = bool(launch.resumption and launch.resumption.saved.artifact.final)
         self._summariser = Summariser(link, tracker, launch.spec.deterministic)
         if launch.resumption:
@@ -194,15 +196,18 @@ class StepController:
         self._epochs_iterator = weakref.ref(epochs)  # Weakly, so that `break` closes it.
         return epochs
 
-    def rounds(self, count: int, rows: int, watch: Callable[[], dict[str, np.ndarray]]) -> Iterator[int]:
+    def rounds(self, count: int, rows: int, watch: Callable[[], Batch], top: FrameType) -> Iterator[int]:
         """The steps that remain of a library's loop, each of which uses this rank's `rows` rows again.
 
-        Only tracked state is saved, and `watch` stands for it in the check of repeated steps. A round is
-        shown as an epoch, but the saved position stays in epoch 0, whose rows a restart reads.
+        The frames up to `top` rest meanwhile, so their variables, such as the rows, are not looked at.
+        `watch` stands for the model in the check of repeated steps. A round is shown as an epoch, but the
+        saved position stays in epoch 0, whose rows a restart reads.
         """
         self._begin_loop(count)
-        self.takeover = None  # All ranks have the same model, so a gang of any size can go on with it.
-        return self._rounds(count, rows, watch)
+        self._tracker.watch = watch
+        rounds = self._rounds(count, rows, top)
+        self._epochs_iterator = weakref.ref(rounds)
+        return rounds
 
     def share(self, dataset: str) -> Batch:
         return join([batch for batch, _ in self._read(dataset, 0, None, SHARE_BATCH_ROWS, 0, ())])
@@ -290,8 +295,10 @@ class StepController:
         if self._had_finished and count <= (self._start.epochs or self._start.epoch):
             self._link.halt(NoEpochsLeft(self._link.sender))
 
-    def _rounds(self, count: int, rows: int, watch: Callable[[], dict[str, np.ndarray]]) -> Iterator[int]:
-        self._tracker.enter_rounds(watch)
+    def _rounds(self, count: int, rows: int, top: FrameType) -> Generator[int, None, None]:
+        carrier = self._tracker.carrier
+        outer, carrier.top = carrier.top, top
+        self.guarded(self._tracker.enter, "epochs", True, self._epochs_iterator())
         self._group.epoch = self.step
         try:
             while self.step < count:
@@ -303,7 +310,8 @@ class StepController:
                 self._group.epoch += 1
                 self._end_step(rows)
         finally:
-            self.batch_rows = None
+            self._leave_epochs()
+            self.batch_rows, carrier.top = None, outer
 
     def _epochs(self, count: int) -> Generator[Epoch, None, None]:
         end_set_up()

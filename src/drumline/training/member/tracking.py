@@ -48,7 +48,7 @@ class Tracker:
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._holders: dict[str, Holders] = {}
         self._has_looped = False
-        self._watch: Callable[[], dict[str, Any]] | None = None
+        self.watch: Callable[[], dict[str, Any]] | None = None  # In place of the tracked arrays.
         self._at_loop_end: tuple[dict[str, Any], Capture] | None = None
         self._pieces, self._tracked_wins = pieces or {}, tracked_wins
         self._saved = saved
@@ -110,12 +110,6 @@ class Tracker:
             self._owed = {name: packed for name, packed in self._owed.items() if name not in self.objects}
             if not self._owed:
                 self._pieces = {}
-
-    def enter_rounds(self, watch: Callable[[], dict[str, Any]]) -> None:
-        """Call as a library's loop begins. The function's variables rest meanwhile, so none is carried."""
-        self._watch = watch
-        if self._saved:
-            restore_generators(unpack(self._saved.generators, self._pieces))
 
     def _restore(self, saved: RankState, point: Point, is_here: bool) -> None:
         self._use(saved)
@@ -180,8 +174,8 @@ class Tracker:
 
     def watched_arrays(self) -> dict[str, Any]:
         """A few tracked arrays of numbers, to stand for the model in a step's summary."""
-        if self._watch:
-            return self._watch()
+        if self.watch:
+            return self.watch()
         return {
             f"tracked {'.'.join(map(str, path))!r}": array
             for name, state in self._states().items()

@@ -95,8 +95,9 @@ class Carrier:
         self._epoch_calls = calls = frames.calls_below(self.top)
         self._epochs = _Loop(_weakly(source), calls)
         functions = [call.frame for call in calls or () if not call.frame.f_code.co_flags & CO_GENERATOR]
-        if functions:
-            count_as_users(functions[-1].f_globals.get("__name__", "__main__"))
+        module = functions[-1].f_globals.get("__name__", "__main__") if functions else None
+        if module and not module.startswith("drumline."):  # A booster's loop is Drumline's own.
+            count_as_users(module)
         roots = self._variables(calls or [])
         for label, frame in self._frames(calls or []).items():
             if is_users(frame.f_globals.get("__name__")):
