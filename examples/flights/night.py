@@ -126,7 +126,7 @@ def main() -> None:
     arguments = parser.parse_args()
     folder, month = arguments.folder.resolve(), pl.col("month")
 
-    features(*read_tables(folder)).write_parquet(folder / "features", mode="overwrite")
+    features(*read_tables(folder)).write_parquet(folder / "features", overwrite=True)
     rows = dl.read_parquet(folder / "features")
 
     # This stands for an earlier night, which had flights up to October.
@@ -142,7 +142,7 @@ def main() -> None:
 
     model = dl.load_checkpoint("flights-tonight")
     december = rows.filter(month == 12).map_batches(Predict, fn_constructor_args=(model,))
-    december.write_parquet(folder / "scores", partition_by="origin", mode="overwrite")
+    december.write_parquet(folder / "scores", partition_by="origin", overwrite=True)
     late = pl.col("arr_delay")
     errors = dl.read_parquet(folder / "scores").select(
         pl.len(), model=(pl.col("guess") - late).abs().mean(), timetable=late.abs().mean()
