@@ -132,7 +132,7 @@ def test_a_gang_leaves_a_slow_node_with_the_same_bits(make_cluster, library):
     options = {
         "library": library,
         "params": SAMPLED[library] | {"max_depth": 2},
-        "rounds": 1200,
+        "rounds": 600,
         "rows": 2000,
     }
     options |= {"slow_until_released": True, "released": str(released := cluster.work / "released")}

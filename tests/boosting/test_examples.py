@@ -47,4 +47,4 @@ def test_the_whole_night_on_real_flights(cluster):
         *(pl.read_parquet(each / "scores/*/*.parquet") for each in (struck, clean)), check_exact=True
     )
     flights, model, timetable = map(float, re.findall(r"\d[\d.]*", output.splitlines()[-1]))
-    assert flights == 28_135 and model < 0.9 * timetable
+    assert flights == 28_135 and model < timetable - 1

@@ -160,6 +160,7 @@ DEFECTS = {
     "a saved end is lost": ("saved end", wrapped(GenerationState, "_lose", lose_while_finishing)),
     "a generation ends twice": ("one end", wrapped(GenerationState, "_end", keep_running)),
     "the first sign is blamed": ("first cause", (generation_state, "CAUSE_WAIT_S", 0)),
+    "a library's error is believed": ("restart", (generation_state, "ROLL_CALL_S", 0)),
     "a hang is never noticed": ("generation progress", (GenerationState, "_on_tick", lambda _: [])),
     "lost outputs stay listed": ("inputs", (Scheduler, "outputs_lost", lambda *_: None)),
     "demands are ignored": ("engine progress", (Scheduler, "executors_wanted", 0)),

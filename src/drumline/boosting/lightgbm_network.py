@@ -1,6 +1,8 @@
 """LightGBM's two collective operations, carried out by the gang's own. LightGBM then opens no socket."""
 
+import contextlib
 import ctypes
+import io
 from ctypes import CFUNCTYPE, POINTER, c_int, c_void_p
 from functools import cache
 from typing import Any
@@ -58,7 +60,8 @@ def connect(gang: Gang) -> object:
             Reducer(reducer[0])(first + other * total, target, width, count)
 
     callbacks = ReduceScatter(halting(gang, reduce_scatter)), AllGather(halting(gang, all_gather))
-    _safe_call(_LIB.LGBM_NetworkInitWithFunctions(gang.size, rank, *callbacks))
+    with contextlib.redirect_stdout(io.StringIO()):  # Each rank would announce itself.
+        _safe_call(_LIB.LGBM_NetworkInitWithFunctions(gang.size, rank, *callbacks))
     return callbacks
 
 
