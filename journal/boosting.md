@@ -55,4 +55,6 @@ at 4 M rows, and 2.4x to 3.0x at 1 M, and three of their nine timings passed the
 which that change does not touch, took 1.21x to 1.50x at 1 M rows in them.
 
 The target of 1.2x is met with a million rows for each core, and missed with a quarter of that. XGBoost's extra cost is
-55 to 85 ms a round at both sizes.
+55 to 86 ms a round at both sizes, and most of that is its own exchange. Without Drumline, in one run on a lightly loaded
+host, four XGBoost processes took 121 and 135 ms a round at 1 M rows, and one process with four threads took 69 ms.
+With a new updater in each round, the four took 133 and 134 ms.
