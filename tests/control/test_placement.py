@@ -6,13 +6,12 @@ from dataclasses import replace
 
 import pytest
 
-from drumline.control.measurements import LANDMARKS, REPORT_HALF_LIFE_S, Measurements, weigh_in_tasks
+from drumline.control.measurements import LANDMARKS, REPORT_HALF_LIFE_S, Measurements
 from drumline.control.placement import Needs, place
 from drumline.control.step_model import Candidate, StepLoad, predict_step_s
 from drumline.protocol.control_messages import Heartbeat, Processor, Sample
 from drumline.protocol.sum_tree import ranks_in, sum_tree
 from drumline.protocol.types import NodeInfo
-from drumline.runtime.node_speeds import FEWEST_TASKS, MEMORY_S, NodeSpeeds
 from tests.control.harness import Bench
 
 LIGHT, HEAVY = StepLoad(0.0005, 42_000, 40_000), StepLoad(0.010, 42_000, 600_000)
@@ -135,26 +134,6 @@ def test_one_odd_sample_changes_nothing_and_what_members_saw_fades():
     assert slowness(0) == 1
     measurements.note_members({"n0": 3}, {}, now=0)
     assert [slowness(0), slowness(REPORT_HALF_LIFE_S)] == [3, 2]
-
-
-def test_a_machine_whose_tasks_were_slow_is_left_out_unless_the_samples_know_worse():
-    speeds, nodes = NodeSpeeds(), machines(4, cores=1)
-    for _, (node, ratio) in itertools.product(range(FEWEST_TASKS), zip(nodes, (1.3, 1, 1, 1), strict=True)):
-        speeds.note_task(node.id, ratio, usual_s=1, now=0)
-    speeds.note_task("n01", 1000, usual_s=1, now=0)  # One large task.
-
-    def left_out(nodes, now):
-        chosen = place(Needs(3, HEAVY), weigh_in_tasks(nodes, speeds.slowness(now)))
-        return {node.id for node in nodes} - members(chosen).keys()
-
-    assert left_out(nodes, now=1) == {"n00"}
-    assert left_out([*nodes[:3], replace(nodes[3], slowness=3)], now=1) == {"n03"}
-    assert left_out(nodes, now=MEMORY_S) == {"n03"}
-
-
-def test_the_tasks_of_one_hosts_logical_nodes_tell_nothing():
-    nodes = [replace(node, host="one") for node in machines(2)]
-    assert weigh_in_tasks(nodes, {"n00": 2, "n01": 1}) == nodes
 
 
 def nodes_of(answer):

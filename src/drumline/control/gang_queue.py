@@ -4,7 +4,6 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from drumline.control.effects import RequestId
-from drumline.control.measurements import weigh_in_tasks
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.placement import Needs, place
@@ -194,7 +193,6 @@ class GangQueue:
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
         needs = Needs(workers, TYPICAL_LOAD, *past)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
-        candidates = weigh_in_tasks(candidates, request.task_slowness)
         return [self._table.machines[node.id] for node in place(needs, candidates)]
 
     def _is_batch_turn(self) -> bool:

@@ -6,9 +6,9 @@ landmarks, so their number grows with the machines, and not with pairs of them.
 
 import heapq
 import zlib
-from collections import Counter, defaultdict, deque
+from collections import Counter, deque
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from statistics import fmean, median, median_low
 from typing import NamedTuple
 
@@ -22,7 +22,6 @@ LANDMARKS_AT_ONCE = 4  # While some are still unmeasured.
 FIRST_SAMPLES_INTERVAL_S, SAMPLE_INTERVAL_S = 0.4, 2.0
 SPEED_SAMPLES, TRIP_SAMPLES = 16, 3  # How many are kept.
 REPORT_HALF_LIFE_S = 300.0
-TASKS_WEIGHT = 0.75  # The samples keep a say, since a machine may have changed after its last task.
 
 
 @dataclass(slots=True)
@@ -53,24 +52,6 @@ def _site_of(node: NodeInfo) -> str:
 def _lot(site: str) -> int:
     """Landmarks are drawn by lot, since the order of joining tends to follow racks."""
     return zlib.crc32(site.encode())
-
-
-def weigh_in_tasks(nodes: list[Candidate], task_slowness: Mapping[str, float]) -> list[Candidate]:
-    """Correct the sampled speeds by those that a program has seen. A host's logical nodes count as one."""
-    seen = defaultdict(list)
-    for node in nodes:
-        if node.id in task_slowness:
-            seen[node.host].append(task_slowness[node.id])
-    if len(seen) < 2:
-        return nodes
-    by_host = {host: fmean(each) for host, each in seen.items()}
-    usual = median(by_host.values())
-
-    def corrected(node: Candidate) -> Candidate:
-        by_tasks = by_host[node.host] / usual
-        return replace(node, slowness=by_tasks**TASKS_WEIGHT * node.slowness ** (1 - TASKS_WEIGHT))
-
-    return [corrected(node) if node.host in by_host else node for node in nodes]
 
 
 class Measurements:

@@ -274,7 +274,6 @@ class AdmitGang(Request[Placement]):
     avoid: list[str] = []  # Nodes that the driver cannot reach. Both are used only as a last resort.
     lent: bool = False  # Start with the slots lent, so that batch work in them need not end first.
     sizes: tuple[int, int] | None = None  # The fewest and most members, if not the run's `workers`.
-    task_slowness: dict[str, float] = {}  # By node, the program's batch task times over the usual ones.
 
 
 class AbortGeneration(Request[None]):

@@ -1,7 +1,6 @@
 """Groups of leases that are granted all at once, and end all at once."""
 
 import contextlib
-import time
 from typing import Self
 
 from msgspec.structs import replace
@@ -30,9 +29,7 @@ async def admit(
     """Wait for the run's next generation."""
     with session.waiting_for(f"{slots} slots for the gang"):
         request = admission(session, run, after, timeout_s, lent)
-        # Later, tasks compete with members, whose nodes would then seem slow.
-        slowness = session.health.speeds.slowness(time.monotonic()) if after < 0 else {}
-        return await session.leader.call(replace(request, sizes=sizes, task_slowness=slowness))
+        return await session.leader.call(replace(request, sizes=sizes))
 
 
 class Group:

@@ -2,8 +2,6 @@
 
 from collections.abc import Callable, Collection
 
-from drumline.runtime.node_speeds import NodeSpeeds
-
 # A read may fail once: a pause just short of being declared dead looks the same as a broken link.
 SAME_FAILURE_S = 1.0
 MEMORY_S = 120.0
@@ -17,7 +15,6 @@ class NodeHealth:
         self.shunned: set[str] = set()  # Their objects cannot be read, so they are treated as lost for now.
         self.broken_links: list[tuple[str, str]] = []  # Pairs whose workers could not talk.
         self.on_change: list[Callable[[], None]] = []  # Of the avoided nodes.
-        self.speeds = NodeSpeeds()
         self._read_failed_at: dict[tuple[str | None, str], float] = {}
 
     @property

@@ -81,7 +81,7 @@ class Engine:
 
     def __init__(self, session: Session) -> None:
         self.session = session
-        self.scheduler = decisions.Scheduler(session.health.speeds)
+        self.scheduler = decisions.Scheduler()
         self.query_numbers = itertools.count()
         self.reader = BucketReader(session.key)  # Unlike the session's store, it depends on no one node.
         session.at_close.callback(self.reader.close)

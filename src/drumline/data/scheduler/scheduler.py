@@ -1,6 +1,5 @@
 """Decides what runs where, and what to make again. No I/O: events come in, and `decide` gives effects."""
 
-import statistics
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -12,7 +11,6 @@ from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of
 from drumline.data.scheduler.stage import NOWHERE, Stage, TaskId
 from drumline.data.scheduler.stragglers import Stragglers, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
-from drumline.runtime.node_speeds import NodeSpeeds
 
 IDLE_S = 1.0  # An executor waits this long for the next stage or query.
 NEEDLESS_S = 0.25  # An attempt that nobody waits for may take this long to end by itself.
@@ -69,8 +67,7 @@ class Scheduler:
     equal its first. Nothing is made that no demand needs.
     """
 
-    def __init__(self, speeds: NodeSpeeds | None = None) -> None:
-        self._speeds = speeds or NodeSpeeds()
+    def __init__(self) -> None:
         self.slots = 1  # In the whole cluster. It bounds the look-ahead, and never changes a result.
         self._demands: dict[Hashable, tuple[Stage, Sequence[int]]] = {}
         self._queue: ReadyQueue | None = None
@@ -175,7 +172,6 @@ class Scheduler:
             return
         stage, task = state.task
         self._stragglers.finished(stage, state.node, now - state.since)
-        self._speeds.note_task(state.node, now - state.since, statistics.median(stage.durations), now)
         self._end_attempt(executor, now)
         if stage not in self._stages or stage.holders[task] == state.node:
             return
