@@ -32,6 +32,11 @@ def test_light_steps_pack_and_heavy_ones_keep_off_sibling_hyperthreads():
     assert max(members(place(Needs(64, HEAVY), nodes)).values()) <= 4
 
 
+def test_members_do_not_crowd_a_cache_while_like_machines_are_free():
+    assert set(members(place(Needs(64), machines(48, cores=8))).values()) == {4}
+    assert set(members(place(Needs(256), machines(48, cores=8))).values()) == {8}
+
+
 def test_a_gang_spreads_when_its_rows_would_fill_a_link():
     hungry = StepLoad(0.001, 42_000, 4_000_000)
     assert set(members(place(Needs(16, hungry), machines(16))).values()) == {1}

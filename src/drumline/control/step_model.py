@@ -25,6 +25,8 @@ class StepLoad(Struct, frozen=True):
 TYPICAL_LOAD = StepLoad(compute_s=0.003, gradient_bytes=2**16, row_bytes=40_000)
 SIBLING_SLOWDOWN = 1.8  # Of two members on the hyperthreads of one core.
 FULL_NODE_SLOWDOWN = 0.1  # Members share the caches, and the node's other work interrupts them.
+# About four members fit a last-level cache. Eight took a quarter longer, and more bring further caches.
+MEMBERS_IN_CACHE, CROWDED_CACHE_SLOWDOWN = 4, 0.25
 ROW_BYTES_PER_CORE_S = 400e6  # To receive, decrypt and unpack.
 LINK_BYTES_PER_S = 500e6
 PARTIAL_SUM_S = 30e-6
@@ -51,7 +53,8 @@ class Candidate:
         """The time for a member's arithmetic, over that of one alone on the median machine."""
         busy = self._slots_in_use(members) / self.cores
         siblings = SIBLING_SLOWDOWN if self.has_hyperthreads and busy > 0.5 else 1
-        return self.slowness * siblings * max(1, busy) * (1 + FULL_NODE_SLOWDOWN * min(1, busy) ** 2)
+        cache = 1 + CROWDED_CACHE_SLOWDOWN * min(max(members / MEMBERS_IN_CACHE - 1, 0), 1)
+        return self.slowness * siblings * cache * max(1, busy) * (1 + FULL_NODE_SLOWDOWN * min(1, busy) ** 2)
 
     def work_s(self, load: StepLoad, members: int) -> float:
         """Rows arrive on the spare cores during the arithmetic. With none spare, they hold up a member."""
