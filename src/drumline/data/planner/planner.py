@@ -39,7 +39,8 @@ T = TypeVar("T")
 
 FILTER_GUESS = 3  # A filter is taken to keep one row in this many.
 STAGE_BROADCAST_BYTES = 40 * sizes.MIB  # One side of the largest size, and any small ones.
-STAGE_BROADCASTS = 8  # However small its side, each join holds a frame while later steps work.
+STAGE_LESSER_BYTES = 16 * sizes.MIB  # Of the sides but the largest, since each has an index too.
+STAGE_BROADCASTS = 8  # However small its side, a join may hold a frame while later steps work.
 MAX_KEYED_TASKS = 1024  # For `repartition(n, by=)`: beyond it, a task makes several of the n blocks.
 
 
@@ -436,7 +437,11 @@ class _NodePlanner:
     async def _with_room_for(self, side_bytes: int, flow: Flow) -> Flow:
         """Ends the flow's stage if its executors could not hold another broadcast side."""
         held = ([*branch.broadcast_sizes, side_bytes] for branch in flow.branches)
-        is_full = any(sum(each) > STAGE_BROADCAST_BYTES or len(each) > STAGE_BROADCASTS for each in held)
+        is_full = any(
+            sum(each) > min(STAGE_BROADCAST_BYTES, max(each) + STAGE_LESSER_BYTES)
+            or len(each) > STAGE_BROADCASTS
+            for each in held
+        )
         if self.choose("ends stage", is_full and Feature.BOUNDED_STAGES in self.query.features):
             return self.reread(await self.store("passing", flow), "passing")
         return flow
