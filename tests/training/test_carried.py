@@ -1,13 +1,16 @@
 """What a loop carries: its limits, the check of repeated steps, and resuming. `loops/` has the variety."""
 
+import hashlib
 import itertools
 import os
+import queue
 import sys
 import sysconfig
 import threading
 import types
 
 import numpy as np
+import polars as pl
 import pytest
 
 import drumline as dl
@@ -199,3 +202,33 @@ def test_a_trainer_from_an_installed_package_is_looked_into(connected):
         return module.Trainer(gang).fit(lambda: crash_once_saved(gang, "installed", 4))
 
     assert train(fit, "installed").values[0] == 10
+
+
+def test_tables_and_queues_that_change_in_place_come_back(connected):
+    def fit(gang):
+        totals, log, constant = pl.Series([0.0]), pl.DataFrame({"a": [0]}), pl.Series(np.arange(10**6))
+        aliases, waiting = {"log": log}, queue.Queue()
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, "tables", 4, 6)
+                totals[0] += constant[1]
+                log.extend(pl.DataFrame({"a": [1]}))
+                waiting.put(gang.step)
+        return totals[0], log.height, aliases["log"] is log, list(waiting.queue)
+
+    result = train(fit, "tables")
+    assert (result.values[0], result.generations) == ((10, 11, True, list(range(10))), 2)
+
+
+def test_a_running_hash_cannot_be_saved_so_its_loop_starts_again(connected, capsys):
+    def fit(gang):
+        digest = hashlib.sha256()
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                if (gang.generation, gang.rank, gang.step) == (0, 1, 9):
+                    os._exit(1)
+                digest.update(b"x")
+        return digest.hexdigest()
+
+    assert train(fit, "hash").values == [hashlib.sha256(b"x" * 10).hexdigest()] * 2
+    assert "fit.digest holds a HASH, whose progress cannot be saved" in capsys.readouterr().err

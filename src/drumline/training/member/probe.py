@@ -11,7 +11,7 @@ from drumline.rpc.sockets import least_round_trip_s
 
 # A cgroup's quota runs out once in each 0.1 s, and a shorter probe could fall between two of its pauses.
 ARITHMETIC_S = 0.2
-DIAL_TIMEOUT_S = 0.5
+DIAL_TIMEOUT_S = 2.0  # A dial takes several round trips, and a far node must not go unmeasured.
 
 
 def time_arithmetic() -> tuple[float, float]:

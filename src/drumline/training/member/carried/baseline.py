@@ -9,6 +9,7 @@ from types import GeneratorType
 from typing import Any
 
 import numpy as np
+import polars as pl
 
 from drumline.training.checkpoints.packing import pack
 from drumline.training.member.carried import arrays
@@ -32,7 +33,7 @@ class Node:
     held: dict[Any, Any]
     edges: dict[Hashable, Any] = field(default_factory=dict)
     digest: Hashable = None
-    copy: Any = None  # Of a small array.
+    copy: Any = None  # Of a small array, or of a Polars table.
 
 
 class Baseline:
@@ -67,6 +68,8 @@ class Baseline:
                 if arrays.is_dense(obj) and obj.nbytes <= min(COPIED_ARRAY_BYTES, self._bytes_left):
                     node.copy = arrays.copy_of(obj)
                     self._bytes_left -= obj.nbytes
+            elif isinstance(obj, pl.DataFrame | pl.Series):
+                node.copy = obj.clone()  # It shares the memory until either changes.
             elif kind == "whole":
                 node.digest = pickle_digest(obj) or progress_of(obj)
             queue.extend(((*path, key), child) for key, child in node.edges.items())
@@ -105,8 +108,19 @@ def pickle_digest(obj: object) -> tuple[str, ...] | None:
         return None
 
 
-def progress_of(obj: object) -> str | None:
-    """Text that changes as a generator advances, unless only what it iterates over does."""
+def is_same_table(now: Any, then: Any) -> bool:
+    now, then = (each.to_frame() if isinstance(each, pl.Series) else each for each in (now, then))
+    return bool(now.schema == then.schema and now.equals(then))
+
+
+def is_hash(obj: object) -> bool:
+    return all(hasattr(type(obj), name) for name in ("update", "hexdigest", "digest_size"))
+
+
+def progress_of(obj: Any) -> str | None:
+    """Text that changes as a hash or a generator advances, unless only what that iterates over does."""
+    if is_hash(obj):
+        return str(obj.hexdigest() if obj.digest_size else obj.hexdigest(16))
     if not isinstance(obj, GeneratorType) or obj.gi_frame is None:
         return None
     variables = read_variables(obj.gi_frame).values()

@@ -28,7 +28,9 @@ from drumline.training.member.carried.baseline import (
     Baseline,
     Node,
     has_keys_of,
+    is_hash,
     is_same,
+    is_same_table,
     pickle_digest,
     progress_of,
 )
@@ -109,7 +111,10 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
                 self._note_owner(node.obj)
             elif node.kind == "whole":
                 self._name = str(node.path[0])
-                if not isinstance(node.digest, tuple):
+                if node.copy is not None:
+                    if not is_same_table(node.obj, node.copy):
+                        self._replaced.add(id(node.obj))
+                elif not isinstance(node.digest, tuple):
                     has_moved = not node.digest or progress_of(node.obj) != node.digest
                     self._leave_out(node.obj, has_moved)
                 elif pickle_digest(node.obj) != node.digest:
@@ -193,7 +198,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         if not has_moved or (is_iterator and self._is_the_loops(obj)):
             return
         self.unsaved[f"{self._name} ({type(obj).__name__})"] = None
-        if is_iterator and not (is_generator and obj.gi_frame is None):
+        if is_hash(obj) or (is_iterator and not (is_generator and obj.gi_frame is None)):
             self.obstacle = f"{self._name} holds a {type(obj).__name__}, whose progress cannot be saved"
 
 

@@ -7,6 +7,7 @@ import fractions
 import functools
 import io
 import pathlib
+import queue
 import random
 import site
 import sys
@@ -18,6 +19,7 @@ from dataclasses import dataclass
 from typing import Any, Literal
 
 import numpy as np
+import polars as pl
 
 from drumline.training.member.carried.bytecode import global_names
 
@@ -29,7 +31,7 @@ Kind = Literal[
     "attributes",  # An instance, class, module, function or cell, whose state is its attributes.
     "array",
     "generator",  # Of random numbers.
-    "fixed",  # Never looked into: a file, a library's function, a table.
+    "fixed",  # Never looked into: a file, a library's function, an immutable table.
     "whole",  # Any other, which only its own pickle can describe.
 ]
 
@@ -81,8 +83,8 @@ def _kind_of_instances(cls: Any) -> Kind:
         (torch.Generator if torch else (), "generator"),
         (random.SystemRandom, "fixed"),
         (random.Random, "generator"),
-        ((types.SimpleNamespace, types.CellType, Globals), "attributes"),
-        ((io.StringIO, io.BytesIO), "whole"),
+        ((types.SimpleNamespace, types.CellType, Globals, queue.Queue), "attributes"),
+        ((io.StringIO, io.BytesIO, pl.DataFrame, pl.Series), "whole"),
         (io.IOBase, "fixed"),
     ]
     for bases, kind in by_base:
