@@ -1,0 +1,113 @@
+# The night at full size
+
+Placement, the exchange, the loader and moves were each built on a quarter of `night`. This is what happened when they first met
+on all of it: 48 shared virtual machines of 8 cores, a head of 4, TLS on, 1 TB of logs, and 524,288 rows a step. Some trials used
+a quarter or a sixteenth of the logs. Each figure is one run, and equal runs differed by a tenth.
+
+**A later epoch's step is 10 to 11 ms against a target of 8.4.** With no rows at all, the same members take 10.
+
+## The roofline of a step
+
+Every member timed every step. These are 256 workers of 2,048 rows on 32 machines, in a third epoch.
+
+| | ms |
+|---|---|
+| The mean member's arithmetic | 2.9 |
+| That of each step's last member | 5.4, of which 4.8 is CPU time |
+| Its update, audit and batch | 0.5 |
+| The sum alone, called in a loop | 4.6 |
+| **The floor: the arithmetic and the sum, with no rows** | **10.05** |
+| **The real step** | **10.26** |
+
+A sum of 4 bytes took 3.5 to 4.5 ms in another run, where 42 KB took 4.5 to 5.3. Least round trips were 0.6 to 1.5 ms. So the sum
+waits for the latest of 32 machines and their tunnels, and hardly for bytes. On 32 machines of 4 cores it [had taken](exchange.md) 2.3 to 2.7 ms.
+We did not time plain sockets here.
+
+Our earlier floor of 5 to 6 ms was wrong because it took one machine's pace for steady. The last member is slow in CPU time, which
+points to the neighbours on its host. A machine's mean arithmetic for 8,192 rows was 11.7 ms in one run, and 17.7 half a minute later.
+
+## How many workers
+
+| Workers | Machines | Mean step in later epochs, ms | The last member's arithmetic | Its wait for the sum |
+|---|---|---|---|---|
+| 192 | 24 | 11.8, 13.1, 12.8 | 7.4 to 7.6 | 4.0 to 5.0 |
+| 224 | 28 | 11.0 | 6.8 | 3.7 |
+| **256** | 32 | 11.0, 10.9, 10.1, and 10.1, 10.3 | 5.4 to 6.6 | 4.0 to 4.3 |
+| 320, while routes took turns | 40 | 14.9, 11.4 | 4.8 to 6.1 | 6.1 to 8.2 |
+| 384 | 48 | 11.6, 11.3 | 4.5 to 4.8 | 6.1 |
+
+Beyond 256 the gang needs the worst and farthest machines, and the sum loses what the arithmetic gains. With 384, no slot is left to
+make rows, and the first epoch stopped three times for 3 s.
+
+## What was tried on the step
+
+Variants of the exchange took turns every 32 steps in one gang of 256. None was clearly better, so nothing changed.
+
+| As it is: 3 hubs | 1 hub | 2 | 5 | 8 | All poll | Leaders poll | Hubs poll | Nobody polls | No binding to cores |
+|---|---|---|---|---|---|---|---|---|---|
+| 10.3 | 10.5 | 10.2 | 10.8 | 11.2 | 15.2 | 11.6 | 12.3 | 11.7 | 10.2 |
+
+With 64 workers of 8,192 rows, the mean member computes for 12 to 15 ms, and the last for 22 to 29.
+
+| Tried | Mean step, ms |
+|---|---|
+| Up to eight members on a machine, **four**, and two | 33.5, **26.6** and 27.0. The model now charges for more than four. Other runs with four took 25.6 to 31.8 |
+| A member changes cores after every step, or after a slow one | 30.1 and 29.8, against 29.3 |
+| Huge pages for the heap, on every second rank | Their arithmetic took 12.8, and the others' 13.0 |
+
+### Choosing machines by their batch tasks
+
+We built this (82dd9c2) and removed it. A machine's task times correlated 0.6 to 0.8 with its members' arithmetic. In a replay, the best 32 of 48
+by those times cut the last member's from 4.8 ms to between 3.8 and 4.5. But real gangs of 256 took 10.75 ms, and 11.7 with the tasks weighed more
+heavily, against 10.1 to 11.0 without. Fast machines that were farther away came in, and some that had been fast turned slow. With 64
+workers, four runs with it took 25.6 to 29.7 ms, and one without took 30.7. That is too little to settle it for heavy steps.
+
+A move that blames machines by their members' own times was not tried. It is the next thing for heavy steps, if slow spells outlast a move.
+
+## Sound nodes were declared dead
+
+The first run lost three nodes to silence, each about 20 s into a generation. A gather dialled whenever no connection to its source was
+idle. Eight members, with six gathers each and 16 sources at once, can ask for hundreds of dials together. The store kept only 128 idle
+connections, and a handshake took 3 ms of the node's loop at each end.
+
+The deaths did not recur, so their cause is inferred. With a watchdog in each node, five loops stalled for 0.5 to 0.7 s in five runs,
+and the one stack that was caught was in a handshake. No whole machine stalled. The three that died had just been started, and one was later seen losing a
+tenth of its time to its host.
+
+Gathers now share two connections to each source, at most 16 dials are under way, and 1,024 connections are kept. Gathers that queue for a
+silent source fail together. In the next two runs no loop stalled for 0.5 s.
+
+| 256 workers, a quarter of the logs | Before | After |
+|---|---|---|
+| From the last member's start to the last first batch | 4.1 and 4.1 s | 1.2, 2.7 and 3.1 s |
+| The first epoch's mean step | 17.9 and 24.0 ms | 11.9, 12.0 and 12.5 ms |
+| Its longest step | 2.4 and 6.0 s | 0.14 to 0.19 s |
+
+We had blamed executors on the members' cores for those waits, and then the driver's assigning of rows. That takes a fifth of a core.
+
+## A slow start
+
+Members took 9 to 13 s to start. Over half of the driver's time went to handshakes, four for each member. The machines' OpenSSL was set to prefer
+P-384, and a handshake took 6.2 ms for both ends, against 1.3 with P-256 or X25519. The handshake [has since changed](encryption.md), and 64
+members then reached their first step in 2.4 s instead of 6.1.
+
+Two things had assumed a small gang:
+
+- **Checkpoints.** The first snapshot waited for all those handshakes, and its cost set the next interval, once to 75 s. The second snapshot now
+  comes within 10 s, unless its bytes need longer. Later ones come every 6 to 13 s, which is what 0.6% of the time buys with 256 ranks.
+- **Moves.** A start was priced at 0.2 s, and a trial was judged by 0.15 s of steps, while its nodes were still reading ahead. Both now grow with the gang.
+
+## The whole job
+
+Three epochs of 1 TB on 256 workers. Both runs ended with the same weights. The second has all of the changes above.
+
+| | Before | After |
+|---|---|---|
+| Whole job | 244 s | 187 s |
+| First step | 52 s | 40 s |
+| Nodes declared dead | 3 | 0 |
+| Mean step in the last generation, and its p99 | 12.2 and 25.8 ms | 12.0 and 21.9 ms |
+| Peak in stores and on disk, for 154 GB of rows | 358 GB | 353 GB |
+
+After the changes, a step took 13.4 ms in the first epoch and 11.1 in the others. In the first, every row crosses the network, and nodes spill shuffle outputs
+to make room for their copies. No machine was killed in these runs, and the longer trial of a move was not run on real machines.
