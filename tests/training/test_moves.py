@@ -21,6 +21,9 @@ def fit(gang, kind, released):
         from installed import counter
     if kind == "file":
         log = open(f"{released}-log-{gang.rank}", "w")
+    if kind == "header":
+        with open(f"{released}-log-{gang.rank}", "w") as header:
+            header.write("steps")
     if kind == "crash" and gang.generation:
         os._exit(7)
     if kind == "exclusive":
@@ -39,6 +42,10 @@ def fit(gang, kind, released):
                 counter.calls += 1
             if kind == "file":
                 log.write(".")
+            if kind == "header" and gang.step < 2:
+                with open(f"{released}-log-{gang.rank}", "a") as lines:
+                    lines.write(".")
+                del lines
             weights[:] = 0.99 * weights + gang.all_reduce(update)
             seconds.append(time.perf_counter() - began)
     return weights.tolist(), total, len(seconds), counter.calls if kind == "library" else 0
@@ -155,3 +162,11 @@ def test_a_gang_stays_if_new_members_would_not_be_the_same(make_cluster, kind, r
     generations, _, _ = run_throttled(cluster, kind, "gang stays")
     assert generations == 1
     assert any(reason in event["text"] for event in cluster.json("events") if event["kind"] == "gang stays")
+
+
+def test_a_gang_stays_if_its_set_up_code_would_empty_a_file(make_cluster):
+    cluster = make_cluster(nodes=3, slots=1)
+    generations, _, _ = run_throttled(cluster, "header", "gang stays")
+    assert generations == 1
+    assert any("set-up code would overwrite" in event["text"] for event in cluster.json("events"))
+    assert [log.read_text() for log in cluster.work.glob("released-log-*")] == ["steps.."] * 2

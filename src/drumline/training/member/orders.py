@@ -4,12 +4,14 @@ import sys
 from time import monotonic
 
 from drumline.cgroups import available_memory_bytes, private_memory_bytes, usable_memory_bytes
+from drumline.errors import GangFailedError
 from drumline.rpc.channel import Channel
 from drumline.rpc.idle import is_readable
 from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import Group
 from drumline.training.member.carried.digests import library_digests
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.file_guard import FileGuard
 from drumline.training.member.probe import time_arithmetic, time_links
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Launch
@@ -33,6 +35,14 @@ class Orders:
         self.compared_from: Position | None = None
         self._halfway = 0, 0.0  # A step, and when it ended.
         self._known_packages = {name.partition(".")[0] for name in sys.modules}
+        self._guard = (
+            FileGuard(lambda why: link.halt_for(GangFailedError(why))) if launch.trial_steps else None
+        )
+
+    def before_steps(self) -> None:
+        """The code above the loop has run. The steps may write what the old members wrote in them."""
+        if self._guard:
+            self._guard.lift()
 
     def has_arrived(self) -> bool:
         """True on rank 0 if an order is waiting."""

@@ -220,6 +220,7 @@ class StepController:
             self.epoch_rows = 0
         self._resizes, self._batch_size, self.reporter.batch_size = resizes, size, size
         self.guarded(self._tracker.enter, "batches", True, epoch._batches)
+        self._orders.before_steps()
         group.batch = self._next_batch = self._next_batch or 0
         for batch, rows in self._read("data", epoch.index, self.reporter.epochs, size, group.batch, resizes):
             calls = group.calls
@@ -299,6 +300,7 @@ class StepController:
         carrier = self._tracker.carrier
         outer, carrier.top = carrier.top, top
         self.guarded(self._tracker.enter, "epochs", True, self._epochs_iterator())
+        self._orders.before_steps()
         self._group.epoch = self.step
         try:
             while self.step < count:
