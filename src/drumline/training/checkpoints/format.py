@@ -12,6 +12,10 @@ from drumline.training.loader.resizing import Resize, Resizes
 VERSION = 2
 # Smaller pieces travel in messages and lie in the manifest, which saves a file and an fsync for each.
 MAX_INLINE_BYTES = 16 * 2**10
+# These cannot be saved, but between two steps they hold nothing that set-up does not give them again.
+STATELESS = ("(lock)", "(RLock)", "(Struct)")
+# How the names of types end that only pass output on, such as `TextIOWrapper`, `FileHandler` and csv's.
+WRITERS = ("Writer)", "(writer)", "Handler)", "(TextIOWrapper)")
 
 
 class Position(Struct, frozen=True):
@@ -62,6 +66,11 @@ class Carried(Struct, frozen=True):
     @property
     def is_complete(self) -> bool:
         return not self.unsaved and not self.obstacle
+
+    @property
+    def lost(self) -> list[str]:
+        """The unsaved objects whose state may matter."""
+        return [each for each in self.unsaved if not each.endswith(STATELESS + WRITERS)]
 
     def packed(self) -> Iterator[Packed | None]:
         yield self.loop

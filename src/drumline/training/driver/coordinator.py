@@ -301,6 +301,17 @@ class Coordinator:
             self._tell(f"restarts from step {position.step}: {loss.reason}")
         if is_resized:
             self._tell(f"goes on with {workers} of its {self._spec.workers} workers")
+        if start:
+            self._name_lost_variables(start)
+
+    def _name_lost_variables(self, start: CheckpointReader) -> None:
+        lost = {name for rank in start.manifest.ranks if rank.carried for name in rank.carried.lost}
+        if names := ", ".join(sorted(lost)):
+            self.warn_once(
+                names,
+                f"goes on without the state of {names}, which could not be saved. If that state matters, "
+                "track an object whose state_dict and load_state_dict save and restore it",
+            )
 
     def _show_position(self, position: Position, is_saved: bool) -> None:
         progress = self._progress

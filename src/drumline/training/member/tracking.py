@@ -6,7 +6,7 @@ from types import FrameType
 from typing import Any, Literal
 
 from drumline.errors import ResumeError
-from drumline.training.checkpoints.format import Packed, RankState
+from drumline.training.checkpoints.format import STATELESS, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member import in_place
 from drumline.training.member.carried.arrays import Path, arrays_in, is_dense, memory_of
@@ -19,8 +19,6 @@ from drumline.training.messages import InitialState
 
 Point = Literal["track", "epochs", "batches"]  # The places in the user's function where state returns.
 NO_VALUE = object()
-# These cannot be saved, but between two steps they hold nothing that set-up does not give them again.
-STATELESS = ("(lock)", "(RLock)", "(Struct)")
 WATCHED_ARRAYS = 3  # For each tracked name.
 
 
