@@ -1,5 +1,6 @@
 """A member's step controller: where its loop stands, and what happens between two steps."""
 
+import sys
 import weakref
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
@@ -76,6 +77,10 @@ class EpochBatches(Iterator[Batch]):
         return next(iter(self))
 
     def __len__(self) -> int:
+        # A progress bar asks only for its total, which is not worth making every row before the first step.
+        caller = sys._getframe(1)
+        if (caller.f_globals.get("__name__"), caller.f_code.co_name) == ("tqdm.std", "__init__"):
+            raise TypeError("the batches are not counted for a progress bar")
         return self._epoch._steps.count_batches(self._epoch, self._size)
 
     def __bool__(self) -> bool:
