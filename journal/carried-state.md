@@ -76,3 +76,15 @@ A snapshot of many small tensors costs twice as much, spread over Python calls f
 The default interval stretches to pay for it. With that interval, the share of a member's CPU time spent outside the
 loop's body rose from 0.59–0.70% to 1.15–1.20% for 2 layers, and from 1.09–1.13% to 1.21–1.29% for 100 (three runs of
 12 s each). A fixed `checkpoint_every` pays the whole difference.
+
+## What the independent check found afterwards
+
+The generator of 500 loops had found no difference, but it shared its authors' blind spots. A reader who knew only the manual wrote
+three loops that lost state in silence.
+
+- **A Polars `Series` or `DataFrame` that changed in place.** We had classed everything from Polars as immutable, to avoid pickling a
+  large lookup table at each checkpoint. `series[0] += 1` and `frame.extend(...)` are not. The baseline now keeps a `clone`, which shares the
+  table's memory, and a table is saved only if it no longer equals that.
+- **A `queue.Queue`.** Its locks cannot be pickled, so the whole queue was left out like a log writer. Its attributes are now looked into.
+- **A running `hashlib` hash.** Its state cannot be read at all. A hash that has moved is now an obstacle, like a generator, so the loop
+  starts from step 0 and says why.
