@@ -44,11 +44,35 @@ last rename and the note, and it may begin by deleting its output folder. So the
 a tag of the call, and a marker file is there until all are in place.
 
 Skipping has a cost that repeating did not. A loop that reuses one scratch folder would read the last round's rows in
-its first round. Writing such a round again at once would destroy the files of the run that is to be resumed. So it is
-written again only if a query reads the folder, which a finished `train` call does not.
+its first round. Writing such a round again at once destroys the files of the run that is to be resumed. So at first it
+was written again only if a query read the folder, which a finished `train` call does not.
 
-**What is left.** A write is made again after a new run only if its own plan differs. One that merely copies such a
-write's folder is not.
+### One staging folder for every round
+
+The independent check showed that this was wrong twice. A loop that read the folder with Polars got round 2's rows in
+round 1, since no query announced the read. And a loop that skipped its finished days got day 1's result for day 3: the
+write took day 1's note by order, and the `train` calls were identical, since files counted only by path.
+
+A write is now known by its dataset too, and one whose files were replaced is made again at once. Each real write gives
+the folder a version, which is the call's index and the attempt. The notes of runs and of other writes hold the versions
+that they read, and must agree with those of the new attempt.
+
+| Option for a run whose input was written again | Verdict |
+|---|---|
+| Keep it if the write's plan is the same | Wrong if the plan reads a file that the program downloads for each day |
+| Compare the files' contents | Would keep finished rounds, but reads all that is written, and needs the same bytes each time |
+| A flag in memory for each rewritten folder | A third attempt skips the write, and takes the first attempt's run |
+| **A version in the notes** | Chosen, and the only one built. A loop over one folder trains its finished rounds again |
+
+The first draft redid every replaced write that was not in place. Reading it showed a new wrong result: a loop that writes
+`a` to `b` and `b` to `a` would start over from its last round's rows. A write whose input a later call has replaced is
+therefore treated like one in place.
+
+**What is left.** Calls that differ only in a file that `fn` reads, or that other code rewrites, still go by order. We
+found no safe default. That the successor makes fewer identical calls is known only when it ends, after it has used the
+results. Refusing to choose among several identical runs fails too: after one finished day there is only one, and the
+second day's call looks just like the first day's made again. Only never reusing a run would be safe, so the manual asks
+for distinct names. In-place writes that a loop skips have the same limit.
 
 ## The fingerprint
 

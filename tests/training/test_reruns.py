@@ -176,3 +176,115 @@ lose_machine()
 answer(model, dl.read_parquet(top / "scores").collect().item())
 """
     assert answer_of(cluster, program) == [90, 90]
+
+
+STAGING = {
+    "overwritten": "rows.write_parquet(stage, overwrite=True)",
+    "cleared": "shutil.rmtree(stage, ignore_errors=True); rows.write_parquet(stage)",
+    "copied": "rows.write_parquet(raw, overwrite=True); "
+    "dl.read_parquet(raw).write_parquet(stage, overwrite=True)",
+    "transformed": "rows.write_parquet(stage, overwrite=True); "
+    "dl.read_parquet(stage).write_parquet(stage, overwrite=True)",
+}
+
+
+@pytest.mark.parametrize(
+    ("staging", "days_done"), [("overwritten", 1), *((staging, 2) for staging in STAGING)]
+)
+def test_a_loop_that_skips_its_finished_days_trains_on_the_next_days_rows(cluster, staging, days_done):
+    program = f"""
+raw, stage, results = top / "raw", top / "stage", []
+days = [dt.date(2024, 5, day) for day in (1, 2, 3)]
+for day in days[{days_done}:] if again else days[:{days_done}]:
+    rows = dl.range(10).select(c("id") * pl.lit(day).dt.day())
+    {STAGING[staging]}
+    results.append(dl.train(summing(), dl.read_parquet(stage), workers=1).values[0][1])
+lose_machine()
+answer(*results)
+"""
+    assert answer_of(cluster, program) == [45, 90, 135][days_done:]
+
+
+def test_a_day_that_was_cut_off_between_two_writes_gets_its_own_rows(cluster):
+    program = """
+raw, stage = top / "raw", top / "stage"
+for day in [3] if again else [1, 2, 3]:
+    dl.range(10).select(c("id") * day).write_parquet(raw, overwrite=True)
+    if day == 3:
+        lose_machine()
+    dl.read_parquet(raw).write_parquet(stage, overwrite=True)
+answer(pl.read_parquet(stage / "*.parquet")["id"].sum())
+"""
+    assert answer_of(cluster, program) == [135]
+
+
+@pytest.mark.parametrize("staging", ["overwritten", "transformed"])
+def test_code_that_opens_a_reused_folder_itself_reads_each_rounds_rows(cluster, staging):
+    program = f"""
+stage, sums = top / "stage", []
+for factor in (1, 2, 3):
+    rows = dl.range(10).select(c("id") * factor)
+    {STAGING[staging]}
+    sums.append(pl.read_parquet(stage / "*.parquet")["id"].sum())
+    if factor == 2:
+        lose_machine()
+answer(*sums)
+"""
+    assert answer_of(cluster, program) == [45, 90, 135]
+
+
+@pytest.mark.parametrize(
+    ("first_line", "began_at"),
+    [
+        ("", 4),
+        ("rows = rows.with_columns(at=pl.lit(dt.datetime.now()))", 4),
+        ("one = dl.put(1); rows = rows.map_batches(lambda f: f * dl.get(one), schema=rows.schema)", 4),
+        ("rows = rows if again else rows.select(c('id') * 2)", 0),
+    ],
+    ids=["same", "clock", "reference", "other rows"],
+)
+def test_an_unfinished_run_goes_on_unless_its_input_is_written_anew(cluster, first_line, began_at):
+    program = f"""
+rows = dl.range(100)
+{first_line}
+rows.write_parquet(top / "stage", overwrite=True)
+answer(*train_and_lose_machine(dl.read_parquet(top / "stage").select("id")))
+"""
+    assert answer_of(cluster, program) == [began_at, sum(range(100))]
+
+
+def test_cached_functions_of_the_program_reach_workers_and_tell_calls_apart(cluster):
+    program = """
+import functools
+
+@functools.cache
+def power(n):
+    return base * power(n - 1) if n else 1
+
+results = []
+for base in [3, 2] if again else [2, 3]:
+    rows = dl.range(1).map_batches(lambda frame: frame + power(1), schema={"id": pl.Int64})
+    results.append(dl.train(lambda gang: (power(3), power.cache_info().maxsize), workers=1).values[0])
+    assert rows.collect().item() == base
+lose_machine()
+answer(*results)
+"""
+    assert answer_of(cluster, program) == [[27, None], [8, None]]
+
+
+@pytest.mark.parametrize("is_seeded_by_a_write", [False, True])
+def test_a_loop_between_two_folders_applies_each_round_once(cluster, is_seeded_by_a_write):
+    program = f"""
+a, b = top / "a", top / "b"
+if {is_seeded_by_a_write}:
+    dl.range(2).write_parquet(a, overwrite=True)
+elif not again:
+    a.mkdir(), pl.DataFrame({{"id": [0, 1]}}).write_parquet(a / "0.parquet")
+for step in range(5):
+    dl.read_parquet(a).select(c("id") * 2).write_parquet(b, overwrite=True)
+    a, b = b, a
+    if step == 3:
+        lose_machine()
+answer(dl.read_parquet(a).collect()["id"].sum())
+"""
+    assert answer_of(cluster, program) == [32]

@@ -55,9 +55,10 @@ class Folder:
         suffixes = tuple(f"-{tag}.parquet" for tag in tags)
         return any(path.endswith(suffixes) for path in self.files())
 
-    def holds_finished(self, tag: str) -> bool:
+    def holds_finished(self, tag: str, since_attempt: int) -> bool:
         own = [path for path in self.files() if path.endswith(f"-{tag}.parquet")]
-        return bool(own) and not any(f"/{UNFINISHED}" in path for path in own)
+        is_new = any(int(path.split("-")[-2]) >= since_attempt for path in own)
+        return is_new and not any(f"/{UNFINISHED}" in path for path in own)
 
     @contextlib.contextmanager
     def naming_errors(self) -> Iterator[None]:

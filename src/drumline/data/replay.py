@@ -12,8 +12,9 @@ from drumline.data.logical.clock_readings import ClockDigester
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
-from drumline.data.logical.pinning import Pinned
+from drumline.data.logical.pinning import Pinned, reads
 from drumline.data.logical.plan import Plan, Scan, walk
+from drumline.runtime.call_log import FolderVersion
 from drumline.runtime.serialization import dumps, loads
 
 MAX_KEPT_BYTES = 64 << 10  # Of settings and pins for one call, since a note is a record of the controller.
@@ -58,6 +59,13 @@ def request_form(plan: Plan) -> Any:
         if isinstance(node, Materialized):
             forms[node] = plan_form(_origin(node).plan, settings)
     return plan_form(plan, settings)
+
+
+def versions_read(
+    plans: Iterable[Plan], folder_versions: dict[str, FolderVersion]
+) -> dict[str, FolderVersion]:
+    nodes = nodes_of(plans)
+    return {folder: version for folder, version in folder_versions.copy().items() if reads(nodes, folder)}
 
 
 def keep(plans: Iterable[Plan]) -> PlanNote:

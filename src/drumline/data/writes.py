@@ -1,6 +1,6 @@
 """Makes each `write_parquet` call of a job once, however often its program is started.
 
-A call is known by its folder, its place in the program, and how many such calls came before it.
+A call is known by its folder, its place in the program and its dataset. Identical calls go by order.
 """
 
 import contextlib
@@ -8,6 +8,7 @@ import hmac
 import traceback
 from collections.abc import Iterator, Mapping
 from functools import partial
+from itertools import takewhile
 from typing import Any
 
 import msgspec
@@ -15,18 +16,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from drumline.data import publish
+from drumline.data.logical import clock_readings as clock
 from drumline.data.logical import pinning
-from drumline.data.logical.clock_readings import ClockDigester
 from drumline.data.logical.code_forms import is_library
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.operators.partitions import check_keys
 from drumline.data.planner.query import Query
-from drumline.data.replay import nodes_of, request_form
+from drumline.data.replay import nodes_of, request_form, versions_read
 from drumline.errors import ResumeError
 from drumline.protocol.call_messages import LoggedCall
-from drumline.runtime.call_log import CallLog, call_log_of
+from drumline.runtime.call_log import CallLog, FolderVersion, call_log_of
 from drumline.runtime.session import Session
 
 
@@ -37,6 +38,12 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
     stack: list[tuple[str, int]]  # The user's modules and lines that led to the call.
     digest: str  # Of the plan, apart from any times in it.
     finished: bool = False
+    outline: str = ""  # The digest apart from references and trainable parameters too.
+    readings: list[clock.Reading] = []
+    interval: clock.Interval = clock.Interval(0, 0)
+    inputs: dict[str, FolderVersion] = {}  # Of each folder that it reads and the program wrote.
+    in_place: bool = False
+    since_attempt: int = 0  # Files that the call made in an attempt before this one hold other rows.
 
 
 def write_once(
@@ -50,38 +57,105 @@ def write_once(
     if plan.schema is not None:
         check_keys(keys, plan.schema)
     log, folder = call_log_of(session), publish.Folder(name, options, keys)
-    note = WriteNote(folder.url, _user_stack(), _digest(plan) if log.is_kept else "")
-    in_place = pinning.reads(nodes_of([plan]), folder.url)
-    found = log.claim((call, old) for call, old in _writes(log, folder) if old.stack == note.stack)
-    index, earlier = (found[0].index, found[1]) if found else (log.new_index(), None)
-    tag = _tag(session, index)
-    if earlier is None:
-        log.note(index, lambda: msgspec.msgpack.encode(note))
-    elif log.has_trained_anew and earlier.digest != note.digest and not in_place:
-        earlier = None  # Its rows came from a model that this attempt does not have.
-
-    def is_written() -> bool:
-        return earlier is not None and folder.holds_finished(tag)
-
-    def write(overwrite: bool) -> None:
-        pinned = pinning.pin(plan)
-        if not is_written():  # A paused predecessor may have finished, and these pins be of its output.
-            session.run(_write(session, pinned, folder, tag, overwrite))
-
-    later = [_tag(session, call.index) for call, _ in _writes(log, folder)]
-    if earlier and earlier.finished and folder.holds_any(later):
-        # A later call has replaced these rows, so they are made again only if the program reads them.
-        pinning.owed_writes[folder.url] = partial(_refuse, name) if in_place else partial(write, True)
+    if not log.is_kept:
+        session.run(_write(session, pinning.pin(plan), folder, _tag(session, log.new_index()), overwrite))
         return
-    if not is_written():
-        write(overwrite)
+    note = _describe(log, plan, folder)
+    last_overwriter = _last_write_to_inputs(log, plan)
+    found = log.claim(_candidates(log, folder, note, overwrite, last_overwriter))
+    index, earlier = (found[0].index, found[1]) if found else (log.new_index(), None)
+    has_lost_input = note.in_place or index < last_overwriter
+    if earlier and not has_lost_input and _is_outdated(log, earlier, note):
+        earlier = None
+    tag = _tag(session, index)
+
+    def record(state: WriteNote) -> None:
+        log.note(index, lambda: msgspec.msgpack.encode(state))
+        log.folder_versions[folder.url] = FolderVersion(index, state.since_attempt)
+
+    def write(state: WriteNote, overwrite: bool) -> None:
+        pinned = pinning.pin(plan)
+        record(state)
+        # A paused predecessor may have finished, and these pins be of its output.
+        if not folder.holds_finished(tag, state.since_attempt):
+            session.run(_write(session, pinned, folder, tag, overwrite))
+        record(replace(state, finished=True))
+
+    if earlier and earlier.finished and _is_superseded(log, folder, index, has_lost_input):
+        # Writing it now would undo the later calls, so that waits until a query reads these rows.
+        log.folder_versions[folder.url] = FolderVersion(index, earlier.since_attempt)
+        owed = partial(_refuse, name) if has_lost_input else partial(write, note, True)
+        pinning.owed_writes[folder.url] = owed
+        return
+    if earlier and folder.holds_finished(tag, earlier.since_attempt):
+        record(replace(earlier, finished=True))
+    elif earlier and not earlier.finished:
+        write(replace(note, since_attempt=earlier.since_attempt), overwrite)
+    else:
+        later = (_tag(session, call.index) for call, _ in _writes(log, folder))
+        write(note, overwrite or (found is not None and folder.holds_any(later)))
     pinning.owed_writes.pop(folder.url, None)
-    log.note(index, lambda: msgspec.msgpack.encode(replace(note, finished=True)))
 
 
-def _digest(plan: Plan) -> str:
-    digester = ClockDigester()
-    return Digester().digest([digester.digest(request_form(plan)), digester.unstable])
+def _describe(log: CallLog, plan: Plan, folder: publish.Folder) -> WriteNote:
+    digester = clock.ClockDigester()
+    outline = digester.digest(request_form(plan))
+    return WriteNote(
+        folder.url,
+        _user_stack(),
+        Digester().digest([outline, digester.unstable]),
+        outline=outline,
+        readings=digester.readings,
+        interval=clock.Interval.until_now(),
+        inputs=versions_read([plan], log.folder_versions),
+        in_place=pinning.reads(nodes_of([plan]), folder.url),
+        since_attempt=log.session.caller.attempt,
+    )
+
+
+def _candidates(
+    log: CallLog, folder: publish.Folder, note: WriteNote, overwrite: bool, last_overwriter: int
+) -> Iterator[tuple[LoggedCall, WriteNote]]:
+    """The earlier calls that this one may be, surest first."""
+    placed = [(call, old) for call, old in _writes(log, folder) if old.stack == note.stack]
+    fed_alike = [(call, old) for call, old in placed if note.inputs.items() <= old.inputs.items()]
+    similar = [(call, old) for call, old in fed_alike if old.outline == note.outline]
+    # With no other round to mistake it for, weaker evidence will do to save an unfinished run its files.
+    is_needed = len(placed) == 1 and any(call.state == "open" for call in log.unclaimed)
+    alike = [(call, old) for call, old in similar if is_needed or old.digest == note.digest]
+    yield from ((call, old) for call, old in alike if old.readings == note.readings)
+    for call, old in alike:
+        if clock.all_follow_clock(old.readings, note.readings, old.interval, note.interval, is_needed):
+            yield call, old
+    # A plan may depend on an input that is gone. Without `overwrite`, no other call could write here.
+    for call, old in fed_alike + placed:
+        if note.in_place or call.index < last_overwriter or not overwrite:
+            yield call, old
+
+
+def _last_write_to_inputs(log: CallLog, plan: Plan) -> int:
+    """The index of the last call ahead that replaced what the plan reads, unless it has been written anew."""
+
+    def is_ahead(index: int, url: str) -> bool:
+        version = log.folder_versions.get(url)
+        return version is None or (version.call < index and version.attempt < log.session.caller.attempt)
+
+    nodes = nodes_of([plan])
+    ahead = ((call.index, old.folder) for call, old in _all_writes(log) if is_ahead(call.index, old.folder))
+    return max((index for index, url in ahead if pinning.reads(nodes, url)), default=-1)
+
+
+def _is_outdated(log: CallLog, earlier: WriteNote, note: WriteNote) -> bool:
+    """Whether its rows came from files or a model that this attempt does not have."""
+    has_other_model = log.has_trained_anew and earlier.digest != note.digest
+    return has_other_model or not note.inputs.items() <= earlier.inputs.items()
+
+
+def _is_superseded(log: CallLog, folder: publish.Folder, index: int, has_lost_input: bool) -> bool:
+    """Whether a later call's files are there, and they stem from this one's rows or its input is gone."""
+    later = (each for each in _writes(log, folder) if each[0].index > index)
+    chain = takewhile(lambda each: has_lost_input or each[1].in_place, later)
+    return folder.holds_any(_tag(log.session, call.index) for call, _ in chain)
 
 
 async def _write(session: Session, pinned: Pinned, folder: publish.Folder, tag: str, overwrite: bool) -> None:
@@ -91,11 +165,14 @@ async def _write(session: Session, pinned: Pinned, folder: publish.Folder, tag: 
 
 
 def _writes(log: CallLog, folder: publish.Folder) -> Iterator[tuple[LoggedCall, WriteNote]]:
+    return ((call, note) for call, note in _all_writes(log) if note.folder == folder.url)
+
+
+def _all_writes(log: CallLog) -> Iterator[tuple[LoggedCall, WriteNote]]:
     for call in log.unclaimed:
         if call.note and not call.run:
             with contextlib.suppress(msgspec.ValidationError):  # A call to `train` that opened no run.
-                if (note := msgspec.msgpack.decode(call.note, type=WriteNote)).folder == folder.url:
-                    yield call, note
+                yield call, msgspec.msgpack.decode(call.note, type=WriteNote)
 
 
 def _tag(session: Session, index: int) -> str:

@@ -4,7 +4,7 @@ import os
 import secrets
 import threading
 from collections.abc import Callable, Iterable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall
 from drumline.protocol.types import Caller
@@ -18,6 +18,13 @@ _logs: dict[tuple[bytes, Caller], "CallLog"] = {}  # One attempt may open severa
 _lock = threading.Lock()
 
 
+class FolderVersion(NamedTuple):
+    """Names the rows that a write left in a folder. It changes whenever they are written again."""
+
+    call: int
+    attempt: int
+
+
 class CallLog:
     """Numbers a job's calls, and gives each call of an earlier attempt to at most one call of this one.
 
@@ -28,6 +35,7 @@ class CallLog:
         self.session = session
         self.is_kept = not in_worker() and os.environ.get("DRUMLINE_JOB") == session.caller.job
         self.has_trained_anew = False  # If so, it may hold another model than its predecessors did.
+        self.folder_versions: dict[str, FolderVersion] = {}  # By the last write that this attempt came to.
         logged: list[LoggedCall] = []
         if self.is_kept and session.caller.attempt:
             logged = session.run(session.leader.call(ListCalls(session.caller)))

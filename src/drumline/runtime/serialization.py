@@ -1,10 +1,12 @@
 """Pickling of code and values, with errors that say what could not travel."""
 
 import contextlib
+import functools
 import inspect
 import io
 import pickle
 import struct
+import sys
 from collections import ChainMap
 from collections.abc import Callable, Iterable
 from types import CodeType
@@ -28,10 +30,35 @@ def _named_code(build: Callable[..., CodeType], arguments: tuple[Any, ...], file
     return build(*arguments).replace(co_filename=filename)
 
 
+def _reduce_cached(cached: Any) -> str | tuple[Any, ...]:
+    """Python pickles a cached function by name, which a worker cannot look up in the program's `__main__`."""
+    module, name = cached.__module__, getattr(cached, "__qualname__", "<unnamed>")
+    if module != "__main__" and module in sys.modules and "<" not in name:
+        return name
+    # The function follows as state, since it may call the cache that wraps it.
+    state = vars(cached) | {"cache_parameters": None}
+    return _empty_cache, (cached.cache_parameters(),), state, None, None, _fill_cache
+
+
+def _empty_cache(parameters: dict[str, Any]) -> Any:
+    def call(*args: Any, **kwargs: Any) -> Any:
+        return cached.__wrapped__(*args, **kwargs)
+
+    cached = functools.lru_cache(**parameters)(call)
+    return cached
+
+
+def _fill_cache(cached: Any, state: dict[str, Any]) -> None:
+    vars(cached).update(state, cache_parameters=cached.cache_parameters)
+
+
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Keeps the file names of functions, which cloudpickle drops and tracebacks need."""
 
-    dispatch_table = ChainMap({CodeType: _reduce_code}, *cloudpickle.Pickler.dispatch_table.maps)
+    dispatch_table = ChainMap(
+        {CodeType: _reduce_code, functools._lru_cache_wrapper: _reduce_cached},
+        *cloudpickle.Pickler.dispatch_table.maps,
+    )
 
 
 def dumps(obj: object, what: str, on_buffer: Callable[[pickle.PickleBuffer], object] | None = None) -> bytes:

@@ -83,6 +83,12 @@ class ClockDigester(Digester):
         return "<time>"
 
 
+def all_follow_clock(
+    old: list[Reading], new: list[Reading], before: Interval, now: Interval, may_be_rounded: bool
+) -> bool:
+    return all(follows_clock(*pair, before, now, may_be_rounded) for pair in zip(old, new, strict=True))
+
+
 def follows_clock(old: Reading, new: Reading, before: Interval, now: Interval, may_be_rounded: bool) -> bool:
     """Whether a value has moved as the clock has. A sweep's fixed dates look like rounded readings."""
     if old == new:

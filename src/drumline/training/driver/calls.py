@@ -10,7 +10,7 @@ from msgspec import Struct
 from drumline.data.block_stream import Digester, replay
 from drumline.data.block_stream import clock_readings as clock
 from drumline.protocol.call_messages import LoggedCall
-from drumline.runtime.call_log import CallLog, call_log_of
+from drumline.runtime.call_log import CallLog, FolderVersion, call_log_of
 from drumline.runtime.session import Session
 from drumline.training.driver.coordinator import TrainCall, TrainSpec
 
@@ -24,6 +24,7 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     interval: clock.Interval
     on_main_thread: bool
     kept: replay.PlanNote
+    inputs: dict[str, FolderVersion] = {}  # Of each folder that it reads and the program wrote.
 
 
 def identify(session: Session, fn: Callable[..., object], spec: TrainSpec) -> tuple[TrainCall, TrainSpec]:
@@ -31,7 +32,7 @@ def identify(session: Session, fn: Callable[..., object], spec: TrainSpec) -> tu
     log = call_log_of(session)
     if not log.is_kept:
         return TrainCall(log.new_index()), spec
-    note = _describe(fn, spec)
+    note = _describe(log, fn, spec)
     if (found := log.claim(_candidates(log, spec, note))) is None:
         if any(call.state == "open" and call.name == spec.name is not None for call in log.unclaimed):
             session.print(
@@ -59,7 +60,7 @@ def runs_ahead(session: Session) -> list[str]:
     return [call.run for call in call_log_of(session).unclaimed if call.run]
 
 
-def _describe(fn: Callable[..., object], spec: TrainSpec) -> TrainNote:
+def _describe(log: CallLog, fn: Callable[..., object], spec: TrainSpec) -> TrainNote:
     plans = {name: replay.request_form(plan) for name, plan in spec.plans.items()}
     digester = clock.ClockDigester()
     source = [spec.init_from] if spec.init_from else []  # Left out otherwise, since notes are stored.
@@ -67,7 +68,8 @@ def _describe(fn: Callable[..., object], spec: TrainSpec) -> TrainNote:
     unstable = Digester().digest(digester.unstable)
     on_main_thread = threading.current_thread() is threading.main_thread()
     kept = replay.keep(spec.plans.values())
-    return TrainNote(digest, digester.readings, unstable, clock.Interval.until_now(), on_main_thread, kept)
+    now, inputs = clock.Interval.until_now(), replay.versions_read(spec.plans.values(), log.folder_versions)
+    return TrainNote(digest, digester.readings, unstable, now, on_main_thread, kept, inputs)
 
 
 def _candidates(
@@ -76,6 +78,7 @@ def _candidates(
     """The earlier calls that this one may be, surest first."""
     named = [call for call in log.unclaimed if call.run and call.name == spec.name]
     noted = [(call, msgspec.msgpack.decode(call.note, type=TrainNote)) for call in named if call.note]
+    noted = [(call, old) for call, old in noted if note.inputs.items() <= old.inputs.items()]
     similar = [(call, old) for call, old in noted if old.digest == note.digest]
     alike = [(call, old) for call, old in similar if old.unstable == note.unstable]
     if len(similar) == 1:  # Otherwise the unstable values may be all that tells a sweep's trials apart.
@@ -85,8 +88,7 @@ def _candidates(
     yield from ((call, old) for call, old in alike if old.readings == note.readings)
     for call, old in alike:
         may_be_rounded = call.state == "open" and _are_in_order(old, note)
-        pairs = zip(old.readings, note.readings, strict=True)
-        if all(clock.follows_clock(*pair, old.interval, note.interval, may_be_rounded) for pair in pairs):
+        if clock.all_follow_clock(old.readings, note.readings, old.interval, note.interval, may_be_rounded):
             yield call, old
     if spec.resume:  # It asks for the run of that name, whatever its function.
         yield from ((call, old) for call, old in noted if call.state == "open")
