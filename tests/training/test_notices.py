@@ -19,13 +19,13 @@ def test_variables_that_start_afresh_are_named_once_but_for_locks_and_logs(conne
         lock, log = threading.Lock(), open(os.devnull, "a")  # noqa: SIM115
         table, logger = csv.writer(log), logging.getLogger("afresh")
         logger.addHandler(logging.FileHandler(os.devnull))
-        seen = sqlite3.connect(":memory:")
+        seen, ready = sqlite3.connect(":memory:"), threading.Condition()
         for epoch in gang.epochs(1):
             for _ in epoch.batches(5):
                 crash_once_saved(gang, "afresh", 4)
                 if (gang.generation, gang.step) == (1, 6):
                     os._exit(1)
-                with lock:
+                with lock, ready:
                     table.writerow(seen.execute("select 1").fetchone())
                     logger.error("step")
                     log.flush()

@@ -1,5 +1,6 @@
 """The stored form of a checkpoint: a manifest, and pieces that are named by their content."""
 
+import re
 from collections.abc import Iterator
 
 import msgspec
@@ -14,8 +15,8 @@ VERSION = 2
 MAX_INLINE_BYTES = 16 * 2**10
 # These cannot be saved, but between two steps they hold nothing that set-up does not give them again.
 STATELESS = ("(lock)", "(RLock)", "(Struct)")
-# How the names of types end that only pass output on, such as `TextIOWrapper`, `FileHandler` and csv's.
-WRITERS = ("Writer)", "(writer)", "Handler)", "(TextIOWrapper)")
+# Nor are these worth a warning: other locks, log writers and progress bars.
+_HARMLESS = re.compile(r"\((Condition|\w*Semaphore|\w*[Ww]riter|\w*Handler|TextIOWrapper|tqdm\w*)\)$")
 
 
 class Position(Struct, frozen=True):
@@ -70,7 +71,7 @@ class Carried(Struct, frozen=True):
     @property
     def lost(self) -> list[str]:
         """The unsaved objects whose state may matter."""
-        return [each for each in self.unsaved if not each.endswith(STATELESS + WRITERS)]
+        return [each for each in self.unsaved if not (each.endswith(STATELESS) or _HARMLESS.search(each))]
 
     def packed(self) -> Iterator[Packed | None]:
         yield self.loop
