@@ -36,7 +36,8 @@ have needed no copy, but stays quadratic. Partial sums still go by the original 
 `skew` of a hot key took a node from 242 to 800 MB for ten times the rows. Inner aggregates are now computed first and put
 in as constants, and moments are written in those terms, which gives 206 and 241 MB. That also covers
 `(x - x.mean()).abs().mean()`. Of 31 such aggregates of mixed types, 30 matched Polars. The skew of values near 10⁹ with a
-spread of 1 differed by 5 × 10⁻⁷, about the rounding of their mean. `mode`, `rank` and the like still hold the key's values.
+spread of 1 differed by 5 × 10⁻⁷, about the rounding of their mean. `rank` and the like still hold the key's values, and `mode`
+[no longer does](executor-memory.md#two-allocators-and-frames-that-nobody-needed).
 
 ## Broadcast joins
 
@@ -66,7 +67,12 @@ and not by the rows that there are, since counting those means running its input
 
 ## Ten times the rows or columns
 
-docs/datasets.md has the table. By the clock, all cases but the semi join stayed within 12 times in that run. By CPU time,
+docs/datasets.md has today's table. In the first run, all cases but the semi join stayed within 12 times by the clock. By CPU time,
 five did not for rows. The likely reason is that the small size fits in the stores and the large one spills, which I did not
 isolate. A run at twice the size, on cores that others also used, gave 23 times for the left join's rows and 21 for the median's
 columns. It needs repeating on a quiet machine. Memory is not the same at both sizes, as the small one does not fill the store.
+
+The semi join's 17.7 times was a change of plan. The small size broadcast a bitmap of its keys. The large one shuffled both sides,
+because the planner assumed that every frame has keys from the whole range. Where that guess fails and the merged bitmap would be
+under 8 MiB, it now packs a sample and weighs the words. The next run gave 5.0 times. Keys that span more than 33 million values still
+get the shuffle, which is linear too, at a higher price for each row.

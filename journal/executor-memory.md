@@ -74,7 +74,41 @@ With that fixed, the wide sort's executor still held 195 MB, of which 160 were g
 | **The same from a thread, every 50 ms** | 222 | 220 |
 
 The nightly job's executors grow by 80 MB at most, so they never trim. What remains above 214 MB is live: an expansion may make
-32 MiB at once, and each step holds its last frame while it makes the next. Polars' allocator cannot be asked to give back.
+32 MiB at once, and each step holds its last frame while it makes the next.
+I took it that Polars' allocator could not be asked to give back. The next section corrects both beliefs.
+
+## Two allocators, and frames that nobody needed
+
+Later, eleven cases of `growth.py` and TPC-H's query 13 were at 221 to 336 MB. I suspected the larger tasks and the compression
+buffers, and split each node's peak by process. The node took 15 MB and the warm parent 33, which leaves a lone slot's executor
+about 100. It had 140 to 240. These are the largest node's MB, with the cluster's CPU seconds in brackets, from single runs
+on a busy host. A peak depends on how full the store happens to be, so each may be off by 20 MB or more.
+
+| Option | Semi join, 30 million rows | Query 13 | Chain of ten joins |
+|---|---|---|---|
+| Before | 232 (17.0) | 257 (7.6) | 334 (19.6) |
+| Steps drop each frame as they pass it on | 224 (16.1) | 258 (7.5) | 248 (17.0) |
+| That, and neither allocator keeps freed pages | 152 (27.4) | 161 (15.6) | 230 (35.5) |
+| That, and both give back once the executor has grown by 74 MB | 192 (18.1) | 204 (8.1) | 241 (29.2) |
+| **The same at 60 MB, and three of the chain's sides in a stage instead of five** | not measured | 183 (12.1, on a cold cluster) | 204 (27.6) |
+
+So the common cause was the allocators. Polars uses jemalloc, NumPy and Arrow use glibc, and each kept its own peak: 70 to 90 MB
+between them. Only the chain was large in live frames, because a generator's loop variable holds a frame while later steps work.
+Setting jemalloc alone to keep nothing saved 1 to 17 MB in the executor, since glibc's heap could then grow further before its trim.
+
+jemalloc can purge on request, but Polars does not export `mallctl`. `operators/allocators.py` finds it in the library's symbol
+table, once in the warm parent, in about 6 ms. That leans on a private name. Polars is pinned to one minor version, a test fails
+if the name goes, and without it an executor only keeps more. Making NumPy allocate through Polars was not built, as Arrow cannot.
+
+The limit now follows from the promise: 150 MB, less a slot's share of the node's own 66 MB, less 24 for copied pages and for
+growth between two checks. That is 60 MB with one slot, 93 with two and 109 with four, where it was 96 for all. The price is paid on
+nodes of one slot: the chain takes 40% more CPU time. With two of its sides in a stage it took 192 MB and 23.5 s, but then any two
+joins with sides of 10 MB would store all the passing rows, however many. None of this changes a block. Where a stage ends is a
+recorded choice.
+
+A hot key's `mode` now tallies each frame, splits the tallies by value through the store, and keeps the commonest values in the
+order of their first rows. Polars then evaluates the expression on those alone, which gives the same result. Inside `agg`, `rank`
+gives a list as long as the key, so it stays an exception. `rank().over()` is bounded.
 
 ## Left: a giant Parquet dictionary
 

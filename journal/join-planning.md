@@ -125,9 +125,15 @@ were equal. These are medians of three, in seconds, with the worst in brackets.
 ## Left
 
 - With 64 MB stores and one slot, query 13 took a fresh node to 232 MB, against 178 with 0.2.0's plan, and query 18 to 184 against 230.
-  Seven queries in a row, on the same executors, reached 297 MB.
+  Seven queries in a row, on the same executors, reached 297 MB. [That was the allocators](executor-memory.md#two-allocators-and-frames-that-nobody-needed).
 - Queries that Polars ends in a few dozen milliseconds. Query 2 is a chain of about ten stages, and each costs 3 to 5 ms however small.
   Storing and broadcasting a one-task side could be one stage.
 - A shuffle's rows are copied into one chunk, into bucket order, into pieces and into the store. Kept blocks now skip the third of those.
 - An executor that has grown by 96 MB trims its heap, and then faults the pages in again. Without trimming, a large join took 17% less CPU
   time, and executors held 190 MB instead of 145. Promise 5 wins.
+- A later profile of executors found nothing large that is ours. Over 14 queries, testing keys took 8% of the samples, building indexes 6%, and
+  digests and footers 2.5% each. In queries 2 and 11, the first stage began after 22 and 29 ms of planning, and the scan of `partsupp` took
+  35 and 43% of the time. `with_columns` spent 22% in copying blocks to the store and 22% in their digests.
+- `with_row_index` spent 12% in casting its numbers, which are now made in their own type: 0.06 ms for 300,000 instead of 0.43.
+- `group_by` with many groups spends 43% in Polars' last merge. Sorting 400,000 partials by key first took 40 ms against 39 with 100,000 groups,
+  and 44 against 74 with 350,000, and changed the result's bits or order. It was not kept.

@@ -53,8 +53,9 @@ def cases(folder: Path, rows: int) -> dict:
         sums = dataset.group_by(pl.lit(0)).agg(c("id").sum(), pl.exclude("id").null_count())
         return sums.collect()["id"].item()
 
-    def of_hot_key(aggregate):
-        groups = data.group_by("key").agg(value=aggregate).with_row_index()  # Which keeps the filter here.
+    def of_hot_key(aggregate, **columns):
+        groups = data.with_columns(**columns).group_by("key").agg(value=aggregate)
+        groups = groups.with_row_index()  # Which keeps the filter here.
         return groups.filter(key=-1).collect()["value"].item()
 
     def last_of(window):
@@ -115,6 +116,10 @@ def cases(folder: Path, rows: int) -> dict:
         "hot median": (lambda: of_hot_key(c("id").median()), (hot_rows - 1) * 1.5),
         "hot n_unique": (lambda: of_hot_key(c("text").n_unique()), hot_rows),
         "hot top_k": (lambda: of_hot_key(c("id").top_k(2).min()), (hot_rows - 2) * 3),
+        "hot mode": (
+            lambda: of_hot_key(c("mostly").mode().first(), mostly=c("id").clip(upper_bound=rows - 9)),
+            rows - 9,
+        ),
         "hot cum_sum": (lambda: last_of(c("id").cum_sum()), sum(range(0, rows, 3))),
         "hot shift": (lambda: last_of(c("id").shift()), (hot_rows - 2) * 3),
         "hot rank": (lambda: last_of(c("id").rank()), hot_rows),
