@@ -15,6 +15,7 @@ import polars as pl
 
 from drumline.data.logical.expressions import narrowed
 from drumline.data.operators import codec
+from drumline.data.operators.batching import rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import ReducerInput, subdivide
 from drumline.data.operators.pieces import Locations, MapOutput
@@ -151,14 +152,14 @@ def _modes(share: ReducerInput, column: str) -> pl.DataFrame:
 
     def tallies() -> Frames:
         start = 0
-        for frame in share.frames():
+        for frame in rebatched(share.frames(), sizes.BLOCK_BYTES // 2):  # Groups take many times their rows.
             places = pl.int_range(start, start := start + frame.height, eager=True).alias(_PLACE)
             yield tallied(frame[[column]].with_columns(pl.lit(1, pl.Int64).alias(_COUNT), places))
 
     with ExitStack() as cleanup:
         [copy] = _copy_apart(share.context, tallies(), [(column, _COUNT, _PLACE)], cleanup).values()
         best = pl.DataFrame(schema=copy.schema)
-        for [part] in subdivide([copy], [(column,)], lambda sides: sides[0].fits):
+        for [part] in subdivide([copy], [(column,)], lambda sides: sides[0].size <= sizes.BLOCK_BYTES):
             best = codec.detached(pl.concat([best, tallied(part.whole())]).filter(count == count.max()))
     return best.sort(place)[[column]]
 
