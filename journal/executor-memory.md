@@ -103,11 +103,14 @@ if the name goes, and without it an executor only keeps more. Making NumPy alloc
 The limit now follows from the promise: 150 MB, less a slot's share of the node's own 66 MB, less 24 for copied pages and for
 growth between two checks. That is 60 MB with one slot, 93 with two and 109 with four, where it was 96 for all. The price is paid on
 nodes of one slot: the chain takes 40% more CPU time. With two of its sides in a stage it took 192 MB and 23.5 s, but then any two
-joins with sides of 10 MB would store all the passing rows, however many. None of this changes a block. Where a stage ends is a
+joins with sides of 10 MB would store all the passing rows, however many. An executor far above its limit is
+checked less often, so as not to slow a function that holds a model. So the case that followed the giant dictionary began at 501 MB, and
+took 200 alone. None of this changes a block. Where a stage ends is a
 recorded choice.
 
 A hot key's `mode` now tallies each frame, splits the tallies by value through the store, and keeps the commonest values in the
-order of their first rows. Polars then evaluates the expression on those alone, which gives the same result. Inside `agg`, `rank`
+order of their first rows. Polars then evaluates the expression on those alone, which gives the same result.
+With whole frames it took a node to 251 MB, and with parts of 4 MiB to 193. Inside `agg`, `rank`
 gives a list as long as the key, so it stays an exception. `rank().over()` is bounded.
 
 ## Left: a giant Parquet dictionary
