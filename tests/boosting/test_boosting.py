@@ -82,9 +82,10 @@ def test_a_gang_learns_as_the_library_does_from_all_rows(connected, library):
     rows = program.table(6000)
     (x, y), (held_x, held_y) = ([each[c].to_numpy() for c in "xy"] for each in (rows[1000:], rows[:1000]))
     if library == "xgboost":
-        guesses = xgb.train({}, xgb.QuantileDMatrix(x, y), 30).inplace_predict(held_x)
+        guesses = xgb.train({"nthread": 1}, xgb.QuantileDMatrix(x, y, nthread=1), 30).inplace_predict(held_x)
     else:
-        guesses = lgb.train({"verbosity": -1}, lgb.Dataset(x, y, categorical_feature=[5]), 30).predict(held_x)
+        params = {"verbosity": -1, "num_threads": 1}  # A thread for each core would spin beside other tests.
+        guesses = lgb.train(params, lgb.Dataset(x, y, categorical_feature=[5]), 30).predict(held_x)
     found, _ = run(library, {}, rounds=30)
     assert found["metrics"]["held-own"][-1] == pytest.approx(np.abs(guesses - held_y).mean(), rel=0.04)
 
