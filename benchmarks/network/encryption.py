@@ -31,7 +31,7 @@ def sent_bytes(cluster: Hosts) -> int:
     return sum(int(table.partition("eth0:")[2].split()[8]) for table in tables)
 
 
-def measure(size: Size, data: Path, encrypts: bool) -> dict:
+def measure(size: Size, data: Path, epochs: int, encrypts: bool) -> dict:
     logs, warm_up = nightly_logs(data, size.gb, 0), nightly_logs(data, 0.25, 0)
     with (
         tempfile.TemporaryDirectory(prefix="drumline-benchmark-") as folder,
@@ -43,7 +43,7 @@ def measure(size: Size, data: Path, encrypts: bool) -> dict:
         node_mb = psutil.Process(cluster.up().pid("n0")).memory_info().rss / 1e6
         last_figures(cluster, JOB, str(warm_up), "--epochs=0")
         sent, started = sent_bytes(cluster), time.time()
-        job = last_figures(cluster, JOB, str(logs), f"--workers={size.workers}", "--epochs=20")
+        job = last_figures(cluster, JOB, str(logs), f"--workers={size.workers}", f"--epochs={epochs}")
         sent = sent_bytes(cluster) - sent
         options = "--running", f"--ranks={size.workers}", "--bytes=41996", "--seconds=0.5"
         all_reduce = last_figures(cluster, ROOT / "benchmarks/network/all_reduce.py", *options)
@@ -62,12 +62,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", choices=SIZES, default="small")
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--epochs", type=int, default=20)
     parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
     args = parser.parse_args()
     totals_s = {True: [], False: []}
     for round in range(args.rounds):
         for encrypts in (True, False) if round % 2 else (False, True):
-            print_figures(figures := measure(SIZES[args.size], args.data, encrypts))
+            print_figures(figures := measure(SIZES[args.size], args.data, args.epochs, encrypts))
             totals_s[encrypts].append(figures["total_s"])
     print_figures({"over_plain": statistics.median(totals_s[True]) / statistics.median(totals_s[False])})
 
