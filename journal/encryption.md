@@ -7,8 +7,7 @@ token, for under 5% of the nightly job. [docs/security.md](../docs/security.md) 
 ## One certificate, made from the token
 
 Python's `ssl` has pre-shared keys only from 3.13. So every process derives one Ed25519 key and certificate from the token,
-and trusts only that. There is nothing to distribute, renew or match with a host name. The key reaches OpenSSL through a
-pipe, so it is never in a file.
+and trusts only that. There is nothing to distribute, renew or match with a host name. The key is never in a file.
 
 The opt-out is a prefix of the token, because the token is the one setting that every host already has to share. With a
 flag on each process, a forgotten flag would leave a cluster half encrypted, or need a negotiation that the network could
@@ -31,8 +30,8 @@ We had expected the waste to be in copies and system calls, and planned to call 
 ruled that out: four fifths of the time was the old library's arithmetic. pyOpenSSL has the new library, but its cost for each
 call takes the gain back.
 
-So we do what the kernel's TLS does. OpenSSL makes the handshake and checks the certificates, `ssl` gives the traffic
-secrets to its key log, which is a pipe, and the records are framed outside it.
+So we do what the kernel's TLS does. OpenSSL makes the handshake and checks the certificates, its key log gives the traffic
+secrets, and the records are framed outside it.
 
 The table has the time to send a frame of a collective and receive it, in one thread over loopback, in µs. Each figure is
 the best of seven batches of 500, and a range covers three alternating runs.
@@ -58,13 +57,48 @@ and sends up to seven records in one call. The receiver decrypts straight into t
 - **A second reader found what those tests had not:** a forked child inherited the key and the record number, so parent and child could
   have sealed two records with one nonce. A cipher now refuses to work in any process but the one that made it.
 - **A node that encrypts is 14 MB larger,** 43 against 29, because it loads `cryptography`. A cluster on loopback does not.
-- **A handshake takes 4.5 ms of CPU for both ends, against 3.4 to 3.9** with records by `ssl`. Four fifths of it is inside OpenSSL's
-  handshake. An idle connection holds 7 KB at each end, against 26.
-- `cryptography` must be 47 or later, for `encrypt_into`.
+- **A handshake by `ssl` took 4.5 ms of CPU for both ends, against 3.4 to 3.9** with records by `ssl` too. Four fifths of it was
+  inside OpenSSL, which was [replaced later](#handshakes). An idle connection holds 7 KB at each end, against 26.
+- `cryptography` must be 47 or later, for `encrypt_into`. pyOpenSSL raises that to 49.
+
+## Handshakes
+
+On 32 machines of 4 cores, the nightly job's first step came after 6.7 to 8.4 s, against 3.8 to 4.4 in 0.2.0. We suspected
+handshakes, the placement's samples, compression and a cold start. The same code with the opt-out was as quick as 0.2.0, which left
+the first. A timeline of the tasks showed the loss in each executor's first task of a stage, and not in the later ones.
+
+A shuffle there opens about 4,000 connections. Each node's event loop accepts 128 of them one after another, and the driver
+makes or accepts about 700 before the first step. On those machines a handshake took 4.2 to 4.5 ms of CPU at *each* end,
+twice what we had documented.
+
+| A handshake | CPU at each end, ms | Verdict |
+|---|---|---|
+| `ssl` on the system's OpenSSL 3.0 | 3.2 to 3.3, and 4.2 to 4.5 with our part | Before |
+| The same without the caller's certificate | 2.0 to 2.3 | Too little gain for a second way to prove the token |
+| Resumed sessions | Not built | Nearly all of these connections are a pair's first |
+| Our own handshake with a pre-shared key | Not built | The checks of a handshake should stay a library's |
+| **pyOpenSSL, on the OpenSSL that `cryptography` brings** | 1.0 to 1.2 with our part | Chosen (568f8c1) |
+
+We had passed over pyOpenSSL for its cost on each record, which does not apply to a handshake. It also takes keys from memory and
+gives secrets to a callback, so two pipes went. It agrees on keys with X25519MLKEM768. P-256 would save the caller about 0.25 ms, and
+was not taken. The price is a dependency that bounds the version of `cryptography`.
+
+| 17 GB of logs on 32 machines | 0.2.0 | By `ssl` | By pyOpenSSL | Opted out |
+|---|---|---|---|---|
+| Preprocessing, s | 3.4, 3.7 | 5.4, 5.5, 5.5, 6.6 | 4.1, 4.1, 4.2 | 3.1, 3.3, 3.5 |
+| An executor's first read of the shuffle, with its task, s | 0.37 | 1.2 to 1.5 | 0.49 to 0.58 | 0.27 to 0.28 |
+
+A worker also dialled the driver for each import. It now keeps one connection for imports and other calls. This job imports one
+module in each worker, so that saves 128 handshakes, and its gain was not isolated. A forked worker's first handshake takes about 7 ms more
+than its second. A rehearsal in the parent saved half of that in a trial, which was too little to keep.
 
 ## The whole job
 
-**The target of 5% was not shown.** The runs alternated, and each size ended with the same weights either way. Times are in seconds.
+On a quiet host, with 8 GB, 16 workers and 6 epochs between namespaces, alternating runs took 20.7, 20.3, 20.7 and 17.8 s with the opt-out,
+and 19.9, 21.7, 20.5 and 20.3 s encrypted. The ratio is 0.99 by medians and 1.04 by means. **That is within the target of 5%, but four pairs
+this noisy do not prove it.** The all-reduce alone took 283 to 319 µs against 140 to 194, which the median steps did not show.
+
+The earlier runs, below, had handshakes by `ssl`. They alternated, and each size ended with the same weights either way. Times are in seconds.
 
 | The nightly job | Opted out | Encrypted |
 |---|---|---|

@@ -27,6 +27,37 @@ A step cannot end before the slowest machine has done its arithmetic, and its su
 The measured floor is below the added one because the slowest machine is seldom the farthest. The sum is at its floor.
 What is left of a real step is the slowest machine, and the rows.
 
+### Light steps: 64 workers of 512 rows
+
+The `machines` job was meant to become 1.75 times as fast as in 0.2.0. **It did not, and on these machines it cannot.** That needs a step of
+about 3.1 ms, and the floor is above it. These are mean ms in five gangs over 20 minutes, each on the 16 full nodes that placement
+chose, with round trips of 1.1 to 1.3 ms. In the first, all sockets used BBR by a mistake of the probe, and one variant with CUBIC was no faster.
+
+| | First | Second | Third | Fourth | Fifth, in a slow spell |
+|---|---|---|---|---|---|
+| The best sum over plain sockets, of two to four hubs | 2.55 | 2.65 | 2.76 | 2.61 | 3.80 |
+| Our sum | 3.17 | 2.95 | 3.16 | 3.43 | 4.42 |
+| The mean member's arithmetic, and each step's slowest | 0.7, 1.2 | 0.8, 1.3 | 0.7, 1.3 | 0.8, 1.4 | 0.9, 1.4 |
+| **The floor: arithmetic and plain sockets, measured together** | **3.70** | **3.63** | **3.69** | **3.84** | **4.62** |
+| Arithmetic and our sum, with no rows | 4.22 | 4.11 | 4.42 | 4.75 | 5.60 |
+| The whole job's step, just before | | | 4.56 | 5.29, after a move | 6.62 |
+
+In the calm spell, a real step was little longer than one with no rows, though it also updates and audits, so the loader has little left to give. Most of the time is the network's: even a sum of
+4 bytes took 2.3 ms. The plain sockets leave out three members in four, and so the two wake-ups inside a node, which we take for most of
+the gap. Nothing that we tried closed it. Against 4.22 and 4.11 ms in the first two gangs:
+
+| Tried | Mean ms |
+|---|---|
+| 2, 4 and 8 hubs in place of 3 | 4.05, 4.06 and 3.97; then 4.36, 4.36 and 4.64 |
+| One hub | 4.53 |
+| Nobody polls | 4.16; then 4.43 |
+| Leaders poll throughout | 4.06; then 4.25 |
+| All members poll throughout | 6.24 |
+| Members are not bound while they sleep | 4.41 |
+
+The whole job, alternated with 0.2.0, took 121, 110 and 106 s against 127, 121 and 132. With [cheaper handshakes](encryption.md#handshakes), it took
+107, 136 and 152 s against 127 and 145, while the machines slowed. In the second of those, a machine became slow and the gang moved.
+
 ## The design
 
 - **One native loop carries out any schedule.** Python compiles a rank's part into sends, receives, additions and copies,

@@ -69,7 +69,12 @@ was 1 to 5% longer too. `tight`, which was compressed, spent 7% of a step on its
 So gangs under 32 now get chunks of 64 KB in buffers of 2 MB, the shapes that strips have, and `tight` stays plain. Its peak
 is 1.9 times the rows even so. After that, on each of 12 machines alone, with 4 ranks and three turns, the mean step was
 0.83 ms against 0.84 with strips in the first epoch, and 0.82 against 0.80 in the second. Single machines differed by up to
-15% either way. `host` itself was not timed again.
+15% either way. `host` itself was not timed again then.
+
+Three later pairs at the `host` size gave mean steps of 1.30 to 1.43 ms, against 1.16 to 1.34 in 0.2.0. But five more runs of the new code alone, on a quiet
+host, spread from 1.17 to 1.48. So we ran both versions once on each of 32 machines alone, with 2 ranks and in both orders. The step was 17 µs longer in
+750, with a standard error of about 19. The share for taking a batch did rise, on every machine, from about 5.3% to 6.6%, which is about 11 µs. A profile
+puts that in snapshots, which take 4 ms against 1 now that they save the loop's variables, and in looking for a buffer to decompress. Both were left.
 
 ## Compression
 
