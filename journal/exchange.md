@@ -56,7 +56,7 @@ the gap. Nothing that we tried closed it. Against 4.22 and 4.11 ms in the first 
 | Members are not bound while they sleep | 4.41 |
 
 The whole job, alternated with 0.2.0, took 121, 110 and 106 s against 127, 121 and 132. With [cheaper handshakes](encryption.md#handshakes), it took
-107, 136 and 152 s against 127 and 145, while the machines slowed. In the second of those, a machine became slow and the gang moved.
+107, 136 and 152 s against 127, 145 and 171, while the machines slowed. In the second of those, a machine became slow and the gang moved.
 
 ## The design
 
