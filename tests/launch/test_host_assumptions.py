@@ -57,7 +57,12 @@ def test_nodes_run_on_a_python_that_lacks_the_newer_system_calls(make_cluster):
     outside = make_cluster(up=False)
     source = "import os\nfor name in 'memfd_create', 'pidfd_open': vars(os).pop(name, None)\n"
     hook = outside.write(source, "site/sitecustomize.py")
-    program = "import drumline as dl; dl.connect(nodes=1, slots=1); print(dl.get(dl.remote(abs).remote(-7)))"
+    program = """
+        import drumline as dl
+        dl.connect(nodes=1, slots=2)
+        print(dl.get(dl.remote(abs).remote(-7)))
+        assert dl.train(lambda gang: int(gang.all_reduce([1])[0]), workers=2).values == [2, 2]
+    """
     assert outside.run(program, env={"PYTHONPATH": str(hook.parent)}).stdout == "7\n"
 
 

@@ -80,6 +80,8 @@ class LoopThread:
         self.run(self._cancel_the_rest(), despite_failure=True)
         self.loop.call_soon_threadsafe(self.loop.stop)
         self._thread.join()
+        # A dial's address lookup cannot be cancelled, and complains if it ends while the loop closes.
+        self.loop.set_exception_handler(lambda *_: None)
         self.loop.close()
 
     async def _cancel_the_rest(self) -> None:

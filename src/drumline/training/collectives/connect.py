@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, as_completed
 from typing import NamedTuple
 
+from drumline import linux
 from drumline.rpc.auth import Gate, introduce
 from drumline.rpc.sockets import new_socket, receive_exactly, split_address
 from drumline.training.collectives.link import Link
@@ -86,7 +87,7 @@ def share_memory(
     leader, *followers = members
     if not followers:
         return bytearray()
-    fd = os.memfd_create("drumline-sums") if rank == leader else _receive_descriptor(links[leader])
+    fd = linux.memfd_create("drumline-sums") if rank == leader else _receive_descriptor(links[leader])
     try:
         if rank == leader:
             os.ftruncate(fd, size)
