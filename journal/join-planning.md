@@ -137,3 +137,5 @@ were equal. These are medians of three, in seconds, with the worst in brackets.
 - `with_row_index` spent 12% in casting its numbers, which are now made in their own type: 0.06 ms for 300,000 instead of 0.43.
 - `group_by` with many groups spends 43% in Polars' last merge. Sorting 400,000 partials by key first took 40 ms against 39 with 100,000 groups,
   and 44 against 74 with 350,000, and changed the result's bits or order. It was not kept.
+- A last run gave a geometric mean of 2.15, and 2.92 and 2.95 for queries 2 and 11. That is no gain: Polars was slower in it, and so were we
+  (0.34 and 0.23 s). A rerun of the operators was discarded, because that machine's cores waited for its host for 960 s in 137.
