@@ -1,7 +1,7 @@
 # The baseline, and what changed since
 
 Commit 7914183, tag `baseline`, was the first to do the nightly job from start to finish. It ran in turn with `ae0e67d`, on the
-same fresh logs in each of three rounds, on [a busy 32-core machine](../docs/performance.md#hardware-and-method).
+same fresh logs in each of three rounds, on [a busy 32-core machine](earlier-figures.md#one-host-010).
 
 ```sh
 python benchmarks/nightly.py --size host    # Now python -m benchmarks.jobs.nightly

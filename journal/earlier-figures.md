@@ -16,6 +16,9 @@ At commit `ae0e67d`, on a busy host, the nightly job took 49 s, against 47 s for
 A step took 1.1 to 1.4 ms, against about 0.85 ms on a quiet host. Spark and Ray spent over 60% of their time in all-reduces over
 gloo. On another day Spark took 74 to 92 s, Ray 88 to 135 s and the MPI script 28 to 47 s.
 
+Making the batches took 4.9% of training, and 6.4% in the MPI script. `rough` took 1.22 times two clean runs, and its pause cost 3.7 s,
+against a target of 3.5 s. [`one-host-0.1.0.jsonl`](../benchmarks/results/one-host-0.1.0.jsonl) has the runs.
+
 ### On a second machine
 
 One round at commit `d4aa814`, on another virtual machine of the same kind, with logs that gave 8% more steps.
