@@ -111,3 +111,24 @@ Three epochs of 1 TB on 256 workers. Both runs ended with the same weights. The 
 
 After the changes, a step took 13.4 ms in the first epoch and 11.1 in the others. In the first, every row crosses the network, and nodes spill shuffle outputs
 to make room for their copies. No machine was killed in these runs, and the longer trial of a move was not run on real machines.
+
+## The final rounds
+
+[The manual](../docs/machines.md) has the three rounds. `night` ran on 252857e, and its run with a destroyed machine on c0b2fff. `machines` ran on 01c1e1b.
+All five full runs with 256 workers, on four commits, ended with the same weights.
+
+- **We gave 0.2.0 one epoch, not three.** We had planned on its 124 s and 40 ms from half the size. At a terabyte it took about 200 s, and then
+  stalled for 2 s at a time while rows were made. Three rounds of three epochs would not have fitted the machines' budget. So the ratio of the
+  means, 2.4, is that of a first epoch. The medians differ by only 1.1 to 1.2, and they are the better guess for later epochs.
+- **The rounds met a slow spell, perhaps of our own making.** We ran both sizes at once to save time, 520 cores in all. The step of `machines` went from
+  4.5 ms to 8.5 within 40 minutes, and 0.2.0's from 5.6 to 9.1. Yet `night`'s step was still 13.2 ms once the other cluster was gone, against 12.0 earlier.
+
+These six pairs of `machines` came earlier, on the same machines, and are seconds for the whole job.
+
+| | 8fdbf9b | | | With the new handshake | | |
+|---|---|---|---|---|---|---|
+| New | 121 | 110 | 106 | 107 | 136 | 152 |
+| 0.2.0 | 127 | 121 | 132 | 127 | 145 | 171 |
+
+The probes that set the target of 1.75 had found 0.2.0 at 177 s on machines that differed threefold, so placement had much to gain there. These
+machines were more alike, 0.2.0 began at 121 to 132 s, and placement gained a sixth. With four machines made busy, it gave 4.9 ms a step against 21.1.
