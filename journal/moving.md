@@ -75,3 +75,10 @@ eight probes. A whole hour has run only against the state machine.
 
 Forty runs of `random_runs --moves` met 65 faults, 43 of them in mid-move, and broke no promise. Nor did 4,000 seeds of the
 simulator, with over 10,000 moves at the controller.
+
+## A threshold that sat on the expected value
+
+The test of a far node failed under load, and then every time on two cores, with no event at all. We first blamed the probe's dial timeout, and
+lengthened it. The cause was the rule that a delay is new only if it costs a step half its round trip. Two ranks exchange at the same time, so a new
+delay costs them exactly that half, and noise decided. Once a probe blames nobody, the slow pace counts as usual. The rule now asks for a third.
+A quarter blamed a node that had always been far.

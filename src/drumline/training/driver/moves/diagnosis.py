@@ -60,5 +60,5 @@ def _far_nodes(nodes: Sequence[str], probes: Sequence[Probed], lost_per_step_s: 
         worst = max(counts, key=lambda node: (counts[node] + to_others[node]) / measured[node])
         delays_s[worst] = median(trip_s for ends, trip_s in slow if worst in ends) - usual_s
         slow = [(ends, trip_s) for ends, trip_s in slow if worst not in ends]
-    # A new delay costs each step about its length. One that costs far less was there before the slowdown.
-    return {node: delay_s for node, delay_s in delays_s.items() if lost_per_step_s >= delay_s / 2}
+    # A new delay costs a pair's exchange half its round trip. One that costs far less is not new.
+    return {node: delay_s for node, delay_s in delays_s.items() if lost_per_step_s >= delay_s / 3}
