@@ -103,9 +103,7 @@ def test_an_old_record_gets_its_own_blocks_and_stays_old(plan):
 def test_a_later_record_gets_its_own_blocks(plan, version, monkeypatch):
     saved = kept(version, plan)
     with monkeypatch.context() as patch:
-        patch.setattr(
-            query, "QueryRecord", partial(record.QueryRecord, version, record.decode(saved).features)
-        )
+        patch.setattr(query, "QueryRecord", partial(record.QueryRecord, version))
         built = plan().plan
     assert record.decode(record_of(built, saved)).outputs == record.decode(saved).outputs
 
@@ -136,12 +134,6 @@ def test_stage_keys_do_not_depend_on_what_the_optimiser_adds():
     assert more > few
     assert plain == pruned
     assert len(set(plain)) == len(plain)
-
-
-def test_a_record_with_an_unknown_feature_is_refused():
-    head = record.QueryRecord(features=frozenset(["teleports"]))
-    with pytest.raises(dl.ResumeError, match="teleports"):
-        record.decode(record.encode_piece(record.VERSION, [], head))
 
 
 @pytest.mark.parametrize("version", [1, 2])

@@ -22,9 +22,8 @@ from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan, Reshape, Scan, walk
 from drumline.data.logical.trees import NOT_FINITE
 from drumline.data.operators import codec
-from drumline.data.planner.features import Feature, Features
 
-FEATURES_BY_VERSION: dict[int, Features] = {2: frozenset([Feature.BOUNDED_FRAMES]), 1: frozenset()}
+VERSIONS = (2, 1)
 
 
 def old_node_keys(optimised: Plan) -> dict[Plan, str]:

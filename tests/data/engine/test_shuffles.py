@@ -19,9 +19,9 @@ from drumline.data.operators.pieces import Locations, MapOutput
 from drumline.data.operators.steps import Fused, Operation, aggregate
 from drumline.data.planner import sizes
 from drumline.data.planner.aggregates import recombining
-from drumline.data.planner.features import ALL_FEATURES
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Stage
+from drumline.data.versions import CURRENT
 from drumline.storage.bucket_reader import Found
 from tests.data.engine.test_recovery import PRELUDE, go, scans
 from tests.support.waiting import wait_for
@@ -69,7 +69,7 @@ def test_no_table_is_left_behind_by_a_query_that_ends_before_it_is_stored():
 
 def scattered(frame, count):
     made = []
-    context = SimpleNamespace(features=ALL_FEATURES, emit_buckets=lambda *given: made.append(given))
+    context = SimpleNamespace(version=CURRENT, emit_buckets=lambda *given: made.append(given))
     WriteBuckets(count, ByHash("test", ("id",)))(context, iter([frame]))
     [(part, buckets, _)] = made
     return part, list(map(memoryview, buckets.values()))

@@ -22,7 +22,7 @@ from drumline.data.logical.properties import expressions_by_output, leaves_alone
 from drumline.data.logical.recode import Recode
 from drumline.data.logical.subsets import ByPlace, KeySplit
 from drumline.data.logical.window_nodes import AcrossRows
-from drumline.data.planner.features import ALL_FEATURES, Feature, Features
+from drumline.data.versions import CURRENT, Version
 
 # Column names that may be needed, and need not all exist. None is all columns, in their order.
 Wanted = frozenset[str] | None
@@ -30,9 +30,9 @@ MAX_PUSH_DEPTH = 64
 MAX_SCANS = 4  # A columnar source with more uses in a query is read once and stored.
 
 
-def optimize(plan: Plan, wanted: Wanted = None, features: Features = ALL_FEATURES) -> Plan:
-    """A rewrite that alters blocks must depend on one of the query's `features`."""
-    plan, splits_filters = _lower(plan), Feature.EARLY_FILTERS in features
+def optimize(plan: Plan, wanted: Wanted = None, version: Version = CURRENT) -> Plan:
+    """A rewrite that alters blocks must depend on the `version` of the query's record."""
+    plan, splits_filters = _lower(plan), not version.is_old
     return _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, splits_filters), wanted)
 
 

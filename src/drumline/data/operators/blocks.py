@@ -10,13 +10,12 @@ import polars as pl
 import xxhash
 from msgspec import Struct
 
-from drumline.data.io.source import ScanOptions, Source, Split
+from drumline.data.io.source import PLAIN_SCAN, ScanOptions, Source, Split
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.work import Chunking, Part
 from drumline.data.planner import sizes
-from drumline.data.planner.features import Feature
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
@@ -45,8 +44,7 @@ class ReadSplit:
         tests = [join.key_tests(context, self.source.schema) for join in self.joins]
         predicate = _all([self.predicate, *(in_range for in_range, _ in tests)])
         key_test = _all([each for _, each in tests])
-        features = context.features
-        options = ScanOptions(Feature.SKIPPED_LINES in features, Feature.FILTERED_SCANS in features, key_test)
+        options = PLAIN_SCAN if context.version.is_old else ScanOptions(True, True, key_test)
         return self.source.read([split], self.columns, predicate, context.tally, options)
 
 
@@ -65,8 +63,7 @@ class WriteBlocks:
     def __call__(self, context: Context, frames: Frames) -> None:
         if not self.keep_frames:
             # Merging frames that are large already would only copy them.
-            is_small = Feature.SMALL_BLOCKS in context.features
-            frames = rebatched(frames, sizes.BLOCK_BYTES if is_small else sizes.FRAME_BYTES)
+            frames = rebatched(frames, sizes.FRAME_BYTES if context.version.is_old else sizes.BLOCK_BYTES)
         for blocks in batched(frames, sizes.BLOCK_BYTES):
             coder = codec.codec_for(blocks[0])
             blocks = [coder.portable(block) for block in blocks]

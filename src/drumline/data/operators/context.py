@@ -8,7 +8,7 @@ import polars as pl
 
 from drumline.data.io.source import Tally
 from drumline.data.operators.work import Part, SharedObject, Task, part_key
-from drumline.data.planner.features import ALL_FEATURES, Features
+from drumline.data.versions import CURRENT, Version
 from drumline.protocol.store_messages import Keep, UnreadableError
 from drumline.storage.object_client import Buffer, Store
 
@@ -22,10 +22,10 @@ class Context:
         store: Store,
         task: Task,
         cache: dict[str, Any],
-        features: Features = ALL_FEATURES,
+        version: Version = CURRENT,
         compresses: bool = True,
     ) -> None:
-        self.features = features
+        self.version = version
         self.store = store
         self.task = task
         self.compresses = compresses  # Its pieces. That changes no part, so attempts may differ in it.
@@ -95,4 +95,4 @@ class StageProgram:
     name: str
     branches: Sequence[tuple[Reader, Sequence[Step]]]
     sink: Sink
-    features: Features
+    version: Version

@@ -20,7 +20,6 @@ from drumline.data.operators.keys import hash_keys, scramble, spread
 from drumline.data.operators.pieces import Locations, MapOutput, Pieces
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
-from drumline.data.planner.features import Feature
 from drumline.errors import OutOfSpaceError
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
@@ -38,7 +37,7 @@ def _scatter(
 ) -> tuple[Part, dict[int, Buffer]]:
     """Each form of the rows is dropped once the next is made, so the caller should not keep the frame."""
     frame, targets = route(context, frame, count)
-    is_stacked = frame.width >= STACKED_COLUMNS and Feature.STACKED_COLUMNS in context.features
+    is_stacked = frame.width >= STACKED_COLUMNS and not context.version.is_old
     coder, lowest = codec.codec_for(frame, is_stacked), int(targets.min())
     # NumPy radix-sorts integers of up to 16 bits, with a pass for each byte.
     targets = (targets - lowest).astype(np.min_scalar_type(int(targets.max()) - lowest))

@@ -73,7 +73,7 @@ class Executor:
         if branch != self._cached_for or program is not None:
             self._cached_for, self._cache = branch, {}
         loaded = self._programs[task.group]
-        context = Context(self._store, task, self._cache, loaded.features, compresses)
+        context = Context(self._store, task, self._cache, loaded.version, compresses)
         try:
             loaded.sink(context, _frames_with_rows(context, loaded))
         except UnreadableError as error:

@@ -21,7 +21,6 @@ from drumline.data.operators.exchange import ReducerInput, subdivide
 from drumline.data.operators.pieces import Locations, MapOutput
 from drumline.data.operators.steps import aggregate, collect
 from drumline.data.planner import aggregates, sizes
-from drumline.data.planner.features import Feature
 from drumline.data.planner.nested_aggregates import mode_operand, with_inner_values
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
@@ -43,13 +42,13 @@ class HotKey:
         """The keys and their aggregates. Nothing stays in the store afterwards."""
         share, keys = self.share, self.keys
         found = self._of(codec.merge([codec.detached(self._of(frame, ())) for frame in share.frames()]), ())
-        may_select, is_alone = Feature.BOUNDED_FRAMES in share.context.features, found.height == 1
+        may_select, is_alone = share.context.version.cuts_large_frames, found.height == 1
         expressions = [one for each in expressions for one in aggregates.by_output(each, keys, share.schema)]
 
         def split(expression: pl.Expr) -> aggregates.Halves | None:
             return aggregates.split(keys, [expression], share.schema, is_alone, may_select)
 
-        if is_alone and Feature.NESTED_AGGREGATES in share.context.features:
+        if is_alone and not share.context.version.is_old:
             expressions = with_inner_values(
                 expressions, share.schema, lambda e: bool(split(e)), self.aggregate
             )

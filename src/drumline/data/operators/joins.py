@@ -20,7 +20,6 @@ from drumline.data.operators.keys import Hashes, hash_keys, spread
 from drumline.data.operators.lookup import KeyIndex, Rows, as_mask
 from drumline.data.operators.steps import Operation, collect
 from drumline.data.planner import sizes
-from drumline.data.planner.features import Feature
 
 LEFT, RIGHT = 0, 1
 _STREAMING_ROWS = 10_000
@@ -125,7 +124,7 @@ class _Indexed:
     """
 
     def __init__(self, context: Context, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
-        indexes_all = Feature.INDEXED_JOINS in context.features
+        indexes_all = not context.version.is_old
         if spec.how in ("semi", "anti") and not indexes_all:
             frame = frame.unique(spec.keys[side], maintain_order=True)
         self._spec, self._side, self._frame, self._indexes_all = spec, side, frame.rechunk(), indexes_all
@@ -267,7 +266,7 @@ class ShuffleJoin:
         shares = [side.share(context, wanted) for side, wanted in zip(self.sides, ranges, strict=True)]
         for pair in subdivide(shares, self.spec.keys, self._is_easy):
             if (side := self._side_to_hold(pair)) is not None:
-                hold = partial(_Indexed, context) if Feature.INDEXED_JOINS in context.features else _Held
+                hold = _Held if context.version.is_old else partial(_Indexed, context)
                 held = hold(self.spec, side, pair[side].whole())
                 yield from flat_map(held.join, pair[1 - side].frames())
                 del held

@@ -15,7 +15,6 @@ from drumline.data.operators.exchange import BucketRange, ReducerInput, Shuffled
 from drumline.data.operators.keys import scramble
 from drumline.data.operators.steps import collect
 from drumline.data.planner import sizes
-from drumline.data.planner.features import Feature
 
 ROW_NUMBER = "__drumline_row"
 SAMPLES_PER_BUCKET = 64
@@ -133,7 +132,7 @@ class ReadRange:
         return self._read(self.shuffled.share(context, wanted))
 
     def _read(self, share: ReducerInput) -> Frames:
-        may_split = Feature.BOUNDED_FRAMES in share.context.features
+        may_split = share.context.version.cuts_large_frames
         if share.fits or not may_split or (samples := self._samples(share)).height < 2:
             yield share.whole()
             return

@@ -3,7 +3,6 @@
 import asyncio
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import Protocol, TypeVar
 
 import polars as pl
 
@@ -14,12 +13,9 @@ from drumline.data.operators.context import Sink
 from drumline.data.operators.joins import LEFT, RIGHT
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
-from drumline.data.planner.features import Feature
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
-from drumline.data.planner.query import Query, together
-from drumline.data.scheduler.stage import Stage
-
-T = TypeVar("T")
+from drumline.data.planner.node import NodePlanner
+from drumline.data.planner.query import together
 
 SAMPLED_PARTITIONS = 4
 # A side that is guessed to be this small is stored at once, since a sample would take as long.
@@ -27,42 +23,24 @@ TINY_BYTES = 4 * sizes.MIB
 MAX_FILTER_KEYS = 2**23  # Their filter has 16 MiB.
 
 
-class StageRunner(Protocol):
-    """The planner of the join's node."""
-
-    @property
-    def query(self) -> Query: ...
-
-    @property
-    def key(self) -> str: ...
-
-    def choose(self, name: str, value: T) -> T: ...
-
-    def reread(self, stored: StoredBlocks, role: str) -> Flow: ...
-
-    async def store(self, role: str, flow: Flow) -> StoredBlocks: ...
-
-    async def broadcast(self, flow: Flow, role: str) -> tuple[blocks.Broadcast, Stage | None]: ...
-
-
 @dataclass(frozen=True)
 class SideReducer:
     """Learns the sizes of a join's sides from samples, and filters the larger by the smaller one's keys."""
 
-    runner: StageRunner
+    planner: NodePlanner
     spec: joins.JoinSpec
 
     async def reduce(self, flows: list[Flow], keep_all_rows: list[bool]) -> list[Flow]:
-        if not self.runner.choose("samples", self._is_in_doubt(flows, keep_all_rows)):
+        if not self.planner.choose("samples", self._is_in_doubt(flows, keep_all_rows)):
             return flows
         flows = await self._sample_both(flows)
         small = min((RIGHT, LEFT), key=lambda side: flows[side].estimated_bytes)
-        if not self.runner.choose("stores keys", self._should_filter(flows, small)):
+        if not self.planner.choose("stores keys", self._should_filter(flows, small)):
             return flows
-        side = self.runner.choose("keys of", small)
-        stored = await self.runner.store(f"input {side}", flows[side])
-        flows[side] = self.runner.reread(stored, f"input {side}")
-        if self.runner.choose("filters", stored.rows <= MAX_FILTER_KEYS):
+        side = self.planner.choose("keys of", small)
+        stored = await self.planner.store(f"input {side}", flows[side])
+        flows[side] = self.planner.reread(stored, f"input {side}")
+        if self.planner.choose("filters", stored.rows <= MAX_FILTER_KEYS):
             flows[1 - side] = await self._sampled(
                 "filtered sample", await self._filtered(flows, side, stored)
             )
@@ -109,15 +87,15 @@ class SideReducer:
 
     async def _filtered(self, flows: list[Flow], side: int, stored: StoredBlocks) -> Flow:
         keys = self.spec.keys[side]
-        if self.runner.choose(
+        if self.planner.choose(
             "narrows keys", stored.size > sizes.BROADCAST_BYTES > stored.rows * 8 * len(keys)
         ):
             only_keys = steps.Operation("join", partial(steps.select_names, keys))
-            stored = await self.runner.store("keys", flows[side].fuse(None, only_keys, schema=None))
+            stored = await self.planner.store("keys", flows[side].fuse(None, only_keys, schema=None))
         making = stored.as_one().then("key filter", key_sets.MakeKeyFilter(keys, stored.rows))
-        words, needs = await self.runner.broadcast(making, "key filter")
+        words, needs = await self.planner.broadcast(making, "key filter")
         step = key_sets.ApplyKeyFilter(self.spec.keys[1 - side], words)
-        tested = tested_in_scans(self.runner.query, flows[1 - side], step, step.keys)
+        tested = tested_in_scans(flows[1 - side], step, step.keys)
         return tested.then("key filter", step, needs, unchanged=tested.schema or ())
 
     async def _sampled(self, role: str, flow: Flow) -> Flow:
@@ -130,7 +108,7 @@ class SideReducer:
     async def _sample(self, role: str, flow: Flow, sink: Sink) -> list[tuple[Part, float]]:
         """The sink's part for each sampled partition, and how many of its kind the whole flow would give."""
         samples = await asyncio.to_thread(list, map(_spread_sample, flow.branches))
-        query, key = self.runner.query, f"{self.runner.key}.{role}"
+        query, key = self.planner.query, f"{self.planner.key}.{role}"
         stage = await query.add_stage(key, replace(flow, branches=tuple(samples)), sink, "sample", pack=False)
         await query.measure(stage, is_last_read=False)
         shares = [
@@ -143,7 +121,7 @@ class SideReducer:
     async def key_set(self, flows: list[Flow]) -> StoredBlocks | None:
         """The right side's keys as the words of a bitmap, if this join can use one and it is small."""
         right = flows[RIGHT]
-        if not self.runner.choose("samples range", self._may_use_key_set(flows)):
+        if not self.planner.choose("samples range", self._may_use_key_set(flows)):
             return None
         [key] = self.spec.keys[RIGHT]
         parts = await self._sample("range sample", right, key_sets.NoteRange(key))
@@ -153,15 +131,15 @@ class SideReducer:
         merged_bytes = (max(ends) - min(ends)) // key_sets.WORD_BITS * key_sets.ROW_BYTES
         size, limit = frames * merged_bytes, min(2 * rows, sizes.BROADCAST_BYTES)
         words = right.then("key set", key_sets.ToWords(key), schema=None)
-        if self.runner.choose(
+        if self.planner.choose(
             "samples words", merged_bytes < min(limit, sizes.BLOCK_BYTES) and size >= limit
         ):
             # Keys often come in order, and then each frame has few of the words.
             size = _bytes(await self._sample("words sample", words, steps.weigh_rows))
-        if not self.runner.choose("packs keys", size < limit):
+        if not self.planner.choose("packs keys", size < limit):
             return None
-        stored = await self.runner.store("words", words)
-        return stored if self.runner.choose("has key set", stored.size <= sizes.BROADCAST_BYTES) else None
+        stored = await self.planner.store("words", words)
+        return stored if self.planner.choose("has key set", stored.size <= sizes.BROADCAST_BYTES) else None
 
     def _may_use_key_set(self, flows: list[Flow]) -> bool:
         spec, right = self.spec, flows[RIGHT]
@@ -193,9 +171,9 @@ def may_pay_to_broadcast(held: Flow, passing: Flow) -> bool:
     return size <= sizes.BROADCAST_BYTES * (4 if held.stored else 5) // 4  # A sample may be off.
 
 
-def tested_in_scans(query: Query, flow: Flow, join: blocks.KeyTests, keys: tuple[str, ...]) -> Flow:
+def tested_in_scans(flow: Flow, join: blocks.KeyTests, keys: tuple[str, ...]) -> Flow:
     """Has the columnar scans that the keys come from test them. The join must be the flow's next step."""
-    if Feature.FILTERED_SCANS not in query.features or not all(pl.col(key).meta.is_column() for key in keys):
+    if not all(pl.col(key).meta.is_column() for key in keys):
         return flow
 
     def tested(branch: Branch) -> Branch:

@@ -13,12 +13,12 @@ from drumline.data.operators.blocks import write_whole
 from drumline.data.operators.context import Sink, StageProgram
 from drumline.data.operators.work import Partition
 from drumline.data.planner import sizes
-from drumline.data.planner.features import Feature
 from drumline.data.planner.flow import Branch, Flow
 from drumline.data.planner.record import QueryRecord
 from drumline.data.scheduler.executors import Work, engine_of
 from drumline.data.scheduler.stage import NOWHERE, Needs, Stage, TaskId
 from drumline.data.scheduler.stores import GROUP_PREFIX
+from drumline.data.versions import Version
 from drumline.errors import Error, ResumeError
 from drumline.protocol.status_messages import StageProgress
 from drumline.protocol.store_messages import DemoteGroup, SumBuckets
@@ -58,7 +58,7 @@ class Query:
         self.name = f"{process} {next(self.engine.query_numbers)}" if name is None else f"named {name}"
         self.saved = saved or QueryRecord()
         self.saved.pins = list(pinned.pins.values())
-        self.features = self.saved.features
+        self.version = Version(self.saved.version)
         self.stages: dict[str, Stage] = {}  # By a key that depends on the plan alone.
         self.read_once: set[Stage] = set()  # The stages whose blocks only one operator reads.
         self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
@@ -98,7 +98,7 @@ class Query:
         labels = [*flow.labels, label]
         name = " > ".join(labels if len(labels) <= 8 else _shortened(labels))
         branches = [(branch.reader, branch.steps) for branch in flow.branches]
-        program = StageProgram(name, branches, sink, self.features)
+        program = StageProgram(name, branches, sink, self.version)
         stage = Stage(self._group(key, needs), name, needs, is_broadcast=sink is write_whole)
         progress = StageProgress(name, len(needs))
         pickled = dumps(program, f"the stage {name}")
@@ -117,7 +117,7 @@ class Query:
 
     def _partitions_per_task(self, branch: Branch) -> int:
         shape = len(branch.inputs), sum(each.size for each in branch.inputs)
-        more = sizes.partitions_per_large_task(*shape) if Feature.RECOMBINED in self.features else 1
+        more = 1 if self.version.is_old else sizes.partitions_per_large_task(*shape)
         return max(sizes.partitions_per_task(*shape), more)
 
     def demand(self, stage: Stage, tasks: Sequence[int]) -> None:

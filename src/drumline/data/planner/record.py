@@ -8,13 +8,12 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from drumline.data.old_records import FEATURES_BY_VERSION
 from drumline.data.operators.work import Output, Part
-from drumline.data.planner.features import ALL_FEATURES, Feature, Features
+from drumline.data.versions import CURRENT, Version
 from drumline.errors import PlanError, ResumeError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
 
-VERSION = 3  # Of the layout. A change that only alters blocks is a `Feature`.
+VERSION = CURRENT.value
 _LENGTH_BYTES = 8
 
 # Rows, size, digest, schema, blocks and layout. The schema and layout are positions in `texts`.
@@ -27,7 +26,6 @@ class _Piece(Struct):
     bucket_sizes: dict[str, list[int]]
     texts: list[bytes]
     outputs: list[tuple[str, int, int, list[_Part]]]  # The stage's key, the task, and its bad records.
-    features: list[str] = []
     choices: dict[str, Any] = {}
 
 
@@ -47,18 +45,10 @@ class QueryRecord:
     """A query's inputs, its physical plan, and what its tasks have made."""
 
     version: int = field(default_factory=_version_of_new_queries)
-    features: Features = ALL_FEATURES
     choices: dict[str, Any] = field(default_factory=dict)  # Split sizes, bucket counts, join strategies.
     pins: list[bytes] = field(default_factory=list)
     bucket_sizes: dict[str, list[int]] = field(default_factory=dict)
     outputs: dict[str, dict[int, Output]] = field(default_factory=dict)
-
-    def __post_init__(self) -> None:
-        self.features = FEATURES_BY_VERSION.get(self.version, self.features)
-
-    @property
-    def is_old(self) -> bool:
-        return self.version in FEATURES_BY_VERSION
 
 
 def encode_piece(
@@ -77,8 +67,8 @@ def encode_piece(
     piece = _Piece(version, [], {}, list(texts), packed)
     if head is not None:
         piece.pins, piece.bucket_sizes = head.pins, head.bucket_sizes
-        if not head.is_old:
-            piece.features, piece.choices = sorted(head.features), head.choices
+        if not Version(version).is_old:
+            piece.choices = head.choices
     body = msgspec.msgpack.encode(piece)
     return len(body).to_bytes(_LENGTH_BYTES, "little") + body
 
@@ -94,10 +84,7 @@ def decode(pieces: bytes) -> QueryRecord:
                 f"and this Drumline reads up to {VERSION}"
             )
         piece = msgspec.msgpack.decode(body, type=_Piece)
-        if unknown := set(piece.features) - ALL_FEATURES:
-            raise ResumeError(f"the checkpoint's dataset needs a later Drumline, which has {min(unknown)!r}")
-        features = frozenset(map(Feature, piece.features))
-        record = record or QueryRecord(version, features, piece.choices, piece.pins, piece.bucket_sizes)
+        record = record or QueryRecord(version, piece.choices, piece.pins, piece.bucket_sizes)
         for key, task, bad_records, packed in piece.outputs:
             parts = tuple(
                 Part(rows, size, digest, piece.texts[schema], blocks, piece.texts[layout])

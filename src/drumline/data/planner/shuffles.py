@@ -16,7 +16,6 @@ from drumline.data.operators import exchange
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.exchange import BucketRange, Route, Shuffled
 from drumline.data.planner import sizes
-from drumline.data.planner.features import Feature
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.planner.query import Query, together
 from drumline.data.scheduler.stage import Stage
@@ -90,7 +89,7 @@ class ShufflePlanner:
 
     @property
     def _has_two_passes(self) -> bool:
-        return Feature.TWO_PASS_SHUFFLE in self.query.features
+        return not self.query.version.is_old
 
     def _choose(self, name: str, value: int) -> int:
         return self.query.choose(f"{self.key}.{name}", value)

@@ -9,7 +9,7 @@ from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.sampling import TakeSample
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Flow
-from drumline.data.planner.windows import NodePlanner
+from drumline.data.planner.node import NodePlanner
 from drumline.errors import PlanError
 
 GROWTH = 16  # Each try at a limit reads at most this many times the partitions of the one before.

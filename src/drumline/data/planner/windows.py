@@ -9,7 +9,6 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import Protocol, TypeVar
 
 import msgspec
 import numpy as np
@@ -33,38 +32,18 @@ from drumline.data.logical.window_nodes import (
     name_of,
 )
 from drumline.data.operators import asof, blocks, joins, sorting, steps, windows
-from drumline.data.operators.context import Context, Frames, Sink, Step
+from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.exchange import Shuffled
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
-from drumline.data.planner.shuffles import ShufflePlanner
+from drumline.data.planner.node import NodePlanner
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import OutOfSpaceError, PlanError
 
-T = TypeVar("T")
 Names = tuple[str, ...]
 
 _RESULT_BYTES = 16  # A guess for each row and result, which only sizes partitions.
 _NS_PER_TICK = {"ns": 1, "us": 10**3, "ms": 10**6}
-
-
-class NodePlanner(Protocol):
-    @property
-    def shuffles(self) -> ShufflePlanner: ...
-
-    def choose(self, name: str, value: T) -> T: ...
-
-    def part(self, role: str, node: Plan) -> "NodePlanner": ...
-
-    def reread(self, stored: StoredBlocks, role: str = ...) -> Flow: ...
-
-    async def build(self, inputs: list[Flow], schema: pl.Schema | None) -> Flow: ...
-
-    async def run(self, role: str, flow: Flow, sink: Sink, label: str) -> Stage: ...
-
-    async def store(self, role: str, flow: Flow) -> StoredBlocks: ...
-
-    async def broadcast(self, flow: Flow, role: str = ...) -> tuple[blocks.Broadcast, Stage | None]: ...
 
 
 @dataclass(frozen=True)

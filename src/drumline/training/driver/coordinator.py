@@ -155,7 +155,7 @@ class Coordinator:
         if self._call.ended_run:  # The inputs are not opened, since their files may have been deleted.
             return await self._session.leader.call(GetRun(self._call.ended_run))
         await self._inputs.open({})
-        for version in old_records.FEATURES_BY_VERSION:
+        for version in old_records.VERSIONS:
             try:
                 return await self._open_run()
             except OtherDataError:

@@ -1,0 +1,84 @@
+"""What the planner of any operator can do: record choices, and run, store and broadcast flows."""
+
+from abc import ABC, abstractmethod
+from dataclasses import dataclass, replace
+from typing import Self, TypeVar
+
+import polars as pl
+
+from drumline.data.logical.plan import Plan
+from drumline.data.operators import blocks
+from drumline.data.operators.context import Sink
+from drumline.data.planner import sizes
+from drumline.data.planner.flow import Flow, StoredBlocks, schema_of
+from drumline.data.planner.query import Query
+from drumline.data.planner.shuffles import ShufflePlanner
+from drumline.data.scheduler.stage import Stage
+from drumline.protocol.store_messages import Keep
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class NodePlanner(ABC):
+    """Runs the stages that one node needs, and gives its rows as a flow.
+
+    Whatever it picks from sizes or estimates goes through `choose`, so a resumed run picks the same.
+    """
+
+    query: Query
+    key: str
+    node: Plan
+    limit: int | None
+    is_coarse: bool
+
+    @abstractmethod
+    async def build(self, inputs: list[Flow], schema: pl.Schema | None) -> Flow:
+        """The node's rows, given its inputs' and the schema that it will have, if that is known."""
+
+    @property
+    def shuffles(self) -> ShufflePlanner:
+        return ShufflePlanner(self.query, self.key, self.is_coarse)
+
+    def choose(self, name: str, value: T) -> T:
+        return self.query.choose(f"{self.key}.{name}", value)
+
+    def part(self, role: str, node: Plan) -> Self:
+        """For a node that is run as a step of this one."""
+        return replace(self, key=f"{self.key}.{role}", node=node, limit=None)
+
+    def partition_bytes(self, role: str, total_bytes: int) -> int:
+        return self.choose(f"{role}.partition bytes", sizes.partition_bytes(total_bytes, self.is_coarse))
+
+    def reread(self, stored: StoredBlocks, role: str = "input 0") -> Flow:
+        return stored.flow(self.partition_bytes(role, stored.size))
+
+    async def run(self, role: str, flow: Flow, sink: Sink, label: str) -> Stage:
+        key = f"{self.key}.{role}"
+        stage = self.query.stages.get(key) or await self.query.add_stage(key, flow, sink, label)
+        await self.query.measure(stage)
+        return stage
+
+    async def store(self, role: str, flow: Flow) -> StoredBlocks:
+        if flow.stored is not None:
+            return flow.stored
+        stage = await self.run(role, flow, blocks.WriteBlocks(Keep.INTERMEDIATE, flow.keep_frames), "store")
+        return StoredBlocks(stage, schema_of(stage) or flow.schema, flow.keep_frames)
+
+    async def store_input(self, side: int, flow: Flow) -> StoredBlocks:
+        stored = await self.store(f"input {side}", flow)
+        if flow.stored is None:
+            self.query.read_once.add(stored.stage)
+        return stored
+
+    async def broadcast(self, flow: Flow, role: str = "broadcast") -> tuple[blocks.Broadcast, Stage | None]:
+        stage = await self.run(role, flow, blocks.write_whole, "broadcast")
+        [output] = stage.outputs
+        assert output is not None
+        rows = blocks.Broadcast(stage.group if output.size else None, output.parts[0].schema)
+        return rows, stage if output.size else None
+
+    def check(self, *schemas: pl.Schema | None) -> pl.Schema | None:
+        """What could not be checked when the plan was built, because a function had not run."""
+        known = [schema for schema in schemas if schema is not None]
+        return self.node.output_schema(*known) if len(known) == len(schemas) else None

@@ -1,0 +1,24 @@
+"""The versions of a run's record. A resumed run makes its blocks as the version that it began with did."""
+
+from enum import IntEnum
+
+
+class Version(IntEnum):
+    """A release that plans, cuts, orders or encodes blocks differently adds a member. Values are stored."""
+
+    V0_1 = 1
+    V0_2 = 2
+    V0_3 = 3
+
+    @property
+    def is_old(self) -> bool:
+        """Whether the record lacks a physical plan, so that its release's choices must be made again."""
+        return self < Version.V0_3
+
+    @property
+    def cuts_large_frames(self) -> bool:
+        """Whether expansions and sort ranges are cut, and a hot key's `top_k` is found frame by frame."""
+        return self >= Version.V0_2
+
+
+CURRENT = max(Version)
