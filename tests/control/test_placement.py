@@ -9,7 +9,7 @@ import pytest
 from drumline.control.measurements import LANDMARKS, REPORT_HALF_LIFE_S, Measurements
 from drumline.control.placement import Needs, place
 from drumline.control.step_model import Candidate, StepLoad, predict_step_s
-from drumline.protocol.control_messages import Heartbeat, Processor, Sample
+from drumline.protocol.control_messages import Heartbeat, Processor, SpeedSample
 from drumline.protocol.sum_tree import ranks_in, sum_tree
 from drumline.protocol.types import NodeInfo
 from tests.control.harness import Bench
@@ -124,7 +124,7 @@ def test_a_host_is_measured_once_and_only_against_the_landmarks(hosts, pairs):
     for beat, node in itertools.product(range(20), nodes):
         if order := measurements.next_sample(node, now=beat / 2):
             asked.update((node.host, address.partition(":")[0]) for address in order.landmarks)
-            measurements.note_sample(node, Sample(1, dict.fromkeys(order.landmarks, 0.001)))
+            measurements.note_sample(node, SpeedSample(1, dict.fromkeys(order.landmarks, 0.001)))
     assert len(asked) == pairs
     assert asked.total() <= 2 * pairs + 5 * hosts
 
@@ -135,7 +135,7 @@ def test_one_odd_sample_changes_nothing_and_what_members_saw_fades():
 
     measurements, nodes = measured(3, hosts=3)
     for node, work_s in [*itertools.product(nodes, (1, 1)), (nodes[0], 50)]:
-        measurements.note_sample(node, Sample(work_s, {}))
+        measurements.note_sample(node, SpeedSample(work_s, {}))
     assert slowness(0) == 1
     measurements.note_members({"n0": 3}, {}, now=0)
     assert [slowness(0), slowness(REPORT_HALF_LIFE_S)] == [3, 2]
@@ -148,7 +148,7 @@ def nodes_of(answer):
 def test_a_slow_machine_is_left_out_and_status_shows_why():
     bench = Bench(nodes=3, slots=2, hosts=3)
     for id, node in bench.nodes.items():
-        bench.send(Heartbeat(0, 0, sample=Sample(3 if id == "n0" else 1, {})), node.peer)
+        bench.send(Heartbeat(0, 0, sample=SpeedSample(3 if id == "n0" else 1, {})), node.peer)
     program = bench.program()
     assert nodes_of(program.admit(program.open_run(4))) == {"n1", "n2"}
     assert [node.slowness for node in bench.status().nodes] == [3, 1, 1]

@@ -5,21 +5,21 @@ import itertools
 import msgspec
 import pytest
 
-from drumline.control.records.etcd.client import Seat
+from drumline.control.records.etcd.client import ListedMember
 from drumline.control.records.etcd.rejoin import (
     ABSENCE_PATIENCE_S,
-    Found,
+    Bootstrap,
     Replace,
     Resume,
-    Second,
     Standing,
-    Wait,
+    StartEmpty,
+    StayDown,
     choose_move,
 )
 from drumline.control.records.etcd.wal import LogEnd
 
 IDS = ["c0", "c1", "c2"]
-SEATS = {id: Seat(number, True) for number, id in enumerate(IDS, 1)}
+SEATS = {id: ListedMember(number, True) for number, id in enumerate(IDS, 1)}
 
 
 def stopped(id, end, **fields):
@@ -33,7 +33,7 @@ def running(standing, seats=SEATS):
 def settle(heard, order):
     """Let each move in turn, with no leader ever elected, and return who ends up running."""
     for id in order * 3:
-        if not heard[id].running and not isinstance(choose_move(id, IDS, heard, 0), Wait):
+        if not heard[id].running and not isinstance(choose_move(id, IDS, heard, 0), StayDown):
             heard[id] = running(heard[id])
     return [id for id in IDS if heard[id].running]
 
@@ -57,10 +57,10 @@ def test_a_member_is_replaced_while_the_others_serve_however_good_its_disk_looks
 
 def test_a_cluster_is_founded_only_when_all_three_say_that_they_have_nothing():
     blank = dict.fromkeys(IDS, Standing())
-    assert choose_move("c0", IDS, blank, 0) == Found()
-    assert isinstance(choose_move("c0", IDS, {"c0": Standing(), "c1": Standing()}, 1e9), Wait)
-    assert choose_move("c0", IDS, blank | {"c2": Standing(damaged=True)}, 0) != Found()
-    assert isinstance(choose_move("c0", IDS, blank | {"c2": stopped("c2", (2, 5))}, 0), Wait)
+    assert choose_move("c0", IDS, blank, 0) == Bootstrap()
+    assert isinstance(choose_move("c0", IDS, {"c0": Standing(), "c1": Standing()}, 1e9), StayDown)
+    assert choose_move("c0", IDS, blank | {"c2": Standing(damaged=True)}, 0) != Bootstrap()
+    assert isinstance(choose_move("c0", IDS, blank | {"c2": stopped("c2", (2, 5))}, 0), StayDown)
 
 
 @pytest.mark.parametrize(
@@ -79,7 +79,7 @@ def test_two_go_on_without_the_third_only_late_and_on_their_own_disks(other, abs
 
 
 def test_an_empty_voter_seconds_the_longest_log_when_the_third_is_only_a_learner():
-    seats = SEATS | {"c2": Seat(3, False)}
+    seats = SEATS | {"c2": ListedMember(3, False)}
     heard = {"c0": running(stopped("c0", (2, 9)), seats), "c1": Standing(), "c2": stopped("c2", (2, 8))}
-    assert choose_move("c1", IDS, heard, 0) == Second("c0", 2)
-    assert isinstance(choose_move("c2", IDS, heard, 0), Wait)
+    assert choose_move("c1", IDS, heard, 0) == StartEmpty("c0", 2)
+    assert isinstance(choose_move("c2", IDS, heard, 0), StayDown)

@@ -7,11 +7,11 @@ import msgspec
 
 from drumline.control.schema import RunRecord
 from drumline.training.checkpoints.format import Position
-from drumline.training.loader.plan import Window
+from drumline.training.loader.plan import ShuffleWindow
 from drumline.training.loader.resizing import share_in, sources
 
 FIXTURE = Path(__file__).with_name("resized-epoch-2.json")
-WINDOWS, WORKERS = (Window(0, 1, 0, 301, 0), Window(1, 2, 301, 102, 0)), 5
+WINDOWS, WORKERS = (ShuffleWindow(0, 1, 0, 301, 0), ShuffleWindow(1, 2, 301, 102, 0)), 5
 
 
 def stretches(position):

@@ -7,7 +7,7 @@ import pytest
 
 from drumline.node import sampler
 from drumline.node.sampler import DIAL_TIMEOUT_S
-from drumline.protocol.control_messages import Heartbeat, TakeSample
+from drumline.protocol.control_messages import Heartbeat, TakeSpeedSample
 from tests.node.harness import until, with_rig
 
 
@@ -19,7 +19,7 @@ async def test_a_sample_comes_only_when_asked_for_and_a_dead_landmark_is_far(rig
     node, live, dead = [await rig.start(id) for id in ("n0", "n1", "n2")]
     dead.kill()
     assert not samples()
-    node.wanted = TakeSample([live.info.address, dead.info.address])
+    node.wanted = TakeSpeedSample([live.info.address, dead.info.address])
     sample = (await until(samples))[0]
     assert sample.work_s > 0
     assert 0 < sample.round_trips[live.info.address] < sample.round_trips[dead.info.address] == DIAL_TIMEOUT_S
@@ -31,7 +31,7 @@ def test_other_programs_and_stolen_time_count_but_the_nodes_own_workers_do_not(
 ):
     async def take():
         taker = sampler.Sampler()
-        taker.start(TakeSample([]), leased_slots=4)
+        taker.start(TakeSpeedSample([]), leased_slots=4)
         return await until(taker.collect)
 
     ticks = iter([(0, 0), (900, stolen)])

@@ -23,7 +23,7 @@ from drumline.rpc.handshake import MAGIC, NONCE_BYTES, USE_TLS
 from drumline.rpc.idle import is_readable
 from drumline.rpc.sockets import receive_exactly, scatter_async, send_async, split_address
 from drumline.rpc.tls import TlsSocket
-from drumline.rpc.tls_keys import Keys
+from drumline.rpc.tls_keys import TrafficKeys
 from tests.rpc.test_wire import KEY, Echo, echo_routes
 
 RECORD_BYTES = 2**14
@@ -251,8 +251,8 @@ with socket.create_server(("127.0.0.1", 0)) as listener:
 )
 def test_openssl_reads_and_writes_our_records_across_key_updates(suite, tmp_path, monkeypatch):
     monkeypatch.setattr(tls, "RECORDS_PER_KEY", 2)
-    updates, successor = [], Keys.successor
-    monkeypatch.setattr(Keys, "successor", lambda keys: updates.append(keys) or successor(keys))
+    updates, successor = [], TrafficKeys.successor
+    monkeypatch.setattr(TrafficKeys, "successor", lambda keys: updates.append(keys) or successor(keys))
     settings = f"openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\nCiphersuites={suite}\n"
     (tmp_path / "openssl.cnf").write_text(settings)
     monkeypatch.setenv("OPENSSL_CONF", str(tmp_path / "openssl.cnf"))

@@ -91,7 +91,7 @@ def test_a_damaged_frame_is_dropped_or_well_typed(request, position, flip):
 
 
 def test_an_oversized_frame_is_refused_by_its_header():
-    seen, transport = feed(frames.HEADER.pack(frames.Kind.CALL, frames.code_of(Echo), 1, 2**31))
+    seen, transport = feed(frames.HEADER.pack(frames.FrameKind.CALL, frames.code_of(Echo), 1, 2**31))
     assert transport.aborted and not seen
 
 

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from drumline.runtime.tasks import dispatch
-from drumline.runtime.tasks.dispatch import Dispatcher, Fault, GiveUp, Release, Send, Want
+from drumline.runtime.tasks.dispatch import Dispatcher, Fault, GiveUp, ReleaseLease, Send, Want
 from drumline.runtime.tasks.messages import Stored, TaskSpec, Value
 from drumline.runtime.tasks.references import TASK_RECORD_BYTES, ReferenceTable, Task, Waiter
 
@@ -124,7 +124,7 @@ def test_an_unknown_function_goes_one_to_a_worker_and_idle_workers_are_released(
     for each in tasks:
         assert [step for step in dispatcher.decide(0, 2) if isinstance(step, Send)] == [Send("w", [each])]
         dispatcher.reported("w", [each.call.id], 1.0, [], 0)
-    assert dispatcher.decide(dispatch.IDLE_S, 2) == [Want(0), Release("w")]
+    assert dispatcher.decide(dispatch.IDLE_S, 2) == [Want(0), ReleaseLease("w")]
 
 
 def test_tasks_handed_back_go_to_another_worker_in_order():
@@ -166,4 +166,4 @@ def test_a_revoked_worker_finishes_its_task_and_gets_no_other():
     dispatcher.revoked("w")
     assert dispatcher.decide(0, 1) == []
     dispatcher.reported("w", [1], 1e-6, [], 0)
-    assert dispatcher.decide(0, 1) == [Release("w")]
+    assert dispatcher.decide(0, 1) == [ReleaseLease("w")]

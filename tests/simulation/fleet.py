@@ -7,7 +7,7 @@ from typing import NamedTuple
 from drumline.control import placement
 from drumline.control.measurements import LANDMARKS_AT_ONCE, Measurements
 from drumline.control.step_model import StepLoad
-from drumline.protocol.control_messages import Processor, Sample
+from drumline.protocol.control_messages import Processor, SpeedSample
 from drumline.protocol.types import NodeInfo
 from tests.simulation.world import require
 
@@ -71,7 +71,7 @@ class Fleet:
         trips = {
             at: noise * (NEAR_S if self.machines[at].zone == machine.zone else FAR_S) for at in landmarks
         }
-        return Sample(noise * machine.slowness, trips)
+        return SpeedSample(noise * machine.slowness, trips)
 
     def place(self):
         draw = self.random

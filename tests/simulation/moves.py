@@ -139,7 +139,7 @@ class Moves:
         require(
             self.attempts <= MOST_ATTEMPTS, "flapping", f"attempt {self.attempts} at {self.world.now:.0f} s"
         )
-        self.send(state.Failed("no room") if self.meets("refused") else state.Planned())
+        self.send(state.MoveFailed("no room") if self.meets("refused") else state.Planned())
 
     def meets(self, mishap):
         """Each run has its mishap once."""
@@ -180,7 +180,7 @@ class Moves:
 
     def fail(self, trial):
         if self.trial is trial:
-            self.deliver(state.Failed("a member was lost"))
+            self.deliver(state.MoveFailed("a member was lost"))
 
     def switch(self):
         if self.meets("lost in the switch"):

@@ -13,7 +13,7 @@ from drumline.protocol.control_messages import (
     LeaseEnded,
     Register,
     Replica,
-    Sample,
+    SpeedSample,
     Witness,
 )
 from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit, PruneArtifacts, UnnotedCopies
@@ -132,7 +132,7 @@ class Node(Client):
             figure = (
                 1 + zlib.crc32(f"{self.info.id} {self.world.now}".encode()) % 4
             )  # Draws no random number.
-            self._sample = heard.wanted and Sample(
+            self._sample = heard.wanted and SpeedSample(
                 figure, dict.fromkeys(heard.wanted.landmarks, figure / 1000)
             )
             before = self.disk.witness.revision if self.disk.witness else 0

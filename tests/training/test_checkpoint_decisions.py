@@ -6,7 +6,7 @@ import pytest
 from drumline.errors import GangFailedError, ResumeError
 from drumline.protocol.node_messages import Part
 from drumline.runtime.node_health import NodeHealth
-from drumline.training.checkpoints.assembler import Snapshot, SnapshotAssembler
+from drumline.training.checkpoints.assembler import CheckpointAssembler, StagedCheckpoint
 from drumline.training.checkpoints.format import Packed, Position, RankState, decode_manifest
 from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.checkpoints.sharing import uploads_of
@@ -22,20 +22,20 @@ def taken(rank, serial=1, batch_size=8, cost_s=0.0, waited_s=0.0):
 
 
 def test_a_snapshot_needs_every_rank_at_one_step():
-    collector = SnapshotAssembler(2)
+    collector = CheckpointAssembler(2)
     assert [collector.add(each) for each in (taken(1), taken(1), taken(0, serial=2))] == [None] * 3
-    assert collector.add(taken(0)) == Snapshot([taken(0), taken(1)])
+    assert collector.add(taken(0)) == StagedCheckpoint([taken(0), taken(1)])
 
 
 def test_ranks_with_different_batch_sizes_are_named():
-    collector = SnapshotAssembler(2)
+    collector = CheckpointAssembler(2)
     collector.add(taken(0))
     with pytest.raises(GangFailedError, match=r"rank 0 .* size 8, but rank 1 .* size 9"):
         collector.add(taken(1, batch_size=9))
 
 
 def test_equal_models_are_stored_once():
-    artifact, [root, model] = Snapshot([taken(0), taken(1)]).to_artifact({"data": [b"pins"]})
+    artifact, [root, model] = StagedCheckpoint([taken(0), taken(1)]).to_artifact({"data": [b"pins"]})
     assert model.objects == [("store", "name")]
     manifest = decode_manifest(root.inline)
     assert (root.digest, manifest.parts) == (artifact.root, ["model"])
@@ -72,7 +72,7 @@ def test_an_unknown_format_is_refused():
 def test_the_pace_stretches_only_for_a_lasting_cost(fixed_s, costs_s, least_s, most_s):
     pace = CheckpointPace(fixed_s)
     for cost_s in costs_s:
-        pace.on_saved(Snapshot([taken(0), taken(1, cost_s=cost_s)]), saving_s=0.01)
+        pace.on_saved(StagedCheckpoint([taken(0), taken(1, cost_s=cost_s)]), saving_s=0.01)
     assert least_s <= pace.interval_s <= most_s
 
 
@@ -80,7 +80,7 @@ def test_the_pace_stretches_for_the_bytes_that_changed():
     pace, intervals_s = CheckpointPace(None), []
     for head in ("first", "second"):
         parts = [Part("frozen", 800 * 10**6), Part(head, 80 * 10**6)]
-        pace.on_saved(Snapshot([msgspec.structs.replace(taken(0), parts=parts)]), saving_s=0.01)
+        pace.on_saved(StagedCheckpoint([msgspec.structs.replace(taken(0), parts=parts)]), saving_s=0.01)
         intervals_s.append(pace.interval_s)
     assert intervals_s == [110, 10]
 
@@ -95,7 +95,9 @@ def test_a_pair_that_could_not_talk_is_remembered_once():
 def test_the_pace_counts_the_wait_that_every_rank_had():
     def interval_s(*waits_s):
         pace = CheckpointPace(None)
-        pace.on_saved(Snapshot([taken(rank, waited_s=wait) for rank, wait in enumerate(waits_s)]), 0.01)
+        pace.on_saved(
+            StagedCheckpoint([taken(rank, waited_s=wait) for rank, wait in enumerate(waits_s)]), 0.01
+        )
         return pace.interval_s
 
     assert interval_s(0, 0.09) == interval_s(0, 0) < interval_s(0.03, 0.03) == interval_s(0.03, 0.09)

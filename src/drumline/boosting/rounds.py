@@ -50,7 +50,7 @@ class Score:
     is_higher_better: bool
 
 
-class Trainer(Protocol[B]):
+class RoundTrainer(Protocol[B]):
     """One rank's booster. A round's trees must depend only on the rows, the earlier trees and its number."""
 
     library: str
@@ -74,7 +74,7 @@ class Trainer(Protocol[B]):
 
 
 class _State(Generic[B]):
-    def __init__(self, trainer: Trainer[B]) -> None:
+    def __init__(self, trainer: RoundTrainer[B]) -> None:
         self.saved, self.has_begun = Saved(trainer.library), False
         self._trainer = trainer
 
@@ -92,7 +92,12 @@ class _State(Generic[B]):
 
 
 def boost(
-    gang: Gang, trainer: Trainer[B], count: int, patience: int | None, objective: Callback, metric: Callback
+    gang: Gang,
+    trainer: RoundTrainer[B],
+    count: int,
+    patience: int | None,
+    objective: Callback,
+    metric: Callback,
 ) -> B:
     """Run the rounds that remain, until the last score has not improved for `patience` of them.
 

@@ -8,7 +8,7 @@ from drumline.cli.common import Dir, ask
 from drumline.cli.output import counted, size
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
-from drumline.launch.local import LocalCluster, Wishes
+from drumline.launch.local import LocalCluster, Sizing
 from drumline.protocol.control_messages import ConfirmRecords, RemoveNode
 from drumline.protocol.status_messages import GetStatus
 
@@ -28,7 +28,7 @@ def up(
     An option that is left out keeps the cluster's setting. A new cluster is sized to fit this host.
     """
     cluster = LocalCluster(ClusterFolder(dir))
-    shape = cluster.up(Wishes(nodes, slots, memory, controllers))
+    shape = cluster.up(Sizing(nodes, slots, memory, controllers))
     print(
         f"The cluster in {cluster.folder.path} is up: {counted(shape.nodes, 'node')} of "
         f"{counted(shape.slots, 'slot')} and {size(shape.store_capacity)}, "

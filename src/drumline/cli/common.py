@@ -46,7 +46,7 @@ def endpoint_of(dir: Path | None) -> Endpoint:
 
 
 @dataclass
-class ClusterLink:
+class ClusterClient:
     leader: LeaderLink
     nodes: ConnectionPool
 
@@ -60,10 +60,10 @@ class ClusterLink:
 
 
 @contextlib.asynccontextmanager
-async def connected(dir: Path | None) -> AsyncIterator[ClusterLink]:
+async def connected(dir: Path | None) -> AsyncIterator[ClusterClient]:
     endpoint = endpoint_of(dir)
     key = endpoint.token.encode()
-    client = ClusterLink(LeaderLink(endpoint.addresses, key), ConnectionPool(key))
+    client = ClusterClient(LeaderLink(endpoint.addresses, key), ConnectionPool(key))
     try:
         yield client
     finally:

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
-from drumline.cli.common import ClusterLink
+from drumline.cli.common import ClusterClient
 from drumline.cli.output import note
 from drumline.errors import Error
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
@@ -25,7 +25,7 @@ def find_job(status: Status, id: str) -> JobStatus:
 
 
 async def relay_output(
-    client: ClusterLink, id: str, write: Callable[[int, bytes], None], follow: bool
+    client: ClusterClient, id: str, write: Callable[[int, bytes], None], follow: bool
 ) -> JobStatus:
     """Pass on each attempt's output once, so far or until the job ends. Returns the job as last seen."""
     attempt = offset = failures = 0
@@ -57,7 +57,7 @@ async def relay_output(
             await asyncio.sleep(POLL_INTERVAL_S * (1 + len(status.nodes) / 100))
 
 
-async def read_tail(client: ClusterLink, id: str) -> str:
+async def read_tail(client: ClusterClient, id: str) -> str:
     """The end of a job's output, over all of its attempts."""
     tail = bytearray()
 
@@ -69,7 +69,7 @@ async def read_tail(client: ClusterLink, id: str) -> str:
     return tail.decode(errors="replace") or "It printed nothing, or its node is out of reach."
 
 
-async def _read(client: ClusterLink, address: str, request: ReadLog) -> LogChunk | None:
+async def _read(client: ClusterClient, address: str, request: ReadLog) -> LogChunk | None:
     try:
         async with asyncio.timeout(NODE_SILENCE_S):
             return await client.nodes.call(address, request)

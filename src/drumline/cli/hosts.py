@@ -9,7 +9,7 @@ from drumline.cli.common import Dir
 from drumline.launch import hosts
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
-from drumline.launch.local import Wishes
+from drumline.launch.local import Sizing
 from drumline.rpc.handshake import UNENCRYPTED_PREFIX, opts_out
 
 Listen = Annotated[str | None, Option(metavar="IP", help="Listen here, if not where others reach this host.")]
@@ -44,7 +44,7 @@ def node(
     dir: Dir = None,
 ) -> None:
     """Run one node of a cluster that spans hosts, in the foreground."""
-    hosts.become_node(ClusterFolder(dir), controllers, Wishes(slots=slots, memory=memory), id, host, listen)
+    hosts.become_node(ClusterFolder(dir), controllers, Sizing(slots=slots, memory=memory), id, host, listen)
 
 
 def token(

@@ -13,7 +13,7 @@ import typer
 from typer import Argument, Option
 
 from drumline.cli import archive
-from drumline.cli.common import ClusterLink, Dir, Json, ask, connected
+from drumline.cli.common import ClusterClient, Dir, Json, ask, connected
 from drumline.cli.follow import find_job, relay_output
 from drumline.cli.output import note, print_json, print_table
 from drumline.cli.status import show_jobs
@@ -86,7 +86,7 @@ async def _submit(dir: Path | None, program: Program, packed: bytes, detach: boo
             raise
 
 
-async def _hand_in(client: ClusterLink, nodes: list[NodeInfo], program: Program, packed: bytes) -> str:
+async def _hand_in(client: ClusterClient, nodes: list[NodeInfo], program: Program, packed: bytes) -> str:
     """Store the program on two nodes and name them to the controller. If one dies between, try others."""
     parts = [Part(program.artifact.root, len(packed), packed)]
     while nodes:
@@ -101,7 +101,7 @@ async def _hand_in(client: ClusterLink, nodes: list[NodeInfo], program: Program,
     raise ClusterUnavailableError("no node is alive to run the program")
 
 
-async def _follow(client: ClusterLink, id: str) -> int:
+async def _follow(client: ClusterClient, id: str) -> int:
     try:
         job = await relay_output(client, id, _write_output, follow=True)
     except ClusterUnavailableError as error:

@@ -6,7 +6,7 @@ from drumline.control.gang_queue import GANG_GRACE_S, GangQueue
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.pools import Pools
-from drumline.control.slots import Held, Machine, SlotTable
+from drumline.control.slots import HeldLease, Machine, SlotTable
 
 UNCLAIMED_S = 10.0
 
@@ -21,7 +21,7 @@ class Allocator:
         self.table.on_room = self.pools.note_room
         self._has_unclaimed = True
 
-    def lend(self, held: Held, lent: bool) -> None:
+    def lend(self, held: HeldLease, lent: bool) -> None:
         if held.lease.kind == "gang":
             self.table.lend(held, lent)
         else:

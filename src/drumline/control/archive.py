@@ -22,7 +22,7 @@ MEMBERS_KEPT = 2048
 
 
 @dataclass(slots=True)
-class _Run:
+class _ArchivedRun:
     progress: GangProgress
     metrics: MetricHistory = field(default_factory=MetricHistory)
     log: list[str] = field(default_factory=list)  # The ids of its stored changes.
@@ -41,7 +41,7 @@ class Archive:
     def __init__(self, outbox: Outbox, stored: Mapping[str, bytes]) -> None:
         self._outbox = outbox
         progress = schema.load(stored, ProgressRecord)
-        self._runs = {each.id: _Run(each.progress, has_ended=each.has_ended) for each in progress}
+        self._runs = {each.id: _ArchivedRun(each.progress, has_ended=each.has_ended) for each in progress}
         for record in schema.load(stored, MetricsRecord):
             run = self._run(record.run)
             run.metrics.apply(record.change)
@@ -112,12 +112,12 @@ class Archive:
         if self._stages.pop(job, None) is not None:
             schema.delete_id(self._outbox, StagesRecord, job)
 
-    def _run(self, id: str) -> _Run:
+    def _run(self, id: str) -> _ArchivedRun:
         if id not in self._runs:
-            self._runs[id] = _Run(GangProgress(id), stored_at=self._outbox.now)
+            self._runs[id] = _ArchivedRun(GangProgress(id), stored_at=self._outbox.now)
         return self._runs[id]
 
-    def _store_change(self, id: str, run: _Run, change: MetricHistory) -> None:
+    def _store_change(self, id: str, run: _ArchivedRun, change: MetricHistory) -> None:
         number = int(run.log[-1].partition(".")[2]) + 1 if run.log else 0
         record = MetricsRecord(f"{id}.{number}", id, change)
         schema.save(self._outbox, record)
@@ -126,7 +126,7 @@ class Archive:
         run.log.append(record.id)
         run.changed_from = None
 
-    def _delete_log(self, run: _Run) -> None:
+    def _delete_log(self, run: _ArchivedRun) -> None:
         while run.log:
             schema.delete_id(self._outbox, MetricsRecord, run.log.pop(0))
 

@@ -33,7 +33,7 @@ from drumline.control.records import RESTORED_KEY
 from drumline.control.runs import Runs, is_run_id
 from drumline.control.schema import CallRecord, ClusterRecord, EventRecord, JobRecord, NodeRecord, RunRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
-from drumline.control.slots import Held, Machine
+from drumline.control.slots import HeldLease, Machine
 from drumline.control.staleness import newer_knowledge
 from drumline.control.status import StatusBoard
 from drumline.errors import ClusterUnavailableError, Error
@@ -298,12 +298,12 @@ class Controller:
         if held := self._allocator.table.leases.get(request.lease):
             self._end_lease(held, "ended")
 
-    def _end_leases(self, machine: Machine, how: str, is_over: Callable[[Held], bool]) -> None:
+    def _end_leases(self, machine: Machine, how: str, is_over: Callable[[HeldLease], bool]) -> None:
         for held in list(machine.leases.values()):
             if held.lease.id in machine.leases and is_over(held):  # One member's end aborts its gang.
                 self._end_lease(held, how)
 
-    def _end_lease(self, held: Held, how: str) -> None:
+    def _end_lease(self, held: HeldLease, how: str) -> None:
         lease = held.lease
         if lease.kind == "gang":
             reason = f"rank {lease.rank} on node {lease.node} {how}"

@@ -13,7 +13,7 @@ from statistics import fmean, median, median_low
 from typing import NamedTuple
 
 from drumline.control.step_model import Candidate
-from drumline.protocol.control_messages import Processor, Sample, TakeSample
+from drumline.protocol.control_messages import Processor, SpeedSample, TakeSpeedSample
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.sockets import split_address
 
@@ -85,7 +85,7 @@ class Measurements:
             if site in self._landmarks:
                 self._landmarks = heapq.nsmallest(LANDMARKS, self._sites, key=_lot)
 
-    def next_sample(self, node: NodeInfo, now: float) -> TakeSample | None:
+    def next_sample(self, node: NodeInfo, now: float) -> TakeSpeedSample | None:
         """What the node should measure before its next heartbeat, if anything."""
         site = self._sites[name := _site_of(node)]
         if len(self._sites) == 1 or now < site.due_at:  # One machine has none to be compared with.
@@ -96,9 +96,9 @@ class Measurements:
         new = [each for samples in (0, 1) for each in others if len(known.get(each, ())) == samples]
         chosen = new[:LANDMARKS_AT_ONCE] or list(known)[:1]
         site.due_at = now + (FIRST_SAMPLES_INTERVAL_S if new else SAMPLE_INTERVAL_S)
-        return TakeSample([next(iter(self._sites[landmark].addresses.values())) for landmark in chosen])
+        return TakeSpeedSample([next(iter(self._sites[landmark].addresses.values())) for landmark in chosen])
 
-    def note_sample(self, node: NodeInfo, sample: Sample) -> None:
+    def note_sample(self, node: NodeInfo, sample: SpeedSample) -> None:
         self._work_s.setdefault(node.host, deque(maxlen=SPEED_SAMPLES)).append(sample.work_s)
         known = self._sites[_site_of(node)].round_trips
         for address, round_trip_s in sample.round_trips.items():

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from drumline.control.effects import Notify
 from drumline.control.outbox import Outbox
-from drumline.control.slots import Held, Machine, SlotTable
+from drumline.control.slots import HeldLease, Machine, SlotTable
 from drumline.protocol.control_messages import LeasesChanged, WantLeases
 from drumline.protocol.types import Lease
 
@@ -18,7 +18,7 @@ TURN_S = 2.0  # With fewer slots than pools, a pool with none waits this long fo
 
 
 @dataclass(eq=False, slots=True)
-class Share:
+class JobShare:
     """One job's part of the slots, not counting its gangs."""
 
     pools: "dict[str, Pool]" = field(default_factory=dict)
@@ -31,12 +31,12 @@ class Share:
 @dataclass(eq=False, slots=True)
 class Pool:
     want: WantLeases
-    share: Share
+    share: JobShare
     peer: int | None  # None while its holder has not reported to this leader.
     served_at: float  # When it last held something, or began to ask.
     published_at: float = -1
-    leases: dict[str, Held] = field(default_factory=dict)
-    revocable: dict[str, Held] = field(default_factory=dict)  # Those that would free a slot, oldest first.
+    leases: dict[str, HeldLease] = field(default_factory=dict)
+    revocable: dict[str, HeldLease] = field(default_factory=dict)  # Would free a slot. Oldest first.
     claims: list[Machine] = field(default_factory=list)  # Room promised to it, once revoked leases end.
 
     @property
@@ -54,11 +54,11 @@ class Pools:
 
     def __init__(self, outbox: Outbox, table: SlotTable) -> None:
         self._outbox, self._table = outbox, table
-        self._shares: dict[str, Share] = {}
+        self._shares: dict[str, JobShare] = {}
         self._by_peer: dict[int | None, dict[Pool, None]] = {}
         self._claims: dict[Machine, list[Pool]] = {}
         self._roomier: dict[Machine, None] = {}
-        self._revoked: dict[str, Held] = {}
+        self._revoked: dict[str, HeldLease] = {}
         self._changed: dict[Pool, None] = {}
         self._may_grant = False  # Whether slots were freed or requested.
 
@@ -80,7 +80,7 @@ class Pools:
         pool = self._pool(WantLeases(lease.caller, lease.pool, lease.kind, lease.slots, count=0))
         self._hold(pool, self._table.add(lease, self._outbox.now))
 
-    def end(self, held: Held, by_force: bool = False) -> None:
+    def end(self, held: HeldLease, by_force: bool = False) -> None:
         pool = self._pool_of(held)
         if held.take_at is not None:
             pool.share.cut_short = pool.share.cut_short + 1 if by_force else 0
@@ -92,7 +92,7 @@ class Pools:
         self._changed[pool], self._may_grant = None, True
         self._review(pool)
 
-    def lend(self, held: Held, lent: bool) -> None:
+    def lend(self, held: HeldLease, lent: bool) -> None:
         pool = self._pool_of(held)
         self._uncount(pool, held)
         self._table.lend(held, lent)
@@ -241,7 +241,7 @@ class Pools:
                 return True
         return False
 
-    def _victims(self, poor: Pool) -> Iterable[Held]:
+    def _victims(self, poor: Pool) -> Iterable[HeldLease]:
         """Leases that may be revoked for a pool, the richest holder's first."""
         now, slots = self._outbox.now, poor.want.slots
         starved = not poor.leases and not poor.claims and now - poor.served_at > TURN_S
@@ -256,7 +256,7 @@ class Pools:
                 elif starved and lead >= 0:
                     yield from (held for held in rich.revocable.values() if now - held.granted_at > TURN_S)
 
-    def _revoke(self, held: Held, grace_s: float | None) -> None:
+    def _revoke(self, held: HeldLease, grace_s: float | None) -> None:
         pool = self._pool_of(held)
         if grace_s is None:  # The grace grows, so that taking turns cannot cut a long task short for ever.
             grace_s = SHARING_GRACE_S * 2 ** min(pool.share.cut_short, MAX_GRACE_DOUBLINGS)
@@ -283,13 +283,13 @@ class Pools:
         self._table.take(machine, -pool.want.slots, firm=False)
 
     def _pool(self, want: WantLeases) -> Pool:
-        share = self._shares.setdefault(want.caller.job, Share())
+        share = self._shares.setdefault(want.caller.job, JobShare())
         if want.pool not in share.pools:
             share.pools[want.pool] = Pool(want, share, None, self._outbox.now)
             self._connect(share.pools[want.pool], None)
         return share.pools[want.pool]
 
-    def _pool_of(self, held: Held) -> Pool:
+    def _pool_of(self, held: HeldLease) -> Pool:
         return self._shares[held.lease.caller.job].pools[held.lease.pool]
 
     def _connect(self, pool: Pool, peer: int | None) -> None:
@@ -297,20 +297,20 @@ class Pools:
         pool.peer = peer
         self._by_peer.setdefault(peer, {})[pool] = None
 
-    def _hold(self, pool: Pool, held: Held) -> None:
+    def _hold(self, pool: Pool, held: HeldLease) -> None:
         pool.leases[held.lease.id] = held
         self._count(pool, held)
         self._changed[pool] = None
         self._review(pool)
 
-    def _count(self, pool: Pool, held: Held) -> None:
+    def _count(self, pool: Pool, held: HeldLease) -> None:
         if held.take_at is None and held.occupied:
             pool.share.slots += held.occupied
             if held.lease.kind == "batch":
                 pool.revocable[held.lease.id] = held
                 pool.share.revocable[pool] = None
 
-    def _uncount(self, pool: Pool, held: Held) -> None:
+    def _uncount(self, pool: Pool, held: HeldLease) -> None:
         if held.take_at is None:
             pool.share.slots -= held.occupied
         if pool.revocable.pop(held.lease.id, None) and not pool.revocable:

@@ -17,7 +17,7 @@ from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.schema import ClusterRecord, JobRecord, RunRecord, number_of
-from drumline.control.slots import Held, Machine
+from drumline.control.slots import HeldLease, Machine
 from drumline.errors import ClusterUnavailableError, Error, GangRefusedError, ResumeError
 from drumline.protocol.control_messages import (
     DATA_TERM,
@@ -34,7 +34,7 @@ from drumline.protocol.control_messages import (
     OtherDataError,
     Placement,
     Run,
-    Saved,
+    SavedCheckpoint,
     has_raised,
 )
 from drumline.protocol.types import Artifact, Caller, Lease
@@ -46,7 +46,7 @@ class Standby:
     """A generation that has members and may not commit: it is on trial, or has just been replaced."""
 
     generation: int
-    members: dict[int, Held]
+    members: dict[int, HeldLease]
     start: Artifact | None
     ends_at: float
 
@@ -58,7 +58,7 @@ class Standby:
 @dataclass(eq=False, slots=True)
 class GangRun:
     record: RunRecord
-    members: dict[int, Held] = field(default_factory=dict)  # By rank, of the live generation.
+    members: dict[int, HeldLease] = field(default_factory=dict)  # By rank, of the live generation.
     nodes: frozenset[str] = frozenset()  # Of the newest generation that this leader has started.
     standby: Standby | None = None
     abort_reason: str = "it was aborted while another controller led"
@@ -200,7 +200,7 @@ class Runs:
             self._queue.add(ticket)
         ticket.calls.append(call)
 
-    def grant(self, gang: GangRun, machines: list[Machine], lent: bool) -> tuple[int, dict[int, Held]]:
+    def grant(self, gang: GangRun, machines: list[Machine], lent: bool) -> tuple[int, dict[int, HeldLease]]:
         """Number a new generation and give it leases, which share the slots of any members on their nodes."""
         record, generation, members = gang.record, gang.record.generations, {}
         record.generations += 1
@@ -225,7 +225,7 @@ class Runs:
         return generation, members
 
     def reply_placement(
-        self, gang: GangRun, calls: list[RequestId], generation: int, members: dict[int, Held]
+        self, gang: GangRun, calls: list[RequestId], generation: int, members: dict[int, HeldLease]
     ) -> None:
         leases = [members[rank].lease for rank in range(len(members))]
         for call in calls:
@@ -372,12 +372,12 @@ class Runs:
         self.reply_placement(gang, ticket.calls, generation, gang.members)
 
     def _reply_with_saved(
-        self, call: RequestId, gang: GangRun | None, build: Callable[[Saved | None], object]
+        self, call: RequestId, gang: GangRun | None, build: Callable[[SavedCheckpoint | None], object]
     ) -> None:
         artifact = gang.record.saved if gang else None
 
         def reply() -> None:  # An artifact's holders are known only once its commit is durable.
-            saved = Saved(artifact, self._copies.holders(artifact)) if artifact else None
+            saved = SavedCheckpoint(artifact, self._copies.holders(artifact)) if artifact else None
             self._outbox.at_once(Reply(call, build(saved)))
 
         self._outbox.when_durable(reply)

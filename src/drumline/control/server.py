@@ -58,7 +58,7 @@ _REQUEST_TYPES = {
 }
 
 
-class Link(Connection):
+class PeerConnection(Connection):
     """A connection whose answers are written when the state machine says, in order with its notices."""
 
     def __init__(self, server: "ControllerServer", peer: int) -> None:
@@ -85,13 +85,13 @@ class ControllerServer:
     def __init__(self, config: ControllerConfig, records: Records) -> None:
         self._config, self._records = config, records
         self._peers = itertools.count(1)
-        self._links: dict[int, Link] = {}  # Those that have spoken in this term.
+        self._links: dict[int, PeerConnection] = {}  # Those that have spoken in this term.
         self._machine: Controller | None = None
         self._writes: asyncio.Queue[Write] = asyncio.Queue()
         self._broken: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def accept(self, sock: socket.socket) -> None:
-        await Link(self, next(self._peers)).attach(sock)
+        await PeerConnection(self, next(self._peers)).attach(sock)
 
     async def run(self) -> None:
         """Lead whenever elected. Raises if the records fail, or if the state machine does."""
@@ -104,7 +104,7 @@ class ControllerServer:
                 await self._lead(term)
             log.warning("term %d is over", term.number)
 
-    def receive(self, link: Link, call_id: int, request: Request[Any]) -> None:
+    def receive(self, link: PeerConnection, call_id: int, request: Request[Any]) -> None:
         if not self._machine:
             return link.refuse(call_id, NotLeaderError(f"controller {self._config.id} does not lead"))
         if isinstance(request, FindLeader) and request.build != BUILD:
@@ -186,7 +186,7 @@ class ControllerServer:
             ):
                 self._send(link, effect)
 
-    def _send(self, link: Link, effect: Reply | Refuse | Notify | Order | HangUp) -> None:
+    def _send(self, link: PeerConnection, effect: Reply | Refuse | Notify | Order | HangUp) -> None:
         match effect:
             case Reply(call, value):
                 link.answer(call.id, value)

@@ -14,7 +14,7 @@ class Machine:
     free: int  # Less what is promised. Negative until revoked leases have ended.
     firm: int  # What would be free if all batch work were revoked and all lent slots taken back.
     asked_at: float | None = None  # When it was asked to prove that it is alive.
-    leases: "dict[str, Held]" = field(default_factory=dict)
+    leases: "dict[str, HeldLease]" = field(default_factory=dict)
     abort_reasons: dict[str, str] = field(default_factory=dict)  # By lease, until the node is told.
 
     @property
@@ -23,7 +23,7 @@ class Machine:
 
 
 @dataclass(eq=False, slots=True)
-class Held:
+class HeldLease:
     lease: Lease
     machine: Machine
     granted_at: float
@@ -46,7 +46,7 @@ class SlotTable:
 
     def __init__(self, lease_prefix: str) -> None:
         self.machines: OrderedDict[str, Machine] = OrderedDict()  # The least recently given a lease first.
-        self.leases: dict[str, Held] = {}
+        self.leases: dict[str, HeldLease] = {}
         self.firm = 0  # Over all machines.
         self.gang_slots = 0
         self.outdated: dict[str, None] = {}  # Nodes whose orders must be sent again.
@@ -101,29 +101,29 @@ class SlotTable:
         kind: Literal["batch", "actor", "gang"],
         generation: int = 0,
         rank: int = 0,
-    ) -> Held:
+    ) -> HeldLease:
         self._granted += 1
         id = f"{self._lease_prefix}-{self._granted}"
         return self.add(Lease(id, caller, pool, machine.info.id, slots, kind, generation, rank), now)
 
-    def add(self, lease: Lease, now: float) -> Held:
-        held = self.leases[lease.id] = Held(lease, self.machines[lease.node], now)
+    def add(self, lease: Lease, now: float) -> HeldLease:
+        held = self.leases[lease.id] = HeldLease(lease, self.machines[lease.node], now)
         held.machine.leases[lease.id] = held
         self.machines.move_to_end(lease.node)
         self._count(held, lease.slots)
         return held
 
-    def remove(self, held: Held) -> None:
+    def remove(self, held: HeldLease) -> None:
         self.lend(held, False)
         del self.leases[held.lease.id], held.machine.leases[held.lease.id]
         self._count(held, -held.slots)
 
-    def lend(self, held: Held, lent: bool) -> None:
+    def lend(self, held: HeldLease, lent: bool) -> None:
         if held.lent != lent:
             held.lent = lent
             self.take(held.machine, -held.slots if lent else held.slots, firm=False)
 
-    def share(self, held: Held, is_sharing: bool) -> None:
+    def share(self, held: HeldLease, is_sharing: bool) -> None:
         if held.is_sharing != is_sharing:
             was_lent = held.lent
             self.lend(held, False)
@@ -131,7 +131,7 @@ class SlotTable:
             self._count(held, -held.lease.slots if is_sharing else held.lease.slots)
             self.lend(held, was_lent)
 
-    def _count(self, held: Held, slots: int) -> None:
+    def _count(self, held: HeldLease, slots: int) -> None:
         self.take(held.machine, slots, firm=held.lease.kind != "batch")
         if held.lease.kind == "gang":
             self.gang_slots += slots

@@ -60,7 +60,7 @@ def _by_state(name: str, counts: Mapping[str, int]) -> Metric:
 
 
 @dataclass
-class _Snapshot:
+class _Collector:
     status: Status
 
     def collect(self) -> Iterator[Metric]:
@@ -93,4 +93,4 @@ class _Snapshot:
 
 
 def render(status: Status) -> bytes:
-    return generate_latest(_Snapshot(status))
+    return generate_latest(_Collector(status))

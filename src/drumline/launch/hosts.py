@@ -15,7 +15,7 @@ from drumline.launch import sizes
 from drumline.launch.discovery import given_token, parse_addresses
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
-from drumline.launch.local import Wishes, daemon_command, daemon_environment
+from drumline.launch.local import Sizing, daemon_command, daemon_environment
 from drumline.node.config import NodeConfig
 from drumline.rpc.sockets import own_host_towards, split_address
 
@@ -26,7 +26,7 @@ def become_controller(folder: ClusterFolder, address: str, peers: str | None, li
     addresses = sorted(set(parse_addresses(peers or address)))  # So that the order given does not matter.
     if address not in addresses:
         raise LaunchError(f"--peers must list every controller, and lacks this one's --address, {address}")
-    Wishes(controllers=len(addresses))
+    Sizing(controllers=len(addresses))
     if any(split_address(address)[0] == EVERY_INTERFACE for address in addresses):
         raise LaunchError(
             f"others cannot reach {EVERY_INTERFACE}: give this host's own address, and --listen"
@@ -49,7 +49,7 @@ def become_controller(folder: ClusterFolder, address: str, peers: str | None, li
 def become_node(
     folder: ClusterFolder,
     controllers: str,
-    wishes: Wishes,
+    sizing: Sizing,
     id: str | None,
     host: str | None,
     listen: str | None,
@@ -68,8 +68,8 @@ def become_node(
         id=id,
         dir=str(folder.path / "node"),
         controllers=addresses,
-        slots=wishes.slots or sizes.default_slots(nodes=1),
-        store_capacity=sizes.parse_memory(wishes.memory or sizes.default_memory(nodes=1)),
+        slots=sizing.slots or sizes.default_slots(nodes=1),
+        store_capacity=sizes.parse_memory(sizing.memory or sizes.default_memory(nodes=1)),
         host=listen or host,
         advertise=host,
     )

@@ -26,7 +26,7 @@ PROGRAM_VARIABLES = ("DIR", "ADDRESS", "JOB", "ATTEMPT", "NODE")
 
 
 @dataclass(frozen=True)
-class Wishes:
+class Sizing:
     """None keeps what the folder has, or for a new cluster takes the default."""
 
     nodes: int | None = None
@@ -58,7 +58,7 @@ class LocalCluster:
         pid_files = self.folder.pid_file("*").parent.glob("*.pid")
         return {path.stem: daemon for path in pid_files if (daemon := Daemon.running_from(path))}
 
-    def up(self, wishes: Wishes) -> Shape:
+    def up(self, sizing: Sizing) -> Shape:
         """Start whichever processes are down, on what is left of their disks, and wait until they serve."""
         with self.folder.locked():
             running, before = self.running(), self.folder.read_shape()
@@ -66,7 +66,7 @@ class LocalCluster:
                 raise LaunchError(
                     f"{self.folder.path} is part of a cluster that spans hosts: use another --dir"
                 )
-            shape = self._reshape(before, wishes, running) if before else _new_shape(wishes)
+            shape = self._reshape(before, sizing, running) if before else _new_shape(sizing)
             if len(shape.controllers) > 1:
                 find_etcd()
             token = self.folder.read_token() if before else self.folder.ensure_token()
@@ -98,8 +98,8 @@ class LocalCluster:
             child.poll()
         return len(running)
 
-    def _reshape(self, before: Shape, wishes: Wishes, running: dict[str, Daemon]) -> Shape:
-        if wishes.controllers not in (None, len(before.controllers)):
+    def _reshape(self, before: Shape, sizing: Sizing, running: dict[str, Daemon]) -> Shape:
+        if sizing.controllers not in (None, len(before.controllers)):
             raise LaunchError(
                 f"the cluster in {self.folder.path} keeps its records on {len(before.controllers)} "
                 f"controller(s), and that cannot change: use another --dir"
@@ -107,8 +107,8 @@ class LocalCluster:
         addresses = before.controllers
         if not running and len(addresses) == 1 and not ports.is_free(addresses[0]):
             addresses = ports.choose_addresses(1)  # No process remembers the old one.
-        capacity = sizes.parse_memory(wishes.memory) if wishes.memory else before.store_capacity
-        shape = Shape(addresses, wishes.nodes or before.nodes, wishes.slots or before.slots, capacity)
+        capacity = sizes.parse_memory(sizing.memory) if sizing.memory else before.store_capacity
+        shape = Shape(addresses, sizing.nodes or before.nodes, sizing.slots or before.slots, capacity)
         only_grows = shape.nodes >= before.nodes and shape == msgspec.structs.replace(
             before, nodes=shape.nodes
         )
@@ -179,13 +179,13 @@ class LocalCluster:
         return daemon
 
 
-def _new_shape(wishes: Wishes) -> Shape:
-    nodes = wishes.nodes or sizes.default_nodes()
+def _new_shape(sizing: Sizing) -> Shape:
+    nodes = sizing.nodes or sizes.default_nodes()
     return Shape(
-        controllers=ports.choose_addresses(wishes.controllers or 1),
+        controllers=ports.choose_addresses(sizing.controllers or 1),
         nodes=nodes,
-        slots=wishes.slots or sizes.default_slots(nodes),
-        store_capacity=sizes.parse_memory(wishes.memory or sizes.default_memory(nodes)),
+        slots=sizing.slots or sizes.default_slots(nodes),
+        store_capacity=sizes.parse_memory(sizing.memory or sizes.default_memory(nodes)),
     )
 
 

@@ -11,7 +11,7 @@ from drumline.launch import sizes
 from drumline.launch.discovery import Endpoint
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.kept import Claim, clear_away
-from drumline.launch.local import LocalCluster, Wishes
+from drumline.launch.local import LocalCluster, Sizing
 
 _open_clusters: set["PrivateCluster"] = set()
 
@@ -30,12 +30,12 @@ class PrivateCluster:
         memory: str | int | None = None,
         claim: Claim | None = None,
     ) -> None:
-        wishes = Wishes(nodes, slots, memory)
+        sizing = Sizing(nodes, slots, memory)
         self.claim = claim
         self.dir = claim.dir if claim else Path(tempfile.mkdtemp(prefix="drumline-"))
         if before := ClusterFolder(self.dir).read_shape():
             # The nodes hold the checkpoints, so they stay. This program's limits may be other ones.
-            wishes = Wishes(None, sizes.default_slots(before.nodes), sizes.default_memory(before.nodes))
+            sizing = Sizing(None, sizes.default_slots(before.nodes), sizes.default_memory(before.nodes))
         lifeline_end, self._lifeline = os.pipe()
         presence_end, presence = os.pipe()  # Open for as long as any daemon lives.
         self._cluster = LocalCluster(ClusterFolder(self.dir), lifeline_end, [presence])
@@ -49,7 +49,7 @@ class PrivateCluster:
         )
         _open_clusters.add(self)
         try:
-            self.shape = self._cluster.up(wishes)
+            self.shape = self._cluster.up(sizing)
         except BaseException:
             self.close()
             raise

@@ -26,7 +26,7 @@ from drumline.protocol.types import Artifact, NodeInfo
 from drumline.rpc.pool import ConnectionPool
 from drumline.storage import artifact_files as files
 from drumline.storage.artifact_client import CHUNK_BYTES, ask_holder, stream_part
-from drumline.storage.artifact_files import ArtifactManifest, Extent, Layout
+from drumline.storage.artifact_files import ArtifactLayout, ArtifactManifest, PartExtent
 
 log = logging.getLogger(__name__)
 
@@ -41,7 +41,7 @@ Source = Callable[[], AsyncIterator[bytes | memoryview]]
 
 @dataclass(eq=False)
 class _Held:
-    layout: Layout
+    layout: ArtifactLayout
     revision: int | None = None
 
 
@@ -215,12 +215,12 @@ class CheckpointStore:
             raise
         await self._abandon(layout, drafts)
 
-    async def _abandon(self, layout: Layout, drafts: dict[Path, Path]) -> None:
+    async def _abandon(self, layout: ArtifactLayout, drafts: dict[Path, Path]) -> None:
         async with self._naming:
             await self._release(list(layout.files), also_remove=list(drafts.values()))
 
     async def _write_drafts(
-        self, layout: Layout, sources: dict[str, list[Source]], drafts: dict[Path, Path]
+        self, layout: ArtifactLayout, sources: dict[str, list[Source]], drafts: dict[Path, Path]
     ) -> None:
         async def write_part(digest: str) -> None:
             extent = layout.parts[digest]
@@ -273,14 +273,14 @@ async def _given(data: bytes) -> AsyncIterator[bytes]:
     yield data
 
 
-async def _from_disk(extent: Extent) -> AsyncIterator[bytes]:
+async def _from_disk(extent: PartExtent) -> AsyncIterator[bytes]:
     try:
         yield await off_loop(files.read, extent, 0, extent.size)
     except OSError as error:
         raise DataLostError(str(error)) from None
 
 
-async def _write_checked(target: Extent, digest: str, sources: Sequence[Source]) -> None:
+async def _write_checked(target: PartExtent, digest: str, sources: Sequence[Source]) -> None:
     """Fill `target` from the first source whose bytes match the digest."""
     problem = "it is not held, and came with no source"
     for source in sources:

@@ -14,7 +14,7 @@ from drumline.node.config import NodeConfig
 from drumline.node.drivers import Drivers
 from drumline.node.folder import NodeFolder
 from drumline.node.forker import Forkers
-from drumline.node.membership import Membership
+from drumline.node.membership import LeaderSession
 from drumline.node.processes import Processes
 from drumline.node.sampler import Sampler
 from drumline.node.store.service import StoreService
@@ -56,7 +56,7 @@ def _advertised_host(config: NodeConfig) -> str:
     return own_host_towards(config.controllers[0])
 
 
-class Node:
+class NodeDaemon:
     """Owns every service and child process of one node, and ends them when it stops."""
 
     def __init__(
@@ -72,7 +72,7 @@ class Node:
         self._stopping = stopping
         self._attempts = Attempts()
         self._last_assignment = (-1, -1)
-        self._membership = membership = Membership(self, folder, config.controllers, key)
+        self._membership = membership = LeaderSession(self, folder, config.controllers, key)
         self._processes = Processes()
         self._sampler = Sampler()
         self._forkers = Forkers(self._processes, stay_warm=config.store_capacity >= STAY_WARM_STORE_BYTES)

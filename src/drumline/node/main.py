@@ -14,7 +14,7 @@ from drumline import linux
 from drumline.daemons import allow_many_files, keep_log_short, start_logging
 from drumline.errors import Error
 from drumline.node.config import NodeConfig
-from drumline.node.daemon import Node
+from drumline.node.daemon import NodeDaemon
 from drumline.node.folder import NodeFolder
 
 log = logging.getLogger(__name__)
@@ -51,7 +51,7 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
         loop.add_reader(lifeline, stop.set)
     keep_log_short(config.log_file)
     folder = NodeFolder(Path(config.dir).resolve())
-    node = Node(config, folder, key, versions, stop)
+    node = NodeDaemon(config, folder, key, versions, stop)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop.set())
     await stop.wait()

@@ -33,7 +33,7 @@ class _HeartbeatLink(LeaderLink):
         return await self.beat(connection)
 
 
-class Membership:
+class LeaderSession:
     """Owns the link to the leader, and obeys only orders of the highest term that the node has seen."""
 
     def __init__(self, node: Registrant, folder: NodeFolder, controllers: Sequence[str], key: bytes) -> None:

@@ -8,7 +8,7 @@ import os
 import time
 
 from drumline import linux
-from drumline.protocol.control_messages import Sample, TakeSample
+from drumline.protocol.control_messages import SpeedSample, TakeSpeedSample
 from drumline.rpc.connection import spawn
 from drumline.rpc.sockets import least_round_trip_s, new_socket, split_address
 
@@ -22,26 +22,26 @@ class Sampler:
     """Takes one sample at a time, apart from the heartbeat, which must never wait for it."""
 
     def __init__(self) -> None:
-        self._taking: asyncio.Task[Sample] | None = None
+        self._taking: asyncio.Task[SpeedSample] | None = None
         self._turns = itertools.count()
         self._ticks = linux.busy_and_stolen_ticks()
 
-    def start(self, order: TakeSample, leased_slots: int) -> None:
+    def start(self, order: TakeSpeedSample, leased_slots: int) -> None:
         self._taking = self._taking or spawn(self._take(order, leased_slots))
 
-    def collect(self) -> Sample | None:
+    def collect(self) -> SpeedSample | None:
         if not (self._taking and self._taking.done()):
             return None
         taken, self._taking = self._taking, None
         return taken.result()
 
-    async def _take(self, order: TakeSample, leased_slots: int) -> Sample:
+    async def _take(self, order: TakeSpeedSample, leased_slots: int) -> SpeedSample:
         work_s = (
             _time_arithmetic(next(self._turns))
             * self._stretch_by_host()
             * _stretch_by_strangers(leased_slots)
         )
-        return Sample(work_s, {address: await _round_trip_s(address) for address in order.landmarks})
+        return SpeedSample(work_s, {address: await _round_trip_s(address) for address in order.landmarks})
 
     def _stretch_by_host(self) -> float:
         """A virtual machine's host takes cores away for milliseconds, which a short sample mostly misses."""

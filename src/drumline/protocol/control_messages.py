@@ -80,11 +80,11 @@ class Register(Request[int]):
 Shortage = Literal["disk", "store"]
 
 
-class TakeSample(Struct, array_like=True):
+class TakeSpeedSample(Struct, array_like=True):
     landmarks: list[str]  # Addresses of nodes.
 
 
-class Sample(Struct, array_like=True):
+class SpeedSample(Struct, array_like=True):
     work_s: float  # For a fixed piece of arithmetic.
     round_trips: dict[str, float]  # In seconds, by landmark.
 
@@ -92,7 +92,7 @@ class Sample(Struct, array_like=True):
 class Heard(Struct, array_like=True):
     rest_s: float  # To add to the usual wait before the next heartbeat.
     saved_revision: int  # For the node's `Witness`. It is 0 until this leader has made a commit.
-    wanted: TakeSample | None = None  # To come with a later heartbeat.
+    wanted: TakeSpeedSample | None = None  # To come with a later heartbeat.
 
 
 class Heartbeat(Request[Heard]):
@@ -101,7 +101,7 @@ class Heartbeat(Request[Heard]):
     store_bytes: int
     spilled_bytes: int
     shortages: dict[str, Shortage] = {}  # By job.
-    sample: Sample | None = None
+    sample: SpeedSample | None = None
 
 
 class LeaseEnded(Request[None]):
@@ -224,7 +224,7 @@ def has_raised(error: str | None) -> bool:
     return error is not None and error.startswith("TaskError: ")
 
 
-class Saved(Struct, frozen=True):
+class SavedCheckpoint(Struct, frozen=True):
     artifact: Artifact
     holders: list[NodeInfo]  # The live ones, which may be none.
 
@@ -234,7 +234,7 @@ class Run(Struct, frozen=True):
     name: str | None
     state: Literal["open", "finished", "failed"]
     generations: int  # How many have been granted.
-    saved: Saved | None
+    saved: SavedCheckpoint | None
     error: str | None = None
 
 
@@ -260,7 +260,7 @@ class OpenRun(Request[Run]):
 class Placement(Struct, frozen=True):
     generation: int
     leases: list[Lease]  # By rank. Neighbouring ranks share a node, and the most central nodes come first.
-    saved: Saved | None  # Where this generation starts.
+    saved: SavedCheckpoint | None  # Where this generation starts.
 
 
 class AdmitGang(Request[Placement]):
@@ -329,7 +329,7 @@ class GetRun(Request[Run]):
     run: str
 
 
-class FindCheckpoint(Request[Saved | None]):
+class FindCheckpoint(Request[SavedCheckpoint | None]):
     """The newest saved checkpoint of a name, or of a run's id."""
 
     name: str

@@ -1,7 +1,7 @@
 from collections.abc import Iterable
 from typing import Any
 
-from drumline.rpc.tls_keys import Keys
+from drumline.rpc.tls_keys import TrafficKeys
 
 class Cipher:
     """One end of a TLS 1.3 connection whose handshake is over. One thread may send while another receives.
@@ -10,7 +10,7 @@ class Cipher:
     or that holds neither data nor a key update, every read fails with `EBADMSG`.
     """
 
-    def __new__(cls, own: Keys, peer: Keys, records_per_key: int, /) -> Cipher: ...
+    def __new__(cls, own: TrafficKeys, peer: TrafficKeys, records_per_key: int, /) -> Cipher: ...
     def move(self, fd: int, sending: bool, buffers: Iterable[Any], /) -> int:
         """Send from the buffers, or fill them. Returns how many bytes, or minus the error's number.
 

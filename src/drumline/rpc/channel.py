@@ -7,7 +7,7 @@ from typing import Any, Self
 
 from drumline.rpc import frames
 from drumline.rpc.auth import DIAL_TIMEOUT_S, dial
-from drumline.rpc.frames import ConnectionLostError, Header, Kind, R, Request
+from drumline.rpc.frames import ConnectionLostError, FrameKind, Header, R, Request
 from drumline.rpc.sockets import receive_exactly
 
 
@@ -46,7 +46,7 @@ class Channel:
             header, body = self._read_frame()
             self._early_replies[header.call_id] = header, body
         header, body = self._early_replies.pop(call_id)
-        if header.kind == Kind.FAILURE:
+        if header.kind == FrameKind.FAILURE:
             raise frames.decode_failure(body)
         reply: R = frames.decode(frames.reply_type(request_type), body)
         return reply

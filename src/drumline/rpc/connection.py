@@ -11,7 +11,7 @@ from drumline.errors import Error
 from drumline.rpc import frames
 from drumline.rpc.auth import DIAL_TIMEOUT_S, Gate, dial_async
 from drumline.rpc.failure import RemoteError
-from drumline.rpc.frames import HEADER, ConnectionLostError, Header, Kind, R, Request
+from drumline.rpc.frames import HEADER, ConnectionLostError, FrameKind, Header, R, Request
 from drumline.rpc.tls import TlsSocket
 
 if TYPE_CHECKING:
@@ -155,7 +155,7 @@ class Connection(asyncio.Protocol):
                 if end > len(unparsed):
                     break
                 body, at = unparsed[at + HEADER.size : end], end
-                if header.kind <= Kind.NOTICE:
+                if header.kind <= FrameKind.NOTICE:
                     self._serve(header, body)
                 else:
                     self._settle(header, body)
@@ -174,7 +174,7 @@ class Connection(asyncio.Protocol):
         request_type, future = self._calls[header.call_id]
         if future.done():
             pass
-        elif header.kind == Kind.FAILURE:
+        elif header.kind == FrameKind.FAILURE:
             future.set_exception(frames.decode_failure(body))
         else:
             future.set_result(frames.decode(frames.reply_type(request_type), body))

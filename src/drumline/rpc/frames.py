@@ -35,7 +35,7 @@ class FencedError(Error):
     """The sender's term, attempt or generation has been superseded."""
 
 
-class Kind(IntEnum):
+class FrameKind(IntEnum):
     CALL = 1
     NOTICE = 2
     REPLY = 3
@@ -67,7 +67,7 @@ def reply_type(request_type: Any) -> Any:
 _encode = msgspec.msgpack.Encoder().encode
 
 
-def _frame(kind: Kind, code: int, call_id: int, value: object) -> bytes:
+def _frame(kind: FrameKind, code: int, call_id: int, value: object) -> bytes:
     body = _encode(value)
     if len(body) > MAX_BODY_BYTES:
         raise Error(f"a message of {len(body):,} bytes is over the limit of {MAX_BODY_BYTES:,}")
@@ -76,23 +76,23 @@ def _frame(kind: Kind, code: int, call_id: int, value: object) -> bytes:
 
 def request_frame(request: Request[Any], call_id: int = 0) -> bytes:
     """Encode a call, or with no id a notice, which gets no reply."""
-    return _frame(Kind.CALL if call_id else Kind.NOTICE, code_of(type(request)), call_id, request)
+    return _frame(FrameKind.CALL if call_id else FrameKind.NOTICE, code_of(type(request)), call_id, request)
 
 
 def reply_frame(call_id: int, value: object) -> bytes:
-    return _frame(Kind.REPLY, 0, call_id, value)
+    return _frame(FrameKind.REPLY, 0, call_id, value)
 
 
 def failure_frame(call_id: int, error: BaseException) -> bytes:
     """Encode an error. Drumline's own are raised again by class; any other becomes `RemoteError`."""
     if not isinstance(error, Error):
         error = RemoteError(repr(error))
-    return _frame(Kind.FAILURE, 0, call_id, (type(error).__name__, str(error)))
+    return _frame(FrameKind.FAILURE, 0, call_id, (type(error).__name__, str(error)))
 
 
 def parse_header(data: bytes | bytearray | memoryview, offset: int = 0) -> Header:
     header = Header(*HEADER.unpack_from(data, offset))
-    if not Kind.CALL <= header.kind <= Kind.FAILURE or header.body_bytes > MAX_BODY_BYTES:
+    if not FrameKind.CALL <= header.kind <= FrameKind.FAILURE or header.body_bytes > MAX_BODY_BYTES:
         raise ConnectionLostError("the peer sent a malformed or oversized frame")
     return header
 

@@ -97,7 +97,7 @@ def shake_hands(
     from OpenSSL import SSL
 
     from drumline.rpc._tls_records import Cipher
-    from drumline.rpc.tls_keys import Keys
+    from drumline.rpc.tls_keys import TrafficKeys
 
     secrets: dict[str, bytes] = {}
     tls = SSL.Connection(prepare(key))
@@ -109,7 +109,7 @@ def shake_hands(
     suite = tls.get_cipher_name()
     assert suite is not None
     sides = ("SERVER", "CLIENT") if serves else ("CLIENT", "SERVER")
-    own, peer = (Keys(suite, secrets[f"{side}_TRAFFIC_SECRET_0"]) for side in sides)
+    own, peer = (TrafficKeys(suite, secrets[f"{side}_TRAFFIC_SECRET_0"]) for side in sides)
     return TlsSocket(sock, Cipher(own, peer, RECORDS_PER_KEY))
 
 

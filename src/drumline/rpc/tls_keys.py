@@ -14,7 +14,7 @@ SUITES: dict[str, tuple[type[AESGCM | ChaCha20Poly1305], int, SHA256 | SHA384]] 
 }
 
 
-class Keys:
+class TrafficKeys:
     """For the records that go one way, until a key update."""
 
     def __init__(self, suite: str, secret: bytes) -> None:
@@ -26,8 +26,8 @@ class Keys:
         self.encrypt_into, self.decrypt_into = aead.encrypt_into, aead.decrypt_into
         self.iv = self._expand(b"iv", NONCE_BYTES)
 
-    def successor(self) -> "Keys":
-        return Keys(self._suite, self._expand(b"traffic upd", len(self._secret)))
+    def successor(self) -> "TrafficKeys":
+        return TrafficKeys(self._suite, self._expand(b"traffic upd", len(self._secret)))
 
     def _expand(self, label: bytes, size: int) -> bytes:
         label = b"tls13 " + label

@@ -33,7 +33,7 @@ from drumline.runtime.node_links import NodeLinks
 from drumline.runtime.session_calls import CallInSession, answer_call
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.manager import Requester, TaskManager
-from drumline.runtime.tasks.messages import ModulesReloaded, Waiting
+from drumline.runtime.tasks.messages import ModulesReloaded, WorkerWaiting
 from drumline.runtime.worker_links import WorkerLinks
 from drumline.storage.object_client import Store
 
@@ -130,7 +130,7 @@ class Session(ClusterLink):
     def lend(self, leases: list[str], wait: str, is_waiting: bool) -> None:
         """Begin or end a wait of these leases' workers, during which batch work may use their slots."""
         if self._worker:
-            self.client.post(Waiting(leases, wait, is_waiting))
+            self.client.post(WorkerWaiting(leases, wait, is_waiting))
         else:
             self._loans.mark(leases, wait, is_waiting)
 

@@ -24,7 +24,7 @@ _HEADER = struct.Struct("<8sII32s")  # Magic, format, the manifest's length, and
 _MAGIC = b"DRUMBNDL"
 
 
-class Extent(NamedTuple):
+class PartExtent(NamedTuple):
     """Where a part's bytes lie."""
 
     path: Path
@@ -37,11 +37,11 @@ class ArtifactManifest(msgspec.Struct, rename={"artifact": "bundle"}):  # As it 
     sizes: dict[str, int]  # By digest, in the order in which the small parts follow.
 
 
-class Layout(NamedTuple):
+class ArtifactLayout(NamedTuple):
     artifact: Artifact
     path: Path
     header: bytes
-    parts: dict[str, Extent]
+    parts: dict[str, PartExtent]
 
     @property
     def files(self) -> set[Path]:
@@ -51,8 +51,8 @@ class Layout(NamedTuple):
         return self.path.with_suffix(f".{revision}.commit")
 
 
-class Found(NamedTuple):
-    layout: Layout
+class ScannedArtifact(NamedTuple):
+    layout: ArtifactLayout
     revision: int | None
 
 
@@ -60,20 +60,20 @@ def _seal(version: int, manifest: bytes) -> bytes:
     return _HEADER.pack(_MAGIC, version, len(manifest), digest_of(b"%d" % version + manifest).encode())
 
 
-def lay_out(folder: Path, manifest: ArtifactManifest) -> Layout:
+def lay_out(folder: Path, manifest: ArtifactManifest) -> ArtifactLayout:
     encoded = msgspec.json.encode(manifest)
     header = _seal(FORMAT, encoded) + encoded
     path = folder / f"{digest_of(msgspec.json.encode(manifest.artifact))}.bundle"
     parts, end = {}, len(header)
     for digest, size in manifest.sizes.items():
         if size < PACKED_PART_BYTES:
-            parts[digest], end = Extent(path, end, size), end + size
+            parts[digest], end = PartExtent(path, end, size), end + size
         else:
-            parts[digest] = Extent(folder / f"{bytes.fromhex(digest).hex()}.part", 0, size)
-    return Layout(manifest.artifact, path, header, parts)
+            parts[digest] = PartExtent(folder / f"{bytes.fromhex(digest).hex()}.part", 0, size)
+    return ArtifactLayout(manifest.artifact, path, header, parts)
 
 
-def read(extent: Extent, offset: int, length: int) -> bytes:
+def read(extent: PartExtent, offset: int, length: int) -> bytes:
     with extent.path.open("rb") as file:
         file.seek(extent.offset + offset)
         return file.read(max(0, min(length, extent.size - offset)))
@@ -85,7 +85,7 @@ def write(path: Path, offset: int, data: bytes | memoryview) -> None:
         file.write(data)
 
 
-def matches(extent: Extent, digest: str) -> bool:
+def matches(extent: PartExtent, digest: str) -> bool:
     hasher = xxhash.xxh3_128()
     with _damage_suppressed(), extent.path.open("rb") as file:
         file.seek(extent.offset)
@@ -95,8 +95,8 @@ def matches(extent: Extent, digest: str) -> bool:
     return False
 
 
-def is_intact(layout: Layout) -> bool:
-    header = Extent(layout.path, 0, len(layout.header))
+def is_intact(layout: ArtifactLayout) -> bool:
+    header = PartExtent(layout.path, 0, len(layout.header))
     return matches(header, digest_of(layout.header)) and all(
         matches(extent, digest) for digest, extent in layout.parts.items()
     )
@@ -124,7 +124,7 @@ def publish(folder: Path, drafts: dict[Path, Path]) -> None:
     sync(folder)
 
 
-def note_commit(layout: Layout, revision: int) -> None:
+def note_commit(layout: ArtifactLayout, revision: int) -> None:
     layout.commit_note(revision).touch(0o600)
     sync(layout.path.parent)
 
@@ -135,7 +135,7 @@ def remove(paths: Iterable[Path]) -> None:
             path.unlink()
 
 
-def _read_layout(path: Path) -> Layout | None:
+def _read_layout(path: Path) -> ArtifactLayout | None:
     with _damage_suppressed(), path.open("rb") as file:
         if len(header := file.read(_HEADER.size)) < _HEADER.size:
             return None
@@ -149,7 +149,7 @@ def _read_layout(path: Path) -> Layout | None:
     return None
 
 
-def scan(folder: Path) -> tuple[list[Found], list[Path]]:
+def scan(folder: Path) -> tuple[list[ScannedArtifact], list[Path]]:
     """Return the artifacts that match their digests, and the files that belong to none of them."""
     make_folder(folder)
     files = set(folder.iterdir())
@@ -161,7 +161,7 @@ def scan(folder: Path) -> tuple[list[Found], list[Path]]:
     found = []
     for path in sorted(files):
         if path.suffix == ".bundle" and (layout := _read_layout(path)) and is_intact(layout):
-            found.append(Found(layout, revision := revisions.get(path.stem)))
+            found.append(ScannedArtifact(layout, revision := revisions.get(path.stem)))
             files -= layout.files | (set() if revision is None else {layout.commit_note(revision)})
     if found:
         sync(folder)  # The last process may have died between a rename and its fsync.

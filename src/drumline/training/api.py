@@ -11,7 +11,7 @@ import polars as pl
 from drumline.data.api import Dataset
 from drumline.data.block_stream import Plan
 from drumline.errors import DataLostError, ResumeError
-from drumline.protocol.control_messages import FindCheckpoint, GetRun, Run, Saved, has_raised
+from drumline.protocol.control_messages import FindCheckpoint, GetRun, Run, SavedCheckpoint, has_raised
 from drumline.runtime.arguments import seconds, whole_number
 from drumline.runtime.connecting import session_for_run
 from drumline.runtime.serialization import dumps
@@ -175,7 +175,7 @@ def _initial_state(name: str) -> InitialState | ResumeError | DataLostError:
 
 
 def _read_named(session: Session, name: str, read: Callable[[CheckpointReader], Awaitable[T]]) -> T:
-    async def find() -> Saved:
+    async def find() -> SavedCheckpoint:
         if saved := await session.leader.call(FindCheckpoint(name, passed_over)):
             return saved
         raise ResumeError(f"there is no saved checkpoint named {name!r}")

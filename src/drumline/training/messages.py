@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from drumline.protocol.control_messages import Saved, generation_topic
+from drumline.protocol.control_messages import SavedCheckpoint, generation_topic
 from drumline.protocol.node_messages import Part
 from drumline.rpc.frames import R, Request
 from drumline.training.checkpoints.format import Packed, Position, RankState
@@ -48,7 +48,7 @@ class Sender(Struct, frozen=True):
 class Resumption(Struct, frozen=True):
     """One rank's share of the checkpoint that its generation starts from."""
 
-    saved: Saved
+    saved: SavedCheckpoint
     position: Position
     state: RankState
     inline: dict[str, bytes]

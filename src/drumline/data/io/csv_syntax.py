@@ -24,7 +24,7 @@ _CACHED_BYTES = 256 << 10
 Bits = NDArray[Any]  # Words of 64.
 
 
-class Records(NamedTuple):
+class RecordBounds(NamedTuple):
     starts: NDArray[np.intp]
     ends: NDArray[np.intp]
     fields: NDArray[np.intp]  # 0 for a comment or a blank line, and -1 if its quotes make no sense.
@@ -104,7 +104,7 @@ class CsvSyntax(Lines):
     def has_quotes(self, data: bytes) -> bool:
         return self.quote is not None and self.quote in data
 
-    def records(self, data: bytes) -> Records:
+    def records(self, data: bytes) -> RecordBounds:
         """The whole records in `data`, which begins with one."""
         data = self._without_comments(data)
         array = np.frombuffer(data, np.uint8)
@@ -130,9 +130,9 @@ class CsvSyntax(Lines):
         for index in np.flatnonzero(_counts(strays, ends)) if strays is not None else ():
             if not self._sound_record.fullmatch(data, starts[index], ends[index]):
                 fields[index] = -1
-        return Records(starts, ends, fields)
+        return RecordBounds(starts, ends, fields)
 
-    def empty_rows(self, data: bytes, records: Records) -> NDArray[np.bool_]:
+    def empty_rows(self, data: bytes, records: RecordBounds) -> NDArray[np.bool_]:
         """Which records have several fields, and nothing in them."""
         array = np.frombuffer(data, np.uint8)
         starts, ends, fields = records
@@ -148,7 +148,7 @@ class CsvSyntax(Lines):
             empty[index] = {cell.strip() for cell in cells} <= {b"", (self.quote or b"") * 2}
         return empty
 
-    def find(self, data: bytes, records: Records, lines: Collection[bytes]) -> list[int]:
+    def find(self, data: bytes, records: RecordBounds, lines: Collection[bytes]) -> list[int]:
         """The records that equal one of `lines`, but for a byte-order mark and the case of ASCII letters."""
         array, found = np.frombuffer(data, np.uint8), []
         for line in (mark + line for line in lines for mark in (b"", codecs.BOM_UTF8)):

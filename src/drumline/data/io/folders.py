@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterable
 from fnmatch import translate
 
-from drumline.data.io.storage import DeniedError, File, Folder, Storage
+from drumline.data.io.storage import Contents, DeniedError, File, Storage
 from drumline.errors import InputError
 
 WILDCARD = re.compile(r"[*?\[]")
@@ -38,7 +38,7 @@ class FolderSearch:
 
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
-        self._listed: dict[str, Folder] = {}
+        self._listed: dict[str, Contents] = {}
 
     def below(self, folder: str) -> list[File]:
         files, pending = [], [folder]
@@ -93,13 +93,13 @@ class FolderSearch:
                     f"Export the table with {tool}, or pass a list of the files to read."
                 )
 
-    def _list_if_allowed(self, folder: str) -> Folder:
+    def _list_if_allowed(self, folder: str) -> Contents:
         """A user may have no rights to the folders above the input."""
         with contextlib.suppress(DeniedError):
             return self._list(folder, is_tree_wanted=False)
-        return Folder([], [])
+        return Contents([], [])
 
-    def _list(self, folder: str, is_tree_wanted: bool) -> Folder:
+    def _list(self, folder: str, is_tree_wanted: bool) -> Contents:
         if folder not in self._listed:
             self._listed |= self._storage.list(folder, is_tree_wanted)
         return self._listed[folder]

@@ -17,7 +17,7 @@ from typing import Any
 
 import xxhash
 
-from drumline.data.io.storage import BUFFER_BYTES, DeniedError, File, Folder, Inode, changed
+from drumline.data.io.storage import BUFFER_BYTES, Contents, DeniedError, File, Inode, changed
 from drumline.errors import DataLostError, InputError
 from drumline.runtime.connecting import sessions
 from drumline.runtime.context import current_worker, in_worker
@@ -41,8 +41,8 @@ class LocalStorage:
     def find(self, path: str) -> File | None:
         return _look_up(path) if os.path.isfile(path) else None
 
-    def list(self, folder: str, is_tree_wanted: bool) -> dict[str, Folder]:
-        found = Folder([], [])
+    def list(self, folder: str, is_tree_wanted: bool) -> dict[str, Contents]:
+        found = Contents([], [])
         try:
             with (
                 contextlib.suppress(FileNotFoundError, NotADirectoryError),

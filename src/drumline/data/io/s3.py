@@ -9,8 +9,8 @@ from typing import Any
 
 from drumline.data.io.ranges import RangeReader
 from drumline.data.io.s3_client import S3Client
-from drumline.data.io.s3_errors import BusyError, NotFoundError, RefusedError, S3Error
-from drumline.data.io.storage import BUFFER_BYTES, DeniedError, File, Folder, changed
+from drumline.data.io.s3_errors import BadKeysError, BusyError, NotFoundError, S3Error
+from drumline.data.io.storage import BUFFER_BYTES, Contents, DeniedError, File, changed
 from drumline.errors import InputError
 
 
@@ -24,16 +24,16 @@ class S3Storage:
         with _blamed(path):
             try:
                 return self.client.find(path)
-            except RefusedError:
+            except BadKeysError:
                 # To a user who may list only a prefix, S3 does not admit that a key is missing.
                 if next(self.client.list(path, recursive=False), None) is None:
                     raise
                 return None
 
-    def list(self, folder: str, is_tree_wanted: bool) -> dict[str, Folder]:
-        tree: dict[str, Folder] = defaultdict(lambda: Folder([], []), {folder: Folder([], [])})
+    def list(self, folder: str, is_tree_wanted: bool) -> dict[str, Contents]:
+        tree: dict[str, Contents] = defaultdict(lambda: Contents([], []), {folder: Contents([], [])})
 
-        def add(path: str) -> Folder:
+        def add(path: str) -> Contents:
             if path not in tree:
                 add(path.rpartition("/")[0]).folders.append(path)
             return tree[path]
@@ -77,5 +77,5 @@ def _blamed(path: str) -> Iterator[None]:
     except BusyError as error:
         raise InputError(f"{path}: {error}") from None
     except S3Error as error:
-        kind = DeniedError if isinstance(error, RefusedError) else InputError
+        kind = DeniedError if isinstance(error, BadKeysError) else InputError
         raise kind(f"{path}: {error} (check the endpoint, region and keys in storage_options).") from None

@@ -10,9 +10,9 @@ from datetime import datetime
 from functools import cache, lru_cache
 from typing import Any, TypeVar
 
-from drumline.data.io.s3_credentials import Keys, current_keys
-from drumline.data.io.s3_errors import BusyError, NoAnswerError, NotFoundError, RefusedError, as_s3_errors
-from drumline.data.io.s3_options import Endpoint, settings_of
+from drumline.data.io.s3_credentials import AccessKeys, current_keys
+from drumline.data.io.s3_errors import BadKeysError, BusyError, NoAnswerError, NotFoundError, as_s3_errors
+from drumline.data.io.s3_options import S3Endpoint, settings_of
 from drumline.data.io.storage import File
 
 log = logging.getLogger(__name__)
@@ -42,7 +42,7 @@ class S3Client:
         self._has_given_up = False  # Then cleaning up does not wait as long again.
 
     def find(self, path: str) -> File | None:
-        """Raises `RefusedError` also for a missing key, if the user may not list the whole bucket."""
+        """Raises `BadKeysError` also for a missing key, if the user may not list the whole bucket."""
         place = _place(path)
         try:
             reply = self._request(lambda s3: s3.head_object(**place)) if place["Key"] else None
@@ -92,7 +92,7 @@ class S3Client:
     def _request(self, request: Callable[[Any], T]) -> T:
         """Pauses are drawn from the whole of a growing range, so that executors do not return in step."""
         started, login, pause_s = time.monotonic(), self._settings.login, _FIRST_PAUSE_S
-        refused: Keys | None = None
+        refused: AccessKeys | None = None
         renewals, retries, has_told = 0, itertools.count(), False
         while True:
             keys = None
@@ -102,7 +102,7 @@ class S3Client:
                     result = request(_botocore_client(self._settings.endpoint, keys))
                 self._has_answered, self._has_given_up = True, False
                 return result
-            except RefusedError:
+            except BadKeysError:
                 if keys in (None, refused) or (renewals := renewals + 1) > _RENEWALS:
                     raise
                 refused = keys
@@ -128,7 +128,7 @@ class S3Client:
 
 
 @lru_cache(maxsize=8)
-def _botocore_client(endpoint: Endpoint, keys: Keys | None) -> Any:
+def _botocore_client(endpoint: S3Endpoint, keys: AccessKeys | None) -> Any:
     from botocore import UNSIGNED
     from botocore.config import Config
 

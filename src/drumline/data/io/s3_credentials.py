@@ -15,7 +15,7 @@ from drumline.runtime.session_calls import call_in_session
 
 
 @dataclass(frozen=True)
-class Keys:
+class AccessKeys:
     access_key: str
     secret_key: str = field(repr=False)
     token: str | None = field(default=None, repr=False)
@@ -34,23 +34,23 @@ class Role:
 class Login:
     """Where keys come from. A role is assumed with what the other fields give."""
 
-    keys: Keys | None = None
+    keys: AccessKeys | None = None
     are_keys_from_variables: bool = False  # Then the program may have renewed them since.
     profile: str | None = None
     role: Role | None = None
 
 
-_held: dict[Login, Keys | None] = {}
+_held: dict[Login, AccessKeys | None] = {}
 _lock = threading.Lock()
 
 
-def keys_in_variables() -> Keys | None:
+def keys_in_variables() -> AccessKeys | None:
     access_key, secret_key = os.environ.get("AWS_ACCESS_KEY_ID"), os.environ.get("AWS_SECRET_ACCESS_KEY")
     token = os.environ.get("AWS_SESSION_TOKEN") or None
-    return Keys(access_key, secret_key, token) if access_key and secret_key else None
+    return AccessKeys(access_key, secret_key, token) if access_key and secret_key else None
 
 
-def current_keys(login: Login, refused: Keys | None = None) -> Keys | None:
+def current_keys(login: Login, refused: AccessKeys | None = None) -> AccessKeys | None:
     """None if there are none anywhere. Of the callers that report the same refused keys, one renews them."""
     with _lock:
         if login not in _held or (refused and refused == _held[login]):
@@ -58,7 +58,7 @@ def current_keys(login: Login, refused: Keys | None = None) -> Keys | None:
         return _held[login]
 
 
-def _obtain(login: Login, refused: Keys | None) -> Keys | None:
+def _obtain(login: Login, refused: AccessKeys | None) -> AccessKeys | None:
     if login.keys and not login.role and not (refused and login.are_keys_from_variables):
         return login.keys
     if not in_worker():
@@ -70,7 +70,7 @@ def _obtain(login: Login, refused: Keys | None) -> Keys | None:
     return lent
 
 
-def _lend(login: Login, refused: Keys | None) -> Keys | S3Error | None:
+def _lend(login: Login, refused: AccessKeys | None) -> AccessKeys | S3Error | None:
     """An error is returned, so that it reaches the worker whole and is retried there if it may pass."""
     try:
         return current_keys(login, refused)
@@ -79,7 +79,7 @@ def _lend(login: Login, refused: Keys | None) -> Keys | S3Error | None:
 
 
 @as_s3_errors()
-def _resolve(login: Login, refused: Keys | None) -> Keys | None:
+def _resolve(login: Login, refused: AccessKeys | None) -> AccessKeys | None:
     from botocore.session import Session
 
     session = Session(profile=login.profile)  # A new one, so that files are read and programs run again.
@@ -93,13 +93,13 @@ def _resolve(login: Login, refused: Keys | None) -> Keys | None:
     if (credentials := session.get_credentials()) is None:
         return None
     frozen = credentials.get_frozen_credentials()
-    return Keys(frozen.access_key, frozen.secret_key, frozen.token)
+    return AccessKeys(frozen.access_key, frozen.secret_key, frozen.token)
 
 
-def _assume(session: Any, role: Role) -> Keys:
+def _assume(session: Any, role: Role) -> AccessKeys:
     sts = session.create_client("sts", region_name=role.region, endpoint_url=role.endpoint)
     external_id = {"ExternalId": role.external_id} if role.external_id else {}
     granted = sts.assume_role(RoleArn=role.arn, RoleSessionName=role.session_name, **external_id)[
         "Credentials"
     ]
-    return Keys(granted["AccessKeyId"], granted["SecretAccessKey"], granted["SessionToken"])
+    return AccessKeys(granted["AccessKeyId"], granted["SecretAccessKey"], granted["SessionToken"])

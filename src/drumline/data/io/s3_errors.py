@@ -22,7 +22,7 @@ class NotFoundError(S3Error, FileNotFoundError):
     pass
 
 
-class RefusedError(S3Error):
+class BadKeysError(S3Error):
     """The keys have expired, are wrong, or lack the right."""
 
 
@@ -47,7 +47,7 @@ def as_s3_errors() -> Iterator[None]:
         message = str(error).replace(" (reached max retries: 0)", "")  # Botocore's count, not ours.
         if status in (408, 429) or (status >= 500 and status != 501) or code in _PASSING_CODES:
             raise BusyError(message) from None
-        kinds = {400: RefusedError, 401: RefusedError, 403: RefusedError, 404: NotFoundError}
+        kinds = {400: BadKeysError, 401: BadKeysError, 403: BadKeysError, 404: NotFoundError}
         raise kinds.get(status, S3Error)(message) from None
     except (
         exceptions.ConnectionError,

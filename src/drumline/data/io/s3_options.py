@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from drumline.data.io.s3_credentials import Keys, Login, Role, keys_in_variables
+from drumline.data.io.s3_credentials import AccessKeys, Login, Role, keys_in_variables
 from drumline.errors import PlanError
 
 # Polars' names, each also taken with `aws_` in front.
@@ -35,7 +35,7 @@ _ALIASES = {
 
 
 @dataclass(frozen=True)
-class Endpoint:
+class S3Endpoint:
     url: str | None  # None is Amazon's.
     region: str | None
     is_virtual_hosted: bool
@@ -43,7 +43,7 @@ class Endpoint:
 
 @dataclass(frozen=True)
 class Settings:
-    endpoint: Endpoint
+    endpoint: S3Endpoint
     login: Login | None  # None leaves requests unsigned.
     max_retries: int | None
 
@@ -63,7 +63,7 @@ def settings_of(storage_options: Mapping[str, Any]) -> Settings:
     if not str(retries := options.get("max_retries", 0)).isdecimal():
         raise PlanError(f"storage_options: max_retries must be a whole number, not {retries!r}.")
     return Settings(
-        Endpoint(url, region, _is_on(options.get("virtual_hosted_style_request"))),
+        S3Endpoint(url, region, _is_on(options.get("virtual_hosted_style_request"))),
         None if _is_on(options.get("skip_signature")) else _login(options, profile, region),
         int(retries) if "max_retries" in options else None,
     )
@@ -79,7 +79,7 @@ def _login(options: Mapping[str, Any], profile: str | None, region: str | None) 
     if options.keys() & {"access_key_id", "secret_access_key", "session_token"}:
         if not options.keys() >= {"access_key_id", "secret_access_key"}:
             raise PlanError("storage_options: give both aws_access_key_id and aws_secret_access_key.")
-        keys = Keys(
+        keys = AccessKeys(
             options["access_key_id"], options["secret_access_key"], options.get("session_token") or None
         )
         return Login(keys, role=role)

@@ -30,7 +30,7 @@ class File(NamedTuple):
     version: Inode | str | None = None
 
 
-class Folder(NamedTuple):
+class Contents(NamedTuple):
     files: list[File]
     folders: list[str]
 
@@ -41,7 +41,7 @@ class Storage(Protocol):
     def find(self, path: str) -> File | None:
         """None if there is no such file. A folder is none."""
 
-    def list(self, folder: str, is_tree_wanted: bool) -> dict[str, Folder]:
+    def list(self, folder: str, is_tree_wanted: bool) -> dict[str, Contents]:
         """The folder by its path, and with `is_tree_wanted` those below it if they come at no further cost.
 
         A missing folder is empty.

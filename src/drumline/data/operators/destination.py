@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE, SCHEME, S3Client
-from drumline.data.io.s3_errors import RefusedError
+from drumline.data.io.s3_errors import BadKeysError
 from drumline.durable import make_folder, sync
 
 
@@ -36,7 +36,7 @@ class Destination:
         try:
             return self.s3.find(path) is not None
         except (
-            RefusedError
+            BadKeysError
         ):  # A grant of `folder/*` leaves out `folder`. Wrong keys fail at the next request.
             return False
 

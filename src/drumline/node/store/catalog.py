@@ -18,7 +18,7 @@ log = logging.getLogger(__name__)
 CACHE_LIFE_S = 5.0
 
 
-class Stored(NamedTuple):
+class StoredObject(NamedTuple):
     info: ObjectInfo
     extent: Extent
 
@@ -29,13 +29,13 @@ class Catalog:
     def __init__(self, folder: Path, capacity: int, address: str) -> None:
         self.address = address
         self.space = Space(folder, capacity, address, on_forget=self._forget_copy, on_damage=self._discard)
-        self._groups: dict[str, dict[str, Stored]] = {}
+        self._groups: dict[str, dict[str, StoredObject]] = {}
         self._copies: dict[str, Extent] = {}
 
     def add(self, info: ObjectInfo, extent: Extent) -> ObjectInfo:
         """Name an extent, unless the name is taken. Returns the object that has the name."""
         group, _, key = info.name.rpartition("/")
-        stored = self._groups.setdefault(group, {}).setdefault(key, Stored(info, extent))
+        stored = self._groups.setdefault(group, {}).setdefault(key, StoredObject(info, extent))
         if stored.extent is extent:
             extent.name = info.name
             self.space.budget.seal(extent)
@@ -70,7 +70,7 @@ class Catalog:
     async def list(self, prefix: str) -> list[ObjectInfo]:
         """Forgets objects whose spill files are gone or cut short, so that they can be made again."""
 
-        def matching() -> Iterator[Stored]:
+        def matching() -> Iterator[StoredObject]:
             groups = (objects for group, objects in self._groups.items() if group.startswith(prefix))
             return (stored for objects in groups for stored in objects.values())
 
@@ -82,7 +82,7 @@ class Catalog:
     def annotate(self, name: str, note: bytes) -> None:
         group, _, key = name.rpartition("/")
         if stored := self._groups.get(group, {}).get(key):
-            self._groups[group][key] = Stored(ObjectInfo(name, stored.info.size, note), stored.extent)
+            self._groups[group][key] = StoredObject(ObjectInfo(name, stored.info.size, note), stored.extent)
 
     def demote(self, group: str) -> None:
         for stored in self._groups.get(group, {}).values():

@@ -85,7 +85,7 @@ class Fetcher:
             sock = self._idle.take(source) or await self._dial(source)
             await send_async(sock, [frames.request_frame(ReadRanges(ranges, may_wait), 1)], SILENT_SOURCE_S)
             header, body = await receive_frame_async(sock, SILENT_SOURCE_S)
-            if header.kind == frames.Kind.FAILURE:
+            if header.kind == frames.FrameKind.FAILURE:
                 raise frames.decode_failure(body)
             yield sock, frames.decode(list[int], body)
             self._idle.give(source, sock)

@@ -155,7 +155,7 @@ def _join_driver(worker: WorkerContext) -> Client:
         routes = Routes()
         connection = await connect(driver, worker.key, routes, timeout_s=None)
         connection.on_close(lambda: thread.fail(ClusterUnavailableError("the job's program has gone")))
-        first_id = await connection.call(m.Join(worker.lease))
+        first_id = await connection.call(m.RegisterWorker(worker.lease))
         client = Client(driver, worker.caller.job, thread, first_id, partial(_send, connection))
         routes.add(m.Answer, lambda _, answer: client.on_answer(answer))
         return client
@@ -165,7 +165,7 @@ def _join_driver(worker: WorkerContext) -> Client:
 
 def _send(connection: Connection, orders: list[m.Order]) -> None:
     try:
-        connection.notify(m.Orders(orders))
+        connection.notify(m.OrderBatch(orders))
     except Error:  # Together they are more than a frame holds. No single order is.
         _send(connection, orders[: len(orders) // 2])
         _send(connection, orders[len(orders) // 2 :])

@@ -30,7 +30,7 @@ class Want(NamedTuple):
     leases: int
 
 
-class Release(NamedTuple):
+class ReleaseLease(NamedTuple):
     lease: str
 
 
@@ -43,7 +43,7 @@ class GiveUp(NamedTuple):
     why: str
 
 
-Instruction = Send | Want | Release | Interrupt | GiveUp
+Instruction = Send | Want | ReleaseLease | Interrupt | GiveUp
 
 
 @dataclass(eq=False)
@@ -232,4 +232,4 @@ class Dispatcher:
     def _release(self, lease: str) -> None:
         self._idle_since.pop(lease, None)
         del self._workers[lease]
-        self._instructions.append(Release(lease))
+        self._instructions.append(ReleaseLease(lease))

@@ -73,12 +73,12 @@ class TaskManager:
             m.Unreadable: lambda _, order: self.references.unreadable(order.id, order.stored),
             m.CreateActor: self._create_actor,
             m.FindActor: self._find_actor,
-            m.Waiting: self._on_waiting,
+            m.WorkerWaiting: self._on_waiting,
             m.ModulesReloaded: lambda *_: self._replace_pooled_workers(),
         }
-        self._cluster.routes.add(m.Join, self._join)
+        self._cluster.routes.add(m.RegisterWorker, self._join)
         self._cluster.routes.add(
-            m.Orders, lambda link, batch: self.take_orders(self._requesters[link], batch.orders)
+            m.OrderBatch, lambda link, batch: self.take_orders(self._requesters[link], batch.orders)
         )
         self._cluster.routes.add(m.Reported, self._on_reported)
         self._cluster.on_nodes(self._on_nodes)
@@ -127,7 +127,7 @@ class TaskManager:
             del self._names[actor.order.name]
             self.references.drop([actor.order.constructor.actor])
 
-    def _join(self, connection: Connection, request: m.Join) -> int:
+    def _join(self, connection: Connection, request: m.RegisterWorker) -> int:
         self._requesters[connection] = requester = Requester(connection.notify, request.lease)
 
         def leave() -> None:
@@ -293,7 +293,7 @@ class TaskManager:
                 self._job.note_reader(local_store.id, values)
         requester.answer(m.Answer(question.order.ticket, values))
 
-    def _on_waiting(self, requester: Requester, order: m.Waiting) -> None:
+    def _on_waiting(self, requester: Requester, order: m.WorkerWaiting) -> None:
         if order.is_waiting:
             requester.waits[order.wait] = order.leases
         else:

@@ -130,7 +130,7 @@ class FindActor(_Compact, tag=11):
     name: str
 
 
-class Waiting(_Compact, tag=12):
+class WorkerWaiting(_Compact, tag=12):
     """A worker's own query or `train` call begins or ends a wait, during which these leases are lent."""
 
     leases: list[str]
@@ -156,18 +156,18 @@ Order = (
     | Unreadable
     | CreateActor
     | FindActor
-    | Waiting
+    | WorkerWaiting
     | ModulesReloaded
 )
 
 
-class Join(Request[int]):
+class RegisterWorker(Request[int]):
     """From a worker whose code uses tasks, actors or refs. Returns the first id that it may give out."""
 
     lease: Lease
 
 
-class Orders(Request[None]):
+class OrderBatch(Request[None]):
     orders: list[Order]
 
 
@@ -186,6 +186,6 @@ class RunCalls(Request[None]):
 
 
 class Reported(Request[None]):
-    """A worker that has joined reports among its `Orders` instead, behind its holds on refs."""
+    """A worker that has joined reports among its `OrderBatch` instead, behind its holds on refs."""
 
     report: Report

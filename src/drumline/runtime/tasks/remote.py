@@ -108,7 +108,7 @@ def _new_call(
         if type(argument) is not ObjectRef:
             return argument
         needs.append(argument)
-        return runner.Input(len(needs) - 1)
+        return runner.RefArgument(len(needs) - 1)
 
     arguments = [marked(arg) for arg in args], {name: marked(arg) for name, arg in kwargs.items()}
     has_room = client.references is not None and client.references.argument_bytes < ALL_KEPT_ARGUMENT_BYTES

@@ -20,7 +20,7 @@ SLOW_BATCH_S = 0.01
 running: TaskSpec | None = None
 
 
-class Input(NamedTuple):
+class RefArgument(NamedTuple):
     """Stands, among a call's arguments, for the value of one of its `needs`."""
 
     position: int
@@ -159,6 +159,6 @@ def _arguments(call: TaskSpec) -> tuple[Any, Any]:
         return args, kwargs
 
     def resolved(argument: Any) -> Any:
-        return inputs[argument.position] if type(argument) is Input else argument
+        return inputs[argument.position] if type(argument) is RefArgument else argument
 
     return [resolved(arg) for arg in args], {name: resolved(arg) for name, arg in kwargs.items()}

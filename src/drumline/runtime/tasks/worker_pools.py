@@ -117,7 +117,7 @@ class WorkerPool:
                     self._workers[lease].send(tasks)
                 case dispatch.Want(count):
                     self._pool.want(count)
-                case dispatch.Release(lease) if lease in self._leases:
+                case dispatch.ReleaseLease(lease) if lease in self._leases:
                     self._pool.release(self._leases[lease])
                 case dispatch.Interrupt(lease):
                     job.workers.signal(self._leases[lease], signal.SIGINT)

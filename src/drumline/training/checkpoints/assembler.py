@@ -18,7 +18,7 @@ from drumline.training.messages import SnapshotTaken
 
 
 @dataclass(frozen=True)
-class Snapshot:
+class StagedCheckpoint:
     """Every rank's state at one step boundary."""
 
     ranks: list[SnapshotTaken]
@@ -78,14 +78,14 @@ class Snapshot:
         return artifact, [Part(artifact.root, len(root), inline=root), *parts.values()]
 
 
-class SnapshotAssembler:
+class CheckpointAssembler:
     """Serves one generation, so the snapshots of two attempts never mix."""
 
     def __init__(self, size: int) -> None:
         self._size = size
         self._partial: dict[int, dict[int, SnapshotTaken]] = {}
 
-    def add(self, taken: SnapshotTaken) -> Snapshot | None:
+    def add(self, taken: SnapshotTaken) -> StagedCheckpoint | None:
         """Return the snapshot that this completes, if any."""
         ranks = self._partial.setdefault(taken.serial, {})
         other = next(iter(ranks.values()), taken)
@@ -98,7 +98,7 @@ class SnapshotAssembler:
         if len(ranks) < self._size:
             return None
         del self._partial[taken.serial]
-        return Snapshot([ranks[rank] for rank in range(self._size)])
+        return StagedCheckpoint([ranks[rank] for rank in range(self._size)])
 
 
 def _where(taken: SnapshotTaken) -> str:

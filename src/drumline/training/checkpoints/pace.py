@@ -2,7 +2,7 @@
 
 from collections import deque
 
-from drumline.training.checkpoints.assembler import Snapshot
+from drumline.training.checkpoints.assembler import StagedCheckpoint
 
 DEFAULT_INTERVAL_S = 0.5
 # Checkpoints may cost 1% of the time. Snapshots get this much, and the nodes' copying gets the rest.
@@ -24,7 +24,7 @@ class CheckpointPace:
         self._new_bytes = 0
         self.last_s = 0.0  # To take and save the last checkpoint.
 
-    def on_saved(self, snapshot: Snapshot, saving_s: float) -> None:
+    def on_saved(self, snapshot: StagedCheckpoint, saving_s: float) -> None:
         # The shortest wait is the network's. The rest of a wait is for a slower rank, as in any step.
         cost_s = max(rank.cost_s for rank in snapshot.ranks) + min(rank.waited_s for rank in snapshot.ranks)
         self.last_s = cost_s + saving_s

@@ -8,7 +8,7 @@ from functools import cached_property
 from typing import TypeVar
 
 from drumline.errors import DataLostError
-from drumline.protocol.control_messages import Saved
+from drumline.protocol.control_messages import SavedCheckpoint
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import read_part
 from drumline.training.checkpoints.format import Manifest, Position, decode_manifest
@@ -25,7 +25,7 @@ class CheckpointReader:
     """Its reads raise `DataLostError` if no holder has a good copy."""
 
     session: Session
-    saved: Saved
+    saved: SavedCheckpoint
     manifest: Manifest
 
     async def read(self, digests: Iterable[str]) -> dict[str, bytes]:
@@ -73,7 +73,7 @@ class CheckpointReader:
         return await read_part(self.session.pool, self.saved.holders, self.saved.artifact, digest)
 
 
-async def open_checkpoint(session: Session, saved: Saved) -> CheckpointReader:
+async def open_checkpoint(session: Session, saved: SavedCheckpoint) -> CheckpointReader:
     if not saved.holders:
         raise DataLostError("no live node holds it")
     root = await read_part(session.pool, saved.holders, saved.artifact, saved.artifact.root)
@@ -81,7 +81,9 @@ async def open_checkpoint(session: Session, saved: Saved) -> CheckpointReader:
 
 
 async def read_with_retries(
-    session: Session, find: Callable[[], Awaitable[Saved]], read: Callable[[CheckpointReader], Awaitable[T]]
+    session: Session,
+    find: Callable[[], Awaitable[SavedCheckpoint]],
+    read: Callable[[CheckpointReader], Awaitable[T]],
 ) -> T:
     """Read the checkpoint that `find` names, waiting a while for a holder to return."""
     deadline = time.monotonic() + READ_TIMEOUT_S

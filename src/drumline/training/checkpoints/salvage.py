@@ -6,12 +6,12 @@ from typing import Any
 
 from drumline.errors import Error
 from drumline.storage import artifact_files
-from drumline.storage.artifact_files import CHECKPOINT_FOLDER, Layout
+from drumline.storage.artifact_files import CHECKPOINT_FOLDER, ArtifactLayout
 from drumline.training.checkpoints.format import decode_manifest
 from drumline.training.checkpoints.packing import unpack
 
 
-def saved_in(folders: Iterable[Path]) -> list[Layout]:
+def saved_in(folders: Iterable[Path]) -> list[ArtifactLayout]:
     """The intact copies of checkpoints whose commit is noted. Each run's highest step comes first."""
     copies = []
     for folder in folders:
@@ -24,7 +24,7 @@ def saved_in(folders: Iterable[Path]) -> list[Layout]:
     )
 
 
-def state_of(copy: Layout) -> dict[str, Any]:
+def state_of(copy: ArtifactLayout) -> dict[str, Any]:
     """Rank 0's tracked objects."""
 
     def read(digest: str) -> bytes:

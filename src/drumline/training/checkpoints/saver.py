@@ -12,7 +12,7 @@ from drumline.protocol.types import Artifact
 from drumline.rpc.frames import FencedError
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import store_artifact
-from drumline.training.checkpoints.assembler import Snapshot, SnapshotAssembler
+from drumline.training.checkpoints.assembler import CheckpointAssembler, StagedCheckpoint
 from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.failures import GenerationLostError
 from drumline.training.messages import SnapshotTaken
@@ -44,8 +44,8 @@ class Saver:
     def __init__(self, session: Session, owner: SavingRun, member_nodes: list[str], group: str) -> None:
         self.has_final = False
         self._session, self._owner, self._member_nodes, self._group = session, owner, member_nodes, group
-        self._assembler = SnapshotAssembler(len(member_nodes))
-        self._waiting: asyncio.Queue[Snapshot] = asyncio.Queue()
+        self._assembler = CheckpointAssembler(len(member_nodes))
+        self._waiting: asyncio.Queue[StagedCheckpoint] = asyncio.Queue()
         self._awaited_answer: tuple[int, asyncio.Future[float]] | None = None
         self._stalled = False
         self._retry_at = self._retry_delay_s = 0.0
@@ -84,7 +84,7 @@ class Saver:
         for node in set(self._member_nodes):
             self._session.collector.delete(node, [], [self._group])
 
-    async def _try_to_save(self, snapshot: Snapshot) -> None:
+    async def _try_to_save(self, snapshot: StagedCheckpoint) -> None:
         """Training goes on past a checkpoint that cannot be saved. The last saved one stays."""
         if time.monotonic() < self._retry_at:
             return
@@ -100,7 +100,7 @@ class Saver:
             self._retry_delay_s = min(2 * self._retry_delay_s or FIRST_RETRY_S, LONGEST_RETRY_S)
             self._retry_at = time.monotonic() + self._retry_delay_s
 
-    async def _save_final(self, snapshot: Snapshot) -> Artifact:
+    async def _save_final(self, snapshot: StagedCheckpoint) -> Artifact:
         deadline = time.monotonic() + FINAL_SAVE_TIMEOUT_S
         # Every try sends the same artifact, because a commit that timed out may still have been recorded.
         made = snapshot.to_artifact(self._owner.records())
@@ -143,7 +143,7 @@ class Saver:
             self._awaited_answer[1].set_result(self._owner.pace.interval_s)
             self._awaited_answer = None
 
-    def _warn_of_obstacle(self, snapshot: Snapshot) -> None:
+    def _warn_of_obstacle(self, snapshot: StagedCheckpoint) -> None:
         if snapshot.obstacle and not snapshot.final:
             outcome = "No checkpoint is saved until that ends"
             if snapshot.position.batch is not None:
@@ -152,7 +152,7 @@ class Saver:
                 outcome, f"cannot be saved at step {snapshot.position.step}: {snapshot.obstacle}. {outcome}"
             )
 
-    def _delete(self, snapshot: Snapshot) -> None:
+    def _delete(self, snapshot: StagedCheckpoint) -> None:
         for node, rank in zip(self._member_nodes, snapshot.ranks, strict=True):
             if names := [name for part in rank.parts for _, name in part.objects]:
                 self._session.collector.delete(node, names)

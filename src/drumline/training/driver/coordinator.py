@@ -20,7 +20,7 @@ from drumline.protocol.control_messages import (
     OtherDataError,
     Placement,
     Run,
-    Saved,
+    SavedCheckpoint,
 )
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, ReportProgress
@@ -283,7 +283,7 @@ class Coordinator:
         slots = sizes[0] * self._spec.slots_per_worker
         return await admit(session, self._progress.run, after, slots, timeout_s, lent, sizes)
 
-    async def _open_start(self, number: int, saved: Saved | None) -> CheckpointReader | None:
+    async def _open_start(self, number: int, saved: SavedCheckpoint | None) -> CheckpointReader | None:
         try:
             return await open_checkpoint(self._session, saved) if saved else None
         except DataLostError as error:
@@ -362,7 +362,7 @@ class Coordinator:
             raise self._inputs.failed.result()
         return task.result()
 
-    async def _newest_saved(self) -> Saved:
+    async def _newest_saved(self) -> SavedCheckpoint:
         run = await self._session.leader.call(GetRun(self._progress.run))
         if run.saved is None:
             raise DataLostError(f"the checkpoint of run {run.name or run.id} has been deleted")

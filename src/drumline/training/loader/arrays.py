@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from drumline.training.loader import _pick
-from drumline.training.loader.blocks import Arrays, Columns, Layout, whole_rows
+from drumline.training.loader.blocks import Arrays, BlockLayout, Columns, whole_rows
 
 _ALIGNMENT = 64  # Some BLAS libraries round differently at different ones.
 
@@ -55,7 +55,7 @@ def arrange(parts: Sequence[Arrays], columns: Columns, order: NDArray[np.intp]) 
 class Picker:
     """`arrange` for a fixed number of records that have no heap, cheap enough to run in every step."""
 
-    def __init__(self, layout: Layout, rows: int) -> None:
+    def __init__(self, layout: BlockLayout, rows: int) -> None:
         self._size, self._columns, fields = 0, [], []
         for column, (field, offset, *_) in zip(
             layout.columns, (layout.record.fields or {}).values(), strict=False

@@ -11,7 +11,7 @@ from drumline.training.loader.arrays import join, no_rows
 from drumline.training.loader.blocks import Arrays, Columns
 from drumline.training.loader.messages import CountRows, RowTicket
 from drumline.training.loader.plan import Rules
-from drumline.training.loader.reader import EpochEnd, Recipient, RowReader, Rows
+from drumline.training.loader.reader import EpochEnd, Recipient, RowBatch, RowReader
 from drumline.training.loader.resizing import Resizes, batches_before, rows_before
 
 BUFFERS_AHEAD = 6
@@ -35,7 +35,7 @@ class Batches:
         reader.piece_rows = size * -(-FEWEST_ROWS_COPIED // size)
         self._read_ahead_of(0)
         self._making = self._make(reader.row // size, start_step)
-        self._prepared: Rows | Exception | None = None
+        self._prepared: RowBatch | Exception | None = None
         self._may_wait = True
 
     def __iter__(self) -> Iterator[Arrays]:
@@ -56,16 +56,16 @@ class Batches:
                 self._prepared = error
             self._may_wait = True
 
-    def _make(self, step: int, start_step: int) -> Iterator[Rows | None]:
+    def _make(self, step: int, start_step: int) -> Iterator[RowBatch | None]:
         """Yields None where it would have to wait and may not. Batches before `start_step` are dropped."""
         rules, size, reader = self._rules, self._size, self._reader
         # A batch is held back until enough rows are known to follow that it cannot be in a shared tail.
         following = (rules.tail_steps(size) - 1) * size + rules.fewest_batch_rows
-        held: deque[Rows] = deque()
+        held: deque[RowBatch] = deque()
         for cut in self._cut():
             if cut is None:
                 yield None
-            elif isinstance(cut, Rows):
+            elif isinstance(cut, RowBatch):
                 held.append(cut)
                 while held and held[0].length == size and step * size + following <= reader.known_rows:
                     batch, step = held.popleft(), step + 1
@@ -75,7 +75,7 @@ class Batches:
                 lengths = rules.batch_lengths(cut.rows, self._rank, size, step)
                 yield from islice(_recut(held, lengths, cut.columns), max(0, start_step - step), None)
 
-    def _cut(self) -> Iterator[Rows | EpochEnd | None]:
+    def _cut(self) -> Iterator[RowBatch | EpochEnd | None]:
         """Full batches, then any rows that are left, then the epoch's end."""
         size = self._size
         begun: list[Arrays] = []  # The parts of a batch that spans buffers.
@@ -94,14 +94,14 @@ class Batches:
                 if begun_rows < size:
                     continue
                 batch, begun, begun_rows = join(begun), [], 0
-                yield Rows(size, batch)
+                yield RowBatch(size, batch)
             while (end := at + size) <= length:
-                yield Rows(size, {name: values[at:end] for name, values in columns})
+                yield RowBatch(size, {name: values[at:end] for name, values in columns})
                 at = end
             if at < length:
                 begun, begun_rows = [{name: values[at:] for name, values in columns}], length - at
         if begun:
-            yield Rows(begun_rows, join([*begun, no_rows(taken.columns)]))
+            yield RowBatch(begun_rows, join([*begun, no_rows(taken.columns)]))
         yield taken
 
     def _read_ahead_of(self, batch_bytes: int) -> None:
@@ -110,7 +110,7 @@ class Batches:
         self._reader.ahead_bytes = min(wanted, self._most_ahead_bytes)
 
 
-def _recut(held: deque[Rows], lengths: list[int], columns: Columns) -> Iterator[Rows]:
+def _recut(held: deque[RowBatch], lengths: list[int], columns: Columns) -> Iterator[RowBatch]:
     """An epoch's last batches. Only those whose rows change are copied."""
     kept = 0
     while held and held[0].length == lengths[kept]:
@@ -118,7 +118,7 @@ def _recut(held: deque[Rows], lengths: list[int], columns: Columns) -> Iterator[
         kept += 1
     rest, at = join([*(batch.arrays for batch in held), no_rows(columns)]), 0
     for length in lengths[kept:]:
-        yield Rows(length, join([{name: values[at : at + length] for name, values in rest.items()}]))
+        yield RowBatch(length, join([{name: values[at : at + length] for name, values in rest.items()}]))
         at += length
 
 

@@ -46,7 +46,7 @@ class Column(msgspec.Struct, array_like=True, frozen=True):
 Columns = tuple[Column, ...]
 
 
-class Layout:
+class BlockLayout:
     """The columns of a block, and where each lies in a record."""
 
     def __init__(self, columns: Columns) -> None:
@@ -84,8 +84,8 @@ class Layout:
 
 
 @lru_cache(maxsize=256)
-def layout_of(columns: bytes) -> Layout:
-    return Layout(msgspec.msgpack.decode(columns, type=Columns))
+def layout_of(columns: bytes) -> BlockLayout:
+    return BlockLayout(msgspec.msgpack.decode(columns, type=Columns))
 
 
 class _Note(msgspec.Struct, array_like=True):

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from drumline.protocol.store_messages import Range
 from drumline.storage.object_client import Gathering, Store
 from drumline.training.loader import chunks
-from drumline.training.loader.blocks import Arrays, Layout, layout_of
+from drumline.training.loader.blocks import Arrays, BlockLayout, layout_of
 from drumline.training.loader.messages import LocatedBuffer, NextRows
 
 
@@ -79,7 +79,7 @@ class BufferRead:
         if self._is_compressed and not self._records and self.done:
             self._unpack(share)
 
-    def plain_records(self) -> tuple[Layout, NDArray[np.void]] | None:
+    def plain_records(self) -> tuple[BlockLayout, NDArray[np.void]] | None:
         """If the records hold all values, in the types that are wanted."""
         layout = self._layouts[0]
         if len(self._layouts) > 1 or layout.heap_columns or layout.columns != self.columns:

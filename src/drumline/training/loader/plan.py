@@ -82,7 +82,7 @@ class Rules(Struct, frozen=True):
         # Rows of ten times the stores must pass without spilling. A large gang needs many sources.
         return max(self.narrowest, min(partitions // self.first_epoch_windows, self.wide), self.workers // 2)
 
-    def is_full(self, window: "Window", epoch: int, partitions: int) -> bool:
+    def is_full(self, window: "ShuffleWindow", epoch: int, partitions: int) -> bool:
         count = window.stop - window.start
         large = window.size >= max(self.window_bytes, 2 * self.workers * self.buffer_bytes)
         if large and window.size * partitions > self.small_dataset_bytes * count:
@@ -137,7 +137,7 @@ class Rules(Struct, frozen=True):
         return np.random.PCG64([self.seed % 2**64, *stream]).random_raw(shape)
 
 
-class Window(NamedTuple):
+class ShuffleWindow(NamedTuple):
     start: int  # Its partitions are `EpochPlan.order[start:stop]`.
     stop: int
     first_index: int
@@ -182,8 +182,8 @@ class EpochPlan:
         self.rules = rules
         self.epoch = epoch
         self.order, self._group_ends = _in_groups(rules, epoch, partitions)
-        self.windows: list[Window] = []
-        self.forming = Window(0, 0, 0, 0, 0)  # What is known so far of the window after those.
+        self.windows: list[ShuffleWindow] = []
+        self.forming = ShuffleWindow(0, 0, 0, 0, 0)  # What is known so far of the window after those.
         self._blocks_of, self._labels_of = blocks_of, labels_of
         self._labels = _LabelCounts()
 
@@ -205,14 +205,14 @@ class EpochPlan:
                 self._labels.add(label for block in blocks for label in self._labels_of(block))
             if stop < group_end:
                 continue
-            window = Window(start, stop, row_index, rows, size)
+            window = ShuffleWindow(start, stop, row_index, rows, size)
             if stop == partitions or self._may_end(window):
                 self.windows.append(window)
                 self._labels.begin_window()
                 start, row_index, rows, size = stop, row_index + rows, 0, 0
-        self.forming = Window(start, stop, row_index, rows, size)
+        self.forming = ShuffleWindow(start, stop, row_index, rows, size)
 
-    def _may_end(self, window: Window) -> bool:
+    def _may_end(self, window: ShuffleWindow) -> bool:
         rules, count = self.rules, window.stop - window.start
         if count >= rules.widest:
             return True
@@ -222,7 +222,7 @@ class EpochPlan:
             return False
         return rules.is_full(window, self.epoch, len(self.order))
 
-    def labels_in(self, window: Window) -> int:
+    def labels_in(self, window: ShuffleWindow) -> int:
         """Estimate how many sorted labels the window has, in the column that has most."""
         labels = {label for _, _, block in self.blocks(window) for label in self._labels_of(block)}
         counts: Counter[str] = Counter()
@@ -238,7 +238,7 @@ class EpochPlan:
         """The window of a row, or `len(windows)` if that is not formed yet or the epoch is over."""
         return bisect_right(self.windows, row_index, key=lambda window: window.end_index)
 
-    def blocks(self, window: Window) -> Iterator[tuple[int, int, Block]]:
+    def blocks(self, window: ShuffleWindow) -> Iterator[tuple[int, int, Block]]:
         """Each block with rows, in the dataset's order, after its partition and its index there."""
         for partition in sorted(self.order[window.start : window.stop]):
             for index, block in enumerate(self._blocks_of(partition) or ()):

@@ -18,7 +18,7 @@ from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Gathering, Store
 from drumline.training.loader.arrays import Picker, arrange
-from drumline.training.loader.blocks import Arrays, Columns, Layout
+from drumline.training.loader.blocks import Arrays, BlockLayout, Columns
 from drumline.training.loader.buffer_read import BufferRead, Scratch
 from drumline.training.loader.messages import AskForRows, RowsAwaited, RowsReached, RowsUnreadable, RowTicket
 from drumline.training.loader.resizing import Resizes
@@ -39,7 +39,7 @@ class Recipient(NamedTuple):
     store: Store
 
 
-class Rows(NamedTuple):
+class RowBatch(NamedTuple):
     length: int
     arrays: Arrays
 
@@ -69,13 +69,13 @@ class RowReader:
         self._coming: deque[BufferRead | EpochEnd] = deque()
         self._to_ask: tuple[int, int] | None = None  # An epoch and a row, or None after the last epoch.
         self._asked: int | None = None  # The id of the call for `_to_ask`.
-        self._pieces: Iterator[Rows] = iter(())  # The rest of the current buffer.
+        self._pieces: Iterator[RowBatch] = iter(())  # The rest of the current buffer.
         self._scratch = Scratch()
         self._picker = lru_cache(maxsize=4)(Picker)
         # An epoch's buffers have few lengths, and drawing an order costs more than applying it.
         self._buffer_order = lru_cache(maxsize=4)(recipient.ticket.rules.buffer_order)
 
-    def take(self, may_wait: bool = True) -> Rows | EpochEnd | None:
+    def take(self, may_wait: bool = True) -> RowBatch | EpochEnd | None:
         """None if it would have to wait and may not. The driver ends the gang if rows cannot be had."""
         pause_s = FIRST_RETRY_S
         while True:
@@ -159,8 +159,8 @@ class RowReader:
         self._read_ahead(channel)
 
     def _pick(
-        self, layout: Layout, records: NDArray[np.void], order: NDArray[np.intp], first_row: int
-    ) -> Iterator[Rows]:
+        self, layout: BlockLayout, records: NDArray[np.void], order: NDArray[np.intp], first_row: int
+    ) -> Iterator[RowBatch]:
         """A piece at a time, so that each is still in the cache when it is used, and no step is long."""
         while (read := self.row - first_row) < len(order):
             start = read - self.row % self.piece_rows
@@ -179,11 +179,11 @@ class RowReader:
         for read in islice((read for read in self._coming if isinstance(read, BufferRead)), 1):
             read.unpack_ahead(min(1, share))
 
-    def _unread(self, arrays: Arrays, first_row: int, rows: int) -> Rows:
+    def _unread(self, arrays: Arrays, first_row: int, rows: int) -> RowBatch:
         """Sliced only after copying, so that a resumed run's batches are aligned like a clean one's."""
         if skipped := self.row - first_row:
             arrays = {name: values[skipped:] for name, values in arrays.items()}
-        return Rows(rows - skipped, arrays)
+        return RowBatch(rows - skipped, arrays)
 
     def _read_ahead(self, channel: Channel) -> None:
         if is_readable(channel.sock):

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 
-from drumline.training.loader.plan import Window, share_of
+from drumline.training.loader.plan import ShuffleWindow, share_of
 
 
 class Resize(Struct, frozen=True):
@@ -43,12 +43,12 @@ def batches_before(resizes: Resizes) -> int:
     return resizes[-1].batch if resizes else 0
 
 
-def share_in(window: Window, resizes: Resizes, workers: int, rank: int) -> Stretch:
+def share_in(window: ShuffleWindow, resizes: Resizes, workers: int, rank: int) -> Stretch:
     starts, stops = _shares(window, rows_before(resizes), 0, workers)
     return Stretch(rank, starts[rank], stops[rank])
 
 
-def sources(window: Window, resizes: Resizes, workers: int, rows: Stretch) -> Iterator[Stretch]:
+def sources(window: ShuffleWindow, resizes: Resizes, workers: int, rows: Stretch) -> Iterator[Stretch]:
     """Where these rows of a window lie in the streams that the epoch began with, in order."""
     if not resizes:
         yield rows
@@ -66,7 +66,7 @@ def sources(window: Window, resizes: Resizes, workers: int, rows: Stretch) -> It
         skipped = max(0, skipped - (stop - start))
 
 
-def _shares(window: Window, shift: int, finished: int, workers: int) -> Sequence[list[int]]:
+def _shares(window: ShuffleWindow, shift: int, finished: int, workers: int) -> Sequence[list[int]]:
     """Where each rank's unread rows of the window start and stop, with indexes lowered by `shift`."""
     bounds = [max(finished, index - shift) for index in (window.first_index, window.end_index)]
     return [share_of(index, np.arange(workers), workers).tolist() for index in bounds]

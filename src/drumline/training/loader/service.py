@@ -39,7 +39,7 @@ _COUNTING = -1  # Stands for a rank, when the gang waits to know how many rows t
 _PAST_THE_END = 2**62
 
 
-class _Question(NamedTuple):
+class _RowRequest(NamedTuple):
     answer: asyncio.Future[Any]
     rank: int | None  # None if the driver asks, and wants only to know when the rows are ready.
     row: int = 0
@@ -97,8 +97,8 @@ class RowService:
             rules, self._stream.known, lambda block: read_note(block.layout)[1], began_with
         )
         self._locators: dict[int, Locator] = {}
-        self._waiting: WaitingRoom[_Question] = WaitingRoom(self._prefetch.plan, self._stream.ready)
-        self._asked: dict[int, tuple[EpochRow, _Question]] = {}  # Each rank's open question.
+        self._waiting: WaitingRoom[_RowRequest] = WaitingRoom(self._prefetch.plan, self._stream.ready)
+        self._asked: dict[int, tuple[EpochRow, _RowRequest]] = {}  # Each rank's open question.
         requests = AskForRows, CountRows, RowsAwaited, RowsReached, RowsUnreadable
         self._unsubscribe = self._session.routes.subscribe(self.ticket.topic, requests, self.handle)
 
@@ -136,7 +136,7 @@ class RowService:
         self._prefetch.restart(position)
         for rank in list(self._asked):
             self._dismiss(rank)
-        self._waiting.add(_Question(ready := self._loop.create_future(), None), position)
+        self._waiting.add(_RowRequest(ready := self._loop.create_future(), None), position)
         self._review_soon()
         await ready
 
@@ -156,7 +156,7 @@ class RowService:
                 return self._ask(request)
             case CountRows():
                 end = EpochRow(request.epoch, _PAST_THE_END)
-                self._waiting.add(question := _Question(self._loop.create_future(), _COUNTING), end)
+                self._waiting.add(question := _RowRequest(self._loop.create_future(), _COUNTING), end)
                 self._prefetch.awaits(_COUNTING, end)
                 return question.answer
             case RowsReached(rank=rank):
@@ -175,7 +175,7 @@ class RowService:
         if (rank := request.rank) in self._asked:
             self._dismiss(rank)
         position = self._position(request.epoch, rank, request.row, request.resizes)
-        question = _Question(self._loop.create_future(), rank, request.row, request.resizes)
+        question = _RowRequest(self._loop.create_future(), rank, request.row, request.resizes)
         self._asked[rank] = position, question
         self._waiting.add(question, position)
         return question.answer

@@ -24,12 +24,12 @@ class EtcdError(Exception):
     """A call failed or timed out. A change may have been made all the same, or may yet be."""
 
 
-class Entry(NamedTuple):
+class KeyValue(NamedTuple):
     value: bytes
     revision: int  # Of its last change. 0 if the key does not exist.
 
 
-class Seat(Struct, frozen=True):
+class ListedMember(Struct, frozen=True):
     """A line of a member list."""
 
     member_id: int
@@ -50,10 +50,10 @@ def _text(data: bytes | str) -> str:
     return b64encode(data.encode() if isinstance(data, str) else data).decode()
 
 
-def _entry(reply: dict[str, Any]) -> Entry:
+def _entry(reply: dict[str, Any]) -> KeyValue:
     # The gateway leaves out every field that is empty, zero or false.
     (found,) = reply.get("kvs", [{}])
-    return Entry(b64decode(found.get("value", "")), int(found.get("mod_revision", 0)))
+    return KeyValue(b64decode(found.get("value", "")), int(found.get("mod_revision", 0)))
 
 
 class EtcdClient:
@@ -69,7 +69,7 @@ class EtcdClient:
     def close(self) -> None:
         self._session.close()
 
-    async def get(self, key: str) -> Entry:
+    async def get(self, key: str) -> KeyValue:
         return _entry(await self._post("kv/range", {"key": _text(key)}))
 
     async def scan(self, prefix: str) -> dict[str, bytes]:
@@ -98,7 +98,7 @@ class EtcdClient:
         revision: int,
         changes: Mapping[str, bytes | None],
         timeout_s: float = RECORDS_TIMEOUT_S,
-    ) -> Entry:
+    ) -> KeyValue:
         """Apply the changes only if `guard` last changed at `revision`. Returns what `guard` then holds."""
         read = {"request_range": {"key": _text(guard)}}
         writes = [
@@ -118,12 +118,12 @@ class EtcdClient:
             int(reply["header"]["member_id"]), int(reply.get("leader", 0)), reply.get("isLearner", False)
         )
 
-    async def seats(self) -> dict[str, Seat]:
+    async def seats(self) -> dict[str, ListedMember]:
         """This member's own view, by peer URL. From its peer port: the other stays shut without a quorum."""
         url = f"{peer_url(self._peer)}/members"
         members = await self._call(lambda: self._session.get(url, timeout=CALL_TIMEOUT_S).json())
         # A member that has not yet replayed its log answers with null.
-        return {m["peerURLs"][0]: Seat(m["id"], not m.get("isLearner", False)) for m in members or ()}
+        return {m["peerURLs"][0]: ListedMember(m["id"], not m.get("isLearner", False)) for m in members or ()}
 
     async def remove_member(self, member_id: int) -> None:
         await self._post("cluster/member/remove", {"ID": str(member_id)})

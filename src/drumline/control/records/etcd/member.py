@@ -7,17 +7,17 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
-from drumline.control.records.etcd.client import Entry, EtcdClient, EtcdError, Seat, peer_url
+from drumline.control.records.etcd.client import EtcdClient, EtcdError, KeyValue, ListedMember, peer_url
 from drumline.control.records.etcd.peer_status import ANSWER_TIMEOUT_S, INTERVAL_S, Contact
 from drumline.control.records.etcd.process import EtcdProcess
 from drumline.control.records.etcd.rejoin import (
-    Found,
-    Move,
+    Action,
+    Bootstrap,
     Replace,
     Resume,
-    Second,
     Standing,
-    Wait,
+    StartEmpty,
+    StayDown,
     choose_move,
 )
 from drumline.control.records.etcd.term import HEAD_KEY
@@ -45,7 +45,7 @@ class EtcdMember:
         credentials: Credentials,
     ) -> None:
         self.standing: Standing | None = None
-        self.head: Entry | None = None  # As read in the last round, if a quorum answered.
+        self.head: KeyValue | None = None  # As read in the last round, if a quorum answered.
         self.leads_raft = False
         self.has_served = False
         self.votes = False  # The running process has caught up, whether or not it has a quorum now.
@@ -83,10 +83,10 @@ class EtcdMember:
             self.votes = self.has_served = False
             self._process.kill()
 
-    async def _await_move(self, contacts: Mapping[str, Contact]) -> Move:
+    async def _await_move(self, contacts: Mapping[str, Contact]) -> Action:
         self.head, self.leads_raft, self.votes = None, False, False
         self.standing = mine = await self._inspect()
-        last: Move | None = None
+        last: Action | None = None
         rounds = 0
         while True:
             await asyncio.sleep(INTERVAL_S)
@@ -96,31 +96,31 @@ class EtcdMember:
             absent_s = min((c.silent_s for id, c in contacts.items() if id not in heard), default=0)
             move = choose_move(self._me.id, list(self._peers), heard, absent_s)
             rounds, last = rounds + 1 if move == last else 1, move
-            if not isinstance(move, Wait):
-                if rounds >= STEADY_ROUNDS or isinstance(move, Found | Replace):
+            if not isinstance(move, StayDown):
+                if rounds >= STEADY_ROUNDS or isinstance(move, Bootstrap | Replace):
                     return move
             elif rounds == 2 * STEADY_ROUNDS:
                 problems = "".join(f"; {contact.problem}" for contact in contacts.values() if contact.problem)
                 log.warning("%s%s", move.reason, problems)
 
-    async def _make(self, move: Move) -> None:
+    async def _make(self, move: Action) -> None:
         members = list(self._peers.values())
         match move:
             case Replace(sponsor):
                 log.info("rejoining as a learner, through %s", sponsor)
                 members = await self._replace_seat(self._clients[sponsor])
-            case Second(view_of, member_id):
+            case StartEmpty(view_of, member_id):
                 seats = await self._seats(self._clients[view_of])
-                if seats.get(self._me.id) != Seat(member_id, votes=True):
+                if seats.get(self._me.id) != ListedMember(member_id, votes=True):
                     raise EtcdError(f"the member list of {view_of} is still changing")
                 log.warning("this disk has no usable records, so taking those of %s", view_of)
                 members = [self._peers[id] for id in seats]
                 self._process.drop_files()
             case Resume():
                 log.info("no quorum is running, so starting from this disk")
-        if isinstance(move, Resume | Second):
+        if isinstance(move, Resume | StartEmpty):
             self.restarts.add(secrets.token_hex(8))
-        self._process.start(members, founding=move == Found())
+        self._process.start(members, founding=move == Bootstrap())
 
     async def _replace_seat(self, sponsor: EtcdClient) -> list[ControllerPeer]:
         await sponsor.get(HEAD_KEY)  # Brings the sponsor's member list up to date.
@@ -175,7 +175,7 @@ class EtcdMember:
         damaged = unreadable or self._failed_starts >= FAILED_STARTS_FOR_DAMAGE
         return Standing(running, False, end, damaged, self._process.sealed, seats)
 
-    async def _seats(self, client: EtcdClient) -> dict[str, Seat]:
+    async def _seats(self, client: EtcdClient) -> dict[str, ListedMember]:
         seats = await client.seats()
         return {id: seats[peer_url(peer)] for id, peer in self._peers.items() if peer_url(peer) in seats}
 

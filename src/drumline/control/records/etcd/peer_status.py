@@ -19,7 +19,7 @@ ANSWER_TIMEOUT_S = 0.5
 SILENCE_LIMIT_S = 2.5
 
 
-class Report(Struct, frozen=True):
+class PeerReport(Struct, frozen=True):
     standing: Standing | None  # None until its disk has been read.
     term: int | None  # The one that it leads.
     leads_raft: bool
@@ -28,13 +28,13 @@ class Report(Struct, frozen=True):
     is_sound: bool  # Its member votes, and its disk answers promptly.
 
 
-class GetReport(Request[Report]):
+class GetReport(Request[PeerReport]):
     pass
 
 
 @dataclass
 class Contact:
-    report: Report | None = None  # The last one, until its sender is gone.
+    report: PeerReport | None = None  # The last one, until its sender is gone.
     silent_s: float = (
         0  # Counted in this process's own rounds, so that its own pause is not held against others.
     )
@@ -50,7 +50,7 @@ class PeerStatus:
         peers: Sequence[ControllerPeer],
         host: str,
         key: bytes,
-        report: Callable[[], Report],
+        report: Callable[[], PeerReport],
     ) -> None:
         self._key = key
         self._routes = Routes()

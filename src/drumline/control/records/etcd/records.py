@@ -7,7 +7,7 @@ from pathlib import Path
 
 from drumline.control.records.etcd.disk_watch import DiskWatch
 from drumline.control.records.etcd.member import EtcdMember, current_standings
-from drumline.control.records.etcd.peer_status import INTERVAL_S, PeerStatus, Report
+from drumline.control.records.etcd.peer_status import INTERVAL_S, PeerReport, PeerStatus
 from drumline.control.records.etcd.term import QUORUM_TIMEOUT_S, EtcdTerm, Head, begin_term
 from drumline.control.records.interface import ControllerPeer
 from drumline.rpc.certificates import write_credentials
@@ -104,16 +104,16 @@ class EtcdRecords:
                 log.warning("the disk hangs, so the other controllers go on without this one")
             was_aside = is_aside
 
-    def _reports(self) -> dict[str, Report]:
+    def _reports(self) -> dict[str, PeerReport]:
         return {id: contact.report for id, contact in self._peer_status.contacts.items() if contact.report}
 
-    def _report(self) -> Report:
+    def _report(self) -> PeerReport:
         term = self._term.number if self._term and not self._term.lost.is_set() else None
         # Until its member votes, a controller adds nothing to the cluster's safety, and is not listed.
         announcements = self._announcements if self._member.has_served else {}
         member = self._member
         is_sound = member.votes and self._disk.is_prompt
-        return Report(member.standing, term, member.leads_raft, announcements, self._restarts(), is_sound)
+        return PeerReport(member.standing, term, member.leads_raft, announcements, self._restarts(), is_sound)
 
     def _restarts(self) -> frozenset[str]:
         self._member.restarts.update(*(report.restarts for report in self._reports().values()))

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from msgspec import Struct
 
-from drumline.control.records.etcd.client import Seat
+from drumline.control.records.etcd.client import ListedMember
 from drumline.control.records.etcd.wal import LogEnd
 
 ABSENCE_PATIENCE_S = 10.0
@@ -25,7 +25,7 @@ class Standing(Struct, frozen=True):
     log: LogEnd | None = None
     damaged: bool = False  # It has files, and etcd cannot start from them.
     sealed: bool = False  # It has once caught up, and its files have not been replaced since.
-    seats: dict[str, Seat] = {}  # The member list as it sees it while it runs, by controller.
+    seats: dict[str, ListedMember] = {}  # The member list as it sees it while it runs, by controller.
 
     @property
     def rank(self) -> tuple[bool, int, int]:
@@ -34,12 +34,12 @@ class Standing(Struct, frozen=True):
 
 
 @dataclass(frozen=True)
-class Wait:
+class StayDown:
     reason: str
 
 
 @dataclass(frozen=True)
-class Found:
+class Bootstrap:
     """Start as one of a new cluster."""
 
 
@@ -56,17 +56,17 @@ class Resume:
 
 
 @dataclass(frozen=True)
-class Second:
+class StartEmpty:
     """Take the old seat with no log, because a quorum needs it and only the longest log can then win."""
 
     view_of: str
     member_id: int
 
 
-Move = Wait | Found | Replace | Resume | Second
+Action = StayDown | Bootstrap | Replace | Resume | StartEmpty
 
 
-def choose_move(me: str, everyone: Sequence[str], heard: Mapping[str, Standing], absent_s: float) -> Move:
+def choose_move(me: str, everyone: Sequence[str], heard: Mapping[str, Standing], absent_s: float) -> Action:
     """`heard` has those that answer, `me` included. `absent_s` is how long any of the others has not."""
     if sponsors := [id for id in everyone if id != me and id in heard and heard[id].serving]:
         return Replace(sponsors[0])
@@ -75,9 +75,9 @@ def choose_move(me: str, everyone: Sequence[str], heard: Mapping[str, Standing],
         # The absent one may hold the only copy of a write that a present one has forgotten.
         trusted = sum(standing.sealed and not standing.damaged for standing in heard.values())
         if trusted <= len(everyone) // 2 or absent_s < ABSENCE_PATIENCE_S:
-            return Wait(f"waiting for {' and '.join(absent)}, which may hold newer records")
+            return StayDown(f"waiting for {' and '.join(absent)}, which may hold newer records")
     elif all(standing.rank[1] <= FOUNDING_TERM and not standing.damaged for standing in heard.values()):
-        return Found()
+        return Bootstrap()
 
     ranked = sorted((id for id in everyone if id in heard), key=lambda id: heard[id].rank, reverse=True)
     best = heard[ranked[0]]
@@ -85,12 +85,12 @@ def choose_move(me: str, everyone: Sequence[str], heard: Mapping[str, Standing],
         return Resume()
     voters = {id: seat.member_id for id, seat in best.seats.items() if seat.votes}
     if not best.running or not voters:
-        return Wait(f"waiting for {ranked[0]}, which has the newest records, to start")
+        return StayDown(f"waiting for {ranked[0]}, which has the newest records, to start")
 
     present = [id for id in ranked if id in voters]
     stopped = [id for id in present if not heard[id].running]
     if len(present) - len(stopped) > len(voters) // 2 or stopped[:1] != [me]:
-        return Wait("waiting for the others to elect a leader")
+        return StayDown("waiting for the others to elect a leader")
     if (log := heard[me].log) and log.member_id == voters[me]:
         return Resume()
-    return Wait(f"waiting for {' and '.join(absent)}") if absent else Second(ranked[0], voters[me])
+    return StayDown(f"waiting for {' and '.join(absent)}") if absent else StartEmpty(ranked[0], voters[me])

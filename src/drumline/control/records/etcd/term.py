@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from drumline.control.records.etcd.client import CALL_TIMEOUT_S, Entry, EtcdClient, EtcdError
+from drumline.control.records.etcd.client import CALL_TIMEOUT_S, EtcdClient, EtcdError, KeyValue
 from drumline.control.records.interface import RecordsError, TermLostError, check_size
 from drumline.rpc.connection import may_go_unread, spawn
 
@@ -27,7 +27,7 @@ class Head(Struct, frozen=True):
     writes: int = 0  # In this term, so that a write can be recognised after its answer was lost.
 
     @staticmethod
-    def of(entry: Entry) -> "Head":
+    def of(entry: KeyValue) -> "Head":
         if not entry.revision:
             return Head()
         if (version := msgspec.json.decode(entry.value)["version"]) != FORMAT_VERSION:
@@ -36,7 +36,7 @@ class Head(Struct, frozen=True):
 
 
 async def begin_term(
-    client: EtcdClient, leader: str, seen: Entry, restarts: frozenset[str]
+    client: EtcdClient, leader: str, seen: KeyValue, restarts: frozenset[str]
 ) -> "EtcdTerm | None":
     """Take over, unless the records have changed since `seen`."""
     head = Head(leader=leader, term=Head.of(seen).term + 1)
@@ -55,7 +55,7 @@ class EtcdTerm:
         self._client, self._head = client, head
         self._turn = asyncio.Lock()
 
-    def is_superseded_by(self, seen: Entry) -> bool:
+    def is_superseded_by(self, seen: KeyValue) -> bool:
         return seen.revision > self.revision and msgspec.json.decode(seen.value).get("term") != self.number
 
     async def load(self) -> dict[str, bytes]:

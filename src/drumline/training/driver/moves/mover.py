@@ -160,7 +160,7 @@ class Mover:
                 and (error := task.exception())
             ):
                 reason = error.reason if isinstance(error, GenerationLostError) else str(error)
-                self._handle(state.Failed(reason.strip().rpartition("\n")[2] or repr(error)))
+                self._handle(state.MoveFailed(reason.strip().rpartition("\n")[2] or repr(error)))
 
         if self._request:
             self._request.cancel()

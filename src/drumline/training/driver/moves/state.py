@@ -51,7 +51,7 @@ class TrialBegan:
 
 
 @dataclass(frozen=True)
-class Failed:
+class MoveFailed:
     """The last instruction came to nothing, or the generation on trial has ended."""
 
     reason: str
@@ -62,7 +62,7 @@ class Switched:
     pass
 
 
-Event = MemberProgress | Probed | Paused | Planned | TrialBegan | Failed | Switched
+Event = MemberProgress | Probed | Paused | Planned | TrialBegan | MoveFailed | Switched
 
 
 # Instructions.
@@ -117,7 +117,7 @@ Outcome = dict[int, Paused]  # A generation's, by rank.
 
 
 @dataclass
-class _Attempt:
+class _Move:
     slowdown: Slowdown
     steps: int
     diagnosis: Diagnosis = field(default_factory=Diagnosis)
@@ -148,7 +148,7 @@ class MoveState:
         self._generation = -1
         self._nodes: list[str] = []
         self._detector = SlowdownDetector(0)
-        self._attempt: _Attempt | None = None
+        self._attempt: _Move | None = None
         self._volatile: set[str] = set()  # Variables that differ each time the same steps run.
         self._now_s = self._attempted_at_s = self._wait_s = 0.0
         self._steps_per_epoch = 0.0  # At least.
@@ -182,7 +182,7 @@ class MoveState:
                 self.begin(attempt.trial.generation, attempt.trial.nodes)
                 self._wait_longer()
                 return [GoOn()]
-            case Phase.PLANNING | Phase.TRYING | Phase.SWITCHING, Failed(reason):
+            case Phase.PLANNING | Phase.TRYING | Phase.SWITCHING, MoveFailed(reason):
                 return self._stay(attempt, reason)
         return []
 
@@ -202,7 +202,7 @@ class MoveState:
         steps = min(
             max(round(compared_s / slowdown.sound_step_s), FEWEST_COMPARED_STEPS), MOST_COMPARED_STEPS
         )
-        attempt = _Attempt(slowdown, steps)
+        attempt = _Move(slowdown, steps)
         price_s = PROBE_S + self._trial_s(attempt)
         # The price doubles if a second trial is needed, and the rest of the run must pay for that too.
         if slowdown.lost_s < price_s or self._still_to_lose_s(report, slowdown) < 2 * price_s:
@@ -221,12 +221,12 @@ class MoveState:
         steps_left = report.epochs * self._steps_per_epoch - report.step
         return steps_left * (slowdown.step_s - slowdown.sound_step_s)
 
-    def _trial_s(self, attempt: _Attempt) -> float:
+    def _trial_s(self, attempt: _Move) -> float:
         start_s = START_S + START_PER_MEMBER_S * self._further_members
         start_s += self.checkpoint_s + max(self._set_ups_s.values())
         return start_s + attempt.steps * attempt.slowdown.sound_step_s
 
-    def _on_probed(self, attempt: _Attempt, probe: Probed) -> list[Instruction]:
+    def _on_probed(self, attempt: _Move, probe: Probed) -> list[Instruction]:
         attempt.probes[probe.sender.rank] = probe
         if len(attempt.probes) < len(self._nodes):
             return []
@@ -242,10 +242,10 @@ class MoveState:
 
     def _collect(
         self,
-        attempt: _Attempt,
+        attempt: _Move,
         outcome: Outcome,
         paused: Paused,
-        then: Callable[[_Attempt], list[Instruction]],
+        then: Callable[[_Move], list[Instruction]],
     ) -> list[Instruction]:
         outcome[paused.sender.rank] = paused
         if len(outcome) < len(self._nodes):
@@ -255,17 +255,17 @@ class MoveState:
                 return self._stay(attempt, f"rank {rank} cannot move: {each.obstacle}")
         return then(attempt)
 
-    def _on_old_paused(self, attempt: _Attempt) -> list[Instruction]:
+    def _on_old_paused(self, attempt: _Move) -> list[Instruction]:
         if _step_s(attempt.old) * (1 - LEAST_GAIN) < attempt.slowdown.sound_step_s:
             return self._stay(attempt, "the slowdown has passed")
         return [self._start_trial(attempt)]
 
-    def _start_trial(self, attempt: _Attempt) -> StartTrial:
+    def _start_trial(self, attempt: _Move) -> StartTrial:
         self.phase, attempt.trial = Phase.TRYING, None
         limit_s = min(SHORTEST_TRIAL_LIMIT_S + TRIAL_LIMIT_FACTOR * self._trial_s(attempt), LONGEST_TRIAL_S)
         return StartTrial(attempt.diagnosis, attempt.old[0].start, attempt.steps, limit_s, attempt.cause)
 
-    def _on_new_paused(self, attempt: _Attempt) -> list[Instruction]:
+    def _on_new_paused(self, attempt: _Move) -> list[Instruction]:
         # The shorter of two, since a few steps are a small sample.
         old_s, new_s = min(_step_s(attempt.old), attempt.slowdown.step_s), _step_s(attempt.new)
         if new_s > (1 - LEAST_GAIN) * old_s and not attempt.first_try:
@@ -283,7 +283,7 @@ class MoveState:
         step = attempt.old[0].start.step + attempt.steps
         return [Switch(f"at step {step}, because {attempt.cause}. It now takes {_ms(new_s)}")]
 
-    def _stay(self, attempt: _Attempt, reason: str) -> list[Instruction]:
+    def _stay(self, attempt: _Move, reason: str) -> list[Instruction]:
         ending: list[Instruction] = (
             [EndTrial(reason)] if self.phase in (Phase.TRYING, Phase.SWITCHING) else []
         )
