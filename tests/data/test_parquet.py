@@ -11,13 +11,13 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.io import parquet, parquet_arrow, ranges
+from drumline.data.io import parquet, parquet_arrow, parquet_dictionaries, ranges
 from drumline.data.io.parquet_misread import misreading
 from drumline.data.io.s3 import S3Storage
 from tests.data.parquet_files import write_random
 from tests.data.reading import read, write
 
-ROUTES = ["small", "large", "streamed", "remote"]
+ROUTES = ["small", "large", "streamed", "dictionaries on disk", "remote"]
 SPARK = {"use_deprecated_int96_timestamps": True, "store_schema": False}
 FOR_EVER, NOON = datetime(9999, 12, 31), datetime(2027, 3, 9, 12)
 
@@ -28,7 +28,10 @@ def open_by(request, monkeypatch, tmp_path):
 
     def open_by(route, source, **options):
         monkeypatch.setattr(parquet, "SMALL_FILE_BYTES", 1 << 30 if route == "small" else 0)
-        monkeypatch.setattr(parquet, "GROUP_BYTES", 0 if route == "streamed" else 1 << 25)
+        monkeypatch.setattr(parquet, "GROUP_BYTES", 0 if route in ROUTES[2:4] else 1 << 25)
+        for limit in ("HELD_BYTES", "SMALL_BYTES"):
+            monkeypatch.setattr(parquet_dictionaries, limit, 0 if route == ROUTES[3] else 1 << 20)
+        monkeypatch.setattr(parquet_dictionaries, "WINDOW_BYTES", 1_000)
         if route != "remote":
             return dl.read_parquet(source, **options)
         s3_store = request.getfixturevalue("s3_store")  # Only now, since it skips where it cannot run.

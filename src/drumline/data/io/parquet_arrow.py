@@ -8,6 +8,7 @@ import polars as pl
 import pyarrow as pa
 
 from drumline.data.io.drift import in_microseconds
+from drumline.data.io.parquet_dictionaries import with_dictionaries_on_disk
 from drumline.data.io.parquet_footer import Footer
 from drumline.data.io.parquet_types import as_type, times, to_polars
 from drumline.errors import InputError
@@ -74,9 +75,10 @@ def _frames(
 ) -> Iterator[pl.DataFrame]:
     from pyarrow import parquet
 
+    file, metadata = with_dictionaries_on_disk(footer, stream, group, columns, step)
     reader = parquet.ParquetFile(
-        stream,
-        metadata=footer.metadata_for(group, columns),
+        file,
+        metadata=metadata,
         buffer_size=buffer_bytes,
         pre_buffer=False,
         coerce_int96_timestamp_unit=int96_unit,

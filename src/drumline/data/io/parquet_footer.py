@@ -11,6 +11,7 @@ from typing import Any
 import polars as pl
 import pyarrow as pa
 
+from drumline.data.io import parquet_thrift as thrift
 from drumline.data.io.parquet_types import MAX_DIGITS, hint_without_dictionaries, importable_hint, to_polars
 from drumline.data.io.storage import File
 from drumline.errors import InputError
@@ -27,7 +28,7 @@ class Columns:
     """A file's columns. `schema` is what Polars makes of them, or what Arrow does where Polars cannot."""
 
     def __init__(self, metadata: Any, footer: bytes) -> None:
-        leaves = list(map(_stored_schema(metadata).column, range(metadata.num_columns)))
+        leaves = list(map(stored_schema(metadata).column, range(metadata.num_columns)))
         by_polars = None
         # Polars prints a panic for an interval, and names a type that it lacks for a very wide decimal.
         if all(leaf.converted_type != "INTERVAL" and leaf.precision <= MAX_DIGITS for leaf in leaves):
@@ -66,7 +67,7 @@ class Footer:
             self.metadata = _parse(_replace_last(footer, _HINT, _HINT.lower()))
         keys = self.metadata.metadata or {}
         # Neighbours nearly always have the same columns, and to describe them costs more than a tiny file.
-        tree = str(_stored_schema(self.metadata)).partition("\n")[2]  # The first line has an address.
+        tree = str(stored_schema(self.metadata)).partition("\n")[2]  # The first line has an address.
         described = tree, keys.get(_HINT) or keys.get(_HINT.lower())
         if (hint := keys.get(_HINT)) and (better := importable_hint(hint)) != hint:
             footer = _replace_last(footer, hint, better)
@@ -94,9 +95,21 @@ class Footer:
 
     @cached_property
     def _metadata_without_dictionaries(self) -> Any:
+        return _parse(self._without_dictionaries(self._footer))
+
+    def fields(self) -> thrift.Struct:
+        """The stored footer, for `metadata_from` once it has been changed."""
+        return thrift.read_struct(io.BytesIO(self._footer))
+
+    def metadata_from(self, fields: thrift.Struct) -> Any:
+        """Categories come as texts, or Arrow would gather their dictionary."""
+        return _parse(self._without_dictionaries(thrift.encode_struct(fields)))
+
+    def _without_dictionaries(self, footer: bytes) -> bytes:
         if (hint := (self.metadata.metadata or {}).get(_HINT)) is None:
-            return self.metadata
-        return _parse(_replace_last(self._footer, hint, hint_without_dictionaries(hint)))
+            is_refused = _HINT.lower() in (self.metadata.metadata or {})
+            return _replace_last(footer, _HINT, _HINT.lower()) if is_refused else footer
+        return _replace_last(footer, hint, hint_without_dictionaries(hint))
 
     def check_times_of_day(self, leaves: Iterable[int]) -> None:
         """Both decoders would give a null for 24:00:00, so only the statistics can show it."""
@@ -125,7 +138,7 @@ class Footer:
 
 def arrow_types(metadata: Any) -> dict[str, Any]:
     """The columns as Arrow would decode them."""
-    return dict(to_polars(pa.Table.from_batches([], _stored_schema(metadata).to_arrow_schema())).schema)
+    return dict(to_polars(pa.Table.from_batches([], stored_schema(metadata).to_arrow_schema())).schema)
 
 
 def byte_range(chunk: Any) -> tuple[int, int]:
@@ -164,7 +177,7 @@ def _parse(footer: bytes) -> Any:
     return reader.metadata
 
 
-def _stored_schema(metadata: Any) -> Any:
+def stored_schema(metadata: Any) -> Any:
     """`metadata.schema` makes a reference cycle, which keeps footers in memory until the next collection."""
     from pyarrow import parquet
 
@@ -173,14 +186,5 @@ def _stored_schema(metadata: Any) -> Any:
 
 def _replace_last(footer: bytes, old: bytes, new: bytes) -> bytes:
     """Replaces a key or value. Those follow the names and statistics, which may hold any text."""
-    before, found, after = footer.rpartition(_thrift_text(old))
-    return before + _thrift_text(new) + after if found else footer
-
-
-def _thrift_text(text: bytes) -> bytes:
-    """With its length in front, at seven bits a byte."""
-    prefix, length = bytearray(), len(text)
-    while length > 0x7F:
-        prefix.append(length & 0x7F | 0x80)
-        length >>= 7
-    return bytes([*prefix, length]) + text
+    before, found, after = footer.rpartition(thrift.text(old))
+    return before + thrift.text(new) + after if found else footer
