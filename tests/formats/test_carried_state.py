@@ -33,7 +33,7 @@ def stand_in_for_epochs(tracker, count, snapshots):
         snapshots.append(tracker.capture(in_epoch=False))
 
 
-def run(tracker, count, snapshots):
+def run(tracker, count, snapshots, fit=fit):
     # Frames are told from the function's by their module, so this iterator takes the gang's.
     steps = FunctionType(stand_in_for_epochs.__code__, vars(sys.modules[Tracker.__module__]))
     tracker.call_from(sys._getframe())

@@ -5,7 +5,8 @@ from collections.abc import Sequence
 
 from drumline.protocol.types import SENT_VARIABLES, Caller
 
-# A recomputed block, or a successor's plan, must not depend on the order of a set of strings.
+# A recomputed block, a restarted member and a successor's plan need the same order in a set of strings,
+# whatever the shell that started each node had set.
 _REPEATABLE = {"PYTHONHASHSEED": "0"}
 _PLAIN_OUTPUT = {"PYTHONUNBUFFERED": "1", "PYTHONIOENCODING": "utf-8:backslashreplace"}
 _THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
@@ -22,7 +23,7 @@ _ALLOCATORS = {
 
 def worker_environment(threads: int) -> dict[str, str]:
     counts = dict.fromkeys(_THREAD_COUNTS, str(threads)) | {"POLARS_MAX_THREADS": "1"}
-    return _REPEATABLE | _ALLOCATORS | dict(os.environ) | _PLAIN_OUTPUT | counts
+    return _ALLOCATORS | dict(os.environ) | _REPEATABLE | _PLAIN_OUTPUT | counts
 
 
 def driver_environment(
@@ -35,4 +36,4 @@ def driver_environment(
         "DRUMLINE_NODE": node,
         SENT_VARIABLES: " ".join(variables),
     }
-    return _REPEATABLE | dict(os.environ) | variables | _PLAIN_OUTPUT | job
+    return dict(os.environ) | _REPEATABLE | variables | _PLAIN_OUTPUT | job

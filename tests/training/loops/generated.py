@@ -71,6 +71,17 @@ HABITS = [
     Habit(step="scale *= random.random() + np.random.random()"),
     Habit("$rows = []", step="$rows.append(x)", below="$rows = np.concatenate($rows)", result="$rows"),
     Habit("$seen = set()", step="$seen.update(batch['id'].tolist())", result="sorted($seen)", tracks="seen"),
+    Habit("$ids = set()", step="churn($ids, batch)\nscale *= first($ids)", result="list($ids)", tracks="ids"),
+    Habit(
+        "$tags = {'open': set()}",
+        step="$tags['open'] ^= {f'tag {n % 23}' for n in batch['id']} | {f'step {gang.step}'}",
+        bottom="$tags[epoch.index] = [$tags['open'].pop(), frozenset($tags['open'])]",
+        result="repr($tags)",
+        tracks="tags",
+    ),
+    Habit(top="$due = {0.5}", step="churn($due, batch)\nscale *= first($due)", result="list($due)"),
+    Habit("$met = frozenset()", step="$met = $met | frozenset(x.tolist())", result="sum($met), list($met)"),
+    Habit("$crowd = {Meter(0), Meter(1), Meter(2)}", step="scale *= feed($crowd, x[0])"),
     Habit("$window = deque(maxlen=3)", step="$window.append(x[0])\nscale *= np.mean($window)"),
     Habit("$bins = defaultdict(list)", step="$bins[i % 2].append(x[0])", result="$bins", tracks="bins"),
     Habit("$digits = Counter()", step="$digits.update(batch['id'] % 3)", result="$digits", tracks="digits"),
@@ -129,8 +140,8 @@ class Momentum:
 
 class Meter:
     calls = 0
-    def __init__(self):
-        self.mean, self.count = 0.0, 0
+    def __init__(self, count=0):
+        self.mean, self.count, self.first = 0.0, count, count
     def add(self, value):
         self.count += 1
         self.mean += (value - self.mean) / self.count
@@ -138,6 +149,19 @@ class Meter:
     def bump(cls):
         cls.calls += 1
         return cls.calls
+
+def churn(members, batch):
+    members.update((batch['id'] * 8).tolist())
+    members -= {8 * n for n in range(batch['id'][0] % 3, 96, 3)}
+    members.add(members.pop() + 1 if members else 0)
+
+def first(members):
+    return 1 + next(iter(members)) % 7 / 7
+
+def feed(meters, value):
+    for meter in meters:
+        meter.add(value * meter.first)
+    return 1 + max(meter.mean * meter.count for meter in meters) / 99
 
 def ticker():
     ticks = 0

@@ -8,8 +8,9 @@ from typing import Any
 
 import cloudpickle
 
-from drumline.pickled import loads, rebuild_tensor
+from drumline.pickled import StoredUnpickler, rebuild_tensor
 from drumline.storage.artifact_client import digest_of
+from drumline.training.checkpoints import set_layouts
 from drumline.training.checkpoints.format import Packed
 
 OUT_OF_BAND_BYTES = 2**20
@@ -24,6 +25,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             data = obj.detach().as_strided([obj.numel()], [1]).view(torch.uint8).numpy()
             return rebuild_tensor, (data, obj.dtype, tuple(obj.shape), obj.requires_grad)
         return super().reducer_override(obj)
+
+    def sets(self) -> list[set_layouts.AnySet]:
+        """Those pickled so far. No hook sees a set, unless it is also called for every number."""
+        noted = self.memo.copy().values()
+        kinds = {kind for kind in {type(obj) for _, obj in noted} if issubclass(kind, set | frozenset)}
+        return [obj for _, obj in sorted(each for each in noted if type(each[1]) in kinds)] if kinds else []
 
 
 def _is_plain(tensor: Any, torch: Any) -> bool:
@@ -50,7 +57,9 @@ def pack(obj: object, what: str, pieces: dict[str, memoryview]) -> Packed:
 
     stream = io.BytesIO()
     try:
-        _Pickler(stream, protocol=5, buffer_callback=stays_in_band).dump(obj)
+        (pickler := _Pickler(stream, protocol=5, buffer_callback=stays_in_band)).dump(obj)
+        if orders := set_layouts.orders_of(pickler.sets()):
+            pickler.dump(orders)  # It shares the memo, so it refers to the first pickle's sets.
     except Exception as error:
         raise TypeError(f"{what} cannot be pickled, so it cannot be saved: {error}") from None
     return Packed(cut(memoryview(stream.getvalue())), [cut(buffer) for buffer in buffers])
@@ -62,4 +71,8 @@ def unpack(packed: Packed, pieces: Mapping[str, bytes]) -> Any:
     def join(digests: list[str]) -> bytearray:
         return bytearray().join(pieces[digest] for digest in digests)
 
-    return loads(join(packed.pickle), map(join, packed.buffers))
+    stream = io.BytesIO(data := join(packed.pickle))
+    obj = (unpickler := StoredUnpickler(stream, buffers=map(join, packed.buffers))).load()
+    for order in unpickler.load() if stream.tell() < len(data) else ():
+        set_layouts.arrange(*order)
+    return obj

@@ -7,8 +7,8 @@ from drumline.errors import DataLostError, Error
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.context import current_worker
 from drumline.runtime.failures import task_error
-from drumline.runtime.serialization import loads
 from drumline.storage.artifact_client import read_part_blocking
+from drumline.training.checkpoints.set_layouts import load_in_hash_order
 from drumline.training.collectives.group import Group, Listener, Peer
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import seed_generators
@@ -53,7 +53,7 @@ class Member:
             lambda: steps.batch_rows is not None,
         )
         try:
-            function = loads(launch.spec.function)
+            function = load_in_hash_order(launch.spec.function)
             seed_generators(launch.spec.seed, rank, launch.spec.tickets.get("data"))
             tracker.call_from(sys._getframe())
             value = function(Gang(launch, group, tracker, steps))

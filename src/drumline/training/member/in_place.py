@@ -14,6 +14,8 @@ from typing import Any
 
 import numpy as np
 
+from drumline.training.checkpoints import set_layouts
+
 Anchors = dict[Hashable, tuple[object, "Anchors"]]  # By key: the object that was there, and its own.
 Kept = dict[Hashable, "Kept"]  # The keys that still hold their anchor.
 
@@ -72,8 +74,7 @@ def overwrite(target: Any, saved: Any, kept: Kept) -> None:
     elif isinstance(target, random.Random):
         target.setstate(saved.getstate())
     elif isinstance(target, set):
-        target.clear()
-        target.update(saved)
+        set_layouts.refill(target, list(saved), set_layouts.layout_of(saved))
     else:
         _overwrite_container(target, saved, kept)
 

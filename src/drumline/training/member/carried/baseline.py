@@ -12,6 +12,7 @@ import numpy as np
 import polars as pl
 
 from drumline.training.checkpoints.packing import pack
+from drumline.training.checkpoints.set_layouts import Layout, is_hashed_by_address, layout_of
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.frames import read_variables
@@ -34,6 +35,8 @@ class Node:
     edges: dict[Hashable, Any] = field(default_factory=dict)
     digest: Hashable = None
     copy: Any = None  # Of a small array, or of a Polars table.
+    layout: Layout | None = None  # Of a set.
+    is_unordered: bool = False  # Whether it is a set whose members have other places in another process.
 
 
 class Baseline:
@@ -55,7 +58,9 @@ class Baseline:
             if isinstance(obj, dict | list | set | tuple) and len(obj) > MOST_ENTRIES:
                 kind = "whole"
             node = self.nodes[id(obj)] = Node(obj, kind, path, contents(obj, kind))
-            if not PLAIN.issuperset(map(type, node.held.values())):
+            if isinstance(obj, set | frozenset) and kind != "whole":
+                node.layout, node.is_unordered = layout_of(obj), any(map(is_hashed_by_address, obj))
+            if not (node.is_unordered or PLAIN.issuperset(map(type, node.held.values()))):
                 node.edges = {
                     key if type(key) in PLAIN else ("<entry>", index): child
                     for index, (key, child) in enumerate(node.held.items())

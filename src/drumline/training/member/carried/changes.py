@@ -21,6 +21,7 @@ import cloudpickle
 
 from drumline.errors import ResumeError
 from drumline.pickled import StoredUnpickler
+from drumline.training.checkpoints import set_layouts
 from drumline.training.member import in_place
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import (
@@ -38,7 +39,7 @@ from drumline.training.member.carried.frames import WRAPPERS
 from drumline.training.member.carried.kinds import PLAIN, contents, kind_of, put_back
 
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
-VARIABLE = "variable"
+VARIABLE, SETS = "variable", "<sets>"
 
 
 class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
@@ -63,6 +64,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         self._replaced: set[int] = set()  # Objects of the baseline that cannot be restored in place.
         self._owners: dict[Hashable, Any] = {}
         self._seen: dict[int, tuple[Any, Any]] = {}
+        self._sets: dict[int, set_layouts.AnySet] = {}  # Those pickled by value.
 
     def write(self, variables: Mapping[str, Any]) -> None:
         self._survey()
@@ -77,12 +79,18 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
                 entries[name].append(((name,), VARIABLE, value))
             if kind_of(value) == "array":
                 self._note_owner(value)
-        for self._name, changes in entries.items():
-            with warnings.catch_warnings(action="ignore"):
-                self.dump(changes)
-            self.streams[self._name] = self._stream.getvalue()
-            self._stream.seek(0)
-            self._stream.truncate()
+        for name, changes in entries.items():
+            self._add_stream(name, changes)
+        if orders := set_layouts.orders_of(self._sets.values()):
+            self._add_stream(SETS, [((), SETS, *order) for order in orders])
+
+    def _add_stream(self, name: str, changes: list[Change]) -> None:
+        self._name = name
+        with warnings.catch_warnings(action="ignore"):
+            self.dump(changes)
+        self.streams[name] = self._stream.getvalue()
+        self._stream.seek(0)
+        self._stream.truncate()
 
     def persistent_id(self, obj: Any) -> Any:
         if type(obj) in PLAIN:
@@ -92,6 +100,8 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         if seen := self._seen.get(id(obj)):
             return seen[1]
         kind = kind_of(obj)
+        if kind in ("sequence", "link") and isinstance(obj, set | frozenset):
+            self._sets[id(obj)] = obj
         if kind not in ("array", "whole", "fixed") or isinstance(obj, type | FunctionType):
             return None
         self._seen[id(obj)] = obj, self._array(obj) if kind == "array" else self._stand_in(obj, kind)
@@ -109,6 +119,8 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         for node in self._nodes.values():
             if node.kind == "array":
                 self._note_owner(node.obj)
+            elif node.kind == "link" and self._has_unnamed_members(node):
+                self._replaced.add(id(node.obj))
             elif node.kind == "whole":
                 self._name = str(node.path[0])
                 if node.copy is not None:
@@ -124,6 +136,12 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             if not self._replaced.isdisjoint(map(id, node.held.values())):
                 self._replaced.add(id(node.obj))
 
+    def _has_unnamed_members(self, node: Node) -> bool:
+        """No path leads to such a member of a set, so it is saved whether or not it has changed."""
+        return node.is_unordered and any(
+            id(each) not in self._nodes and kind_of(each) not in ("value", "fixed") for each in node.obj
+        )
+
     def _note_owner(self, array: Any) -> None:
         storage, is_all = arrays.storage_of(array)
         if is_all:
@@ -137,10 +155,12 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             return (pickle.dumps(obj),)
         if node.kind not in ("mapping", "sequence", "attributes"):
             return None
-        if node.kind != "attributes" and not then and not obj:
+        layout = node.layout and set_layouts.layout_of(obj)
+        if node.kind != "attributes" and not then and not obj and layout == node.layout:
             return None
         now = contents(obj, node.kind)
-        if is_same(now, then) and not (self._replaced and self._replaced & set(map(id, now.values()))):
+        is_unchanged = is_same(now, then) and layout == node.layout and not self._has_unnamed_members(node)
+        if is_unchanged and not (self._replaced and self._replaced & set(map(id, now.values()))):
             return None
         if node.kind != "sequence" and (node.kind == "attributes" or has_keys_of(now, then)):
             changed = {
@@ -151,7 +171,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             return changed, [key for key in then if key not in now]
         # Plain values need no call of `persistent_id` each.
         is_plain = PLAIN.issuperset(map(type, now.values())) and PLAIN.issuperset(map(type, now))
-        return pickle.dumps(now) if is_plain else now, None
+        return pickle.dumps(now) if is_plain else now, None, *([layout] if layout else [])
 
     def _array_change(self, node: Node) -> Change | None:
         array = node.obj
@@ -223,7 +243,9 @@ class ChangeReader(StoredUnpickler):
         values = {name: roots[name] for name in variables.keys() & roots.keys()}
         changes: dict[int, list[Any]] = {}
         for path, kind, *change in [change for _ in range(self._entries) for change in self.load()]:
-            if kind == VARIABLE:
+            if kind == SETS:
+                set_layouts.arrange(*change)
+            elif kind == VARIABLE:
                 values[path[0]] = self._merged(change[0], variables.get(path[0], MISSING))
             elif (node := nodes.get(id(self._baseline.find(path)))) and node.kind == kind:
                 changes[id(node.obj)] = change
@@ -256,13 +278,15 @@ class ChangeReader(StoredUnpickler):
         elif node.kind == "generator" and change:
             in_place.overwrite(node.obj, pickle.loads(change[0]), {})
         elif node.kind in ("mapping", "sequence", "attributes"):
-            changed, removed = change or ({}, [])
+            changed, removed, *layout = change or ({}, [], node.layout)
             changed = pickle.loads(changed) if isinstance(changed, bytes) else changed
             now = contents(node.obj, node.kind)
             wanted = {} if removed is None else {k: v for k, v in node.held.items() if k not in removed}
             wanted |= {key: self._merged(value, now.get(key, MISSING)) for key, value in changed.items()}
             if not is_same(now, wanted):
                 put_back(node.obj, node.kind, {k: v for k, v in wanted.items() if v is not MISSING})
+            if node.layout and layout:
+                set_layouts.arrange(node.obj, list(wanted.values()), *layout)
 
     def _restore_array(
         self, node: Node, place: tuple[str, int] | None = None, autograd: Any = None, unchanged: bytes = b""
@@ -287,12 +311,10 @@ class ChangeReader(StoredUnpickler):
         if isinstance(saved, FunctionType):
             return self._merged_function(saved, fresh)
         if self._has_gaps and depth < 4 and (kind := kind_of(saved)) in ("mapping", "sequence", "attributes"):
-            others = contents(fresh, kind)
-            merged = {
-                key: self._merged(value, others.get(key, MISSING), depth + 1)
-                for key, value in contents(saved, kind).items()
-            }
-            put_back(saved, kind, merged)
+            held, others = contents(saved, kind), contents(fresh, kind)
+            merged = {key: self._merged(held[key], others.get(key, MISSING), depth + 1) for key in held}
+            if not is_same(merged, held):
+                put_back(saved, kind, merged)
         return saved
 
     def _merged_function(self, saved: FunctionType, fresh: FunctionType) -> FunctionType:
