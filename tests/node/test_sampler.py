@@ -8,6 +8,7 @@ import pytest
 from drumline.node import sampler
 from drumline.node.sampler import DIAL_TIMEOUT_S
 from drumline.protocol.control_messages import Heartbeat, TakeSpeedSample
+from drumline.rpc.background import BackgroundTasks
 from tests.node.harness import until, with_rig
 
 
@@ -30,7 +31,7 @@ def test_other_programs_and_stolen_time_count_but_the_nodes_own_workers_do_not(
     monkeypatch, runnable, stolen, stretch
 ):
     async def take():
-        taker = sampler.Sampler()
+        taker = sampler.Sampler(BackgroundTasks())
         taker.start(TakeSpeedSample([]), leased_slots=4)
         return await until(taker.collect)
 

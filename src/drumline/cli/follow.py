@@ -71,8 +71,7 @@ async def read_tail(client: ClusterClient, id: str) -> str:
 
 async def _read(client: ClusterClient, address: str, request: ReadLog) -> LogChunk | None:
     try:
-        async with asyncio.timeout(NODE_SILENCE_S):
-            return await client.nodes.call(address, request)
-    except (ConnectionError, TimeoutError):
+        return await client.nodes.ask(address, request, NODE_SILENCE_S)
+    except ConnectionError:
         client.nodes.drop(address)
         return None

@@ -37,8 +37,10 @@ from drumline.protocol.build import BUILD, build_mismatch
 from drumline.protocol.control_messages import FindLeader, NotLeaderError
 from drumline.protocol.status_messages import ControllerStatus
 from drumline.rpc import frames
-from drumline.rpc.connection import Connection, spawn
+from drumline.rpc.background import BackgroundTasks
+from drumline.rpc.connection import Connection
 from drumline.rpc.frames import Header, Request
+from drumline.rpc.retry import every
 
 log = logging.getLogger(__name__)
 
@@ -121,14 +123,14 @@ class ControllerServer:
         await self._read_roster(machine)
         self._machine, self._writes = machine, asyncio.Queue()
         duties = [self._tick(machine), self._write(term), self._follow_roster(machine), term.lost.wait()]
-        tasks: list[asyncio.Future[Any]] = [spawn(duty) for duty in duties]
+        tasks = BackgroundTasks()
+        running: list[asyncio.Future[Any]] = [tasks.spawn(duty, is_awaited=True) for duty in duties]
         try:
-            done, _ = await asyncio.wait([*tasks, self._broken], return_when=asyncio.FIRST_COMPLETED)
+            done, _ = await asyncio.wait([*running, self._broken], return_when=asyncio.FIRST_COMPLETED)
             done.pop().result()
         finally:
             links, self._links, self._machine = self._links, {}, None
-            for task in tasks:
-                task.cancel()
+            tasks.cancel()
             for link in links.values():
                 link.abort()
 
@@ -147,8 +149,7 @@ class ControllerServer:
             self._feed(Written(await term.write((await self._writes.get()).changes)))
 
     async def _follow_roster(self, machine: Controller) -> None:
-        while True:
-            await asyncio.sleep(ROSTER_INTERVAL_S)
+        async for _ in every(ROSTER_INTERVAL_S):
             await self._read_roster(machine)
 
     async def _read_roster(self, machine: Controller) -> None:

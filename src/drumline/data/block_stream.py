@@ -22,7 +22,6 @@ from drumline.data.planner import record
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
 from drumline.data.scheduler.stage import Stage
-from drumline.rpc.connection import spawn
 from drumline.rpc.sockets import split_address
 from drumline.runtime.session import Session
 
@@ -84,7 +83,7 @@ class BlockStream(Query):
 
     async def start(self) -> int:
         """Runs what must come before the last stage, and returns the number of partitions."""
-        self._starting = self._starting or spawn(self._plan())
+        self._starting = self._starting or asyncio.create_task(self._plan())
         return len((await asyncio.shield(self._starting)).needs)
 
     async def check_saved(self) -> None:
@@ -133,7 +132,7 @@ class BlockStream(Query):
         self.watchers.append(lambda stage, made: callback(made) if stage is self._stage else None)
 
     def unreadable(self, source: str) -> None:
-        spawn(self.engine.stores.unreadable(source))
+        self.engine.session.spawn(self.engine.stores.unreadable(source))
 
     def release(self, partitions: Sequence[int]) -> None:
         """Deletes their objects and takes them out of the demand. A later demand makes them again."""

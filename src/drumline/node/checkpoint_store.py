@@ -24,8 +24,9 @@ from drumline.protocol.node_messages import ListParts, Part
 from drumline.protocol.store_messages import Range
 from drumline.protocol.types import Artifact, NodeInfo
 from drumline.rpc.pool import ConnectionPool
+from drumline.rpc.retry import every
 from drumline.storage import artifact_files as files
-from drumline.storage.artifact_client import CHUNK_BYTES, ask_holder, stream_part
+from drumline.storage.artifact_client import CHUNK_BYTES, stream_part
 from drumline.storage.artifact_files import ArtifactLayout, ArtifactManifest, PartExtent
 
 log = logging.getLogger(__name__)
@@ -92,7 +93,7 @@ class CheckpointStore:
         problem: Error = DataLostError(f"no holder of {artifact.owner} at step {artifact.step} is alive")
         for holder in holders:
             try:
-                parts = await ask_holder(self._pool, holder, ListParts(artifact), COPY_SILENCE_S)
+                parts = await self._pool.ask(holder.address, ListParts(artifact), COPY_SILENCE_S)
                 break
             except Error as error:
                 problem = error
@@ -145,8 +146,7 @@ class CheckpointStore:
 
     async def scrub_forever(self) -> None:
         """Find damage while other copies can still replace this one."""
-        while True:
-            await asyncio.sleep(SCRUB_INTERVAL_S)
+        async for _ in every(SCRUB_INTERVAL_S):
             for held in list(self._held.values()):
                 await asyncio.sleep(sum(part.size for part in held.layout.parts.values()) / SCRUB_BYTES_PER_S)
                 await self._verify(held)

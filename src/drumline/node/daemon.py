@@ -41,8 +41,10 @@ from drumline.protocol.node_messages import (
 )
 from drumline.protocol.types import Artifact, Caller, Lease, NodeInfo
 from drumline.rpc.auth import Gate
-from drumline.rpc.connection import Connection, Routes, serve, spawn
+from drumline.rpc.background import BackgroundTasks
+from drumline.rpc.connection import Connection, Routes, serve
 from drumline.rpc.pool import ConnectionPool
+from drumline.rpc.retry import every
 from drumline.rpc.sockets import own_host_towards
 
 # Beside a store this large, a warm parent's memory is negligible.
@@ -69,18 +71,19 @@ class NodeDaemon:
     ) -> None:
         self._config, self._folder, self._versions = config, folder, versions
         self._advertise = _advertised_host(config)
-        self._stopping = stopping
+        self._stopping, self._tasks = stopping, BackgroundTasks()
         self._attempts = Attempts()
         self._last_assignment = (-1, -1)
         self._membership = membership = LeaderSession(self, folder, config.controllers, key)
         self._processes = Processes()
-        self._sampler = Sampler()
+        self._sampler = Sampler(self._tasks)
         self._forkers = Forkers(self._processes, stay_warm=config.store_capacity >= STAY_WARM_STORE_BYTES)
         self._forkers.plain.expect_work(False)
         self._store = StoreService(
             folder.store, config.store_capacity, key, config.host, self._advertise, self._check_caller
         )
         self._workers = Workers(
+            self._tasks,
             self._forkers,
             self._fork_order,
             self._check_caller,
@@ -93,7 +96,7 @@ class NodeDaemon:
             pool,
             lambda artifact: membership.notify(CopyLost(artifact)),
         )
-        self._drivers = Drivers(config, folder, self._processes, pool, self._report_driver_end)
+        self._drivers = Drivers(self._tasks, config, folder, self._processes, pool, self._report_driver_end)
 
         membership.obey(Assign, self._assign)
         membership.obey(
@@ -126,17 +129,16 @@ class NodeDaemon:
 
     async def run(self) -> None:
         """Serve until cancelled, and then leave no process or spill file."""
-        upkeep: list[asyncio.Task[None]] = []
         try:
             self._checkpoints.load()
             linux.return_free_memory()  # Imports leave megabytes of freed memory behind.
             serve(self._gate, self._routes)
-            upkeep += spawn(self._checkpoints.scrub_forever()), spawn(self._report_unnoted_copies())
+            self._tasks.spawn(self._checkpoints.scrub_forever())
+            self._tasks.spawn(self._report_unnoted_copies())
             await self._membership.keep()
         finally:
-            for task in upkeep:
-                task.cancel()
             await self._processes.kill_all()
+            self._tasks.cancel()  # Only now, since they report the ends of those processes.
             self._store.close()
             self._folder.clear_scratch()
 
@@ -173,7 +175,8 @@ class NodeDaemon:
         )
 
     def on_heartbeat_answered(self, heard: Heard) -> None:
-        self._folder.witness(self._config.id, heard)
+        if self._folder.witness(self._config.id, heard):
+            self._tasks.spawn(self._folder.write_allegiance())
         if heard.wanted:
             self._sampler.start(heard.wanted, sum(lease.slots for lease in self._workers.leases))
         if self._attempts.forget_unannounced(time.monotonic()):
@@ -187,12 +190,9 @@ class NodeDaemon:
     async def _report_unnoted_copies(self) -> None:
         """A writer that died, or a holder that lost a race, leaves a copy unknown to the controller."""
         unnoted: set[Artifact] = set()
-        while True:
-            await asyncio.sleep(UNNOTED_COPY_S)
-            before, unnoted = (
-                unnoted,
-                {copy.artifact for copy in self._checkpoints.copies if copy.revision is None},
-            )
+        async for _ in every(UNNOTED_COPY_S):
+            before = unnoted
+            unnoted = {copy.artifact for copy in self._checkpoints.copies if copy.revision is None}
             if lingering := before & unnoted:
                 self._membership.notify(UnnotedCopies(list(lingering)))
 

@@ -21,7 +21,8 @@ from drumline.node.processes import Exit, Process, Processes
 from drumline.protocol.control_messages import DriverEnded
 from drumline.protocol.node_messages import DriverOrder, LogChunk, ReadLog
 from drumline.protocol.types import Caller
-from drumline.rpc.connection import Connection, Routes, spawn
+from drumline.rpc.background import BackgroundTasks
+from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.pool import ConnectionPool
 from drumline.storage.artifact_client import read_part
 
@@ -58,13 +59,14 @@ class _Driver:
 class Drivers:
     def __init__(
         self,
+        tasks: BackgroundTasks,
         config: NodeConfig,
         folder: NodeFolder,
         processes: Processes,
         pool: ConnectionPool,
         report: Callable[[DriverEnded], Awaitable[None]],
     ) -> None:
-        self._config, self._folder = config, folder
+        self._tasks, self._config, self._folder = tasks, config, folder
         self._processes, self._pool, self._report = processes, pool, report
         self._assigned: dict[Caller, _Driver] = {}  # An ended one stays, so that it is not started twice.
 
@@ -83,7 +85,7 @@ class Drivers:
         for caller, order in wanted.items():
             if caller not in self._assigned:
                 self._assigned[caller] = _Driver()
-                spawn(self._run(order, self._assigned[caller]))
+                self._tasks.spawn(self._run(order, self._assigned[caller]))
 
     def end(self, caller: Caller) -> None:
         if (driver := self._assigned.pop(caller, None)) and driver.process:

@@ -18,7 +18,6 @@ from drumline.durable import make_folder, replace_file
 from drumline.errors import Error
 from drumline.node import disk
 from drumline.protocol.control_messages import Heard, Witness
-from drumline.rpc.connection import spawn
 from drumline.storage.artifact_files import CHECKPOINT_FOLDER
 
 log = logging.getLogger(__name__)
@@ -77,19 +76,19 @@ class NodeFolder:
     async def follow(self, cluster: str, term: int) -> None:
         if (allegiance := replace(self.allegiance, cluster=cluster, highest_term=term)) != self.allegiance:
             self.allegiance = allegiance
-            await self._write_allegiance()
+            await self.write_allegiance()
 
-    def witness(self, node: str, heard: Heard) -> None:
-        """Call it at each heartbeat. It reaches the disk later, so nothing waits for it."""
+    def witness(self, node: str, heard: Heard) -> bool:
+        """Note the newest commit that a heartbeat told of. Returns whether a write of it is due."""
         before = self.allegiance.witness
         witness = Witness(node, max(heard.saved_revision, before.revision if before else 0))
         self.allegiance = replace(self.allegiance, witness=witness)
-        if witness != self._written.witness and time.monotonic() >= self._next_witness_write:
+        if is_due := witness != self._written.witness and time.monotonic() >= self._next_witness_write:
             gap_s = WITNESS_WRITE_GAP_S + WITNESS_WRITE_GAP_RESTS * heard.rest_s
             self._next_witness_write = time.monotonic() + (gap_s if witness.revision else 0)
-            spawn(self._write_allegiance())
+        return is_due
 
-    async def _write_allegiance(self) -> None:
+    async def write_allegiance(self) -> None:
         self._written = self.allegiance
         async with self._writing:
             try:

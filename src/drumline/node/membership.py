@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 from drumline.errors import ClusterUnavailableError, Error
@@ -22,15 +22,6 @@ class Registrant(Protocol):
     def on_registered(self, request: Register, incarnation: int) -> None: ...
     def heartbeat(self) -> Heartbeat: ...
     def on_heartbeat_answered(self, heard: Heard) -> None: ...
-
-
-class _HeartbeatLink(LeaderLink):
-    """The heartbeat doubles as the link's ping, which halves the idle load on the leader."""
-
-    beat: Callable[[Connection], Awaitable[float]]
-
-    async def _ping(self, connection: Connection) -> float:
-        return await self.beat(connection)
 
 
 class LeaderSession:
@@ -72,8 +63,9 @@ class LeaderSession:
     async def keep(self) -> None:
         """Runs until cancelled, unless the token or the build is wrong from the start."""
         while True:
-            self._link = link = _HeartbeatLink(self._controllers, self._key, self._orders, self._register)
-            link.beat = self._beat
+            self._link = link = LeaderLink(
+                self._controllers, self._key, self._orders, self._register, self._beat
+            )
             try:
                 while True:
                     closed = asyncio.Event()
@@ -114,6 +106,7 @@ class LeaderSession:
         self._node.on_registered(request, incarnation)
 
     async def _beat(self, connection: Connection) -> float:
+        """The heartbeat doubles as the link's ping, which halves the idle load on the leader."""
         try:
             heard = await connection.call(self._node.heartbeat())
         except (ConnectionLostError, NotLeaderError):

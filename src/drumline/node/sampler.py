@@ -9,7 +9,7 @@ import time
 
 from drumline import linux
 from drumline.protocol.control_messages import SpeedSample, TakeSpeedSample
-from drumline.rpc.connection import spawn
+from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.sockets import least_round_trip_s, new_socket, split_address
 
 OWN_THREADS = 2  # Besides the workers': this one, and one at work on the network or the disk.
@@ -21,13 +21,14 @@ HASHED_BYTES, HASHES = 2**16, 3  # About 0.05 ms each.
 class Sampler:
     """Takes one sample at a time, apart from the heartbeat, which must never wait for it."""
 
-    def __init__(self) -> None:
+    def __init__(self, tasks: BackgroundTasks) -> None:
+        self._tasks = tasks
         self._taking: asyncio.Task[SpeedSample] | None = None
         self._turns = itertools.count()
         self._ticks = linux.busy_and_stolen_ticks()
 
     def start(self, order: TakeSpeedSample, leased_slots: int) -> None:
-        self._taking = self._taking or spawn(self._take(order, leased_slots))
+        self._taking = self._taking or self._tasks.spawn(self._take(order, leased_slots), is_awaited=True)
 
     def collect(self) -> SpeedSample | None:
         if not (self._taking and self._taking.done()):

@@ -24,7 +24,8 @@ from drumline.protocol.node_messages import (
     WorkerOutput,
 )
 from drumline.protocol.types import Caller, Lease, Preload
-from drumline.rpc.connection import Connection, Routes, spawn
+from drumline.rpc.background import BackgroundTasks
+from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import FencedError
 
 LEASE_ARRIVAL_S = 3.0
@@ -66,12 +67,13 @@ class Workers:
 
     def __init__(
         self,
+        tasks: BackgroundTasks,
         forkers: Forkers,
         fork_order: Callable[[Lease], Fork],
         check_caller: Callable[[Caller], None],
         report_ended: Callable[[str], None],
     ) -> None:
-        self._forkers, self._fork_order = forkers, fork_order
+        self._tasks, self._forkers, self._fork_order = tasks, forkers, fork_order
         self._check_caller, self._report_ended = check_caller, report_ended
         self._table = LeaseTable()
         self._running: dict[str, _Worker] = {}
@@ -140,7 +142,7 @@ class Workers:
         if lease.id not in self._running:
             self._table.use(lease.id)
             self._running[lease.id] = _Worker(lease, connection, request.preload)
-            spawn(self._run(self._running[lease.id]))
+            self._tasks.spawn(self._run(self._running[lease.id]))
         worker = self._running[lease.id]
         worker.listener = connection
         return await worker.started

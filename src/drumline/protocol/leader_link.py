@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.build import BUILD, build_mismatch
 from drumline.protocol.control_messages import FindLeader, Leader, NotLeaderError
 from drumline.rpc.auth import WrongKeyError
-from drumline.rpc.connection import Connection, Routes, connect, spawn
+from drumline.rpc.background import BackgroundTasks
+from drumline.rpc.connection import Connection, Routes, connect
 from drumline.rpc.frames import ConnectionLostError, R, Request
 
 PING_INTERVAL_S = 0.5
@@ -17,11 +18,17 @@ RETRY_INTERVAL_S = 0.1
 LEADER_TIMEOUT_S = 120.0
 
 
+async def _find_leader(connection: Connection) -> float:
+    await connection.call(FindLeader(BUILD))
+    return 0
+
+
 class LeaderLink:
     """Finds the leader, and finds the next one when it goes.
 
     `greet` runs on each new connection before any call uses it. A silent leader is kept until another
     answers with a higher term: hanging up on one that is merely slow would end the caller's job.
+    `ping` returns the seconds to add to the usual wait before the next one.
     """
 
     def __init__(
@@ -30,6 +37,7 @@ class LeaderLink:
         key: bytes,
         routes: Routes | None = None,
         greet: Callable[[Connection, Leader], Awaitable[None]] | None = None,
+        ping: Callable[[Connection], Coroutine[None, None, float]] = _find_leader,
     ) -> None:
         self._addresses, self._key, self._routes, self._greet = addresses, key, routes, greet
         self.connection: Connection | None = None
@@ -38,7 +46,8 @@ class LeaderLink:
         self._refusal: Error | None = None
         # Kept while there is no leader, or every node would shake hands with each ten times a second.
         self._standbys: dict[str, Connection] = {}
-        self._keeper = spawn(self._keep_connected())
+        self._ping, self._tasks = ping, BackgroundTasks()
+        self._tasks.spawn(self._keep_connected())
 
     async def wait(self, timeout_s: float | None = LEADER_TIMEOUT_S) -> Connection:
         """Return the leader's connection. Raises `ClusterUnavailableError` if none leads for that long."""
@@ -71,7 +80,7 @@ class LeaderLink:
             self.connection.notify(request)
 
     def close(self) -> None:
-        self._keeper.cancel()
+        self._tasks.cancel()
         self._leave_standbys()
         self._refuse(ClusterUnavailableError("the connection to the cluster was closed"))
         if self.connection:
@@ -110,8 +119,9 @@ class LeaderLink:
         """Use the connection until it closes, or until a successor answers, which is returned."""
         closed = asyncio.Event()
         connection.on_close(closed.set)
-        exchange: asyncio.Future[float | None] = spawn(self._introduce(connection, leader))
-        try:
+        with BackgroundTasks() as tasks:
+            exchange: asyncio.Future[float | None]
+            exchange = tasks.spawn(self._introduce(connection, leader), is_awaited=True)
             while not closed.is_set():
                 while not (await asyncio.wait([exchange], timeout=PING_TIMEOUT_S))[0]:
                     if successor := await self._search(above_term=leader.term):
@@ -120,9 +130,7 @@ class LeaderLink:
                 rest_s = exchange.result() or 0
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(closed.wait(), PING_INTERVAL_S + rest_s)
-                exchange = spawn(self._ping(connection))
-        finally:
-            exchange.cancel()
+                exchange = tasks.spawn(self._ping(connection), is_awaited=True)
         return None
 
     async def _introduce(self, connection: Connection, leader: Leader) -> None:
@@ -131,14 +139,9 @@ class LeaderLink:
         self.connection = connection
         self._ready.set()
 
-    async def _ping(self, connection: Connection) -> float:
-        """Returns the seconds to add to the usual wait before the next."""
-        await connection.call(FindLeader(BUILD))
-        return 0
-
     async def _search(self, above_term: int) -> tuple[Connection, Leader] | None:
         """Ask all controllers at once, so that a paused one costs no time."""
-        probes = [spawn(self._probe(address, above_term)) for address in self._addresses]
+        probes = [asyncio.create_task(self._probe(address, above_term)) for address in self._addresses]
         found = None
         try:
             for probe in asyncio.as_completed(probes):

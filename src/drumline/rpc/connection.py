@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, TypeVar, cast
 from drumline.errors import Error
 from drumline.rpc import frames
 from drumline.rpc.auth import DIAL_TIMEOUT_S, Gate, dial_async
+from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.failure import RemoteError
 from drumline.rpc.frames import HEADER, ConnectionLostError, FrameKind, Header, R, Request
 from drumline.rpc.tls import TlsSocket
@@ -19,16 +20,6 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 Q = TypeVar("Q", bound=Request[Any])
-
-_background: set[asyncio.Task[Any]] = set()
-
-
-def spawn(work: Coroutine[Any, Any, R]) -> asyncio.Task[R]:
-    """Run a coroutine in the background. The loop itself keeps only a weak reference to a task."""
-    task = asyncio.get_running_loop().create_task(work)
-    _background.add(task)
-    task.add_done_callback(_background.discard)
-    return task
 
 
 def may_go_unread(future: asyncio.Future[R]) -> asyncio.Future[R]:
@@ -45,6 +36,7 @@ class Routes:
 
     def __init__(self) -> None:
         self.by_code: dict[int, tuple[type, Callable[[Connection, Any], Any]]] = {}
+        self.handling = BackgroundTasks()  # They end with the event loop.
         self._by_topic: dict[str, Callable[[Connection, Any], Any]] = {}
 
     def add(self, request_type: type[Q], handler: "Callable[[Connection, Q], Any]") -> None:
@@ -190,7 +182,7 @@ class Connection(asyncio.Protocol):
         try:
             result = handler(self, request)
             if isinstance(result, Awaitable):
-                spawn(self._reply_later(header.call_id, result))
+                self._routes.handling.spawn(self._reply_later(header.call_id, result))
             elif header.call_id:
                 self._write(frames.reply_frame(header.call_id, result))
         except Exception as error:
@@ -231,14 +223,19 @@ class Server:
 
     def __init__(self, gate: Gate, on_caller: Callable[[socket.socket], Coroutine[Any, Any, object]]) -> None:
         self.address = gate.address
-        self._gate = gate
-        self._loop = asyncio.get_running_loop()
-        self._loop.add_reader(gate.fileno(), lambda: [spawn(on_caller(sock)) for sock in gate.admit()])
+        self._gate, self._on_caller = gate, on_caller
+        self._loop, self._tasks = asyncio.get_running_loop(), BackgroundTasks()
+        self._loop.add_reader(gate.fileno(), self._admit)
 
     def close(self) -> None:
-        """Stop listening. Open connections stay open."""
+        """Stop listening, and cancel each `on_caller`. A `Connection` that one has made stays open."""
         self._loop.remove_reader(self._gate.fileno())
         self._gate.close()
+        self._tasks.cancel()
+
+    def _admit(self) -> None:
+        for sock in self._gate.admit():
+            self._tasks.spawn(self._on_caller(sock))
 
 
 def serve(gate: Gate, routes: Routes) -> Server:

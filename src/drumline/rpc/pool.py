@@ -2,7 +2,8 @@
 
 import asyncio
 
-from drumline.rpc.connection import Connection, connect, spawn
+from drumline.rpc.background import BackgroundTasks
+from drumline.rpc.connection import Connection, connect
 from drumline.rpc.frames import ConnectionLostError, R, Request
 
 MAX_IDLE_CONNECTIONS = 256
@@ -10,22 +11,28 @@ MAX_IDLE_CONNECTIONS = 256
 
 class ConnectionPool:
     def __init__(self, key: bytes) -> None:
-        self._key = key
-        self._open: dict[str, Connection] = {}  # Least recently used first.
+        self._key, self._tasks = key, BackgroundTasks()
+        self._open: dict[str, Connection] = {}
         self._opening: dict[str, asyncio.Task[Connection | ConnectionLostError]] = {}
 
     async def call(self, address: str, request: Request[R]) -> R:
-        """Raises `ConnectionLostError`. A silent peer is waited for until `drop` or the caller's timeout."""
-        connection = self._open.pop(address, None)
-        if connection is not None and not connection.closed:
-            self._open[address] = connection
+        """Raises `ConnectionLostError`. A silent peer is waited for until `drop`."""
+        if (connection := self._open.get(address)) and not connection.closed:
             return await connection.call(request)
         if address not in self._opening:
-            self._opening[address] = spawn(self._connect(address))
+            self._opening[address] = self._tasks.spawn(self._connect(address), is_awaited=True)
         opened = await asyncio.shield(self._opening[address])
         if isinstance(opened, ConnectionLostError):
             raise type(opened)(*opened.args)
         return await opened.call(request)
+
+    async def ask(self, address: str, request: Request[R], timeout_s: float) -> R:
+        """Like `call`, but a peer that is silent for this long counts as lost."""
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await self.call(address, request)
+        except TimeoutError:
+            raise ConnectionLostError(f"{address} did not answer") from None
 
     def drop(self, address: str) -> None:
         """Fail the calls in flight to a peer that is known to be dead."""
@@ -33,6 +40,7 @@ class ConnectionPool:
             connection.abort()
 
     def close(self) -> None:
+        self._tasks.cancel()
         while self._open:
             self._open.popitem()[1].close()
 

@@ -1,7 +1,9 @@
-"""Loops that repeat an attempt until a deadline. Leave the loop on success, and raise after it."""
+"""Loops that retry or poll. Leave a loop of attempts on success, and raise after it."""
 
+import asyncio
+import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 
 
 def attempts(timeout_s: float, pause_s: float) -> Iterator[None]:
@@ -10,4 +12,25 @@ def attempts(timeout_s: float, pause_s: float) -> Iterator[None]:
     yield
     while time.monotonic() <= deadline:
         time.sleep(pause_s)
+        yield
+
+
+async def attempts_async(
+    timeout_s: float,
+    pause_s: float,
+    pausing: Callable[[], contextlib.AbstractContextManager[object]] = contextlib.nullcontext,
+) -> AsyncIterator[None]:
+    """Like `attempts`. Each pause is spent inside `pausing()`, which can show what is waited for."""
+    deadline = time.monotonic() + timeout_s
+    yield
+    while time.monotonic() <= deadline:
+        with pausing():
+            await asyncio.sleep(pause_s)
+        yield
+
+
+async def every(pause_s: float) -> AsyncIterator[None]:
+    """Yield after each pause, for ever."""
+    while True:
+        await asyncio.sleep(pause_s)
         yield

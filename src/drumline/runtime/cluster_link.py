@@ -2,15 +2,17 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import Attach, JobEnded, Leader, NodesChanged, NotLeaderError, OpenJob
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S, LeaderLink
 from drumline.protocol.types import Caller, NodeInfo
-from drumline.rpc.connection import Connection, Routes, spawn
+from drumline.rpc.background import BackgroundTasks, log_failure
+from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import ConnectionLostError, Request
 from drumline.rpc.pool import ConnectionPool
+from drumline.rpc.retry import every
 from drumline.rpc.sockets import LOOPBACK, own_host_towards, split_address
 from drumline.runtime.loop_thread import LoopThread
 
@@ -45,6 +47,10 @@ class ClusterLink:
         self.routes.add(NodesChanged, lambda _, change: self._change_nodes(change))
         self.routes.add(JobEnded, lambda _, ended: self._on_job_ended(ended.reason))
         self.thread = LoopThread()
+        self.spawn = self.thread.tasks.spawn  # For work that may last as long as the job.
+        self._unchecked = BackgroundTasks(
+            lambda error: None if isinstance(error, Error) else log_failure(error)
+        )
 
     def on_nodes(self, callback: NodesCallback) -> Callable[[], object]:
         """Call back with the nodes that joined and died, until the returned function is called.
@@ -58,6 +64,10 @@ class ClusterLink:
         if node_id not in self.nodes:  # A grant may overtake the news of its node.
             await asyncio.sleep(NODE_NEWS_TIMEOUT_S)
         return self.nodes.get(node_id)
+
+    def spawn_unchecked(self, call: Coroutine[None, None, object]) -> None:
+        """For a request whose loss or refusal does no harm."""
+        self._unchecked.spawn(call)
 
     def tell_leader(self, notice: Request[None], unless_busy: bool = False) -> None:
         """Does nothing while no controller leads. See `on_new_leader`."""
@@ -75,7 +85,7 @@ class ClusterLink:
                 if all(await asyncio.gather(*map(_refuses, addresses))):
                     raise
         connection = await self.leader.wait(CONNECT_TIMEOUT_S if is_new else LEADER_TIMEOUT_S)
-        spawn(self._watch_cluster())
+        self.spawn(self._watch_cluster())
         # The leader may be on this machine's loopback while the nodes are elsewhere.
         for node in self.nodes.values():
             if split_address(node.address)[0] != LOOPBACK:
@@ -121,9 +131,8 @@ class ClusterLink:
 
     async def _watch_cluster(self) -> None:
         try:
-            while True:
+            async for _ in every(WATCH_INTERVAL_S):
                 await self.leader.wait()
-                await asyncio.sleep(WATCH_INTERVAL_S)
         except Error as error:
             self.thread.fail(error)
 

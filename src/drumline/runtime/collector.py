@@ -5,7 +5,6 @@ import asyncio
 from drumline.errors import Error
 from drumline.protocol.store_messages import DeleteObjects
 from drumline.protocol.types import NodeInfo
-from drumline.rpc.connection import spawn
 from drumline.runtime.cluster_link import ClusterLink
 
 RETRY_INTERVAL_S = 1.0
@@ -31,7 +30,7 @@ class ObjectCollector:
     def _visit_soon(self, node_id: str) -> None:
         if node_id in self._unsent and node_id not in self._visiting:
             self._visiting.add(node_id)
-            spawn(self._visit(node_id))
+            self._cluster.spawn(self._visit(node_id))
 
     async def _visit(self, node_id: str) -> None:
         while (node := self._cluster.nodes.get(node_id)) and (request := self._unsent.pop(node_id, None)):

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from drumline.errors import Error
+from drumline.rpc.background import BackgroundTasks, log_failure
 
 T = TypeVar("T")
 
@@ -18,11 +19,15 @@ WAKE_INTERVAL_S = 0.2
 
 
 class LoopThread:
+    """Owns the loop and `tasks`. `stop` cancels every task that is left."""
+
     def __init__(self) -> None:
         self.loop = uvloop.new_event_loop()
         self.failure: Error | None = None
         self.on_failure: list[Callable[[], None]] = []
-        self._waited_for: set[asyncio.Task[Any]] = set()
+        # After `fail`, their errors only repeat that one.
+        self.tasks = BackgroundTasks(lambda error: None if self.failure else log_failure(error))
+        self._waited_for = BackgroundTasks()
         self._thread = threading.Thread(target=self.loop.run_forever, name="drumline", daemon=True)
         self._thread.start()
 
@@ -38,13 +43,11 @@ class LoopThread:
         done = threading.Event()
 
         def start() -> None:
-            started.append(task := self.loop.create_task(work))
+            owner = self.tasks if despite_failure else self._waited_for
+            started.append(task := owner.spawn(work, is_awaited=True))
             task.add_done_callback(lambda _: done.set())
-            if not despite_failure:
-                self._waited_for.add(task)
-                task.add_done_callback(self._waited_for.discard)
-                if self.failure:
-                    task.cancel()
+            if self.failure and not despite_failure:
+                task.cancel()
 
         try:
             self.loop.call_soon_threadsafe(start)
@@ -52,8 +55,7 @@ class LoopThread:
                 pass
         except BaseException:
             self.loop.call_soon_threadsafe(lambda: [task.cancel() for task in started])
-            if done.wait(CLEANUP_TIMEOUT_S) and not started[0].cancelled():
-                started[0].exception()
+            done.wait(CLEANUP_TIMEOUT_S)
             raise
         if self.failure and not despite_failure and (started[0].cancelled() or started[0].exception()):
             raise self.fresh_failure()
@@ -71,8 +73,7 @@ class LoopThread:
         """On the loop: make every `run`, now and later, raise this."""
         if self.failure is None:
             self.failure = error
-            for task in self._waited_for:
-                task.cancel()
+            self._waited_for.cancel()
             for callback in self.on_failure:
                 callback()
 

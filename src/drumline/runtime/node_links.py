@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from drumline.protocol.store_messages import ListObjects
 from drumline.protocol.types import NodeInfo
-from drumline.rpc.connection import Connection, connect, may_go_unread, spawn
+from drumline.rpc.connection import Connection, connect, may_go_unread
 from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.node_health import NodeHealth
@@ -24,7 +24,7 @@ class NodeLinks:
 
     def watch(self, node_id: str) -> None:
         if node_id not in self._openings and (node := self._cluster.nodes.get(node_id)):
-            self._openings[node_id] = spawn(self._open(node))
+            self._openings[node_id] = self._cluster.spawn(self._open(node))
 
     async def call(self, node_id: str, request: Request[R]) -> R:
         """Raises `ConnectionLostError` if the node is dead or out of reach."""
@@ -55,7 +55,7 @@ class NodeLinks:
             asyncio.get_running_loop().call_soon(on_lost)
             return None
         connection.on_close(on_lost)
-        spawn(self._probe(connection))
+        self._cluster.spawn(self._probe(connection))
         self._health.set_reachable(node.id, True)
         return connection
 

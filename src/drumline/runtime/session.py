@@ -17,7 +17,8 @@ from drumline.protocol.status_messages import Progress, ReportProgress
 from drumline.protocol.types import Caller
 from drumline.protocol.versions import installed_versions
 from drumline.rpc.auth import Gate
-from drumline.rpc.connection import Server, serve, spawn
+from drumline.rpc.connection import Server, serve
+from drumline.rpc.retry import every
 from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.collector import ObjectCollector
 from drumline.runtime.context import WorkerContext
@@ -170,13 +171,12 @@ class Session(ClusterLink):
             self.workers.environment = library.environment(gate.address)
             self.routes.add(FindModule, lambda _, request: library.find(request.name))
             self.at_close.enter_context(library.watching_reloads())
-            spawn(self._report_progress())
+            self.spawn(self._report_progress())
         self._server, self.address = serve(gate, self.routes), gate.address
 
     async def _report_progress(self) -> None:
         assert self._display
-        while True:
-            await asyncio.sleep(REPORT_INTERVAL_S)
+        async for _ in every(REPORT_INTERVAL_S):
             self.tell_leader(ReportProgress(self.caller, self.progress), unless_busy=True)
             self._display.refresh()
 

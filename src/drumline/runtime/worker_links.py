@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 from typing import Literal
 
@@ -16,8 +17,10 @@ from drumline.protocol.node_messages import (
     WorkerOutput,
 )
 from drumline.protocol.types import PLAIN, Lease, NodeInfo, Preload
-from drumline.rpc.connection import Connection, connect, spawn
+from drumline.rpc.background import BackgroundTasks
+from drumline.rpc.connection import Connection, connect
 from drumline.rpc.frames import ConnectionLostError, FencedError
+from drumline.rpc.retry import attempts_async
 from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.loans import Loans
 from drumline.runtime.messages import Environment, Setup
@@ -82,43 +85,33 @@ class WorkerLinks:
             self.stop(lease)
             raise ActorDiedError(f"{label or 'a worker'} could not start: node {lease.node} is dead")
         self._links[lease.id] = link = WorkerLink(lease, node, label)
-        starting, ending = spawn(self._start(link, preload)), spawn(link.wait_for_end())
         try:
-            await asyncio.wait([starting, ending], return_when=asyncio.FIRST_COMPLETED)
-            if link.connection is None or link.end:
-                await ending
-                raise ActorDiedError(link.death())
+            with BackgroundTasks() as tasks:
+                starting, ending = tasks.spawn(self._start(link, preload)), tasks.spawn(link.wait_for_end())
+                await asyncio.wait([starting, ending], return_when=asyncio.FIRST_COMPLETED)
+                if link.connection is None or link.end:
+                    await ending
+                    raise ActorDiedError(link.death())
         except BaseException:
             self.stop(lease)
             raise
-        finally:
-            starting.cancel()
-            ending.cancel()
         return link
 
     def stop(self, lease: Lease) -> None:
         self._loans.forget(lease.id)
         if lease.id not in self._stopping:
             self._stopping.add(lease.id)
-            spawn(self._stop(lease))
+            self._cluster.spawn(self._stop(lease))
 
     def signal(self, lease: Lease, number: int) -> None:
-        async def send() -> None:
-            with contextlib.suppress(Error):
-                await self._nodes.call(lease.node, SignalWorker(self._cluster.caller, lease.id, number))
-
-        spawn(send())
+        request = SignalWorker(self._cluster.caller, lease.id, number)
+        self._cluster.spawn_unchecked(self._nodes.call(lease.node, request))
 
     def warm_up(self, libraries: tuple[str, ...], threads: int = 1) -> None:
         """Have every node start a warm parent now, since a later worker may be placed on any."""
-        preload = Preload(libraries, threads)
-
-        async def send(node: NodeInfo) -> None:
-            with contextlib.suppress(Error):
-                await self._cluster.pool.call(node.address, WarmUp(self._cluster.caller, preload))
-
-        for node in self._cluster.nodes.values() if preload != PLAIN else ():
-            spawn(send(node))
+        cluster, preload = self._cluster, Preload(libraries, threads)
+        for node in cluster.nodes.values() if preload != PLAIN else ():
+            cluster.spawn_unchecked(cluster.pool.call(node.address, WarmUp(cluster.caller, preload)))
 
     def on_hang_up(self, lease: Lease) -> None:
         self._end_unless_told(lease, "exited", "its connection was lost")
@@ -151,17 +144,14 @@ class WorkerLinks:
         link.connection = connection
 
     async def _stop(self, lease: Lease) -> None:
-        try:
-            while lease.node in self._cluster.nodes:
-                try:
-                    await self._nodes.call(lease.node, StopWorker(self._cluster.caller, lease.id))
-                    break
-                except ConnectionLostError:
-                    await asyncio.sleep(RETRY_INTERVAL_S)
-                except FencedError:
-                    break
-        finally:
-            self._stopping.discard(lease.id)
+        request = StopWorker(self._cluster.caller, lease.id)
+        async for _ in attempts_async(math.inf, RETRY_INTERVAL_S):
+            with contextlib.suppress(ConnectionLostError):
+                if lease.node in self._cluster.nodes:
+                    with contextlib.suppress(FencedError):  # The job is over, and its workers with it.
+                        await self._nodes.call(lease.node, request)
+                break
+        self._stopping.discard(lease.id)
         self.on_lease_gone(lease)
 
     def _end_unless_told(self, lease: Lease, cause: Literal["exited", "lease ended"], detail: str) -> None:

@@ -10,9 +10,9 @@ import xxhash
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
 from drumline.protocol.node_messages import HoldArtifact, Part, ReadPart
 from drumline.protocol.types import Artifact, Caller, NodeInfo
+from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.channel import Channel
-from drumline.rpc.connection import spawn
-from drumline.rpc.frames import ConnectionLostError, FencedError, R, Request
+from drumline.rpc.frames import FencedError
 from drumline.rpc.pool import ConnectionPool
 
 COPIES = 2
@@ -67,13 +67,13 @@ async def store_artifact(
     loop, size = asyncio.get_running_loop(), sum(part.size for part in parts)
     hedge_after_s = HEDGE_AFTER_S + size / HEDGE_BYTES_PER_S
     deadline = loop.time() + HOLD_LIMIT_S + size / HOLD_LIMIT_BYTES_PER_S
-    copies = 1 if len(nodes) == 1 else COPIES
+    request, copies = HoldArtifact(caller, artifact, parts), 1 if len(nodes) == 1 else COPIES
     untried = _in_order_of_choice(nodes, artifact.owner, prefer, busy)
     asked: dict[asyncio.Task[None], NodeInfo] = {}
     overdue: set[NodeInfo] = set()
     holders: dict[str, str] = {}  # By machine.
     failures: list[Error] = []
-    try:
+    with BackgroundTasks() as tasks:
         while len(holders) < copies:
             covered = set(holders) | {machine(node) for node in asked.values() if node not in overdue}
             while len(covered) < copies and (
@@ -81,7 +81,7 @@ async def store_artifact(
             ):
                 untried.remove(node)
                 covered.add(machine(node))
-                asked[spawn(pool.call(node.address, HoldArtifact(caller, artifact, parts)))] = node
+                asked[tasks.spawn(pool.call(node.address, request), is_awaited=True)] = node
             unreadable = sum(isinstance(failure, DataLostError) for failure in failures)
             if not asked or loop.time() >= deadline or unreadable >= MAX_SOURCE_FAILURES:
                 raise _first_cause(failures, copies)
@@ -99,10 +99,6 @@ async def store_artifact(
                     raise
                 except Error as error:
                     failures.append(error)
-    finally:
-        for task in asked:
-            if not task.cancel():
-                task.exception()
     return list(holders.values())[:copies]
 
 
@@ -114,21 +110,13 @@ def _first_cause(failures: list[Error], copies: int) -> Error:
     return ClusterUnavailableError(f"could not store copies on {copies} nodes: {cause}")
 
 
-async def ask_holder(pool: ConnectionPool, holder: NodeInfo, request: Request[R], silence_s: float) -> R:
-    try:
-        async with asyncio.timeout(silence_s):
-            return await pool.call(holder.address, request)
-    except TimeoutError:
-        raise ConnectionLostError("it did not answer") from None
-
-
 async def stream_part(
     pool: ConnectionPool, holder: NodeInfo, artifact: Artifact, digest: str, silence_s: float
 ) -> AsyncIterator[bytes]:
     """Yield a part's bytes from one holder, unchecked."""
     offset, chunk = 0, None
     while chunk is None or len(chunk) == CHUNK_BYTES:
-        chunk = await ask_holder(pool, holder, ReadPart(artifact, digest, offset, CHUNK_BYTES), silence_s)
+        chunk = await pool.ask(holder.address, ReadPart(artifact, digest, offset, CHUNK_BYTES), silence_s)
         offset += len(chunk)
         yield chunk
 

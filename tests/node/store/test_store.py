@@ -40,11 +40,12 @@ KEY, CALLER, MB = b"key", Caller("j1", 0), 2**20
 
 @pytest.fixture
 def start_node(tmp_path):
-    loop = uvloop.new_event_loop()
+    loop, services = uvloop.new_event_loop(), []
     threading.Thread(target=loop.run_forever, daemon=True).start()
 
     async def start(name, capacity, host):
         service = StoreService(tmp_path / name, capacity, KEY, host, None, lambda caller: None)
+        services.append(service)
         service.add_routes(routes := Routes())
         server = serve(Gate(KEY, "127.0.0.1"), routes)
         return service, NodeInfo(name, 1, server.address, service.address, "host", 1, capacity)
@@ -55,7 +56,16 @@ def start_node(tmp_path):
             service=service, info=info, store=Store(info, KEY, CALLER), dir=tmp_path / name
         )
 
+    async def stop():
+        for service in services:
+            service.close()
+        if tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+
     yield start_node
+    asyncio.run_coroutine_threadsafe(stop(), loop).result()
     loop.call_soon_threadsafe(loop.stop)
 
 

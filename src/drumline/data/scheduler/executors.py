@@ -19,7 +19,6 @@ from drumline.data.scheduler.stores import Stores, object_names
 from drumline.errors import ActorDiedError, ClusterUnavailableError, Error
 from drumline.protocol.status_messages import StageProgress
 from drumline.protocol.types import Lease, NodeInfo
-from drumline.rpc.connection import spawn
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.api import ActorHandle, exit_of, lease_pool, remote
 from drumline.runtime.session import Session
@@ -176,7 +175,7 @@ class Engine:
 
     def _on_grant(self, lease: Lease) -> None:
         self._starting[lease.id] = lease
-        spawn(self._start_executor(lease))
+        self.session.spawn(self._start_executor(lease))
 
     def _on_revoke(self, lease: Lease) -> None:
         self._starting.pop(lease.id, None)
@@ -230,7 +229,7 @@ class Engine:
         }
         task = Task(work.stage.group, index, work.partitions[index], holders, shared)
         work.first_run_at = work.first_run_at or time.monotonic()
-        spawn(self._attempt(executor, worker, work, task, tables))
+        self.session.spawn(self._attempt(executor, worker, work, task, tables))
 
     async def _attempt(
         self,

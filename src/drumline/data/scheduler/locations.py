@@ -10,7 +10,6 @@ from drumline.data.operators.work import SharedObject, Table
 from drumline.data.scheduler.stage import Stage
 from drumline.data.scheduler.stores import Stores
 from drumline.errors import ActorDiedError
-from drumline.rpc.connection import spawn
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.api import ActorHandle
 
@@ -65,7 +64,7 @@ class ShuffleLocations:
         ):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
             location = SharedObject(name, (source,))
-            storing = spawn(self._publish(stage, stage.version, reader, location))
+            storing = asyncio.create_task(self._publish(stage, stage.version, reader, location))
             table = self._tables[stage] = _Published(stage.version, source, storing)
         return table.location
 

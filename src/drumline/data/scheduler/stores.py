@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import itertools
+import math
 import time
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
@@ -15,8 +15,8 @@ from drumline.data.scheduler.stage import Stage
 from drumline.errors import Error
 from drumline.protocol.store_messages import SILENT_SOURCE_S, ListObjects, ObjectInfo
 from drumline.protocol.types import NodeInfo
-from drumline.rpc.connection import spawn
 from drumline.rpc.frames import ConnectionLostError, R, Request
+from drumline.rpc.retry import attempts_async
 from drumline.runtime.session import Session
 
 GROUP_PREFIX = "data-"
@@ -51,21 +51,12 @@ class Stores:
         """Raises `ConnectionLostError` if the node is gone or silent."""
         if node not in self._session.nodes:
             raise ConnectionLostError(f"node {node} is gone")
-        try:
-            async with asyncio.timeout(SILENT_SOURCE_S):
-                return await self._session.pool.call(self._session.nodes[node].address, request)
-        except TimeoutError:
-            raise ConnectionLostError(f"node {node} is silent") from None
+        return await self._session.pool.ask(self._session.nodes[node].address, request, SILENT_SOURCE_S)
 
     def tell(self, nodes: Iterable[str], request: Request[Any]) -> None:
         """Sends without waiting or retrying. Objects that a node fails to delete go when the job ends."""
-
-        async def send(node: str) -> None:
-            with contextlib.suppress(Error):
-                await self.ask(node, request)
-
         for node in nodes:
-            spawn(send(node))
+            self._session.spawn_unchecked(self.ask(node, request))
 
     def on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         for node in died:
@@ -73,7 +64,7 @@ class Stores:
         self._addresses |= {node.id: node.store_address for node in joined}
         if self._stages:
             for node in joined:
-                spawn(self._adopt_from(node.id, self._prefix))
+                self._session.spawn(self._adopt_from(node.id, self._prefix))
         self._changed()
 
     async def adopt(self, group: str) -> None:
@@ -86,7 +77,7 @@ class Stores:
         if node is None:
             return
         if node not in self._audits:
-            self._audits[node] = spawn(self._audit(node))
+            self._audits[node] = self._session.spawn(self._audit(node), is_awaited=True)
         is_whole = await asyncio.shield(self._audits[node])
         if is_whole is None:
             self._shun(node, RETRY_S)
@@ -121,11 +112,11 @@ class Stores:
             self._health.set_shunned(node, True)
             self._scheduler.node_lost(node)
             self._changed()
-            spawn(self._readmit(self._session.nodes[node], duration_s))
+            self._session.spawn(self._readmit(self._session.nodes[node], duration_s))
 
     async def _readmit(self, node: NodeInfo, after_s: float) -> None:
-        for delay_s in itertools.chain([after_s], itertools.repeat(RETRY_S)):
-            await asyncio.sleep(delay_s)
+        await asyncio.sleep(after_s)
+        async for _ in attempts_async(math.inf, RETRY_S):
             if self._session.nodes.get(node.id) != node:
                 return
             with contextlib.suppress(Error):

@@ -9,7 +9,6 @@ from collections.abc import Iterator, Sequence
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.protocol.store_messages import Keep, Range
-from drumline.rpc.connection import spawn
 from drumline.rpc.sockets import split_address
 
 
@@ -42,7 +41,7 @@ class Replicas:
         # One at a time, or a slow disk would leave ever more reads pinned while room is made.
         if new and gathered.offset is not None and (self._copying is None or self._copying.done()):
             self._catalog.space.budget.pin(gathered)
-            self._copying = spawn(self._copy(new, gathered))
+            self._copying = self._catalog.space.tasks.spawn(self._copy(new, gathered))
 
     def close(self) -> None:
         self._closed = True

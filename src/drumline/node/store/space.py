@@ -16,7 +16,7 @@ from drumline import linux
 from drumline.errors import OutOfSpaceError
 from drumline.node.store.budget import Budget, Do, Effect, Extent
 from drumline.protocol.store_messages import Keep, UnreadableError
-from drumline.rpc.connection import spawn
+from drumline.rpc.background import BackgroundTasks
 from drumline.storage import spill_files
 
 T = TypeVar("T")
@@ -35,7 +35,7 @@ class Space:
         on_forget: Callable[[Extent], None],
         on_damage: Callable[[Extent], None],
     ) -> None:
-        self.budget = Budget(capacity)
+        self.budget, self.tasks = Budget(capacity), BackgroundTasks()
         self.folder, self.address, self._on_forget = folder.absolute(), address, on_forget
         self._loop, self._on_damage = asyncio.get_running_loop(), on_damage
         # The names and digests of an earlier process's spill files went with it.
@@ -52,6 +52,7 @@ class Space:
         self._disk = ThreadPoolExecutor(DISK_THREADS, "disk")
 
     def close(self) -> None:
+        self.tasks.cancel()
         self._disk.shutdown(wait=False, cancel_futures=True)
         shutil.rmtree(self.folder, ignore_errors=True)
 
@@ -149,7 +150,7 @@ class Space:
                 case Do.GRANT | Do.REFUSE:
                     self._requests.pop(extent).set_result(do is Do.GRANT)
                 case Do.SPILL:
-                    spawn(self._spill(extent))
+                    self.tasks.spawn(self._spill(extent))
                 case Do.FORGET:
                     self._on_forget(extent)
                 case Do.UNLINK:

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from drumline.errors import ActorDiedError, TaskError, WorkerCrashedError
 from drumline.protocol.types import PLAIN, Lease, Preload
-from drumline.rpc.connection import spawn
 from drumline.runtime.leases import LeasePool, LeasePools
 from drumline.runtime.tasks import dispatch
 from drumline.runtime.tasks.actor_calls import ActorCalls
@@ -139,7 +138,7 @@ class WorkerPool:
     def _on_grant(self, lease: Lease) -> None:
         self._leases[lease.id] = lease
         self.dispatcher.granted(lease.id)
-        spawn(self._employ(lease))
+        self._job.pools.cluster.spawn(self._employ(lease))
 
     def _on_revoke(self, lease: Lease) -> None:
         self.dispatcher.revoked(lease.id)
@@ -258,7 +257,7 @@ class ActorSupervisor:
     def _start_on(self, lease: Lease) -> None:
         self._lease = lease
         self._processes += 1
-        spawn(self._employ(lease))
+        self._job.pools.cluster.spawn(self._employ(lease))
 
     async def _employ(self, lease: Lease) -> None:
         def on_started(worker: _Worker) -> None:

@@ -1,14 +1,14 @@
 """Reading a saved checkpoint from its holders."""
 
-import asyncio
-import time
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
 
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import SavedCheckpoint
+from drumline.rpc.retry import attempts_async
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import read_part
 from drumline.training.checkpoints.format import Manifest, Position, decode_manifest
@@ -86,17 +86,19 @@ async def read_with_retries(
     read: Callable[[CheckpointReader], Awaitable[T]],
 ) -> T:
     """Read the checkpoint that `find` names, waiting a while for a holder to return."""
-    deadline = time.monotonic() + READ_TIMEOUT_S
-    while True:
+    saved: SavedCheckpoint
+
+    def waiting() -> AbstractContextManager[None]:
+        return session.waiting_for(f"a copy of the checkpoint of step {saved.artifact.step}")
+
+    async for _ in attempts_async(READ_TIMEOUT_S, RETRY_INTERVAL_S, waiting):
         saved = await find()
         try:
             return await read(await open_checkpoint(session, saved))
         except DataLostError as error:
-            if time.monotonic() > deadline:
-                raise DataLostError(
-                    f"no copy of the newest saved checkpoint (step {saved.artifact.step} of run "
-                    f"{saved.artifact.owner}) could be read in {READ_TIMEOUT_S:.0f} s: {error}. It can be "
-                    "resumed once a node that holds it is back"
-                ) from None
-        with session.waiting_for(f"a copy of the checkpoint of step {saved.artifact.step}"):
-            await asyncio.sleep(RETRY_INTERVAL_S)
+            problem = error
+    raise DataLostError(
+        f"no copy of the newest saved checkpoint (step {saved.artifact.step} of run "
+        f"{saved.artifact.owner}) could be read in {READ_TIMEOUT_S:.0f} s: {problem}. It can be "
+        "resumed once a node that holds it is back"
+    )

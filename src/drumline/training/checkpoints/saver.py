@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager
 from typing import Protocol
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
@@ -10,6 +11,7 @@ from drumline.protocol.control_messages import Commit
 from drumline.protocol.node_messages import Part
 from drumline.protocol.types import Artifact
 from drumline.rpc.frames import FencedError
+from drumline.rpc.retry import attempts_async
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import store_artifact
 from drumline.training.checkpoints.assembler import CheckpointAssembler, StagedCheckpoint
@@ -101,22 +103,23 @@ class Saver:
             self._retry_at = time.monotonic() + self._retry_delay_s
 
     async def _save_final(self, snapshot: StagedCheckpoint) -> Artifact:
-        deadline = time.monotonic() + FINAL_SAVE_TIMEOUT_S
         # Every try sends the same artifact, because a commit that timed out may still have been recorded.
         made = snapshot.to_artifact(self._owner.records())
-        try:
-            while True:
-                try:
-                    return await self._save(*made)
-                except (ClusterUnavailableError, OutOfSpaceError) as error:
-                    if time.monotonic() > deadline:
-                        raise type(error)(f"the final checkpoint could not be saved: {error}") from None
-                    with self._session.waiting_for(f"two machines to hold the final checkpoint: {error}"):
-                        await asyncio.sleep(FIRST_RETRY_S)
-        except DataLostError as error:
-            raise GenerationLostError(
-                f"a member's final state was lost before it was saved: {error}"
-            ) from None
+        problem: Error
+
+        def waiting() -> AbstractContextManager[None]:
+            return self._session.waiting_for(f"two machines to hold the final checkpoint: {problem}")
+
+        async for _ in attempts_async(FINAL_SAVE_TIMEOUT_S, FIRST_RETRY_S, waiting):
+            try:
+                return await self._save(*made)
+            except (ClusterUnavailableError, OutOfSpaceError) as error:
+                problem = error
+            except DataLostError as error:
+                raise GenerationLostError(
+                    f"a member's final state was lost before it was saved: {error}"
+                ) from None
+        raise type(problem)(f"the final checkpoint could not be saved: {problem}")
 
     async def _save(self, artifact: Artifact, parts: list[Part]) -> Artifact:
         session = self._session

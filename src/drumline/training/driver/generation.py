@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable, Coroutine, Mapping
-from typing import Any
+from collections.abc import Callable, Mapping
 
 from drumline.errors import ActorDiedError, Error, GangFailedError
 from drumline.protocol.control_messages import AbortGeneration, GenerationAborted, Placement, generation_topic
 from drumline.protocol.status_messages import GangProgress, MemberStatus
 from drumline.protocol.types import Artifact
-from drumline.rpc.connection import Connection, spawn
+from drumline.rpc.background import BackgroundTasks
+from drumline.rpc.connection import Connection
 from drumline.runtime.api import ActorHandle, exit_of, kill, remote
 from drumline.runtime.failures import in_one_line
 from drumline.runtime.session import Session
@@ -69,7 +69,7 @@ class Generation:
         self._outcome: asyncio.Future[Artifact] = asyncio.get_running_loop().create_future()
         self._roll_called = asyncio.Event()
         self._members: list[ActorHandle] = []
-        self._tasks: list[asyncio.Task[None]] = []
+        self._tasks = BackgroundTasks(lambda error: self._handle(state.DriverFailed(error)))
         self._stall_shown = contextlib.ExitStack()
         self._recorder = recorder
         self._trial_metrics: list[tuple[int, Mapping[str, bytes]]] = []
@@ -86,7 +86,7 @@ class Generation:
             for rank, lease in enumerate(self._leases):
                 placed = member.options(lease=lease, label=f"rank {rank}")
                 self._members.append(placed.remote(key))
-                self._supervise(self._follow_member(rank))
+                self._tasks.spawn(self._follow_member(rank))
             return await self._outcome
         except GenerationLostError:
             output_wait_s = 0
@@ -140,14 +140,6 @@ class Generation:
     def _abort(self, reason: str) -> None:
         self._session.leader.notify(AbortGeneration(self._session.caller, self._run, self.number, reason))
 
-    def _supervise(self, work: Coroutine[Any, Any, None]) -> None:
-        def on_done(task: asyncio.Task[None]) -> None:
-            if not task.cancelled() and (error := task.exception()):
-                self._handle(state.DriverFailed(error))
-
-        self._tasks.append(spawn(work))
-        self._tasks[-1].add_done_callback(on_done)
-
     async def _follow_member(self, rank: int) -> None:
         member = self._members[rank]
         with contextlib.suppress(ActorDiedError):
@@ -157,9 +149,9 @@ class Generation:
 
     def _launch(self, peers: list[Peer]) -> None:
         for rank in range(len(self._members)):
-            self._supervise(self._run_member(rank, peers))
-        self._supervise(self._save())
-        self._supervise(self._tick())
+            self._tasks.spawn(self._run_member(rank, peers))
+        self._tasks.spawn(self._save())
+        self._tasks.spawn(self._tick())
 
     async def _run_member(self, rank: int, peers: list[Peer]) -> None:
         sender = Sender(self._run, self.number, rank)
@@ -185,8 +177,7 @@ class Generation:
             await asyncio.sleep(TICK_S)
 
     async def _stop(self, output_wait_s: float) -> None:
-        for task in self._tasks:
-            task.cancel()
+        self._tasks.cancel()
         for member in self._members:
             kill(member)
         self._saver.close()
@@ -224,8 +215,7 @@ class Generation:
         async def called() -> None:
             await self._roll_called.wait()
 
-        self._tasks.append(spawn(called()))
-        return self._tasks[-1]
+        return self._tasks.spawn(called())
 
     def _on_summary(self, summary: StepSummary) -> None:
         if not self._is_on_trial:

@@ -8,7 +8,6 @@ from functools import partial
 from drumline.data.block_stream import Plan, fingerprint, rematerialized
 from drumline.errors import Error
 from drumline.protocol.control_messages import DATA_TERM, FILES_TERM, FINGERPRINT_TERM
-from drumline.rpc.connection import spawn
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.format import Position
 from drumline.training.loader.messages import RowTicket
@@ -105,7 +104,7 @@ class Inputs:
         if self._rewinding:
             self._rewinding.cancel()
         self._starved.add(_REWINDING)
-        self._rewinding = spawn(lend_until_near())
+        self._rewinding = self._session.spawn(lend_until_near())
 
     @contextlib.contextmanager
     def lending(self, lend: Callable[[bool], None]) -> Iterator[None]:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from drumline.data.block_stream import Block, BlockStream, Plan, open_block_stream
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
-from drumline.rpc.connection import Connection, spawn
+from drumline.rpc.connection import Connection
 from drumline.runtime.session import Session
 from drumline.training.loader import chunks
 from drumline.training.loader.locator import Locator
@@ -208,7 +208,7 @@ class RowService:
 
     def _review_soon(self) -> None:
         if self._starting is None and self._stopped_by is None:
-            self._starting = spawn(self._start())
+            self._starting = asyncio.create_task(self._start())
         if self._review is None:
             self._review = self._loop.call_soon(self._review_now)
 

@@ -6,7 +6,7 @@ import os
 from pathlib import Path
 
 from drumline.control.records.etcd.peer_status import INTERVAL_S
-from drumline.rpc.connection import spawn
+from drumline.rpc.background import BackgroundTasks
 
 REST_S = 0.5  # Between probes.
 HUNG_S = 3.0
@@ -26,9 +26,10 @@ class DiskWatch:
     async def run(self) -> None:
         """Counts rounds, not seconds, so that a pause of this process is not taken for the disk's."""
         while True:
-            probe = spawn(asyncio.to_thread(self._probe))
-            while not (await asyncio.wait([probe], timeout=INTERVAL_S))[0]:
-                self._add(INTERVAL_S)
+            with BackgroundTasks() as tasks:
+                probe = tasks.spawn(asyncio.to_thread(self._probe))
+                while not (await asyncio.wait([probe], timeout=INTERVAL_S))[0]:
+                    self._add(INTERVAL_S)
             await asyncio.sleep(REST_S)
             self._add(-REST_S * RECOVERY_RATE)
 

@@ -10,7 +10,8 @@ from msgspec import Struct
 from drumline.control.records.etcd.rejoin import Standing
 from drumline.control.records.interface import ControllerPeer, RecordsError
 from drumline.rpc.auth import Gate
-from drumline.rpc.connection import Connection, Routes, Server, adopt, connect, spawn
+from drumline.rpc.background import BackgroundTasks
+from drumline.rpc.connection import Connection, Routes, Server, adopt, connect
 from drumline.rpc.frames import ConnectionLostError, Request
 from drumline.rpc.sockets import split_address
 
@@ -63,12 +64,13 @@ class PeerStatus:
             raise RecordsError(f"cannot listen on {host}:{port}: {error}") from None
         others = [peer for peer in peers if peer != me]
         self.contacts = {peer.id: Contact() for peer in others}
-        self._askers = [spawn(self._keep_asking(peer)) for peer in others]
+        self._tasks = BackgroundTasks()
+        for peer in others:
+            self._tasks.spawn(self._keep_asking(peer))
 
     def close(self) -> None:
         self._server.close()
-        for asker in self._askers:
-            asker.cancel()
+        self._tasks.cancel()
         for connection in self._callers:
             connection.abort()
 
@@ -79,15 +81,13 @@ class PeerStatus:
     async def _keep_asking(self, peer: ControllerPeer) -> None:
         contact = self.contacts[peer.id]
         while True:
-            asking = spawn(self._ask_until_failure(peer, contact))
-            try:
+            with BackgroundTasks() as tasks:
+                asking = tasks.spawn(self._ask_until_failure(peer, contact))
                 silence_at_start = contact.silent_s
                 while not asking.done() and contact.silent_s < silence_at_start + SILENCE_LIMIT_S:
                     await asyncio.sleep(INTERVAL_S)
                     silence_at_start = min(silence_at_start, contact.silent_s)
                     contact.silent_s += INTERVAL_S
-            finally:
-                asking.cancel()
             contact.report = None
 
     async def _ask_until_failure(self, peer: ControllerPeer, contact: Contact) -> None:

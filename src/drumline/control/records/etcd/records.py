@@ -10,8 +10,9 @@ from drumline.control.records.etcd.member import EtcdMember, current_standings
 from drumline.control.records.etcd.peer_status import INTERVAL_S, PeerReport, PeerStatus
 from drumline.control.records.etcd.term import QUORUM_TIMEOUT_S, EtcdTerm, Head, begin_term
 from drumline.control.records.interface import ControllerPeer
+from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.certificates import write_credentials
-from drumline.rpc.connection import spawn
+from drumline.rpc.retry import every
 from drumline.rpc.sockets import LOOPBACK, split_address
 
 log = logging.getLogger(__name__)
@@ -30,8 +31,13 @@ class EtcdRecords:
         self._announcements: dict[str, bytes] = {}
         self._disk = DiskWatch(dir)
         self._peer_status = PeerStatus(self._me, peers, host, token.encode(), self._report)
-        self._keeper = spawn(self._member.keep_running(self._peer_status.contacts, self._is_calm))
-        self._disk_tasks = [spawn(self._disk.run()), spawn(self._give_way_while_disk_hangs())]
+        self._tasks, keeping = (
+            BackgroundTasks(),
+            self._member.keep_running(self._peer_status.contacts, self._is_calm),
+        )
+        self._keeper = self._tasks.spawn(keeping, is_awaited=True)
+        self._tasks.spawn(self._disk.run())
+        self._tasks.spawn(self._give_way_while_disk_hangs())
 
     async def campaign(self) -> EtcdTerm:
         self._end_term()
@@ -46,7 +52,7 @@ class EtcdRecords:
             if seen and vacant_rounds >= VACANT_ROUNDS:
                 if term := await begin_term(self._member.client, self._me.id, seen, self._restarts()):
                     self._term = term
-                    spawn(self._guard(term))
+                    self._tasks.spawn(self._guard(term))
                     return term
                 vacant_rounds = 0
 
@@ -62,9 +68,7 @@ class EtcdRecords:
     async def close(self) -> None:
         self._end_term()
         self._peer_status.close()
-        for task in (self._keeper, *self._disk_tasks):
-            task.cancel()
-        await asyncio.wait([self._keeper])
+        await self._tasks.cancel_and_wait()
 
     def _is_calm(self) -> bool:
         """Whether every member serves and the head's leader is in office, so that no decision is near."""
@@ -93,8 +97,7 @@ class EtcdRecords:
     async def _give_way_while_disk_hangs(self) -> None:
         """Only if the other two can go on without this one: a slow quorum is better than none."""
         was_aside = False
-        while True:
-            await asyncio.sleep(INTERVAL_S)
+        async for _ in every(INTERVAL_S):
             sound = sum(report.is_sound for report in self._reports().values())
             is_aside = self._disk.hangs and sound == len(self._peer_status.contacts)
             self._member.set_aside(is_aside)

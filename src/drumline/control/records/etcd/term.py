@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from drumline.control.records.etcd.client import CALL_TIMEOUT_S, EtcdClient, EtcdError, KeyValue
 from drumline.control.records.interface import RecordsError, TermLostError, check_size
-from drumline.rpc.connection import may_go_unread, spawn
+from drumline.rpc.background import BackgroundTasks
 
 T = TypeVar("T")
 
@@ -54,6 +54,7 @@ class EtcdTerm:
         self.lost = asyncio.Event()
         self._client, self._head = client, head
         self._turn = asyncio.Lock()
+        self._writes = BackgroundTasks()  # Each outlives a caller that gives up, and ends with the term.
 
     def is_superseded_by(self, seen: KeyValue) -> bool:
         return seen.revision > self.revision and msgspec.json.decode(seen.value).get("term") != self.number
@@ -69,10 +70,8 @@ class EtcdTerm:
 
     async def write(self, changes: Mapping[str, bytes | None]) -> int:
         check_size(changes)
-        writing = may_go_unread(
-            spawn(self._write({RECORD_PREFIX + key: value for key, value in changes.items()}))
-        )
-        return await asyncio.shield(writing)
+        writing = self._write({RECORD_PREFIX + key: value for key, value in changes.items()})
+        return await asyncio.shield(self._writes.spawn(writing, is_awaited=True))
 
     async def _write(self, changes: dict[str, bytes | None]) -> int:
         async with self._turn:
@@ -96,11 +95,11 @@ class EtcdTerm:
         deadline, wait_s = time.monotonic() + QUORUM_TIMEOUT_S, CALL_TIMEOUT_S
         reason = "it was superseded, or had no quorum"
         attempts: set[asyncio.Task[T | EtcdError | None]] = set()
-        ending = spawn(self.lost.wait())
-        try:
+        with BackgroundTasks() as tasks:
+            ending = tasks.spawn(self.lost.wait())
             while not self.lost.is_set():
                 if not attempts or time.monotonic() < deadline:
-                    attempts.add(spawn(_outcome_of(attempt)))
+                    attempts.add(tasks.spawn(_outcome_of(attempt), is_awaited=True))
                 await asyncio.wait([*attempts, ending], timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 if not (answered := next((each for each in attempts if each.done()), None)):
                     wait_s *= 2
@@ -115,9 +114,6 @@ class EtcdTerm:
                 else:
                     reason = str(outcome)
                     self.lost.set()
-        finally:
-            for task in (ending, *attempts):
-                task.cancel()
         raise TermLostError(f"term {self.number} is over: {reason}")
 
 

@@ -12,7 +12,7 @@ from drumline.protocol.control_messages import AbortGeneration, AdmitGang, Place
 from drumline.protocol.move_messages import BeginTrial, Diagnosis, ExplainStay, FinishMove, PlanMove
 from drumline.protocol.status_messages import GangProgress
 from drumline.protocol.types import Artifact
-from drumline.rpc.connection import may_go_unread, spawn
+from drumline.rpc.background import BackgroundTasks
 from drumline.runtime.groups import admission
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.reader import CheckpointReader, open_checkpoint
@@ -70,7 +70,7 @@ class Mover:
         self._running: _Started | None = None
         self._trial: _Started | None = None
         self._request: asyncio.Task[None] | None = None  # The work of the last instruction.
-        self._tasks: set[asyncio.Task[Any]] = set()
+        self._tasks = BackgroundTasks()
 
     async def run(self, placement: Placement, start: CheckpointReader | None) -> Artifact:
         """Run this generation and those that moves put in its place. Raises whatever the last one does."""
@@ -86,10 +86,7 @@ class Mover:
                     return running.task.result()
         finally:
             self._running = self._trial = None
-            for task in self._tasks:
-                task.cancel()
-            if self._tasks:
-                await asyncio.wait(self._tasks)
+            await self._tasks.cancel_and_wait()
 
     def lend(self, lent: bool) -> None:
         self._is_lent = lent
@@ -101,15 +98,9 @@ class Mover:
         generation = self._make_generation(placement, start)
         generation.lend(self._is_lent)
         running = generation.run(lambda message: self._on_message(started, message), trial_steps)
-        started = _Started(generation, self._spawn(running))
+        started = _Started(generation, self._tasks.spawn(running, is_awaited=True))
         started.task.add_done_callback(lambda _: started.hang_up())
         return started
-
-    def _spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
-        self._tasks.add(task := spawn(work))
-        task.add_done_callback(self._tasks.discard)
-        may_go_unread(task)
-        return task
 
     def _on_message(self, started: _Started, message: MoveMessage) -> object:
         if isinstance(message, AwaitOrder):
@@ -164,7 +155,7 @@ class Mover:
 
         if self._request:
             self._request.cancel()
-        self._request = self._spawn(work)
+        self._request = self._tasks.spawn(work, is_awaited=True)
         self._request.add_done_callback(on_done)
 
     def _addresses(self, running: _Started) -> dict[str, str]:
