@@ -6,9 +6,9 @@ from polars.testing import assert_frame_equal
 
 import drumline as dl
 from drumline import linux
-from drumline.data.operators import allocators, steps
+from drumline.data.operators import allocators, ranks, steps
 from drumline.data.operators.batching import rebatched, transform
-from drumline.data.planner.nested_aggregates import mode_operand
+from drumline.data.planner.nested_aggregates import Rank, filtered_rows, mode_operand
 
 c = pl.col
 
@@ -69,4 +69,63 @@ def test_the_modes_of_a_hot_key_come_in_the_order_of_their_first_rows():
         return rows.group_by("k").agg(**modes, first=modes["x"].first()).collect()
 
     count = 2_500_000
+    assert_frame_equal(query(dl.range(count)), query(pl.LazyFrame().select(id=pl.int_range(count))))
+
+
+@pytest.mark.parametrize("descending", [False, True])
+@pytest.mark.parametrize("method", ["average", "min", "max", "dense", "ordinal"])
+@pytest.mark.parametrize("dtype", [pl.Float64, pl.Int8, pl.String, pl.Categorical, pl.Boolean, pl.Null])
+def test_ranks_found_in_pieces_are_those_of_polars(monkeypatch, dtype, method, descending):
+    class Rows:
+        """Held in this process, and read a few at a time."""
+
+        def __init__(self, frames):
+            self.frame = pl.concat(frames)
+
+        def frames(self):
+            return self.frame.iter_slices(7)
+
+    monkeypatch.setattr(ranks, "in_ranges", lambda rows, order: [rows.frame])
+    monkeypatch.setattr(ranks.sizes, "BLOCK_BYTES", 200)
+    pool = [None, float("nan"), -0.0, 0.0, *[1.0] * 8, *map(float, range(2, 12))]
+    x = pl.Series("x", pool * 3).shuffle(1)
+    x = x.cast(pl.String if dtype == pl.Categorical else dtype, strict=False).cast(dtype)
+    found = ranks.with_ranks(Rows([x.to_frame()]), "rank", Rank(c("x"), method, descending), Rows)
+    assert_frame_equal(found.frame, x.to_frame().with_columns(rank=x.rank(method, descending=descending)))
+
+
+@pytest.mark.parametrize(
+    ("expression", "rows"),
+    [
+        (c("x").filter(c("y") > 2), 1),
+        (c("x").filter(c("y") > 2).sort().first() - c("y").filter(c("x") == 0).sum(), 2),
+        (c("x").filter(c("y") > 2).len() / pl.len(), 4),
+        (c("x").cum_sum().filter(c("y") > 2), 4),
+        (c("x").filter(c("y") > c("y").mean()), 4),
+        (c("x").filter(c("y") > 2).sum() + c("x"), 4),
+        (c("x").filter(c("y") > 1).filter(c("y").filter(c("y") > 1) > 2), 2),
+    ],
+    ids=str,
+)
+def test_only_an_expression_of_filters_is_given_their_rows_alone(expression, rows):
+    frame = pl.DataFrame({"x": range(4), "y": range(4)})
+    assert frame.filter(filtered_rows(expression, frame.schema)).height == rows
+
+
+@pytest.mark.usefixtures("connected")
+def test_aggregates_of_a_hot_keys_ranks():
+    def query(rows):
+        x = pl.when(c("id") % 11 > 0).then(c("id") * 7919 % 100_003 * (c("id") % 2))
+        rows = rows.select("id", k=c("id") % 100 == 0, x=x)
+        aggregates = {
+            "weighted": (c("x").rank() * (c("id") % 5)).sum(),
+            "best": c("id").filter(c("x").rank("ordinal", descending=True) <= 20),
+            "none": c("id").filter(c("x").rank() < 0),
+            "twice": (c("x").rank("dense") // 9).rank("max").min(),
+            "named": pl.struct(c("x").rank()).last(),
+            "spearman": pl.corr("x", "id", method="spearman"),
+        }
+        return rows.group_by("k").agg(**aggregates).collect().sort("k")
+
+    count = 1_200_000
     assert_frame_equal(query(dl.range(count)), query(pl.LazyFrame().select(id=pl.int_range(count))))

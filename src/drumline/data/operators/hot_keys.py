@@ -8,6 +8,7 @@ import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any, cast
 
 import numpy as np
@@ -15,13 +16,20 @@ import polars as pl
 
 from drumline.data.logical.expressions import narrowed
 from drumline.data.operators import codec
-from drumline.data.operators.batching import rebatched
+from drumline.data.operators.batching import handed_over, rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import ReducerInput, subdivide
 from drumline.data.operators.pieces import Locations, MapOutput
+from drumline.data.operators.ranks import with_ranks
 from drumline.data.operators.steps import aggregate, collect
 from drumline.data.planner import aggregates, sizes
-from drumline.data.planner.nested_aggregates import mode_operand, with_inner_values
+from drumline.data.planner.nested_aggregates import (
+    Rank,
+    filtered_rows,
+    mode_operand,
+    with_inner_values,
+    without_ranks,
+)
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
@@ -49,6 +57,9 @@ class HotKey:
             return aggregates.split(keys, [expression], share.schema, is_alone, may_select)
 
         if is_alone and not share.context.version.is_old:
+            expressions, ranks = without_ranks(expressions, share.schema)
+            if ranks:
+                return self._with_ranks(expressions, ranks)
             expressions = with_inner_values(
                 expressions, share.schema, lambda e: bool(split(e)), self.aggregate
             )
@@ -68,7 +79,10 @@ class HotKey:
                         found.join(modes, how="cross", maintain_order="right"), [expressions[at]]
                     )
                 elif halves is None:  # Polars needs all of its values at once.
-                    rows = codec.merge(list(map(codec.detached, copies[whole[at]].frames())))
+                    # The first rows keep the group in being.
+                    test = filtered_rows(expressions[at], share.schema) if is_alone else pl.lit(True)
+                    test |= pl.int_range(pl.len()) == 0
+                    rows = codec.merge([codec.detached(f.filter(test)) for f in copies[whole[at]].frames()])
                     result = self._of(rows, [expressions[at]])
                 else:
                     statistics = {
@@ -80,6 +94,15 @@ class HotKey:
                     result = self._of(partials(at).with_columns(**statistics), halves.merge)
                 columns += codec.detached(result).get_columns()[len(keys) :]
         return pl.DataFrame(columns)
+
+    def _with_ranks(self, expressions: Sequence[pl.Expr], ranks: dict[str, Rank]) -> pl.DataFrame:
+        share = self.share
+        with ExitStack() as cleanup:
+            for name, rank in ranks.items():
+                share = with_ranks(
+                    share, name, rank, lambda frames: _kept(self.share.context, frames, cleanup)
+                )
+            return HotKey(share, self.keys).aggregate(expressions)
 
     def _of(self, rows: pl.DataFrame, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
         return collect(aggregate(self.keys, expressions, rows.rechunk().lazy()))
@@ -142,6 +165,12 @@ def _copy_apart(
     }
 
 
+def _kept(context: Context, frames: Frames, cleanup: ExitStack) -> ReducerInput:
+    """Stores all columns of some frames on this node."""
+    names = tuple((first := [next(frames)])[0].columns)
+    return _copy_apart(context, chain(handed_over(first), frames), [names], cleanup)[names]
+
+
 def _modes(share: ReducerInput, column: str) -> pl.DataFrame:
     """The commonest values, once each and in the order of their first rows, which has the same `mode`."""
     count, place = pl.col(_COUNT), pl.col(_PLACE)
@@ -156,7 +185,7 @@ def _modes(share: ReducerInput, column: str) -> pl.DataFrame:
             yield tallied(frame[[column]].with_columns(pl.lit(1, pl.Int64).alias(_COUNT), places))
 
     with ExitStack() as cleanup:
-        [copy] = _copy_apart(share.context, tallies(), [(column, _COUNT, _PLACE)], cleanup).values()
+        copy = _kept(share.context, tallies(), cleanup)
         best = pl.DataFrame(schema=copy.schema)
         for [part] in subdivide([copy], [(column,)], lambda sides: sides[0].size <= sizes.BLOCK_BYTES):
             best = codec.detached(pl.concat([best, tallied(part.whole())]).filter(count == count.max()))
@@ -169,7 +198,7 @@ def _statistic(share: ReducerInput, wanted: aggregates.DistinctCount | aggregate
     if wanted.in_lists:
         with ExitStack() as cleanup:
             values = (frame.select(aggregates.values_of(wanted)) for frame in share.frames())
-            [flat] = _copy_apart(share.context, values, [(wanted.column,)], cleanup).values()
+            flat = _kept(share.context, values, cleanup)
             return _statistic(flat, aggregates.DistinctCount(wanted.column))
     count = 0
     for [part] in subdivide([share], [(wanted.column,)], lambda sides: sides[0].fits):

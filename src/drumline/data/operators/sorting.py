@@ -129,30 +129,31 @@ class ReadRange:
     order: SortOrder
 
     def __call__(self, context: Context, wanted: BucketRange) -> Frames:
-        return self._read(self.shuffled.share(context, wanted))
+        return in_ranges(self.shuffled.share(context, wanted), self.order)
 
-    def _read(self, share: ReducerInput) -> Frames:
-        may_split = share.context.version.cuts_large_frames
-        if share.fits or not may_split or (samples := self._samples(share)).height < 2:
-            yield share.whole()
-            return
-        count = min(sizes.ceil_div(share.size, sizes.BLOCK_BYTES // 2), sizes.MAX_FAN_OUT)
-        bounds, numbered = self.order.bounds(samples, count), _Numbering()
-        with ExitStack() as cleanup:
-            split, by_bucket = rewrite(
-                share, None, lambda frame, _: self.order.buckets(numbered(frame), bounds), count, cleanup
-            )
-            for run in sizes.runs(by_bucket.tolist(), sizes.BLOCK_BYTES):
-                size = int(by_bucket[run.start : run.stop].sum())
-                yield from self._read(replace(split, start=run.start, stop=run.stop, size=size))
 
-    def _samples(self, share: ReducerInput) -> pl.DataFrame:
-        """About equally many of each frame, so that they go by bytes."""
-        keys = map(self.order.keys, map(_Numbering(), share.frames()))
-        steps = (
-            each.gather_every(max(each.height // SAMPLES_PER_BUCKET, SAMPLES_PER_BUCKET)) for each in keys
+def in_ranges(share: ReducerInput, order: SortOrder) -> Frames:
+    """Splits a large share again, through the node's store. Rows keep their order within a frame."""
+    may_split = share.context.version.cuts_large_frames
+    if share.fits or not may_split or (samples := _samples(share, order)).height < 2:
+        yield share.whole()
+        return
+    count = min(sizes.ceil_div(share.size, sizes.BLOCK_BYTES // 2), sizes.MAX_FAN_OUT)
+    bounds, numbered = order.bounds(samples, count), _Numbering()
+    with ExitStack() as cleanup:
+        split, by_bucket = rewrite(
+            share, None, lambda frame, _: order.buckets(numbered(frame), bounds), count, cleanup
         )
-        return codec.merge(list(map(codec.detached, steps)))
+        for run in sizes.runs(by_bucket.tolist(), sizes.BLOCK_BYTES):
+            size = int(by_bucket[run.start : run.stop].sum())
+            yield from in_ranges(replace(split, start=run.start, stop=run.stop, size=size), order)
+
+
+def _samples(share: ReducerInput, order: SortOrder) -> pl.DataFrame:
+    """About equally many of each frame, so that they go by bytes."""
+    keys = map(order.keys, map(_Numbering(), share.frames()))
+    steps = (each.gather_every(max(each.height // SAMPLES_PER_BUCKET, SAMPLES_PER_BUCKET)) for each in keys)
+    return codec.merge(list(map(codec.detached, steps)))
 
 
 class _Numbering:

@@ -6,15 +6,25 @@ Once the inner ones are known and stand in the tree as constants, the outer ones
 import json
 import re
 from collections.abc import Callable, Sequence
+from typing import NamedTuple, TypeVar
 
 import polars as pl
 import polars._plr as plr
 
-from drumline.data.logical.expressions import narrowed
+from drumline.data.logical.expressions import check_row_wise, narrowed
 from drumline.data.logical.trees import NOT_FINITE, Scope, Tree, from_tree, rewrite, to_tree
+from drumline.errors import PlanError
+
+T = TypeVar("T")
 
 # An aggregate inside these may be of other values than the group's.
 _OTHER_SCOPE = re.compile(r'\{"(?:Eval|StructEval|Over|Rolling|AnonymousFunction|Selector)":')
+
+
+class Rank(NamedTuple):
+    values: pl.Expr
+    method: str
+    descending: bool
 
 
 def with_inner_values(
@@ -29,8 +39,7 @@ def with_inner_values(
     """
     results, pending = list(expressions), {}
     for at, each in enumerate(expressions):
-        text = each.meta.serialize(format="json")
-        if not (can_split(each) or _OTHER_SCOPE.search(text) or NOT_FINITE.search(text)):
+        if not can_split(each) and _can_rewrite(each):
             pending[at] = rewrite(to_tree(each), lambda node: _from_moments(node, schema))
     while pending:
         inner = {json.dumps(node): from_tree(node) for tree in pending.values() for node in _innermost(tree)}
@@ -52,21 +61,100 @@ def with_inner_values(
     return results
 
 
-def mode_operand(expression: pl.Expr) -> str | None:
-    """The column, if the expression sees its group only through that column's `mode`."""
-    names = set[str]()
+def without_ranks(expressions: Sequence[pl.Expr], schema: pl.Schema) -> tuple[list[pl.Expr], dict[str, Rank]]:
+    """Equal expressions that read the ranks of row-wise values from further columns, and those columns."""
+    names: dict[str, str] = {}
+    ranks: dict[str, Rank] = {}
 
-    def without_modes(node: Tree) -> Tree:
+    def as_column(node: Tree) -> Tree:
         match node:
-            case {"Function": {"function": {"Mode": _}, "input": [{"Column": name}]}}:
-                names.add(name)
-                return None
+            case {"Function": {"function": {"Rank": {"options": options}}, "input": [values]}} if (
+                options["method"] != "Random"
+                and _is_row_wise(values, schema)
+                and not _types_of(values, schema)[0].is_nested()
+            ):
+                name = names.setdefault(json.dumps(node), f"__drumline_rank_{len(schema) + len(names)}")
+                ranks[name] = Rank(from_tree(values), options["method"].lower(), options["descending"])
+                return to_tree(pl.col(name).alias(ranks[name].values.meta.output_name()))
         return node
 
-    if _OTHER_SCOPE.search(text := expression.meta.serialize(format="json")) or '"Mode"' not in text:
+    def simpler(expression: pl.Expr) -> pl.Expr:
+        if not _can_rewrite(expression):
+            return expression
+        tree = rewrite(to_tree(expression), lambda node: _from_ranks(node, schema))
+        simple = rewrite(tree, as_column)
+        return expression if simple == tree else from_tree(simple).alias(expression.meta.output_name())
+
+    return list(map(simpler, expressions)), ranks
+
+
+def mode_operand(expression: pl.Expr) -> str | None:
+    """The column, if the expression sees its group only through that column's `mode`."""
+
+    def column(node: Tree) -> str | None:
+        match node:
+            case {"Function": {"function": {"Mode": _}, "input": [{"Column": str(name)}]}}:
+                return name
         return None
-    rest = json.dumps(rewrite(to_tree(expression), without_modes))
-    return names.pop() if len(names) == 1 and not re.search('"Column"|"Len"', rest) else None
+
+    names = set(_seen_only_through(expression, column))
+    return names.pop() if len(names) == 1 else None
+
+
+def filtered_rows(expression: pl.Expr, schema: pl.Schema) -> pl.Expr:
+    """A test for the rows that can matter, which is all unless it sees its group only through `filter`."""
+
+    def predicate(node: Tree) -> pl.Expr | None:
+        match node:
+            case {"Filter": {"input": values, "by": by}} if all(
+                _is_row_wise(e, schema) for e in (values, by)
+            ):
+                return from_tree(by)
+        return None
+
+    found = _seen_only_through(expression, predicate) if _can_rewrite(expression) else []
+    return pl.any_horizontal(found or [True])
+
+
+def _seen_only_through(expression: pl.Expr, describe: Callable[[Tree], T | None]) -> list[T]:
+    """The descriptions of some nodes, or none if the expression also reads its group outside them."""
+    found = []
+
+    def without(node: Tree) -> Tree:
+        if (description := describe(node)) is None:
+            return node
+        found.append(description)
+        return None
+
+    if _OTHER_SCOPE.search(expression.meta.serialize(format="json")):
+        return []
+    return [] if re.search('"Column"|"Len"', json.dumps(rewrite(to_tree(expression), without))) else found
+
+
+def _can_rewrite(expression: pl.Expr) -> bool:
+    text = expression.meta.serialize(format="json")
+    return not (_OTHER_SCOPE.search(text) or NOT_FINITE.search(text))
+
+
+def _is_row_wise(node: Tree, schema: pl.Schema) -> bool:
+    try:
+        values = from_tree(node)
+        return set(values.meta.root_names()) <= set(schema) and bool(check_row_wise("agg", [values], schema))
+    except (PlanError, pl.exceptions.PolarsError):
+        return False
+
+
+def _from_ranks(node: Tree, schema: pl.Schema) -> Tree:
+    """Spearman's correlation is Pearson's, of the ranks of the complete pairs."""
+    match node:
+        case {
+            "Function": {"function": {"Correlation": {"method": {"SpearmanRank": False}}}, "input": both}
+        } if all(_is_row_wise(each, schema) for each in both):
+            x, y = map(from_tree, both)
+            is_pair = pl.when(x.is_not_null() & y.is_not_null())
+            result = pl.corr(is_pair.then(x).rank(), is_pair.then(y).rank())
+            return to_tree(result.cast(_types_of(node, schema)[0]))
+    return node
 
 
 def _constant(value: pl.Series) -> pl.Expr:
