@@ -1,8 +1,10 @@
 """Seeded properties of the frame format, and the handshake, on real sockets."""
 
 import asyncio
+import json
 import random
 import socket
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -10,6 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 import drumline as dl
+import drumline.control.records.etcd.peer_status
 from drumline.protocol.control_messages import FindLeader, Leader, NotLeaderError
 from drumline.rpc import frames
 from drumline.rpc.auth import Gate, WrongKeyError, dial_async
@@ -25,7 +28,7 @@ KEY = b"the token"
 seeded = settings(derandomize=True, deadline=None, database=None, max_examples=200)
 
 
-class Echo(Request[tuple[str, bytes, list[int]]]):
+class Echo(Request[tuple[str, bytes, list[int]]], id=1):
     text: str
     data: bytes = b""
     numbers: list[int] = []
@@ -91,13 +94,13 @@ def test_a_damaged_frame_is_dropped_or_well_typed(request, position, flip):
 
 
 def test_an_oversized_frame_is_refused_by_its_header():
-    seen, transport = feed(frames.HEADER.pack(frames.FrameKind.CALL, frames.code_of(Echo), 1, 2**31))
+    seen, transport = feed(frames.HEADER.pack(frames.FrameKind.CALL, Echo.wire_id, 1, 2**31))
     assert transport.aborted and not seen
 
 
 def test_the_first_exchange_keeps_the_bytes_that_every_release_reads():
     start = frames.HEADER.size
-    assert frames.code_of(FindLeader) == 2046540883
+    assert FindLeader.wire_id == 2046540883
     assert frames.request_frame(FindLeader("b"), 1)[start:] == b"\x81\xa5build\xa1b"
     assert (
         frames.reply_frame(1, Leader("c", 2, "b"))[start:]
@@ -106,12 +109,31 @@ def test_the_first_exchange_keeps_the_bytes_that_every_release_reads():
     assert frames.failure_frame(1, NotLeaderError("no"))[start:] == b"\x92\xaeNotLeaderError\xa2no"
 
 
-def test_no_two_requests_share_a_code():
+def all_requests():
     for name in dl.__all__:  # Loads every layer, and so every request.
         getattr(dl, name)
-    requests = [each for each in Request.__subclasses__() if each.__module__.startswith("drumline")]
-    by_code = {frames.code_of(each): each for each in requests}
-    assert [each for each in requests if by_code[frames.code_of(each)] is not each] == []
+    requests = [Request]
+    for each in requests:
+        requests += each.__subclasses__()
+    return [each for each in requests if each.__module__.startswith("drumline") and not each.__subclasses__()]
+
+
+def test_no_two_requests_share_a_code():
+    requests = all_requests()
+    by_code = {each.wire_id: each for each in requests}
+    assert [each for each in requests if by_code[each.wire_id] is not each] == []
+
+
+def test_requests_keep_their_ids():
+    golden = json.loads(Path(__file__).with_name("wire-ids.json").read_text())
+    assert golden.items() <= {each.__name__: each.wire_id for each in all_requests()}.items()
+
+
+def test_a_request_without_an_id_cannot_be_defined():
+    with pytest.raises(TypeError, match="'id'"):
+
+        class Nameless(Request[None]):
+            pass
 
 
 @seeded

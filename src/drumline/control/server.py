@@ -48,7 +48,7 @@ ROSTER_INTERVAL_S = 1.0
 MAX_UNSENT_BYTES = 256 * 2**20
 
 _REQUEST_TYPES = {
-    frames.code_of(kind): kind
+    kind.wire_id: kind
     for kind in [
         *vars(call_messages).values(),
         *vars(control_messages).values(),

@@ -18,7 +18,6 @@ from drumline.node.membership import LeaderSession
 from drumline.node.processes import Processes
 from drumline.node.sampler import Sampler
 from drumline.node.store.service import StoreService
-from drumline.node.warm_parent import Fork
 from drumline.node.workers import Workers
 from drumline.protocol.control_messages import (
     CopyLost,
@@ -39,7 +38,7 @@ from drumline.protocol.node_messages import (
     ReadPart,
     UnnotedCopies,
 )
-from drumline.protocol.types import Artifact, Caller, Lease, NodeInfo
+from drumline.protocol.types import Artifact, Caller, Lease, NodeInfo, WorkerSite
 from drumline.rpc.auth import Gate
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes, serve
@@ -85,7 +84,7 @@ class NodeDaemon:
         self._workers = Workers(
             self._tasks,
             self._forkers,
-            self._fork_order,
+            self._site_of,
             self._check_caller,
             lambda lease: membership.notify(LeaseEnded(lease)),
         )
@@ -213,9 +212,11 @@ class NodeDaemon:
     def _check_caller(self, caller: Caller) -> None:
         self._attempts.check(caller, time.monotonic())
 
-    def _fork_order(self, lease: Lease) -> Fork:
+    def _site_of(self, lease: Lease) -> WorkerSite:
         scratch = str(self._folder.scratch_of(lease.caller.job))
-        return Fork(self._info, lease, self._config.controllers, self._config.host, self._advertise, scratch)
+        return WorkerSite(
+            self._info, lease, self._config.controllers, self._config.host, self._advertise, scratch
+        )
 
     async def _hold_artifact(self, _: Connection, request: HoldArtifact) -> None:
         if request.caller:

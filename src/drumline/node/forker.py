@@ -10,9 +10,9 @@ import msgspec
 
 from drumline.node.environment import worker_environment
 from drumline.node.processes import Process, Processes
-from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork, Reap
+from drumline.node.warm_parent import MAX_MESSAGE_BYTES
 from drumline.protocol.node_messages import WorkerInfo
-from drumline.protocol.types import PLAIN, Preload
+from drumline.protocol.types import PLAIN, Preload, WorkerSite
 
 IDLE_PARENT_S = 10.0
 
@@ -22,22 +22,17 @@ class _Parent:
         self.sock, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.sock.setblocking(False)
         with theirs:
-            command = [
-                sys.executable,
-                "-P",
-                "-m",
-                "drumline.node.warm_parent",
-                str(theirs.fileno()),
-                *preload.libraries,
-            ]
+            command = [sys.executable, "-P", "-m", "drumline.node.warm_parent", str(theirs.fileno())]
             environment = worker_environment(preload.threads)
-            self.process = processes.start(command, env=environment, pass_fds=[theirs.fileno()])
+            self.process = processes.start(
+                [*command, *preload.libraries], env=environment, pass_fds=[theirs.fileno()]
+            )
 
     def reap(self, pid: int) -> None:
         with contextlib.suppress(OSError):  # If it has ended, its workers have passed to the node.
-            self.sock.send(msgspec.msgpack.encode(Reap(pid)))
+            self.sock.send(msgspec.msgpack.encode(pid))
 
-    async def fork(self, order: Fork, outputs: list[int]) -> WorkerInfo:
+    async def fork(self, order: WorkerSite, outputs: list[int]) -> WorkerInfo:
         socket.send_fds(self.sock, [msgspec.msgpack.encode(order)], outputs)
         answer = await asyncio.get_running_loop().sock_recv(self.sock, MAX_MESSAGE_BYTES)
         if not answer:
@@ -68,7 +63,7 @@ class Forker:
         elif self._parent and not self._idle_timer:
             self._idle_timer = asyncio.get_running_loop().call_later(IDLE_PARENT_S, self._on_idle)
 
-    async def fork(self, order: Fork, outputs: list[int]) -> tuple[WorkerInfo, Process]:
+    async def fork(self, order: WorkerSite, outputs: list[int]) -> tuple[WorkerInfo, Process]:
         """Raises `OSError` if no worker can be started."""
         async with self._turn:
             for _ in range(2):  # The parent may have been killed just now.

@@ -7,17 +7,15 @@ import socket
 import sys
 import traceback
 from collections.abc import Callable
+from functools import partial
 from importlib import import_module
-from pathlib import Path
 from typing import NoReturn
 
 import msgspec
-from msgspec import Struct
 
 from drumline import linux
 from drumline.protocol.node_messages import WorkerInfo
-from drumline.protocol.types import Lease, NodeInfo
-from drumline.protocol.worker_start import WorkerStart
+from drumline.protocol.types import WorkerSite
 from drumline.rpc.auth import Gate
 
 # By name, because these lie above the node: only this process may load them. None may run a Polars query on
@@ -25,23 +23,9 @@ from drumline.rpc.auth import Gate
 WORKER_MODULE = "drumline.runtime.worker"
 ACTOR_MODULES = ("drumline.data.operators.executor", "drumline.training.member.actor")
 MAX_MESSAGE_BYTES = 2**16
-
-
-class Fork(Struct, tag=True):
-    """Comes with the worker's stdout and stderr. The answer is a `WorkerInfo`, or why there is none."""
-
-    node: NodeInfo
-    lease: Lease
-    controllers: list[str]
-    host: str
-    advertise: str
-    scratch: str
-
-
-class Reap(Struct, tag=True):
-    """The node has read this worker's exit code."""
-
-    pid: int
+# A `WorkerSite` asks for a worker, and comes with its stdout and stderr. The answer is a `WorkerInfo`, or why
+# there is none. A pid says that the node has read that worker's exit code, so it may be reaped.
+ForkOrder = WorkerSite | int
 
 
 def serve(node: socket.socket, key: bytes, libraries: list[str]) -> None:
@@ -50,7 +34,7 @@ def serve(node: socket.socket, key: bytes, libraries: list[str]) -> None:
     for name in (*ACTOR_MODULES, *libraries):
         with contextlib.suppress(Exception):  # A worker that needs it fails alike, and can tell the user.
             import_module(name)
-    decoder = msgspec.msgpack.Decoder(Fork | Reap)
+    decoder = msgspec.msgpack.Decoder(ForkOrder)
     gc.freeze()  # A collection in a worker would otherwise copy every page that holds an object.
     gc.enable()
     linux.return_free_memory()
@@ -59,15 +43,15 @@ def serve(node: socket.socket, key: bytes, libraries: list[str]) -> None:
         if not message:
             return
         order = decoder.decode(message)
-        if isinstance(order, Reap):
-            os.waitpid(order.pid, 0)
+        if isinstance(order, int):
+            os.waitpid(order, 0)
             continue
         answer: WorkerInfo | str
         try:
             with contextlib.closing(Gate(key, order.host, advertise=order.advertise)) as gate:
                 if (pid := os.fork()) == 0:
                     node.close()
-                    _be_worker(main, _start_of(order, key, gate), outputs)
+                    _be_worker(partial(main, order, key, gate), order.scratch_dir, outputs)
                 answer = WorkerInfo(gate.address, pid)
         except OSError as error:
             answer = str(error)
@@ -76,20 +60,7 @@ def serve(node: socket.socket, key: bytes, libraries: list[str]) -> None:
         node.send(msgspec.msgpack.encode(answer))
 
 
-def _start_of(order: Fork, key: bytes, gate: Gate) -> WorkerStart:
-    return WorkerStart(
-        key,
-        gate,
-        order.node,
-        order.lease,
-        order.controllers,
-        order.host,
-        order.advertise,
-        Path(order.scratch),
-    )
-
-
-def _be_worker(main: Callable[[WorkerStart], object], start: WorkerStart, outputs: list[int]) -> NoReturn:
+def _be_worker(main: Callable[[], object], scratch: str, outputs: list[int]) -> NoReturn:
     code = 1
     try:
         for output, target in zip(outputs, (1, 2), strict=True):
@@ -99,8 +70,8 @@ def _be_worker(main: Callable[[WorkerStart], object], start: WorkerStart, output
         linux.volunteer_for_oom_kill()
         if numpy_random := sys.modules.get("numpy.random"):
             numpy_random.seed()  # Or every worker would draw the same numbers.
-        start.scratch.mkdir(parents=True, exist_ok=True)
-        main(start)
+        os.makedirs(scratch, exist_ok=True)
+        main()
         code = 0
     except SystemExit as leaving:
         code = leaving.code if isinstance(leaving.code, int) else int(leaving.code is not None)

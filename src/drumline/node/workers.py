@@ -13,7 +13,6 @@ from drumline.node.forker import Forkers
 from drumline.node.leases import LeaseTable
 from drumline.node.output import OutputPipe
 from drumline.node.processes import Exit, Process
-from drumline.node.warm_parent import Fork
 from drumline.protocol.node_messages import (
     SignalWorker,
     StartWorker,
@@ -23,7 +22,7 @@ from drumline.protocol.node_messages import (
     WorkerInfo,
     WorkerOutput,
 )
-from drumline.protocol.types import Caller, Lease, Preload
+from drumline.protocol.types import Caller, Lease, Preload, WorkerSite
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import FencedError
@@ -69,11 +68,11 @@ class Workers:
         self,
         tasks: BackgroundTasks,
         forkers: Forkers,
-        fork_order: Callable[[Lease], Fork],
+        site_of: Callable[[Lease], WorkerSite],
         check_caller: Callable[[Caller], None],
         report_ended: Callable[[str], None],
     ) -> None:
-        self._tasks, self._forkers, self._fork_order = tasks, forkers, fork_order
+        self._tasks, self._forkers, self._site_of = tasks, forkers, site_of
         self._check_caller, self._report_ended = check_caller, report_ended
         self._table = LeaseTable()
         self._running: dict[str, _Worker] = {}
@@ -175,7 +174,7 @@ class Workers:
             try:
                 outputs.extend(worker.open_output(stream, cleanup) for stream in STREAMS)
                 forker = self._forkers.for_preload(worker.lease.caller.job, worker.preload)
-                info, worker.process = await forker.fork(self._fork_order(worker.lease), outputs)
+                info, worker.process = await forker.fork(self._site_of(worker.lease), outputs)
             finally:
                 for output in outputs:
                     os.close(output)

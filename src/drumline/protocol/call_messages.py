@@ -16,7 +16,7 @@ class LoggedCall(Struct, frozen=True):
     state: Literal["open", "finished", "failed"] | None = None
 
 
-class NoteCall(Request[None]):
+class NoteCall(Request[None], id=201):
     """Answers once the note is durable. Raises `FencedError` if the job has a later attempt.
 
     The controller does not read the note, and drops it when the job ends.
@@ -27,7 +27,7 @@ class NoteCall(Request[None]):
     note: bytes
 
 
-class ListCalls(Request[list[LoggedCall]]):
+class ListCalls(Request[list[LoggedCall]], id=202):
     """The calls of all attempts of the job, by index."""
 
     caller: Caller

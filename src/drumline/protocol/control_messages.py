@@ -1,6 +1,6 @@
 """Requests to the leading controller, from nodes and programs. Each is safe to repeat."""
 
-from typing import ClassVar, Literal
+from typing import Literal
 
 from msgspec import Struct
 
@@ -23,13 +23,12 @@ class Leader(Struct, frozen=True):
     build: str = FIRST_BUILD
 
 
-class FindLeader(Request[Leader]):
+class FindLeader(Request[Leader], id=2046540883):  # As every release has it.
     """The first request on a connection, and its ping.
 
     Raises `NotLeaderError`, or from a leader of another build `ClusterUnavailableError`.
     """
 
-    wire_id: ClassVar[int] = 2046540883
     build: str = FIRST_BUILD
 
 
@@ -55,7 +54,7 @@ class Processor(Struct, frozen=True):
     has_hyperthreads: bool = False
 
 
-class Register(Request[int]):
+class Register(Request[int], id=101):
     """Returns the node's incarnation. If that is not `node.incarnation`, the node was dead: it ends its
     workers and drivers, and keeps its objects and copies. A new process presents incarnation 0.
 
@@ -95,7 +94,7 @@ class Heard(Struct, array_like=True):
     wanted: TakeSpeedSample | None = None  # To come with a later heartbeat.
 
 
-class Heartbeat(Request[Heard]):
+class Heartbeat(Request[Heard], id=102):
     """Raises `FencedError` if the node has been declared dead: it then registers again."""
 
     store_bytes: int
@@ -104,25 +103,25 @@ class Heartbeat(Request[Heard]):
     sample: SpeedSample | None = None
 
 
-class LeaseEnded(Request[None]):
+class LeaseEnded(Request[None], id=103):
     """Its worker is gone, or never started in time."""
 
     lease: str
 
 
-class DriverEnded(Request[None]):
+class DriverEnded(Request[None], id=104):
     caller: Caller
     exit_code: int | None  # None if it was killed or stopped from outside: it starts again.
 
 
-class CopyLost(Request[None]):
+class CopyLost(Request[None], id=105):
     artifact: Artifact
 
 
 # From programs.
 
 
-class OpenJob(Request[Caller]):
+class OpenJob(Request[Caller], id=106):
     """Start a job for a program that was not submitted."""
 
     key: str  # Random, so that a repeat opens no second job.
@@ -130,7 +129,7 @@ class OpenJob(Request[Caller]):
     versions: dict[str, str]  # A mismatch with any node's raises `ClusterUnavailableError`.
 
 
-class Attach(Request[list[NodeInfo]]):
+class Attach(Request[list[NodeInfo]], id=107):
     """Sent on each new connection. Returns the live nodes; `NodesChanged` notices follow.
 
     A job that was not submitted ends when its driver's connection closes.
@@ -141,31 +140,31 @@ class Attach(Request[list[NodeInfo]]):
     versions: dict[str, str] = {}  # A submitted driver's. A mismatch with any node's fails the job.
 
 
-class ConfirmAttempt(Request[None]):
+class ConfirmAttempt(Request[None], id=108):
     """Raises `FencedError` if the caller's job has ended, or has a later attempt."""
 
     caller: Caller
 
 
-class CloseJob(Request[None]):
+class CloseJob(Request[None], id=109):
     caller: Caller
     state: Literal["finished", "failed", "cancelled"]
     why: str = ""
     traceback: str = ""
 
 
-class NodesChanged(Request[None]):
+class NodesChanged(Request[None], id=110):
     joined: list[NodeInfo]
     died: list[str]
 
 
-class JobEnded(Request[None]):
+class JobEnded(Request[None], id=111):
     """To a program whose job was cancelled, or whose attempt was superseded."""
 
     reason: str
 
 
-class WantLeases(Request[None]):
+class WantLeases(Request[None], id=112):
     """How many leases the pool should hold in all. Sent on each change and each new connection.
 
     Lowering it takes nothing back: the holder ends a lease with `StopWorker`. The pool's leases end
@@ -180,7 +179,7 @@ class WantLeases(Request[None]):
     avoid: list[str] = []  # Nodes.
 
 
-class LeasesChanged(Request[None]):
+class LeasesChanged(Request[None], id=113):
     """All that the pool holds now. A revoked lease is taken after a short grace."""
 
     pool: str
@@ -188,7 +187,7 @@ class LeasesChanged(Request[None]):
     revoked: list[str]
 
 
-class Lend(Request[None]):
+class Lend(Request[None], id=114):
     """Let batch work use these leases' slots while their workers wait, or take them back."""
 
     caller: Caller
@@ -238,7 +237,7 @@ class Run(Struct, frozen=True):
     error: str | None = None
 
 
-class OpenRun(Request[Run]):
+class OpenRun(Request[Run], id=115):
     """The job's `train` call with that `index`. A later attempt of the job gets the same run back.
 
     With `resume`, the run starts from the newest checkpoint of that name. Raises `ResumeError` if there
@@ -263,7 +262,7 @@ class Placement(Struct, frozen=True):
     saved: SavedCheckpoint | None  # Where this generation starts.
 
 
-class AdmitGang(Request[Placement]):
+class AdmitGang(Request[Placement], id=116):
     """Wait for all of the slots. Raises `GangRefusedError` if they can never fit, or on the timeout."""
 
     caller: Caller
@@ -276,14 +275,14 @@ class AdmitGang(Request[Placement]):
     sizes: tuple[int, int] | None = None  # The fewest and most members, if not the run's `workers`.
 
 
-class AbortGeneration(Request[None]):
+class AbortGeneration(Request[None], id=117):
     caller: Caller
     run: str
     generation: int
     reason: str
 
 
-class GenerationAborted(Request[None]):
+class GenerationAborted(Request[None], id=118):
     """To the driver, when a member's lease or node has gone."""
 
     run: str
@@ -299,7 +298,7 @@ def generation_topic(run: str, generation: int) -> str:
     return f"generation {generation} of run {run}"
 
 
-class Commit(Request[None]):
+class Commit(Request[None], id=119):
     """Answers once the checkpoint is saved. Raises `FencedError` if its generation is over.
 
     With too few live holders it raises `ClusterUnavailableError`, and changes nothing.
@@ -311,25 +310,25 @@ class Commit(Request[None]):
     holders: list[str]
 
 
-class FailRun(Request[None]):
+class FailRun(Request[None], id=120):
     caller: Caller
     run: str
     error: str
     cancelled: bool = False
 
 
-class FinishUnchanged(Request[None]):
+class FinishUnchanged(Request[None], id=121):
     """Finish a run that has saved nothing. If it resumed a finished one, that checkpoint is its result."""
 
     caller: Caller
     run: str
 
 
-class GetRun(Request[Run]):
+class GetRun(Request[Run], id=122):
     run: str
 
 
-class FindCheckpoint(Request[SavedCheckpoint | None]):
+class FindCheckpoint(Request[SavedCheckpoint | None], id=123):
     """The newest saved checkpoint of a name, or of a run's id."""
 
     name: str
@@ -339,30 +338,30 @@ class FindCheckpoint(Request[SavedCheckpoint | None]):
 # From the command line.
 
 
-class Submit(Request[str]):
+class Submit(Request[str], id=124):
     """Returns the job's id. The program's artifact is already on `holders`."""
 
     program: Program
     holders: list[str]
 
 
-class CancelJob(Request[None]):
+class CancelJob(Request[None], id=125):
     job: str
 
 
-class DeleteCheckpoint(Request[None]):
+class DeleteCheckpoint(Request[None], id=126):
     run: str
 
 
-class RemoveNode(Request[None]):
+class RemoveNode(Request[None], id=127):
     """Stop waiting for a node that will not return."""
 
     node: str
 
 
-class ConfirmRecords(Request[bool]):
+class ConfirmRecords(Request[bool], id=128):
     """An operator's word to go on from records that were restored. The answer is whether they were."""
 
 
-class ListNodes(Request[list[NodeInfo]]):
+class ListNodes(Request[list[NodeInfo]], id=129):
     """The live nodes."""

@@ -31,14 +31,14 @@ class Diagnosis(Struct, frozen=True):
         return ", ".join(slow + far)
 
 
-class PlanMove(Request[None]):
+class PlanMove(Request[None], id=301):
     """Raises `MoveRefusedError` unless a better placement is free now. It reserves nothing."""
 
     admission: AdmitGang  # Its `after` is the running generation.
     diagnosis: Diagnosis
 
 
-class BeginTrial(Request[Placement]):
+class BeginTrial(Request[Placement], id=302):
     """Grant a generation on trial, beside the running one, at once or not at all.
 
     Its members start with their slots lent, and cannot commit. `AbortGeneration` ends it, and so does the
@@ -51,7 +51,7 @@ class BeginTrial(Request[Placement]):
     reason: str
 
 
-class FinishMove(Request[None]):
+class FinishMove(Request[None], id=303):
     """Replace the running generation by the one on trial. Raises `MoveRefusedError` if that has ended."""
 
     caller: Caller
@@ -60,7 +60,7 @@ class FinishMove(Request[None]):
     reason: str
 
 
-class ExplainStay(Request[None]):
+class ExplainStay(Request[None], id=304):
     """Record why a slow gang does not move."""
 
     caller: Caller

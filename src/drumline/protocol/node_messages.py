@@ -16,7 +16,7 @@ class DriverOrder(Struct, frozen=True):
     holders: list[NodeInfo]
 
 
-class Assign(Request[None]):
+class Assign(Request[None], id=501):
     """All that the node should be running. A lease that is left out ends at once, with its worker.
 
     A lease whose worker has not started within 10 s expires on the node's own clock.
@@ -30,7 +30,7 @@ class Assign(Request[None]):
     abort_reasons: dict[str, str] = {}  # By lease, for the members' leases that have just been left out.
 
 
-class NoteCommit(Request[None]):
+class NoteCommit(Request[None], id=502):
     """Record durably that the artifact is saved, as of this revision of the controller's records."""
 
     term: int
@@ -38,7 +38,7 @@ class NoteCommit(Request[None]):
     revision: int
 
 
-class CopyArtifact(Request[None]):
+class CopyArtifact(Request[None], id=503):
     """Fetch a saved artifact from its holders, check it, fsync it and note its commit."""
 
     term: int
@@ -47,7 +47,7 @@ class CopyArtifact(Request[None]):
     holders: list[NodeInfo]
 
 
-class PruneArtifacts(Request[None]):
+class PruneArtifacts(Request[None], id=504):
     """Delete the owner's artifacts whose order is below `keep`'s, or all of them."""
 
     term: int
@@ -56,7 +56,7 @@ class PruneArtifacts(Request[None]):
     ended: bool = False  # The owner is over, so higher orders go too.
 
 
-class UnnotedCopies(Request[None]):
+class UnnotedCopies(Request[None], id=505):
     """To the controller: these have had no commit note for a while. It notes or prunes what it can."""
 
     artifacts: list[Artifact]
@@ -70,7 +70,7 @@ class WorkerInfo(Struct, frozen=True):
     pid: int
 
 
-class StartWorker(Request[WorkerInfo]):
+class StartWorker(Request[WorkerInfo], id=506):
     """Fork the lease's worker, waiting briefly for the lease to arrive. Raises `FencedError` without it.
 
     The worker's output and its end are sent as notices on this connection. Its end ends the lease.
@@ -81,27 +81,27 @@ class StartWorker(Request[WorkerInfo]):
     preload: Preload = PLAIN
 
 
-class WarmUp(Request[None]):
+class WarmUp(Request[None], id=507):
     """Prepare to fork workers of this kind, and stay prepared until the job ends."""
 
     caller: Caller
     preload: Preload
 
 
-class StopWorker(Request[None]):
+class StopWorker(Request[None], id=508):
     """Kill the worker and end its lease, whether or not a controller leads."""
 
     caller: Caller
     lease: str
 
 
-class SignalWorker(Request[None]):
+class SignalWorker(Request[None], id=509):
     caller: Caller
     lease: str
     signal: int
 
 
-class WorkerOutput(Request[None]):
+class WorkerOutput(Request[None], id=510):
     lease: str
     stream: Literal["stdout", "stderr"]
     lines: list[str]
@@ -111,7 +111,7 @@ class WorkerOutput(Request[None]):
 EndCause = Literal["exited", "memory", "stopped", "lease ended", "aborted", "machine lost"]
 
 
-class WorkerEnded(Request[None]):
+class WorkerEnded(Request[None], id=511):
     lease: str
     cause: EndCause
     detail: str
@@ -126,7 +126,7 @@ class Part(Struct, frozen=True):
     objects: list[tuple[str, str]] = []  # Store address and object name.
 
 
-class HoldArtifact(Request[None]):
+class HoldArtifact(Request[None], id=512):
     """Fetch and check every part that is not yet held, and answer once all of it is fsynced."""
 
     caller: Caller | None
@@ -134,7 +134,7 @@ class HoldArtifact(Request[None]):
     parts: list[Part]
 
 
-class ReadPart(Request[bytes]):
+class ReadPart(Request[bytes], id=513):
     """Up to `length` bytes. The reader checks the digest. Raises `DataLostError` if it is not here."""
 
     artifact: Artifact
@@ -148,14 +148,14 @@ class LogChunk(Struct, frozen=True):
     data: bytes  # Empty if there is no more yet.
 
 
-class ReadLog(Request[LogChunk]):
+class ReadLog(Request[LogChunk], id=514):
     """A submitted driver's output from `offset` on."""
 
     caller: Caller
     offset: int
 
 
-class ListParts(Request[list[Part]]):
+class ListParts(Request[list[Part]], id=515):
     """The digest and size of each part of an artifact. Raises `DataLostError` if it is not here."""
 
     artifact: Artifact

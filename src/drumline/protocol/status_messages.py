@@ -55,12 +55,12 @@ class Progress(Struct):
     gangs: list[GangProgress] = []
 
 
-class ReportProgress(Request[None]):
+class ReportProgress(Request[None], id=401):
     caller: Caller
     progress: Progress
 
 
-class RecordMetrics(Request[None]):
+class RecordMetrics(Request[None], id=402):
     caller: Caller
     run: str
     change: MetricHistory
@@ -142,7 +142,7 @@ class Status(Struct):
     gangs: list[GangStatus]
 
 
-class GetStatus(Request[Status]):
+class GetStatus(Request[Status], id=403):
     pass
 
 
@@ -154,15 +154,15 @@ class Event(Struct):
     text: str
 
 
-class GetEvents(Request[list[Event]]):
+class GetEvents(Request[list[Event]], id=404):
     after: int = 0
 
 
-class GetMetrics(Request[MetricHistory]):
+class GetMetrics(Request[MetricHistory], id=405):
     run: str
 
 
-class GetTraceback(Request[str]):
+class GetTraceback(Request[str], id=406):
     """The whole error that ended a run or job, or "" if none is kept."""
 
     id: str

@@ -47,13 +47,13 @@ class Range(Struct, array_like=True, frozen=True):
     length: int
 
 
-class ListObjects(Request[list[ObjectInfo]]):
+class ListObjects(Request[list[ObjectInfo]], id=601):
     """This node's own objects, in every group whose `job/group` starts with `prefix`."""
 
     prefix: str
 
 
-class SumBuckets(Request[list[int]]):
+class SumBuckets(Request[list[int]], id=602):
     """The bytes in each bucket before compression, over these indexed objects of a group."""
 
     group: str
@@ -61,7 +61,7 @@ class SumBuckets(Request[list[int]]):
     count: int
 
 
-class DeleteObjects(Request[None]):
+class DeleteObjects(Request[None], id=603):
     """Pinned objects go when their last reader does."""
 
     caller: Caller
@@ -69,7 +69,7 @@ class DeleteObjects(Request[None]):
     groups: list[str] = []
 
 
-class DemoteGroup(Request[None]):
+class DemoteGroup(Request[None], id=604):
     """Mark a group as kept only for recovery, so that it spills before anything else."""
 
     group: str
@@ -91,11 +91,11 @@ class Place(Struct, array_like=True):
     file: str | None  # None for the arena.
 
 
-class OpenStore(Request[Arena]):
+class OpenStore(Request[Arena], id=605):
     caller: Caller
 
 
-class Reserve(Request[Place | None]):
+class Reserve(Request[Place | None], id=606):
     """None if `memory_only` and there is no room."""
 
     client: int
@@ -104,20 +104,20 @@ class Reserve(Request[Place | None]):
     memory_only: bool
 
 
-class Seal(Request[ObjectInfo]):
+class Seal(Request[ObjectInfo], id=607):
     client: int
     handle: int
     name: str
 
 
-class Annotate(Request[None]):
+class Annotate(Request[None], id=608):
     """Replace an object's note, if the object is here."""
 
     name: str
     note: bytes
 
 
-class Pin(Request[Place]):
+class Pin(Request[Place], id=609):
     """An object that has to be fetched is kept as `keep` says. Unless cached, it is then this node's own.
 
     The last source must have it. The others may still be fetching it, and are waited for briefly.
@@ -129,19 +129,19 @@ class Pin(Request[Place]):
     keep: Keep
 
 
-class Gather(Request[Place]):
+class Gather(Request[Place], id=610):
     client: int
     ranges: list[Range]
     is_ahead: bool  # The client will begin another before it needs this one, so there is no hurry.
     kept: list[int] = []  # The indexes of ranges that it will ask for again.
 
 
-class Release(Request[None]):
+class Release(Request[None], id=611):
     client: int
     handle: int
 
 
-class WritePlace(Request[bool]):
+class WritePlace(Request[bool], id=612):
     """For a client on another host. False if the disk is full."""
 
     client: int
@@ -150,7 +150,7 @@ class WritePlace(Request[bool]):
     data: bytes
 
 
-class ReadPlace(Request[bytes]):
+class ReadPlace(Request[bytes], id=613):
     client: int
     handle: int
     offset: int
@@ -160,14 +160,14 @@ class ReadPlace(Request[bytes]):
 # To a store address. The raw bytes follow the reply.
 
 
-class ReadRanges(Request[list[int]]):
+class ReadRanges(Request[list[int]], id=614):
     """Returns each range's length. A length of -1 asks for the whole object."""
 
     ranges: list[Range]
     may_wait: bool = False  # The store was told to fetch these objects, and may not have them yet.
 
 
-class ReadBuckets(Request[list[bytes]]):
+class ReadBuckets(Request[list[bytes]], id=615):
     """Returns each object's index entries for these buckets."""
 
     group: str

@@ -1,4 +1,4 @@
-"""What the messages of controllers, nodes and programs speak of."""
+"""The types that the messages of controllers, nodes and programs share."""
 
 from typing import Literal
 
@@ -34,6 +34,17 @@ class Lease(Struct, frozen=True):
     kind: Literal["batch", "actor", "gang"]  # Only batch leases are revoked to make room.
     generation: int = 0
     rank: int = 0
+
+
+class WorkerSite(Struct):
+    """Where a worker runs. Its node tells the warm parent, which tells the worker."""
+
+    node: NodeInfo
+    lease: Lease
+    controllers: list[str]
+    host: str  # To bind.
+    advertise: str
+    scratch_dir: str  # Shared by the job's workers on this node, and removed with the job.
 
 
 class Preload(Struct, frozen=True):

@@ -11,7 +11,7 @@ from drumline.errors import Error
 from drumline.rpc import tls
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.handshake import Handshake, WrongKeyError, as_caller, as_server, encrypts
-from drumline.rpc.sockets import listen, new_socket, receive_exactly, receive_into_async, split_address, tune
+from drumline.rpc.sockets import listen, new_socket, receive_exactly, scatter_async, split_address, tune
 
 __all__ = ["DIAL_TIMEOUT_S", "Gate", "WrongKeyError", "dial", "dial_async", "introduce"]
 
@@ -66,7 +66,7 @@ async def dial_async(address: str, key: bytes, timeout_s: float | None = DIAL_TI
             handshake = as_caller(sock, key, address)
             needed = next(handshake)
             while True:
-                await receive_into_async(sock, received := memoryview(bytearray(needed)))
+                await scatter_async(sock, [received := memoryview(bytearray(needed))])
                 needed = handshake.send(bytes(received))
     except StopIteration as done:
         introduced: socket.socket = done.value

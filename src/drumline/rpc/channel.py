@@ -2,12 +2,12 @@
 
 import itertools
 import socket
-from collections.abc import Mapping
 from typing import Any, Self
 
+from drumline.errors import Error
 from drumline.rpc import frames
 from drumline.rpc.auth import DIAL_TIMEOUT_S, dial
-from drumline.rpc.frames import ConnectionLostError, FrameKind, Header, R, Request
+from drumline.rpc.frames import ConnectionLostError, Header, R, Request
 from drumline.rpc.sockets import receive_exactly
 
 
@@ -30,7 +30,7 @@ class Channel:
         self.sock.close()
 
     def notify(self, request: Request[Any]) -> None:
-        self.send_frame(frames.request_frame(request))
+        self._send_frame(frames.request_frame(request))
 
     def call(self, request: Request[R]) -> R:
         return self.finish(type(request), self.begin(request))
@@ -38,30 +38,23 @@ class Channel:
     def begin(self, request: Request[Any]) -> int:
         """Send a call without waiting. Pass the id to `finish`; calls may finish in any order."""
         call_id = next(self._call_ids)
-        self.send_frame(frames.request_frame(request, call_id))
+        self._send_frame(frames.request_frame(request, call_id))
         return call_id
 
     def finish(self, request_type: type[Request[R]], call_id: int) -> R:
         while call_id not in self._early_replies:
             header, body = self._read_frame()
             self._early_replies[header.call_id] = header, body
-        header, body = self._early_replies.pop(call_id)
-        if header.kind == FrameKind.FAILURE:
-            raise frames.decode_failure(body)
-        reply: R = frames.decode(frames.reply_type(request_type), body)
+        reply = frames.decode_reply(*self._early_replies.pop(call_id), request_type)
+        if isinstance(reply, Error):
+            raise reply
         return reply
 
-    def receive(self, types_by_code: Mapping[int, type]) -> tuple[int, Any]:
-        """Serve: return the next request and its call id, which is 0 for a notice."""
-        header, body = self._read_frame()
-        if header.code not in types_by_code:
-            raise ConnectionLostError("the peer sent an unknown request")
-        return header.call_id, frames.decode(types_by_code[header.code], body)
+    def receive(self, *served: type[Request[None]]) -> Any:
+        """Wait for the next notice, which must be of one of these types."""
+        return frames.decode_request(*self._read_frame(), served)
 
-    def reply(self, call_id: int, value: object) -> None:
-        self.send_frame(frames.reply_frame(call_id, value))
-
-    def send_frame(self, frame: bytes) -> None:
+    def _send_frame(self, frame: bytes) -> None:
         try:
             self.sock.sendall(frame)
         except OSError as error:

@@ -40,7 +40,7 @@ class Routes:
         self._by_topic: dict[str, Callable[[Connection, Any], Any]] = {}
 
     def add(self, request_type: type[Q], handler: "Callable[[Connection, Q], Any]") -> None:
-        self.by_code[frames.code_of(request_type)] = request_type, handler
+        self.by_code[request_type.wire_id] = request_type, handler
 
     def subscribe(
         self, topic: str, request_types: Iterable[type], handler: "Callable[[Connection, Any], Any]"
@@ -69,7 +69,7 @@ class Connection(asyncio.Protocol):
         self._cipher: Cipher | None = None
         self._unparsed = bytearray()
         self._call_ids = itertools.count(1)
-        self._calls: dict[int, tuple[type, asyncio.Future[Any]]] = {}
+        self._calls: dict[int, tuple[type[Request[Any]], asyncio.Future[Any]]] = {}
         self._close_callbacks: list[Callable[[], object]] = []
 
     @property
@@ -164,12 +164,9 @@ class Connection(asyncio.Protocol):
         if header.call_id not in self._calls:
             raise ConnectionLostError("the peer answered a call that was never made")
         request_type, future = self._calls[header.call_id]
-        if future.done():
-            pass
-        elif header.kind == FrameKind.FAILURE:
-            future.set_exception(frames.decode_failure(body))
-        else:
-            future.set_result(frames.decode(frames.reply_type(request_type), body))
+        if not future.done():
+            reply = frames.decode_reply(header, body, request_type)
+            (future.set_exception if isinstance(reply, Error) else future.set_result)(reply)
         del self._calls[header.call_id]
 
     def _serve(self, header: Header, body: bytearray) -> None:

@@ -1,7 +1,7 @@
 """The frame format: a fixed header, then a MessagePack body typed by the request's class."""
 
 import struct
-import zlib
+from collections.abc import Iterable
 from enum import IntEnum
 from functools import cache
 from typing import Any, ClassVar, Generic, NamedTuple, TypeVar, get_args
@@ -17,14 +17,20 @@ HEADER = struct.Struct("<BIQI")
 MAX_BODY_BYTES = 256 * 2**20
 
 
-class Request(msgspec.Struct, Generic[R]):
-    """A message whose reply has the type `R`.
+class _WithWireId(msgspec.StructMeta):
+    def __new__(
+        mcls, name: str, bases: tuple[type, ...], namespace: dict[str, Any], id: int, **options: Any
+    ) -> Any:
+        return super().__new__(mcls, name, bases, namespace | {"wire_id": id}, **options)
 
-    Its id on the wire is a hash of its class name, which is enough between processes of one build.
-    A message that other releases must read sets `wire_id`, and can then be renamed freely.
+
+class Request(msgspec.Struct, Generic[R], metaclass=_WithWireId, id=0):
+    """A message whose reply has the type `R`. The class keyword `id` names it on the wire.
+
+    Each module has a hundred ids of its own. A class that is only a base has the id 0.
     """
 
-    wire_id: ClassVar[int] = 0
+    wire_id: ClassVar[int]
 
 
 class ConnectionLostError(Error, ConnectionError):
@@ -50,17 +56,12 @@ class Header(NamedTuple):
 
 
 @cache
-def code_of(request_type: type) -> int:
-    return getattr(request_type, "wire_id", 0) or zlib.crc32(request_type.__name__.encode())
-
-
-@cache
 def _decoder(body_type: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(body_type)
 
 
 @cache
-def reply_type(request_type: Any) -> Any:
+def _reply_type(request_type: Any) -> Any:
     return get_args(request_type.__orig_bases__[0])[0]
 
 
@@ -76,7 +77,7 @@ def _frame(kind: FrameKind, code: int, call_id: int, value: object) -> bytes:
 
 def request_frame(request: Request[Any], call_id: int = 0) -> bytes:
     """Encode a call, or with no id a notice, which gets no reply."""
-    return _frame(FrameKind.CALL if call_id else FrameKind.NOTICE, code_of(type(request)), call_id, request)
+    return _frame(FrameKind.CALL if call_id else FrameKind.NOTICE, request.wire_id, call_id, request)
 
 
 def reply_frame(call_id: int, value: object) -> bytes:
@@ -104,6 +105,16 @@ def decode(body_type: Any, body: bytes | bytearray | memoryview) -> Any:
         raise ConnectionLostError(f"the peer sent a malformed message: {error}") from None
 
 
-def decode_failure(body: bytes | bytearray | memoryview) -> Error:
-    failure: Failure = decode(Failure, body)
-    return failure.error()
+def decode_request(header: Header, body: bytearray, served: Iterable[type[Request[Any]]]) -> Any:
+    for request_type in served:
+        if header.code == request_type.wire_id:
+            return decode(request_type, body)
+    raise ConnectionLostError("the peer sent an unknown request")
+
+
+def decode_reply(header: Header, body: bytearray, request_type: type[Request[R]]) -> R | Error:
+    if header.kind == FrameKind.FAILURE:
+        failure: Failure = decode(Failure, body)
+        return failure.error()
+    reply: R = decode(_reply_type(request_type), body)
+    return reply

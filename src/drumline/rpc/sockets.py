@@ -5,7 +5,7 @@ import contextlib
 import socket
 import struct
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from itertools import islice
 from typing import Any
 
@@ -79,33 +79,32 @@ def receive_exactly(sock: socket.socket, count: int) -> bytearray:
     return data
 
 
-async def _until_ready(
-    sock: socket.socket, watch: Callable[..., Any], unwatch: Callable[[int], Any], silence_s: float | None
+async def scatter_async(
+    sock: socket.socket, targets: Sequence[memoryview], silence_s: float | None = None
 ) -> None:
-    ready, fd = asyncio.Event(), sock.fileno()
-    watch(fd, ready.set)
-    try:
-        async with asyncio.timeout(silence_s):
-            await ready.wait()
-    finally:
-        unwatch(fd)
-
-
-async def receive_into_async(sock: socket.socket, target: memoryview, silence_s: float | None = None) -> None:
-    await scatter_async(sock, [target], silence_s)
-
-
-async def scatter_async(sock: socket.socket, targets: Sequence[memoryview], silence_s: float | None) -> None:
     """Fill each from a non-blocking socket. Raises `TimeoutError` after `silence_s` without a byte."""
-    loop, turn = asyncio.get_running_loop(), 0
-    rest: deque[Any] = deque(filter(None, targets))
+    await _transfer(sock, targets, silence_s, is_sending=False)
+
+
+async def send_async(
+    sock: socket.socket, buffers: Sequence[bytes | memoryview], silence_s: float | None = None
+) -> None:
+    """Copy the buffers into a non-blocking socket, so that their memory may be reused on return."""
+    await _transfer(sock, buffers, silence_s, is_sending=True)
+
+
+async def _transfer(
+    sock: socket.socket, buffers: Sequence[Any], silence_s: float | None, is_sending: bool
+) -> None:
+    rest, turn = deque(filter(None, buffers)), 0
     while rest:
+        first = islice(rest, MAX_WRITE_BUFFERS)
         try:
-            count = sock.recvmsg_into(islice(rest, MAX_WRITE_BUFFERS))[0]
+            count = sock.sendmsg(first) if is_sending else sock.recvmsg_into(first)[0]
         except BlockingIOError:
-            await _until_ready(sock, loop.add_reader, loop.remove_reader, silence_s)
+            await _until_ready(sock, silence_s, is_sending)
             continue
-        if not count:
+        if not count and not is_sending:
             raise ConnectionLostError("the peer closed the connection")
         drop_written(rest, count)
         if (turn := turn + count) > TURN_BYTES:
@@ -113,21 +112,14 @@ async def scatter_async(sock: socket.socket, targets: Sequence[memoryview], sile
             turn = 0
 
 
-async def send_async(
-    sock: socket.socket, buffers: Sequence[bytes | memoryview], silence_s: float | None = None
-) -> None:
-    """Copy the buffers into a non-blocking socket, so that their memory may be reused on return."""
-    loop, rest, turn = asyncio.get_running_loop(), deque(buffers), 0
-    while rest:
-        try:
-            count = sock.sendmsg(islice(rest, MAX_WRITE_BUFFERS))
-        except BlockingIOError:
-            await _until_ready(sock, loop.add_writer, loop.remove_writer, silence_s)
-            continue
-        drop_written(rest, count)
-        if (turn := turn + count) > TURN_BYTES:
-            await asyncio.sleep(0)
-            turn = 0
+async def _until_ready(sock: socket.socket, silence_s: float | None, is_sending: bool) -> None:
+    loop, ready, fd = asyncio.get_running_loop(), asyncio.Event(), sock.fileno()
+    (loop.add_writer if is_sending else loop.add_reader)(fd, ready.set)
+    try:
+        async with asyncio.timeout(silence_s):
+            await ready.wait()
+    finally:
+        (loop.remove_writer if is_sending else loop.remove_reader)(fd)
 
 
 def drop_written(buffers: deque[bytes | memoryview], count: int) -> None:
@@ -140,7 +132,7 @@ def drop_written(buffers: deque[bytes | memoryview], count: int) -> None:
 async def receive_frame_async(
     sock: socket.socket, silence_s: float | None = None
 ) -> tuple[Header, bytearray]:
-    await receive_into_async(sock, start := memoryview(bytearray(HEADER.size)), silence_s)
+    await scatter_async(sock, [start := memoryview(bytearray(HEADER.size))], silence_s)
     header = parse_header(start)
-    await receive_into_async(sock, memoryview(body := bytearray(header.body_bytes)), silence_s)
+    await scatter_async(sock, [memoryview(body := bytearray(header.body_bytes))], silence_s)
     return header, body

@@ -1,29 +1,25 @@
 """What code inside a worker can know about where it runs."""
 
-from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
 from drumline.errors import Error
-from drumline.protocol.types import Caller, Lease, NodeInfo
+from drumline.protocol.types import Caller, WorkerSite
 from drumline.runtime.messages import Environment
 from drumline.storage.object_client import Store
 
 
-@dataclass
-class WorkerContext:
+class WorkerContext(WorkerSite, dict=True):
     key: bytes
-    node: NodeInfo
-    lease: Lease
-    controllers: list[str]
-    host: str
-    advertise: str
-    scratch: Path
     environment: Environment
 
     @property
     def caller(self) -> Caller:
         return self.lease.caller
+
+    @property
+    def scratch(self) -> Path:
+        return Path(self.scratch_dir)
 
     @cached_property
     def store(self) -> Store:

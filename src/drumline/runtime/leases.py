@@ -1,4 +1,4 @@
-"""A pool of like leases: the program says how many it wants, and the controller grants and revokes."""
+"""A pool of identical leases: the program says how many it wants, and the controller grants and revokes."""
 
 import asyncio
 import contextlib
@@ -18,7 +18,7 @@ GONE_LEASES_REMEMBERED = 4096
 
 
 class LeasePool:
-    """Like leases, as many as the program wants and the cluster can spare. Safe on any thread.
+    """Identical leases, as many as the program wants and the cluster can spare. Safe on any thread.
 
     `on_revoke` gives notice that a lease will be taken back. A lease that is gone ends its worker.
     """
@@ -32,12 +32,8 @@ class LeasePool:
         kind: Literal["batch", "actor"],
     ) -> None:
         self.id = secrets.token_hex(6)
-        self._pools, self._cluster, self._on_grant, self._on_revoke = (
-            pools,
-            pools.cluster,
-            on_grant,
-            on_revoke,
-        )
+        self._pools, self._cluster = pools, pools.cluster
+        self._on_grant, self._on_revoke = on_grant, on_revoke
         self._slots, self._kind = slots, kind
         self._count = 0
         self._listed: dict[str, Lease] = {}  # As the controller last listed them.

@@ -17,7 +17,7 @@ class Environment(Struct, frozen=True):
     variables: dict[str, str] = {}  # From `submit --env`.
 
 
-class Setup(Request[None]):
+class Setup(Request[None], id=701):
     """The first request to a worker."""
 
     environment: Environment
@@ -29,7 +29,7 @@ class Module(Struct, frozen=True):
     package_path: list[str] | None
 
 
-class FindModule(Request[Module | None]):
+class FindModule(Request[Module | None], id=702):
     """The user's own module of this name, or None if it is installed or unknown."""
 
     name: str

@@ -21,7 +21,7 @@ _RECONNECT_PAUSE_S = 0.2
 session_sockets = IdleSockets()
 
 
-class CallInSession(Request[bytes]):
+class CallInSession(Request[bytes], id=801):
     pickled: bytes
 
 

@@ -68,7 +68,7 @@ class Launch(Struct, frozen=True):
     trial_steps: int = 0  # In a move, the steps after which the member pauses to be compared.
 
 
-class FromMember(Request[R]):
+class FromMember(Request[R], id=0):
     """From a member to the driver. Those of any but the current generation are refused at the entrance."""
 
     sender: Sender
@@ -78,7 +78,7 @@ class FromMember(Request[R]):
         return generation_topic(self.sender.run, self.sender.generation)
 
 
-class MemberProgress(FromMember[None]):
+class MemberProgress(FromMember[None], id=1001):
     epoch: int
     epochs: int
     step: int
@@ -91,26 +91,26 @@ class MemberProgress(FromMember[None]):
     batch_size: int = 0
 
 
-class MemberMetrics(FromMember[None]):
+class MemberMetrics(FromMember[None], id=1002):
     # By name, pairs of a step and a value as float64. The driver need not decode those of most ranks.
     metrics: dict[str, bytes]
 
 
-class MemberHeartbeat(FromMember[None]):
+class MemberHeartbeat(FromMember[None], id=1003):
     activity: Activity
     line: str
     has_advanced: bool  # Since the last heartbeat.
 
 
-class AwaitRollCall(FromMember[None]):
+class AwaitRollCall(FromMember[None], id=1004):
     """Answered once any member has failed. The member then says that it is `MemberPresent`."""
 
 
-class MemberPresent(FromMember[None]):
+class MemberPresent(FromMember[None], id=1005):
     """The member was still alive after the driver had heard of another's failure."""
 
 
-class SnapshotTaken(FromMember[float]):
+class SnapshotTaken(FromMember[float], id=1006):
     """Only rank 0 asks for the answer: the seconds to leave between this snapshot and the next.
 
     It comes once this one has been dealt with, so snapshots never pile up.
@@ -129,7 +129,7 @@ class Sample(Struct, frozen=True):
     margin: float  # The sum of differences that rounding could explain.
 
 
-class StepSummary(FromMember[None]):
+class StepSummary(FromMember[None], id=1007):
     """Of one of the first steps after a checkpoint."""
 
     position: Position  # After the step.
@@ -137,17 +137,17 @@ class StepSummary(FromMember[None]):
     unsaved: list[str]
 
 
-class MemberFailed(FromMember[None]):
+class MemberFailed(FromMember[None], id=1008):
     """Something that a restart would not cure, unless it came of another member's loss."""
 
     error: str  # From `describe_error`.
 
 
-class NoEpochsLeft(FromMember[None]):
+class NoEpochsLeft(FromMember[None], id=1009):
     """The run resumed a finished one, and the function asks for no more epochs than that had."""
 
 
-class MemberCutOff(FromMember[None]):
+class MemberCutOff(FromMember[None], id=1010):
     """The member cannot go on, through no fault of the user's code."""
 
     detail: str
@@ -155,5 +155,5 @@ class MemberCutOff(FromMember[None]):
     silent: bool = False
 
 
-class CheckpointUnreadable(FromMember[None]):
+class CheckpointUnreadable(FromMember[None], id=1011):
     detail: str

@@ -21,17 +21,17 @@ class Compare(Struct, frozen=True, tag=True):
     steps: int
 
 
-class AwaitOrder(FromMember[Probe | Compare]):
+class AwaitOrder(FromMember[Probe | Compare], id=1101):
     """From rank 0, which passes the answer on between two steps."""
 
 
-class Probed(FromMember[None]):
+class Probed(FromMember[None], id=1102):
     speed: float | None  # In loops of the probe a second.
     core_share: float | None  # Of the time that the probe took, how much it ran.
     round_trips_s: dict[str, float]  # By node.
 
 
-class Paused(FromMember[None]):
+class Paused(FromMember[None], id=1103):
     """The member has run the steps that are compared, and waits for the answer to go on."""
 
     start: Position

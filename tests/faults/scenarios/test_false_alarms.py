@@ -143,8 +143,8 @@ def is_hung_up_on(sock, data):
 def test_strangers_garbage_and_oversized_frames_on_every_port(make_cluster, gated_job):
     cluster, rng = make_cluster(**SMALL | {"controllers": 3}), random.Random(0)
     machines = [f"c{index}" for index in range(3)] + [f"n{index}" for index in range(SMALL["nodes"])]
-    oversized = frames.HEADER.pack(frames.FrameKind.CALL, frames.code_of(FindLeader), 1, 2**32 - 1)
-    malformed = frames.HEADER.pack(frames.FrameKind.CALL, frames.code_of(FindLeader), 1, 4) + b"\xc1" * 4
+    oversized = frames.HEADER.pack(frames.FrameKind.CALL, FindLeader.wire_id, 1, 2**32 - 1)
+    malformed = frames.HEADER.pack(frames.FrameKind.CALL, FindLeader.wire_id, 1, 4) + b"\xc1" * 4
     garbage = bytes(1) + rng.randbytes(100_000)
 
     def pester(idle):

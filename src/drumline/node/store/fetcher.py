@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Sequence
 from functools import partial
 from weakref import WeakValueDictionary
 
+from drumline.errors import Error
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.pacing import Spread
 from drumline.node.store.sender import copy_pieces, pieces_of
@@ -84,10 +85,10 @@ class Fetcher:
         try:
             sock = self._idle.take(source) or await self._dial(source)
             await send_async(sock, [frames.request_frame(ReadRanges(ranges, may_wait), 1)], SILENT_SOURCE_S)
-            header, body = await receive_frame_async(sock, SILENT_SOURCE_S)
-            if header.kind == frames.FrameKind.FAILURE:
-                raise frames.decode_failure(body)
-            yield sock, frames.decode(list[int], body)
+            lengths = frames.decode_reply(*await receive_frame_async(sock, SILENT_SOURCE_S), ReadRanges)
+            if isinstance(lengths, Error):
+                raise lengths
+            yield sock, lengths
             self._idle.give(source, sock)
             sock = None
         except OSError as error:

@@ -81,24 +81,21 @@ async def _send(catalog: Catalog, sock: socket.socket, reply: bytes, pieces: Seq
 async def _answer(
     catalog: Catalog, await_arrival: AwaitArrival, sock: socket.socket, header: frames.Header, body: bytearray
 ) -> None:
-    if header.code == frames.code_of(ReadRanges):
-        read = frames.decode(ReadRanges, body)
-        ranges = read.ranges
-        if read.may_wait:
+    request = frames.decode_request(header, body, (ReadRanges, ReadBuckets))
+    if isinstance(request, ReadRanges):
+        ranges = request.ranges
+        if request.may_wait:
             await await_arrival(ranges)
         with catalog.reading(wanted.name for wanted in ranges) as extents:
             pieces = pieces_of(catalog, ranges, extents)
             lengths = [length for _, _, length in pieces]
             await _send(catalog, sock, frames.reply_frame(header.call_id, lengths), pieces)
-    elif header.code == frames.code_of(ReadBuckets):
-        request = frames.decode(ReadBuckets, body)
+    else:
         with catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
             entries = await entries_in(catalog.space, extents, request.start, request.stop)
             ranges_of = zip(extents, map(buckets.data_range, entries), strict=True)
             pieces = [] if request.index_only else [(e, at, size) for e, (at, size) in ranges_of if size]
             await _send(catalog, sock, frames.reply_frame(header.call_id, entries), _checked(catalog, pieces))
-    else:
-        raise frames.ConnectionLostError("the peer sent an unknown request")
 
 
 async def serve_reader(catalog: Catalog, await_arrival: AwaitArrival, sock: socket.socket) -> None:

@@ -22,7 +22,7 @@ from drumline.protocol.types import Caller
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Connection, Routes, Server
 from drumline.rpc.frames import FencedError
-from drumline.rpc.sockets import receive_into_async
+from drumline.rpc.sockets import scatter_async
 
 # A reader must hear a refusal well before it would take this store for silent.
 ARRIVAL_S = m.SILENT_SOURCE_S / 3
@@ -37,10 +37,12 @@ class _Client:
 
 
 def _receive_next(sock: socket.socket, _offset: int, target: memoryview) -> Awaitable[None]:
-    return receive_into_async(sock, target, m.SILENT_SOURCE_S)
+    return scatter_async(sock, [target], m.SILENT_SOURCE_S)
 
 
 class StoreService:
+    """Owns the store and each client's pins, which end when that client's first connection closes."""
+
     def __init__(
         self,
         dir: Path,

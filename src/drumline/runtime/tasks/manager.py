@@ -47,12 +47,8 @@ class TaskManager:
         self, pools: LeasePools, collector: ObjectCollector, loans: Loans, local_store: LocalStore
     ) -> None:
         self._job, self._cluster = JobState(pools, self.act), pools.cluster
-        self._collector, self._loans, self._local_store, self.references = (
-            collector,
-            loans,
-            local_store,
-            self._job.references,
-        )
+        self._collector, self._loans, self._local_store = collector, loans, local_store
+        self.references = self._job.references
         self._callable: dict[int, m.Definition] = {}  # By the ref that a process holds while it may call it.
         self._largest_node = 0
         self._worker_pools: dict[int, WorkerPool] = {}

@@ -161,31 +161,31 @@ Order = (
 )
 
 
-class RegisterWorker(Request[int]):
+class RegisterWorker(Request[int], id=901):
     """From a worker whose code uses tasks, actors or refs. Returns the first id that it may give out."""
 
     lease: Lease
 
 
-class OrderBatch(Request[None]):
+class OrderBatch(Request[None], id=902):
     orders: list[Order]
 
 
-class Answer(Request[None]):
+class Answer(Request[None], id=903):
     ticket: int
     values: list[Value | None]
 
 
-class Define(Request[None]):
+class Define(Request[None], id=904):
     definition: Definition
     unused: list[str]  # Keys that the worker may forget.
 
 
-class RunCalls(Request[None]):
+class RunCalls(Request[None], id=905):
     calls: list[TaskSpec]
 
 
-class Reported(Request[None]):
+class Reported(Request[None], id=906):
     """A worker that has joined reports among its `OrderBatch` instead, behind its holds on refs."""
 
     report: Report

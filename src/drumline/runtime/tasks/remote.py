@@ -136,19 +136,24 @@ def _submit(client: Client, call: TaskSpec) -> Any:
     return [ObjectRef(client, ref) for ref in range(first, first + count)]
 
 
-class RemoteFunction:
-    OPTIONS = ("slots", "max_retries", "retry_exceptions", "num_returns", "name")
+class _RemoteCode:
+    OPTIONS: tuple[str, ...]
+    __call__: Callable[..., NoReturn]  # It says how to call `remote` instead.
 
     def __init__(self, code: _Code, options: _Options) -> None:
         self._code, self._options = code, options
         functools.update_wrapper(self, code.target, updated=())
 
+    def options(self, **changes: Any) -> Self:
+        """The same code, with some of `OPTIONS` changed. An actor's `max_retries` is that of its calls."""
+        return type(self)(self._code, self._options.changed(self.OPTIONS, changes))
+
+
+class RemoteFunction(_RemoteCode):
+    OPTIONS = ("slots", "max_retries", "retry_exceptions", "num_returns", "name")
+
     def __call__(self, *args: Any, **kwargs: Any) -> NoReturn:
         raise TypeError(f"a remote function is called as {self._code.name}.remote(...)")
-
-    def options(self, **changes: Any) -> "RemoteFunction":
-        """The same function, with some of `OPTIONS` changed."""
-        return RemoteFunction(self._code, self._options.changed(self.OPTIONS, changes))
 
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """Start a task, and return a ref to its result at once; with `num_returns`, a list of refs."""
@@ -159,7 +164,7 @@ class RemoteFunction:
         return _submit(client, call)
 
 
-class ActorClass:
+class ActorClass(_RemoteCode):
     OPTIONS = (
         "slots",
         "max_restarts",
@@ -172,16 +177,8 @@ class ActorClass:
         "inline",
     )
 
-    def __init__(self, code: _Code, options: _Options) -> None:
-        self._code, self._options = code, options
-        functools.update_wrapper(self, code.target, updated=())
-
     def __call__(self, *args: Any, **kwargs: Any) -> NoReturn:
         raise TypeError(f"an actor is made with {self._code.name}.remote(...)")
-
-    def options(self, **changes: Any) -> "ActorClass":
-        """The same class, with some of `OPTIONS` changed. Here `max_retries` is that of its calls."""
-        return ActorClass(self._code, self._options.changed(self.OPTIONS, changes))
 
     def remote(self, /, *args: Any, **kwargs: Any) -> "ActorHandle":
         """Start an actor and return its handle. Unless it has a name, it ends with its last handle."""

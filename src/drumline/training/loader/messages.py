@@ -50,7 +50,7 @@ class NextRows(Struct):
     epoch_rows: int | None  # Over all ranks. Given only if this rank has no more buffers in the epoch.
 
 
-class AskForRows(Request[NextRows]):
+class AskForRows(Request[NextRows], id=1201):
     """Answered, from the buffer that holds this row of the rank's stream, once those rows are made."""
 
     topic: str
@@ -60,14 +60,14 @@ class AskForRows(Request[NextRows]):
     resizes: Resizes = ()  # Of this epoch.
 
 
-class CountRows(Request[int]):
+class CountRows(Request[int], id=1202):
     """Answered with the rows of an epoch, once all of them have been made."""
 
     topic: str
     epoch: int
 
 
-class RowsReached(Request[None]):
+class RowsReached(Request[None], id=1203):
     """The rank has copied, or skipped, all of its stream before this row."""
 
     topic: str
@@ -78,13 +78,13 @@ class RowsReached(Request[None]):
     resizes: Resizes = ()
 
 
-class RowsAwaited(Request[None]):
+class RowsAwaited(Request[None], id=1204):
     """The rank has nothing left to train on until its last question is answered."""
 
     topic: str
     rank: int
 
 
-class RowsUnreadable(Request[None]):
+class RowsUnreadable(Request[None], id=1205):
     topic: str
     source: str

@@ -29,7 +29,7 @@ class PeerReport(Struct, frozen=True):
     is_sound: bool  # Its member votes, and its disk answers promptly.
 
 
-class GetReport(Request[PeerReport]):
+class GetReport(Request[PeerReport], id=2929193878):  # As every release has it.
     pass
 
 
