@@ -4,8 +4,10 @@ import pytest
 
 from drumline.control import controller, gang_queue, measurements, membership, placement
 from drumline.control.copies import Copies
+from drumline.control.generations import Generations
 from drumline.control.jobs import Jobs
 from drumline.control.moves import Moves
+from drumline.control.node_service import NodeService
 from drumline.control.outbox import Outbox
 from drumline.control.pools import Pools
 from drumline.control.runs import Runs
@@ -54,9 +56,9 @@ def without_record(outbox_store, outbox, key, value):
         outbox_store(outbox, key, value)
 
 
-def forget_generations(start, runs, ticket, machines):
-    runs.all[ticket.run].record.generations = 0
-    start(runs, ticket, machines)
+def forget_generations(start, generations, gang, *arguments):
+    gang.record.generations = 0
+    start(generations, gang, *arguments)
 
 
 def accept_any_generation(commit, runs, call, request):
@@ -87,9 +89,9 @@ def forget_spill_file(spill_ended, store, extent, written):
     return effects
 
 
-def keep_one_member(end_generation, runs, gang):
+def keep_one_member(end, generations, gang):
     gang.members.pop(0, None)
-    end_generation(runs, gang)
+    end(generations, gang)
 
 
 def launch_without_one(on_started, generation, rank, peer):
@@ -121,7 +123,7 @@ def never_go_on(stay, *arguments):
 def end_old_members_at_once(finish, moves, request):
     finish(moves, request)
     if (gang := moves._runs.all[request.run]).standby and not gang.trial:
-        moves._runs.abort(gang, gang.standby.generation, "the gang has moved")
+        moves._generations.abort(gang, gang.standby.generation, "the gang has moved")
 
 
 def let_trials_commit(commit, runs, call, request):
@@ -168,13 +170,13 @@ DEFECTS = {
     "one note is enough": ("two copies", (Copies, "_are_apart", lambda _, nodes: bool(nodes))),
     "runs are not written": ("durability", wrapped(Outbox, "store", without_record)),
     "aborted generations commit": ("fencing", wrapped(Runs, "commit", accept_any_generation)),
-    "generations start again": ("one generation", wrapped(Runs, "_start", forget_generations)),
-    "an old disk is trusted": ("resume", (controller.Controller, "_check_records", lambda *_: None)),
+    "generations start again": ("one generation", wrapped(Generations, "_start", forget_generations)),
+    "an old disk is trusted": ("resume", (NodeService, "_check_records", lambda *_: None)),
     "nodes are not waited for": ("resume", (membership.Membership, "complete", True)),
     "a new quorum is trusted": ("resume", wrapped(controller.Controller, "__init__", without_restarts)),
     "prunes too early": ("pruning", wrapped(Copies, "keep", prune_before_acknowledging)),
     "gangs do not wait for room": ("slots", (Pools, "is_clear", lambda *_: True)),
-    "an aborted gang keeps its slots": ("partial hold", wrapped(Runs, "_end_generation", keep_one_member)),
+    "an aborted gang keeps its slots": ("partial hold", wrapped(Generations, "end", keep_one_member)),
     "suspects too soon": ("false death", (membership, "REPORT_WAIT_S", 0.1)),
     "attempts are not counted": ("one driver", wrapped(Jobs, "_start_again", reuse_attempt)),
     "lost copies stay lost": ("progress", (Copies, "_target", lambda *_: None)),

@@ -1,4 +1,4 @@
-"""One front for the slot ledger, the lease pools and the gang queue."""
+"""Joins the slot table, the lease pools and the gang queue."""
 
 import math
 
@@ -29,7 +29,7 @@ class Allocator:
         self.fit(held.machine)
 
     def fit(self, machine: Machine) -> None:
-        """Revoke what an overdrawn machine cannot hold. Only a gang is worth cutting a task short for."""
+        """Revoke leases on an overdrawn machine. Running tasks are cut short only for a gang."""
         if not self.pools.is_clear(machine):
             for_gang = self.queue.is_reserving(machine) or any(
                 held.lease.kind == "gang" and not held.lent for held in machine.leases.values()
@@ -37,7 +37,7 @@ class Allocator:
             self.pools.make_room(machine, GANG_GRACE_S if for_gang else math.inf)
 
     def drop_unclaimed(self, waited_s: float) -> None:
-        """Programs have had time to tell a new leader what they still hold and lend. The rest is over."""
+        """End the leases of an earlier term that no program has claimed in time."""
         if self._has_unclaimed and waited_s > UNCLAIMED_S:
             self._has_unclaimed = False
             self.pools.close_peer(None)

@@ -89,7 +89,7 @@ class Archive:
             metrics=run.metrics.latest(),
             name=None,
         )
-        schema.save(self._outbox, ProgressRecord(id, brief, has_ended))
+        self._outbox.save(ProgressRecord(id, brief, has_ended))
         if len(run.log) >= (2 if has_ended else CHANGES_PER_LOG):
             run.changed_from = 0
         if run.changed_from is not None:
@@ -100,17 +100,17 @@ class Archive:
     def store_stages(self, job: str) -> None:
         if self._unstored_stages.pop(job, None) is not None:
             kept = [replace(s, name=s.name[:MAX_STAGE_NAME_LENGTH]) for s in self._stages[job][-STAGES_KEPT:]]
-            schema.save(self._outbox, StagesRecord(job, kept))
+            self._outbox.save(StagesRecord(job, kept))
 
     def forget_run(self, id: str) -> None:
         if run := self._runs.pop(id, None):
             self._delete_log(run)
-            schema.delete_id(self._outbox, ProgressRecord, id)
+            self._outbox.delete(ProgressRecord, id)
 
     def forget_job(self, job: str) -> None:
         self._unstored_stages.pop(job, None)
         if self._stages.pop(job, None) is not None:
-            schema.delete_id(self._outbox, StagesRecord, job)
+            self._outbox.delete(StagesRecord, job)
 
     def _run(self, id: str) -> _ArchivedRun:
         if id not in self._runs:
@@ -120,7 +120,7 @@ class Archive:
     def _store_change(self, id: str, run: _ArchivedRun, change: MetricHistory) -> None:
         number = int(run.log[-1].partition(".")[2]) + 1 if run.log else 0
         record = MetricsRecord(f"{id}.{number}", id, change)
-        schema.save(self._outbox, record)
+        self._outbox.save(record)
         if not change.start:  # Only now, since the disk may hold any prefix of these writes.
             self._delete_log(run)
         run.log.append(record.id)
@@ -128,7 +128,7 @@ class Archive:
 
     def _delete_log(self, run: _ArchivedRun) -> None:
         while run.log:
-            schema.delete_id(self._outbox, MetricsRecord, run.log.pop(0))
+            self._outbox.delete(MetricsRecord, run.log.pop(0))
 
     def _drop_oldest_metrics(self) -> None:
         points = 0

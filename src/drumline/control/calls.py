@@ -1,6 +1,5 @@
 """The notes that submitted programs keep of their calls, for as long as their jobs run."""
 
-from drumline.control import schema
 from drumline.control.jobs import Jobs
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
@@ -19,7 +18,7 @@ class CallNotes:
         job = self._jobs.current(request.caller).record.id
         record = CallRecord(f"{job}-{request.index}", job, request.index, request.note)
         self._by_job.setdefault(job, {})[record.index] = record
-        schema.save(self._outbox, record)
+        self._outbox.save(record)
 
     def list(self, request: ListCalls) -> list[LoggedCall]:
         self._jobs.confirm(request.caller)
@@ -31,4 +30,4 @@ class CallNotes:
 
     def forget(self, job: str) -> None:
         for record in self._by_job.pop(job, {}).values():
-            schema.delete(self._outbox, record)
+            self._outbox.delete(CallRecord, record.id)

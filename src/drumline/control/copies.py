@@ -32,7 +32,7 @@ class ReplicaSet:
     waiters: list[tuple[Reply, float]] = field(default_factory=list)  # Each with the time to give up.
     unpruned: dict[str, None] = field(default_factory=dict)  # Nodes that may have older artifacts.
     # The last third holder is not pruned until it has the new artifact, which may share parts with the old.
-    heir: str | None = None
+    third: str | None = None
     ended: bool = False  # No newer artifact will come.
     retry_at: float = 0
 
@@ -70,12 +70,12 @@ class Copies:
         replicas = ReplicaSet(artifact, self._outbox.revision)
         if old := self._replica_sets.get(artifact.owner):
             replicas.waiters, replicas.unpruned = old.waiters, old.unpruned | dict.fromkeys(old.holders)
-            replicas.heir = next((node for node in [*old.holders, old.heir] if node not in holders), None)
+            replicas.third = next((node for node in [*old.holders, old.third] if node not in holders), None)
             self._forget(old)
         self._replica_sets[artifact.owner] = replicas
         self._unfinished[artifact.owner] = None
         for node in holders:
-            # One that has just returned must learn no revision yet (see `_target`). Its report has its copy.
+            # Skip a node that has just returned (see `_target`). Its registration will list its copy.
             if (member := self._membership.live.get(node)) and member.is_ready:
                 self._add_holder(replicas, member, noted=False)
 
@@ -136,9 +136,7 @@ class Copies:
         for owner in self._owners_on.pop(node, ()):
             del self._replica_sets[owner].holders[node]
             self._unfinished[owner] = None
-        self._copying = {
-            owner: copying for owner, copying in self._copying.items() if copying[0].info.id != node
-        }
+        self._copying = {owner: each for owner, each in self._copying.items() if each[0].info.id != node}
 
     def copy_lost(self, node: str, artifact: Artifact) -> None:
         if (
@@ -162,7 +160,7 @@ class Copies:
         elif succeeded:
             self._add_holder(replicas, member, noted=True)
         else:
-            replicas.heir = None
+            replicas.third = None
             self.copy_lost(member.info.id, order.artifact)
             replicas.retry_at = self._outbox.now + (RETRY_S if isinstance(order, CopyArtifact) else 0)
 
@@ -185,14 +183,11 @@ class Copies:
                 )
                 self._outbox.at_once(Order(target.peer, order))
             elif not replicas.waiters:
-                replicas.heir = None
+                replicas.third = None
                 self._prune(replicas)
                 del self._unfinished[owner]
-                if (
-                    not replicas.acknowledged
-                    or len(replicas.holders) < COPIES_WANTED
-                    or len(self._hosts(replicas)) < 2
-                ):
+                is_safe = len(replicas.holders) >= COPIES_WANTED and len(self._hosts(replicas)) >= 2
+                if not (replicas.acknowledged and is_safe):
                     self._stranded[owner] = None
 
     def _target(self, replicas: ReplicaSet) -> MemberNode | None:
@@ -202,12 +197,12 @@ class Copies:
         wanted = len(replicas.holders) < min(COPIES_WANTED, len(live)) or (new_host and len(hosts) < 2)
         if not replicas.holders or not wanted:
             return None
-        heirs = [live[replicas.heir]] if replicas.heir in live else []
+        preferred = [live[replicas.third]] if replicas.third in live else []
         for spares_members in True, False:
-            for member in itertools.chain(heirs, self._membership.rotate()):
+            for member in itertools.chain(preferred, self._membership.rotate()):
                 id, host = member.info.id, member.info.host
                 is_wanted = id not in replicas.holders and not (new_host and host in hosts)
-                # Until its return is durable, a revision that it learnt would pass for proof of an old disk.
+                # A node that learnt a revision before its return was durable could make the records seem old.
                 if is_wanted and member.is_ready and not (spares_members and self._machines[id].has_members):
                     return member
         return None
@@ -245,9 +240,9 @@ class Copies:
         if replicas.acknowledged and self._may_prune:
             order = PruneArtifacts(self._term, replicas.artifact.owner, replicas.artifact, replicas.ended)
             for node in replicas.unpruned:
-                if node != replicas.heir and (member := self._membership.live.get(node)):
+                if node != replicas.third and (member := self._membership.live.get(node)):
                     self._outbox.at_once(Notify(member.peer, order))
-            replicas.unpruned = {node: None for node in replicas.unpruned if node == replicas.heir}
+            replicas.unpruned = {node: None for node in replicas.unpruned if node == replicas.third}
 
     def _forget(self, replicas: ReplicaSet) -> None:
         owner = replicas.artifact.owner

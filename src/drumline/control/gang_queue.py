@@ -47,6 +47,12 @@ class Ticket:
 
 
 class GangQueue:
+    """Owns the waiting gangs' tickets and the one reservation.
+
+    A reservation ends in a grant of all its slots, or is released within a bounded time. Restarting gangs go
+    first, and batch work that gangs have shut out gets a turn.
+    """
+
     def __init__(self, outbox: Outbox, membership: Membership, table: SlotTable, pools: Pools) -> None:
         self._outbox, self._membership, self._table, self._pools = outbox, membership, table, pools
         self.tickets: dict[str, Ticket] = {}
@@ -102,9 +108,8 @@ class GangQueue:
                     refusals.append((ticket, reason))
                     continue
             if ticket.lacking and now - ticket.lacking_since > NODE_RETURN_S:
-                refusals.append(
-                    (ticket, f"gave up after {NODE_RETURN_S:g} s of waiting for {ticket.lacking}")
-                )
+                waited = f"gave up after {NODE_RETURN_S:g} s"
+                refusals.append((ticket, f"{waited} of waiting for {ticket.lacking}"))
             elif (
                 ticket.request.queue_timeout_s is not None
                 and not ticket.machines
@@ -157,7 +162,7 @@ class GangQueue:
 
     def _assess(self, ticket: Ticket) -> None:
         live, lacking = self._membership.infos(), None
-        # A new gang waits its turn for all that the live nodes hold. One that has trained does not.
+        # A new gang waits until it can be as large as the live nodes allow. A restart takes what is free.
         held = 0 if ticket.restarting else sum(node.slots // ticket.slots_per_worker for node in live)
         ticket.awaited_workers = max(ticket.workers, min(ticket.most_workers, held))
         if ticket.misfit(live):
@@ -177,9 +182,8 @@ class GangQueue:
             if self._places_kept and not ticket.restarting:
                 return
             room = self.room(ticket.slots_per_worker, Counter()) if ticket.slots <= table.firm else []
-            if (
-                fitting := sum(slots // ticket.slots_per_worker for _, slots in room)
-            ) >= ticket.awaited_workers:
+            fitting = sum(slots // ticket.slots_per_worker for _, slots in room)
+            if fitting >= ticket.awaited_workers:
                 if ticket.restarting or not self._is_batch_turn():
                     self._reserve(ticket, self._place(ticket, min(fitting, ticket.most_workers), room))
                 return

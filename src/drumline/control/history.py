@@ -4,7 +4,6 @@ import heapq
 from collections import deque
 from collections.abc import Callable
 
-from drumline.control import schema
 from drumline.control.outbox import Outbox
 from drumline.control.schema import EventRecord, number_of
 from drumline.protocol.status_messages import Event
@@ -30,9 +29,9 @@ class EventLog:
         record = EventRecord(f"e{self._serial}", self.wall_clock(), kind, subject, text[:MAX_TEXT_LENGTH])
         kept, limit = (self._saves, SAVES_KEPT) if kind == CHECKPOINT_SAVED else (self._others, EVENTS_KEPT)
         kept.append(record)
-        schema.save(self._outbox, record)
+        self._outbox.save(record)
         while len(kept) > limit:
-            schema.delete(self._outbox, kept.popleft())
+            self._outbox.delete(EventRecord, kept.popleft().id)
 
     def after(self, serial: int) -> list[Event]:
         records = heapq.merge(self._saves, self._others, key=lambda record: number_of(record.id))

@@ -6,14 +6,13 @@ from typing import Any, Literal
 
 from msgspec.structs import replace
 
-from drumline.control import schema
 from drumline.control.copies import Copies
 from drumline.control.effects import RequestId
 from drumline.control.gang_queue import NODE_RETURN_S
 from drumline.control.history import EventLog
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.schema import ClusterRecord, JobRecord, NodeRecord
+from drumline.control.schema import JobRecord, NodeRecord
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.control_messages import Attach, DriverEnded, JobEnded, OpenJob, Submit
 from drumline.protocol.node_messages import DriverOrder
@@ -46,13 +45,12 @@ class Jobs:
         self,
         outbox: Outbox,
         events: EventLog,
-        cluster: ClusterRecord,
         membership: Membership,
         copies: Copies,
         records: list[JobRecord],
     ) -> None:
-        self._outbox, self._events, self._cluster = outbox, events, cluster
-        self._membership, self._copies = membership, copies
+        self._outbox, self._events, self._membership, self._copies = outbox, events, membership, copies
+        self._cluster = outbox.cluster
         self.on_attempt_over: Callable[[JobRecord, str], None] = lambda record, reason: None
         self.on_forgotten: Callable[[str], None] = lambda job: None
         self.all = {record.id: Job(record, outbox.now) for record in records}
@@ -61,7 +59,7 @@ class Jobs:
         self._by_key = {job.record.key: job for job in self.all.values()}
         self._by_peer: dict[int, Job] = {}
         self._unsubmitted: dict[str, float] = {}  # When each such program was first reported.
-        # What nodes may be told, which follows the records as they become durable.
+        # Nodes are told only these, which change once the records behind them are durable.
         self.attempts = {id: job.record.attempt for id, job in self.running.items()}
         self._drivers: dict[str, tuple[str, Caller, Program]] = {}
         self.attempts_changed = False
@@ -84,7 +82,7 @@ class Jobs:
 
     def confirm(self, caller: Caller) -> None:
         self.current(caller)
-        schema.confirm_term(self._outbox, self._cluster)
+        self._outbox.confirm_term()
 
     def is_current(self, caller: Caller) -> bool:
         return caller.job in self.running and self.running[caller.job].record.attempt == caller.attempt
@@ -123,12 +121,12 @@ class Jobs:
                 self.end(job, "failed", mismatch)
                 raise ClusterUnavailableError(mismatch)
             job.record.versions = request.versions
-            schema.save(self._outbox, job.record)
+            self._outbox.save(job.record)
         job.peers[call.peer] = None
         self._by_peer[call.peer] = job
         if request.is_driver:
             job.driver = call.peer
-            schema.confirm_term(self._outbox, self._cluster)
+            self._outbox.confirm_term()
         self._outbox.reply(call, self._membership.infos())
 
     def check_newcomer(self, node: str, versions: dict[str, str]) -> None:
@@ -168,7 +166,7 @@ class Jobs:
     def note_checkpoint(self, job: Job) -> None:
         if job.record.fruitless_attempts:
             job.record.fruitless_attempts = 0
-            schema.save(self._outbox, job.record)
+            self._outbox.save(job.record)
 
     def driver_ended(self, request: DriverEnded) -> None:
         if not self.is_current(request.caller):
@@ -227,10 +225,10 @@ class Jobs:
             old = self.all.pop(self._ended.pop(0)).record
             del self._by_key[old.key]
             self.on_forgotten(old.id)
-            schema.delete(self._outbox, old)
+            self._outbox.delete(JobRecord, old.id)
 
     def _alive(self) -> Iterator[NodeRecord]:
-        """With those that have yet to report to this leader, since they will not join anew."""
+        """Includes nodes that have yet to report to this leader: they return without a check of versions."""
         return (node for node in self._membership.records.values() if node.state == "alive")
 
     def _mismatch(self, versions: dict[str, str]) -> str | None:
@@ -245,7 +243,7 @@ class Jobs:
         record.started_at = self._events.wall_clock()
         job = Job(record, self._outbox.now)
         self.all[record.id] = self.running[record.id] = self._by_key[key] = job
-        schema.save(self._outbox, self._cluster)
+        self._outbox.save(self._cluster)
         self._save(record)
         self._events.add("job started", record.id, name)
 
@@ -261,9 +259,8 @@ class Jobs:
     def _start_again(self, job: Job, reason: str) -> None:
         record = job.record
         if record.fruitless_attempts >= MAX_FRUITLESS_ATTEMPTS:
-            return self.end(
-                job, "failed", f"{reason}, after {MAX_FRUITLESS_ATTEMPTS} restarts with no progress"
-            )
+            reason += f", after {MAX_FRUITLESS_ATTEMPTS} restarts with no progress"
+            return self.end(job, "failed", reason)
         record.attempt += 1
         record.fruitless_attempts += 1
         record.incarnation, job.waiting_since = None, self._outbox.now
@@ -279,7 +276,7 @@ class Jobs:
         self.on_attempt_over(job.record, reason)
 
     def _save(self, record: JobRecord) -> None:
-        schema.save(self._outbox, record)
+        self._outbox.save(record)
         id, caller, program = record.id, record.caller, record.program
         running, node = record.state == "running", record.node
 

@@ -49,12 +49,14 @@ def _site_of(node: NodeInfo) -> str:
     return split_address(node.address)[0] if node.address else ""
 
 
-def _lot(site: str) -> int:
-    """Landmarks are drawn by lot, since the order of joining tends to follow racks."""
+def _hash(site: str) -> int:
+    """Landmarks are chosen by hash, since the order of joining tends to follow racks."""
     return zlib.crc32(site.encode())
 
 
 class Measurements:
+    """Owns the samples of live nodes, decides which to ask for next, and describes nodes for placement."""
+
     def __init__(self) -> None:
         self.hosts: Counter[str] = Counter()  # Of live nodes.
         self.processors: dict[str, str] = {}  # By node.
@@ -70,7 +72,7 @@ class Measurements:
         if processor.has_hyperthreads:
             self._hyperthreaded.add(node.id)
         self._sites.setdefault(site := _site_of(node), _Site()).addresses[node.id] = node.address
-        self._landmarks = heapq.nsmallest(LANDMARKS, dict.fromkeys([*self._landmarks, site]), key=_lot)
+        self._landmarks = heapq.nsmallest(LANDMARKS, dict.fromkeys([*self._landmarks, site]), key=_hash)
 
     def remove(self, node: NodeInfo) -> None:
         del self.processors[node.id], self._sites[site := _site_of(node)].addresses[node.id]
@@ -83,7 +85,7 @@ class Measurements:
         if not self._sites[site].addresses:
             del self._sites[site]
             if site in self._landmarks:
-                self._landmarks = heapq.nsmallest(LANDMARKS, self._sites, key=_lot)
+                self._landmarks = heapq.nsmallest(LANDMARKS, self._sites, key=_hash)
 
     def next_sample(self, node: NodeInfo, now: float) -> TakeSpeedSample | None:
         """What the node should measure before its next heartbeat, if anything."""
@@ -118,7 +120,7 @@ class Measurements:
         self, room: Iterable[tuple[NodeInfo, int]], slots_per_worker: int, now: float
     ) -> list[Candidate]:
         """Describe nodes that have so many slots to give. What is not measured yet is taken to be usual."""
-        # Cores are either alone or share with a neighbour, so a median would jump. The worst may be chance.
+        # Times jump as a core's hyperthread is used or not, so take the mean, without the worst sample.
         work_s = {host: fmean(sorted(samples)[:-1] or samples) for host, samples in self._work_s.items()}
         usual_work_s = median(work_s.values() or [1])
         trips = {name: site.round_trips_s() for name, site in self._sites.items()}

@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from drumline.control import schema
 from drumline.control.history import EventLog
 from drumline.control.measurements import Measurements
 from drumline.control.outbox import Outbox
@@ -92,7 +91,7 @@ class Membership:
         return record is not None and record.state == "alive" and record.info == node
 
     def last_told(self, record: NodeRecord) -> int:
-        """The newest revision that a node can know. Unlike the current one, no later write raises it."""
+        """The newest revision that a node can have heard of. It is fixed when the node dies."""
         if record.id in self.expected:
             return self._first_revision
         return self._outbox.revision if record.last_told is None else record.last_told
@@ -110,7 +109,7 @@ class Membership:
         previous = self.records[id].info.incarnation if id in self.records else 0
         info = replace(request.node, incarnation=previous + 1)
         self.records[id] = NodeRecord(id, info, request.pid, request.dir, request.versions, "alive")
-        schema.save(self._outbox, self.records[id])
+        self._outbox.save(self.records[id])
         self._events.add("node joined", id, f"incarnation {info.incarnation}, at {info.address}")
         self.unheard.discard(id)
         self._removed.discard(id)
@@ -123,9 +122,7 @@ class Membership:
         self._rotation[info.id] = member
         self.measurements.add(info, processor)
         self._absent.discard(info.id)
-        if (
-            self._outbox.now <= self._report_by
-        ):  # While reports keep coming, the rest are probably on their way.
+        if self._outbox.now <= self._report_by:  # Each report extends the wait for the others.
             self._report_by = min(self._outbox.now + self._report_wait_s, 2 * MAX_SILENCE_S)
         return member
 
@@ -166,12 +163,12 @@ class Membership:
         if self._in_doubt and id in self.expected:
             record.state = "unheard"
             self.unheard.add(id)
-        schema.save(self._outbox, record)
+        self._outbox.save(record)
         self._events.add("node stopped" if was_stopped else "node died", id, cause)
         self._forget(id)
 
     def await_the_dead(self) -> None:
-        """The log that won may be a cut-off leader's, which took live nodes for dead."""
+        """Wait for dead nodes too: a leader that was cut off may have recorded live nodes as dead."""
         self.unheard |= self._absent
 
     def stop_awaiting(self) -> None:
@@ -179,12 +176,12 @@ class Membership:
         while self.unheard:
             record = self.records[self.unheard.pop()]
             record.state = "dead"
-            schema.save(self._outbox, record)
+            self._outbox.save(record)
 
     def remove(self, id: str) -> None:
         # The record stays, so that incarnations still rise if the node does return.
         self.records[id].state = "removed"
-        schema.save(self._outbox, self.records[id])
+        self._outbox.save(self.records[id])
         self._events.add("node removed", id, "an operator gave up on it")
         self.unheard.discard(id)
         self._absent.discard(id)

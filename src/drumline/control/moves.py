@@ -4,15 +4,11 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from drumline.control import schema
-from drumline.control.allocator import Allocator
 from drumline.control.effects import RequestId
-from drumline.control.history import EventLog
-from drumline.control.membership import Membership
-from drumline.control.outbox import Outbox
+from drumline.control.generations import GangRun, Standby
 from drumline.control.placement import Needs, place
-from drumline.control.runs import GangRun, Runs, Standby
 from drumline.control.slots import Machine
+from drumline.control.state import ClusterState
 from drumline.control.step_model import TYPICAL_LOAD, predict_step_s
 from drumline.protocol.control_messages import AdmitGang
 from drumline.protocol.move_messages import (
@@ -27,17 +23,16 @@ from drumline.protocol.move_messages import (
 
 
 class Moves:
-    """A trial takes only slots that no gang holds or could use, all at once and for a limited time.
+    """Owns the trials. Each takes only slots that no gang could use, all at once and for a limited time.
 
     On a node that both generations use, the new members share the slots of the old, who wait meanwhile.
     A trial is not durable. If the leader changes, the running generation is what remains.
     """
 
-    def __init__(
-        self, outbox: Outbox, events: EventLog, membership: Membership, allocator: Allocator, runs: Runs
-    ) -> None:
-        self._outbox, self._events, self._membership, self._runs = outbox, events, membership, runs
-        self._table, self._queue = allocator.table, allocator.queue
+    def __init__(self, state: ClusterState) -> None:
+        self._outbox, self._events, self._membership = state.outbox, state.events, state.membership
+        self._runs, self._generations = state.runs, state.generations
+        self._table, self._queue = state.allocator.table, state.allocator.queue
         self._on_trial: dict[str, GangRun] = {}
 
     def plan(self, request: PlanMove) -> None:
@@ -47,20 +42,18 @@ class Moves:
         gang = self._running(request.admission)
         record = gang.record
         if gang.trial and gang.trial.start != record.saved:
-            self._runs.abort(gang, gang.trial.generation, "its driver had given up waiting for it")
+            self._generations.abort(gang, gang.trial.generation, "its driver had given up waiting for it")
         if not gang.standby:
             machines = self._choose(gang, request.admission, request.diagnosis)
             record.running = record.current
-            generation, members = self._runs.grant(gang, machines, lent=True)
+            generation, members = self._generations.grant(gang, machines, lent=True)
             ends_at = self._outbox.now + min(request.limit_s, LONGEST_TRIAL_S)
-            gang.standby, self._on_trial[record.id] = (
-                Standby(generation, members, record.saved, ends_at),
-                gang,
-            )
+            gang.standby = Standby(generation, members, record.saved, ends_at)
+            self._on_trial[record.id] = gang
             self._events.add("trial started", record.id, f"generation {generation}: {request.reason}")
         if not gang.trial:
             raise MoveRefusedError("its last move has not ended yet")
-        self._runs.reply_placement(gang, [call], gang.trial.generation, gang.trial.members)
+        self._generations.reply_placement(gang, [call], gang.trial.generation, gang.trial.members)
 
     def finish(self, request: FinishMove) -> None:
         gang = self._runs.checked(request.caller, request.run)
@@ -73,17 +66,16 @@ class Moves:
         gang.standby = old = Standby(record.current, gang.members, record.saved, self._outbox.now)
         gang.members, record.running = trial.members, None
         before, gang.nodes = gang.nodes, frozenset(held.lease.node for held in gang.members.values())
-        schema.save(self._outbox, record)
-        self._outbox.when_durable(lambda: self._runs.abort(gang, old.generation, "the gang has moved"))
+        self._outbox.save(record)
+        self._outbox.when_durable(lambda: self._generations.abort(gang, old.generation, "the gang has moved"))
         joined = ", ".join(sorted(gang.nodes - before)) or "its other nodes"
         self._events.add(
             "gang moved", record.id, f"generation {trial.generation}, to {joined}, {request.reason}"
         )
 
     def explain_stay(self, request: ExplainStay) -> None:
-        self._events.add(
-            "gang stays", self._runs.checked(request.caller, request.run).record.id, request.reason
-        )
+        self._runs.checked(request.caller, request.run)
+        self._events.add("gang stays", request.run, request.reason)
 
     def end_overdue(self) -> None:
         """Call it as time passes."""
@@ -91,9 +83,9 @@ class Moves:
         for gang in self._on_trial.values():
             assert gang.trial
             if self._outbox.now > gang.trial.ends_at:
-                self._runs.abort(gang, gang.trial.generation, "its time ran out")
+                self._generations.abort(gang, gang.trial.generation, "its time ran out")
             elif self._queue.could_use(self._table.firm + gang.trial.slots):
-                self._runs.abort(gang, gang.trial.generation, "another gang is waiting for its slots")
+                self._generations.abort(gang, gang.trial.generation, "another gang is waiting for its slots")
 
     def _running(self, admission: AdmitGang) -> GangRun:
         gang = self._runs.checked(admission.caller, admission.run)

@@ -2,26 +2,33 @@
 
 from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import Any
+
+import msgspec
 
 from drumline.control.effects import Effect, Notify, Refuse, Reply, RequestId, Write
 from drumline.control.records import MAX_BYTES_PER_WRITE, MAX_KEYS_PER_WRITE
+from drumline.control.schema import FORMAT_VERSION, ClusterRecord, Record
 from drumline.errors import Error
 from drumline.rpc.frames import Request
 
 
+@dataclass
 class _Batch:
-    def __init__(self) -> None:
-        self.changes: dict[str, bytes | None] = {}
-        self.size = 0
-        self.followers: list[Callable[[], object]] = []
+    changes: dict[str, bytes | None] = field(default_factory=dict)
+    size: int = 0
+    followers: list[Callable[[], object]] = field(default_factory=list)
 
 
 class Outbox:
-    """The disk always holds a prefix of the changes. If a write fails, the whole state is thrown away."""
+    """Owns the unwritten changes, and the effects that wait for them.
 
-    def __init__(self, revision: int) -> None:
-        self.revision = revision
+    The disk always holds a prefix of the changes. If a write fails, the term's whole state is thrown away.
+    """
+
+    def __init__(self, revision: int, cluster: ClusterRecord) -> None:
+        self.revision, self.cluster = revision, cluster
         self.now = 0.0  # Seconds for which this leader has been running, not counting its own pauses.
         self._effects: list[Effect] = []
         self._batches: deque[_Batch] = deque()
@@ -30,6 +37,16 @@ class Outbox:
     @property
     def is_idle(self) -> bool:
         return not self._batches
+
+    def save(self, record: Record) -> None:
+        self.store(f"{record.folder}/{record.id}", msgspec.msgpack.encode((FORMAT_VERSION, record)))
+
+    def delete(self, kind: type[Record], id: str) -> None:
+        self.store(f"{kind.folder}/{id}", None)
+
+    def confirm_term(self) -> None:
+        """Make the next answers wait for a write. Only a write proves that this controller still leads."""
+        self.save(self.cluster)
 
     def store(self, key: str, value: bytes | None) -> None:
         size = len(key) + len(value or b"")

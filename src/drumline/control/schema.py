@@ -6,7 +6,6 @@ from typing import ClassVar, Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
-from drumline.control.outbox import Outbox
 from drumline.control.records import RecordsError
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, StageProgress
@@ -134,7 +133,7 @@ class StagesRecord(Record):
     stages: list[StageProgress]
 
 
-Kind = TypeVar("Kind", bound=Record)
+R = TypeVar("R", bound=Record)
 
 
 def number_of(id: str) -> int:
@@ -142,24 +141,7 @@ def number_of(id: str) -> int:
     return int(id[1:])
 
 
-def save(outbox: Outbox, record: Record) -> None:
-    outbox.store(f"{record.folder}/{record.id}", msgspec.msgpack.encode((FORMAT_VERSION, record)))
-
-
-def confirm_term(outbox: Outbox, cluster: ClusterRecord) -> None:
-    """Hold back the next answers behind a write, the only proof that no successor has newer records."""
-    save(outbox, cluster)
-
-
-def delete(outbox: Outbox, record: Record) -> None:
-    delete_id(outbox, type(record), record.id)
-
-
-def delete_id(outbox: Outbox, kind: type[Record], id: str) -> None:
-    outbox.store(f"{kind.folder}/{id}", None)
-
-
-def load(stored: Mapping[str, bytes], kind: type[Kind]) -> list[Kind]:
+def load(stored: Mapping[str, bytes], kind: type[R]) -> list[R]:
     """Decode the records of one kind, oldest first where their ids are counted."""
     records = []
     for key in sorted(stored, key=lambda key: (len(key), key)):

@@ -5,27 +5,17 @@ from typing import Any
 
 import msgspec
 
-from drumline.control.allocator import Allocator
-from drumline.control.calls import CallNotes
 from drumline.control.effects import Reply, RequestId
-from drumline.control.history import EventLog, shortened
-from drumline.control.jobs import Jobs
-from drumline.control.membership import Membership
+from drumline.control.generations import GangRun
+from drumline.control.history import shortened
 from drumline.control.moves import Moves
-from drumline.control.outbox import Outbox
-from drumline.control.runs import Runs
+from drumline.control.state import ClusterState
 from drumline.control.status import StatusBoard
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
+from drumline.protocol import status_messages as status
 from drumline.protocol.call_messages import ListCalls, NoteCall
 from drumline.protocol.move_messages import BeginTrial, ExplainStay, FinishMove, PlanMove
-from drumline.protocol.status_messages import (
-    GetEvents,
-    GetMetrics,
-    GetTraceback,
-    RecordMetrics,
-    ReportProgress,
-)
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already.
 NEEDS_CURRENT_RECORDS = (
@@ -56,23 +46,16 @@ def check_size(request: object) -> None:
 class ProgramService:
     """Owns the table of handlers for programs' requests. The state belongs to the parts that it calls."""
 
-    def __init__(
-        self,
-        outbox: Outbox,
-        events: EventLog,
-        membership: Membership,
-        allocator: Allocator,
-        jobs: Jobs,
-        runs: Runs,
-        moves: Moves,
-        calls: CallNotes,
-        board: StatusBoard,
-    ) -> None:
-        self._outbox, self._membership, self._allocator = outbox, membership, allocator
-        self._jobs, self._runs = jobs, runs
+    def __init__(self, state: ClusterState, moves: Moves, board: StatusBoard) -> None:
+        self._outbox, self._membership, self._allocator = state.outbox, state.membership, state.allocator
+        self._jobs, self._runs = jobs, runs = state.jobs, state.runs
+        generations = state.generations
 
         def answering(decide: Callable[[Any], object]) -> Callable[[RequestId, Any], None]:
-            return lambda call, request: outbox.reply(call, decide(request))
+            return lambda call, request: state.outbox.reply(call, decide(request))
+
+        def run_of(request: Any) -> GangRun:
+            return runs.checked(request.caller, request.run)
 
         self.handlers: dict[type, Callable[[RequestId, Any], None]] = {
             messages.OpenJob: jobs.open,
@@ -85,26 +68,28 @@ class ProgramService:
             messages.Lend: self._lend,
             messages.OpenRun: lambda call, request: runs.reply_run(call, runs.open(request)),
             messages.GetRun: lambda call, request: runs.reply_run(call, runs.get(request.run)),
-            messages.AdmitGang: runs.admit,
-            messages.AbortGeneration: answering(self._abort),
+            messages.AdmitGang: lambda call, request: generations.admit(call, run_of(request), request),
+            messages.AbortGeneration: answering(
+                lambda r: generations.abort(run_of(r), r.generation, r.reason)
+            ),
             messages.Commit: runs.commit,
-            messages.FailRun: answering(self._fail_run),
+            messages.FailRun: answering(lambda r: runs.fail(run_of(r), r.error, r.cancelled)),
             messages.FindCheckpoint: runs.reply_checkpoint,
-            messages.FinishUnchanged: answering(self._finish_unchanged),
+            messages.FinishUnchanged: answering(lambda request: runs.finish_unchanged(run_of(request))),
             PlanMove: answering(moves.plan),
             BeginTrial: moves.begin_trial,
             FinishMove: answering(moves.finish),
             ExplainStay: answering(moves.explain_stay),
-            NoteCall: answering(calls.note),
-            ListCalls: answering(calls.list),
+            NoteCall: answering(state.calls.note),
+            ListCalls: answering(state.calls.list),
             messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),
             messages.RemoveNode: answering(self._remove_node),
-            messages.ListNodes: answering(lambda _: membership.infos()),
-            ReportProgress: answering(board.report),
-            GetEvents: answering(lambda request: events.after(request.after)),
-            GetMetrics: answering(board.metrics),
-            RecordMetrics: answering(board.record_metrics),
-            GetTraceback: answering(board.traceback),
+            messages.ListNodes: answering(lambda _: state.membership.infos()),
+            status.ReportProgress: answering(board.report),
+            status.GetEvents: answering(lambda request: state.events.after(request.after)),
+            status.GetMetrics: answering(board.metrics),
+            status.RecordMetrics: answering(board.record_metrics),
+            status.GetTraceback: answering(board.traceback),
         }
 
     def _attach(self, call: RequestId, request: messages.Attach) -> None:
@@ -139,15 +124,6 @@ class ProgramService:
             if (held := self._allocator.table.leases.get(id)) and held.lease.caller == request.caller:
                 self._allocator.lend(held, request.lent)
         self._outbox.at_once(Reply(call, None))
-
-    def _abort(self, request: messages.AbortGeneration) -> None:
-        self._runs.abort(self._runs.checked(request.caller, request.run), request.generation, request.reason)
-
-    def _fail_run(self, request: messages.FailRun) -> None:
-        self._runs.fail(self._runs.checked(request.caller, request.run), request.error, request.cancelled)
-
-    def _finish_unchanged(self, request: messages.FinishUnchanged) -> None:
-        self._runs.finish_unchanged(self._runs.checked(request.caller, request.run))
 
     def _remove_node(self, request: messages.RemoveNode) -> None:
         if request.node not in self._membership.records:

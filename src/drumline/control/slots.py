@@ -1,4 +1,4 @@
-"""The ledger of slots: which leases each node has, and how much room is left on it."""
+"""The slot table: which leases each node has, and how much room is left on it."""
 
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
@@ -42,7 +42,7 @@ class HeldLease:
 
 
 class SlotTable:
-    """Nodes are filed by their free slots, so finding room does not depend on how many there are."""
+    """Owns the leases and slot counts. It indexes nodes by free slots, so finding room takes no scan."""
 
     def __init__(self, lease_prefix: str) -> None:
         self.machines: OrderedDict[str, Machine] = OrderedDict()  # The least recently given a lease first.

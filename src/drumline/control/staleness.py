@@ -1,19 +1,17 @@
 """Finds out from a node's report that the controller's records are older than the cluster."""
 
-from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
-from drumline.control.runs import Runs
-from drumline.control.schema import ClusterRecord, number_of
+from drumline.control.schema import number_of
+from drumline.control.state import ClusterState
 from drumline.protocol.control_messages import Register
 
 
-def newer_knowledge(
-    report: Register, revision: int, cluster: ClusterRecord, membership: Membership, jobs: Jobs, runs: Runs
-) -> str | None:
+def newer_knowledge(report: Register, state: ClusterState) -> str | None:
     """What the node knows that the records lack. Nodes are told only what is durable, so this is proof.
 
     Terms and revisions alone would not do: an old disk overtakes them by being restarted or written to.
     """
+    cluster, membership, jobs, runs = state.cluster, state.membership, state.jobs, state.runs
     if report.cluster not in (None, cluster.id):
         return "it belongs to a cluster of which there is no record"
     record = membership.records.get(report.node.id)
@@ -38,15 +36,15 @@ def newer_knowledge(
             is_newer = artifact.order > gang.record.saved.order or artifact.step > gang.record.saved.step
         else:  # Even for a run that has ended: this leader may have ended it, on old records.
             is_newer = not gang.record.deleted if gang else runs.is_unissued(artifact.owner)
-        if is_newer or copy.revision > revision:
+        if is_newer or copy.revision > state.outbox.revision:
             return f"it holds the saved step {artifact.step} of {artifact.owner}"
     if _heard_of_unrecorded_commit(report, membership):
         return "it has heard of a saved checkpoint that the records lack"
-    return None
+    return f"it has seen term {report.highest_term}" if report.highest_term > state.term else None
 
 
 def _heard_of_unrecorded_commit(report: Register, membership: Membership) -> bool:
-    """Any node can tell, though all holders are away, and however far the old records have gone on since."""
+    """Every node remembers the newest commit, so this works even while all of its holders are away."""
     if (witness := report.witness) is None:
         return False
     heard = [witness.revision]

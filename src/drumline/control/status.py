@@ -1,15 +1,12 @@
-"""The cluster as people see it."""
+"""The status that the command line and the dashboard show."""
 
 from statistics import median_high, median_low
 
-from drumline.control.allocator import Allocator
-from drumline.control.archive import Archive
-from drumline.control.copies import Copies
+from drumline.control.generations import GangRun
 from drumline.control.history import summary_of
-from drumline.control.jobs import Job, Jobs
-from drumline.control.membership import Membership
-from drumline.control.runs import GangRun, Runs
+from drumline.control.jobs import Job
 from drumline.control.schema import NodeRecord
+from drumline.control.state import ClusterState
 from drumline.control.step_model import Candidate
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import (
@@ -37,17 +34,9 @@ SLOWEST_MARGIN = 0.1
 class StatusBoard:
     """Builds the cluster's status from the other parts, and takes programs' progress reports."""
 
-    def __init__(
-        self,
-        membership: Membership,
-        allocator: Allocator,
-        copies: Copies,
-        jobs: Jobs,
-        runs: Runs,
-        archive: Archive,
-    ) -> None:
-        self._membership, self._allocator, self._copies = membership, allocator, copies
-        self._jobs, self._runs, self._archive = jobs, runs, archive
+    def __init__(self, state: ClusterState) -> None:
+        self._membership, self._allocator, self._copies = state.membership, state.allocator, state.copies
+        self._jobs, self._runs, self._archive = state.jobs, state.runs, state.archive
         self.controllers: list[ControllerStatus] = []
 
     def report(self, request: ReportProgress) -> None:

@@ -1,0 +1,220 @@
+"""Generations of a run: admitting a gang, granting its leases, and aborting it."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from drumline.control.allocator import Allocator
+from drumline.control.copies import Copies
+from drumline.control.effects import Reply, RequestId
+from drumline.control.gang_queue import Ticket
+from drumline.control.history import EventLog
+from drumline.control.jobs import Jobs
+from drumline.control.membership import Membership
+from drumline.control.outbox import Outbox
+from drumline.control.schema import RunRecord
+from drumline.control.slots import HeldLease, Machine
+from drumline.errors import Error, GangRefusedError
+from drumline.protocol.control_messages import (
+    AdmitGang,
+    GenerationAborted,
+    Placement,
+    SavedCheckpoint,
+)
+from drumline.protocol.types import Artifact, Lease
+from drumline.rpc.frames import FencedError
+
+
+@dataclass(eq=False, slots=True)
+class Standby:
+    """A generation that has members and may not commit: it is on trial, or has just been replaced."""
+
+    generation: int
+    members: dict[int, HeldLease]
+    start: Artifact | None
+    ends_at: float
+
+    @property
+    def slots(self) -> int:
+        return sum(held.slots for held in self.members.values())
+
+
+@dataclass(eq=False, slots=True)
+class GangRun:
+    record: RunRecord
+    members: dict[int, HeldLease] = field(default_factory=dict)  # By rank, of the live generation.
+    nodes: frozenset[str] = frozenset()  # Of the newest generation that this leader has started.
+    standby: Standby | None = None
+    abort_reason: str = "it was aborted while another controller led"
+    resumed: str = field(init=False)  # The run whose checkpoint stands until its own first commit is durable.
+
+    def __post_init__(self) -> None:
+        self.resumed = self.checkpoint_owner
+
+    @property
+    def checkpoint_owner(self) -> str:
+        return self.record.saved.owner if self.record.saved else self.record.id
+
+    @property
+    def owns_checkpoint(self) -> bool:
+        return self.record.saved is not None and self.record.saved.owner == self.record.id
+
+    @property
+    def trial(self) -> Standby | None:
+        return self.standby if self.standby and self.standby.generation > self.record.current else None
+
+    @property
+    def slots(self) -> int:
+        return sum(held.slots for held in self.members.values()) + (self.standby.slots if self.standby else 0)
+
+    def is_live(self, generation: int) -> bool:
+        return self.record.live and generation == self.record.current
+
+
+class Generations:
+    """Owns the gangs' leases and generation numbers.
+
+    A run has at most one live generation. No node hears of a lease before its generation's number is durable.
+    """
+
+    def __init__(
+        self,
+        outbox: Outbox,
+        events: EventLog,
+        membership: Membership,
+        allocator: Allocator,
+        copies: Copies,
+        jobs: Jobs,
+    ) -> None:
+        self._outbox, self._events, self._membership = outbox, events, membership
+        self._table, self._queue, self._copies, self._jobs = allocator.table, allocator.queue, copies, jobs
+
+    def admit(self, call: RequestId, gang: GangRun, request: AdmitGang) -> None:
+        record = gang.record
+        if record.state != "open":
+            raise FencedError(f"run {record.id} has {record.state}")
+        if record.current <= request.after:
+            self.abort(gang, record.current, "its driver asked for a new generation")
+        if record.live:
+            return self.reply_placement(gang, [call], record.current, gang.members)
+        if not (ticket := self._queue.tickets.get(record.id)):
+            sizes = request.sizes or (record.workers, record.workers)
+            shape = *sizes, record.slots_per_worker, record.generations > 0
+            ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
+            if reason := ticket.misfit(self._membership.could_return()):
+                raise GangRefusedError(reason)
+            self._queue.add(ticket)
+        ticket.calls.append(call)
+
+    def start_ready(self, runs: dict[str, GangRun]) -> None:
+        while ready := self._queue.next_ready():
+            self._start(runs[ready[0].run], *ready)
+
+    def refuse_overdue(self) -> None:
+        for ticket, reason in self._queue.overdue():
+            self.leave_queue(ticket.run, GangRefusedError(reason))
+            self._events.add("gang refused", ticket.run, reason)
+
+    def grant(self, gang: GangRun, machines: list[Machine], lent: bool) -> tuple[int, dict[int, HeldLease]]:
+        """Number a new generation and give it leases, which share the slots of any members on their nodes."""
+        record, generation, members = gang.record, gang.record.generations, {}
+        record.generations += 1
+        self._outbox.save(record)
+        shape = self._jobs.running[record.job].record.caller, record.id, record.slots_per_worker
+        sharable = Counter(held.machine for held in gang.members.values())
+        for rank, machine in enumerate(machines):
+            held = members[rank] = self._table.grant(
+                machine, self._outbox.now, *shape, "gang", generation, rank
+            )
+            held.visible = False
+            self._table.share(held, sharable[machine] > 0)
+            self._table.lend(held, lent)
+            sharable[machine] -= 1
+
+        def publish() -> None:
+            for held in members.values():
+                held.visible = True
+                self._table.outdated[held.lease.node] = None
+
+        self._outbox.when_durable(publish)
+        return generation, members
+
+    def abort(self, gang: GangRun, generation: int, reason: str) -> None:
+        if gang.standby and gang.standby.generation == generation:
+            self._end_standby(gang, reason)
+        if not gang.is_live(generation):
+            return
+        for held in gang.members.values():
+            held.machine.abort_reasons[held.lease.id] = reason
+        self.end(gang)
+        gang.abort_reason = reason
+        self._queue.keep_place(gang.record.id)
+        self._events.add("generation aborted", gang.record.id, f"generation {generation}: {reason}")
+        self.tell_aborted(gang, generation, reason)
+
+    def adopt(self, gang: GangRun, lease: Lease) -> None:
+        """Take over a member's lease that an earlier leader granted."""
+        if gang.is_live(lease.generation):
+            gang.members[lease.rank] = self._table.add(lease, self._outbox.now)
+
+    def reply_placement(
+        self, gang: GangRun, calls: list[RequestId], generation: int, members: dict[int, HeldLease]
+    ) -> None:
+        leases = [members[rank].lease for rank in range(len(members))]
+        for call in calls:
+            self.reply_with_saved(call, gang, lambda saved: Placement(generation, leases, saved))
+
+    def reply_with_saved(
+        self, call: RequestId, gang: GangRun | None, build: Callable[[SavedCheckpoint | None], object]
+    ) -> None:
+        artifact = gang.record.saved if gang else None
+
+        def reply() -> None:  # An artifact's holders are known only once its commit is durable.
+            saved = SavedCheckpoint(artifact, self._copies.holders(artifact)) if artifact else None
+            self._outbox.at_once(Reply(call, build(saved)))
+
+        self._outbox.when_durable(reply)
+
+    def _start(self, gang: GangRun, ticket: Ticket, machines: list[Machine]) -> None:
+        record = gang.record
+        record.live, record.running = True, None
+        record.members = len(machines) if len(machines) != record.workers else None
+        gang.nodes = frozenset(machine.info.id for machine in machines)
+        kinds = {self._membership.measurements.processors[node] for node in gang.nodes}
+        if record.processor is None and len(kinds) == 1:
+            record.processor = kinds.pop()
+        generation, gang.members = self.grant(gang, machines, ticket.request.lent)
+        step = record.saved.step if record.saved else 0
+        where = f"{len(machines)} members on {len(gang.nodes)} nodes"
+        self._events.add(
+            "generation started", record.id, f"generation {generation} from step {step}: {where}"
+        )
+        self.reply_placement(gang, ticket.calls, generation, gang.members)
+
+    def _end_standby(self, gang: GangRun, reason: str) -> None:
+        if trial := gang.trial:
+            self._events.add("trial ended", gang.record.id, f"generation {trial.generation}: {reason}")
+            self.tell_aborted(gang, trial.generation, reason)
+        for held in gang.standby.members.values() if gang.standby else ():
+            held.machine.abort_reasons[held.lease.id] = reason
+            self._table.remove(held)
+        gang.standby = None
+        for held in gang.members.values():
+            self._table.share(held, False)
+
+    def end(self, gang: GangRun) -> None:
+        self._end_standby(gang, "the running generation has ended")
+        gang.record.live = False
+        self._outbox.save(gang.record)
+        for held in gang.members.values():
+            self._table.remove(held)
+        gang.members.clear()
+
+    def leave_queue(self, run: str, error: Error) -> None:
+        if ticket := self._queue.remove(run):
+            for call in ticket.calls:
+                self._outbox.refuse(call, error)
+
+    def tell_aborted(self, gang: GangRun, generation: int, reason: str) -> None:
+        if (job := self._jobs.running.get(gang.record.job)) and job.driver is not None:
+            self._outbox.notify(job.driver, GenerationAborted(gang.record.id, generation, reason))

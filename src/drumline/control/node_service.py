@@ -1,0 +1,173 @@
+"""The controller's dealings with nodes: registration, their reports, their deaths and their orders."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from drumline.control.effects import (
+    HangUp,
+    Notify,
+    Order,
+    RequestId,
+)
+from drumline.control.membership import MemberNode
+from drumline.control.runs import is_run_id
+from drumline.control.slots import HeldLease, Machine
+from drumline.control.staleness import newer_knowledge
+from drumline.control.state import ClusterState
+from drumline.errors import ClusterUnavailableError
+from drumline.protocol import control_messages as messages
+from drumline.protocol.control_messages import NodesChanged, NotLeaderError, Register, Replica
+from drumline.protocol.node_messages import Assign, UnnotedCopies
+
+NODES_TOLD_PER_TICK = 100
+
+
+class NodeService:
+    """Owns the handlers for nodes' requests, and sends each node its leases and drivers when they change.
+
+    A node gets orders only once its incarnation is durable. One that knows more than the records do
+    marks them as stale, and is refused. `retry_waiting` is called when a held request may have an answer.
+    """
+
+    def __init__(self, state: ClusterState, retry_waiting: Callable[[], None]) -> None:
+        self._state, self._outbox, self._retry_waiting = state, state.outbox, retry_waiting
+        self._membership, self._allocator, self._copies = state.membership, state.allocator, state.copies
+        self._cluster, self._jobs, self._runs = state.cluster, state.jobs, state.runs
+        self.handlers: dict[type, Callable[[MemberNode, Any], None]] = {
+            UnnotedCopies: self._unnoted_copies,
+            messages.LeaseEnded: self._lease_ended,
+            messages.DriverEnded: lambda _, request: state.jobs.driver_ended(request),
+            messages.CopyLost: lambda node, request: state.copies.copy_lost(node.info.id, request.artifact),
+        }
+        self.unwritten_deaths: list[str] = []
+        self._unowned: list[tuple[MemberNode, Replica]] = []
+        self._uninformed: list[str] = []
+        self._assign_version = 0
+
+    def register(self, call: RequestId, request: Register) -> None:
+        membership, id = self._membership, request.node.id
+        if member := membership.by_peer.get(call.peer):
+            return self._outbox.reply(call, member.info.incarnation)
+        self._check_records(request)
+        is_continuing = membership.is_continuing(request.node)
+        if previous := membership.live.get(id):
+            self._outbox.at_once(HangUp(previous.peer))
+        if not is_continuing and (previous or id in membership.expected):
+            was_stopped = request.was_stopped and not previous
+            self.node_died(id, "it was shut down" if was_stopped else "it has started again", was_stopped)
+        if not is_continuing:
+            self._jobs.check_newcomer(id, request.versions)
+        info = request.node if is_continuing else membership.join(request)
+        member = membership.connect(info, call.peer, request.processor)
+        self._outbox.reply(call, info.incarnation)
+        if not is_continuing:
+            self._jobs.tell_all(NodesChanged([info], []))
+        self._outbox.when_durable(lambda: self._accept_report(member, request, is_continuing))
+
+    def node_died(self, id: str, cause: str, was_stopped: bool = False) -> None:
+        self._membership.declare_dead(id, cause, was_stopped)
+        self.unwritten_deaths.append(id)
+        self._outbox.when_durable(self.unwritten_deaths.pop)
+        self._jobs.tell_all(NodesChanged([], [id]))
+        self._copies.node_died(id)
+        if machine := self._allocator.table.machines.get(id):
+            self._end_leases(machine, f"was lost with its node: {cause}", lambda held: True)
+            self._allocator.remove_machine(machine)
+        self._jobs.node_died(id)
+
+    def drop_unowned(self) -> None:
+        """Have nodes delete what ended or was deleted while they were away."""
+        unowned, self._unowned = self._unowned, []
+        for member, copy in unowned:
+            owner = copy.artifact.owner
+            if gang := self._runs.all.get(owner):
+                is_over = gang.record.state != "open" and not gang.owns_checkpoint
+            else:
+                is_over = is_run_id(owner) or self._jobs.is_abandoned(owner, noted=copy.revision is not None)
+            if is_over:
+                self._outbox.when_durable(partial(self._copies.drop_on, member, owner))
+
+    def send_assignments(self) -> None:
+        table, jobs = self._allocator.table, self._jobs
+        if not (table.outdated or jobs.outdated):
+            return
+        self._assign_version += 1
+        attempts = dict(jobs.attempts)
+        for id in table.outdated | jobs.outdated:
+            if (machine := table.machines.get(id)) and (member := self._membership.live[id]).is_ready:
+                leases = [held.lease for held in machine.leases.values() if held.visible]
+                drivers, reasons, machine.abort_reasons = jobs.orders_for(id), machine.abort_reasons, {}
+                assign = Assign(self._state.term, self._assign_version, leases, drivers, attempts, reasons)
+                self._outbox.at_once((Order if id in table.to_ask else Notify)(member.peer, assign))
+        table.outdated.clear()
+        table.to_ask.clear()
+        jobs.outdated.clear()
+
+    def spread_attempts(self) -> None:
+        """Every node must hear when a job starts or ends, but not at once, and not once for each job."""
+        table = self._allocator.table
+        if self._jobs.attempts_changed and not self._uninformed:
+            self._jobs.attempts_changed, self._uninformed = False, list(table.machines)
+        table.outdated |= dict.fromkeys(self._uninformed[-NODES_TOLD_PER_TICK:])
+        del self._uninformed[-NODES_TOLD_PER_TICK:]
+
+    def _check_records(self, report: Register) -> None:
+        is_in_use = self._cluster.jobs and self._membership.records  # Then only that node is refused.
+        if is_in_use and report.cluster not in (None, self._cluster.id):
+            raise ClusterUnavailableError(f"the folder of node {report.node.id} belongs to another cluster")
+        if not (proof := newer_knowledge(report, self._state)):
+            return
+        # If this leader has merely been replaced, the write below fails and the refusal is never sent.
+        self._cluster.stale = (
+            f"the controller's disk is old or was emptied: node {report.node.id} knows more, as {proof}. "
+            "It serves nothing, lest it go back on a saved checkpoint. Put its newest folder back, "
+            "or take models out of the nodes' folders with `drumline checkpoints salvage`, and start a new "
+            "cluster in another folder"
+        )
+        self._outbox.save(self._cluster)
+        self._retry_waiting()
+        raise NotLeaderError(self._cluster.stale)
+
+    def _accept_report(self, member: MemberNode, report: Register, is_continuing: bool) -> None:
+        """The node now knows its incarnation. Learn its leases and copies, and start giving it orders."""
+        id, table = member.info.id, self._allocator.table
+        if self._membership.live.get(id) is not member or self._cluster.stale:
+            return
+        if machine := table.machines.get(id):
+            machine.asked_at = None
+            reported = {lease.id for lease in report.leases}
+            self._end_leases(machine, "ended", lambda held: held.visible and held.lease.id not in reported)
+        else:
+            table.add_machine(member.info)
+            self._allocator.queue.note_nodes_changed()
+            for lease in report.leases if is_continuing else ():
+                if self._jobs.is_current(lease.caller) and lease.kind != "gang":
+                    self._allocator.pools.adopt(lease)
+                elif self._jobs.is_current(lease.caller) and (gang := self._runs.all.get(lease.pool)):
+                    self._state.generations.adopt(gang, lease)
+        table.outdated[id] = None
+        self._unowned += [(member, copy) for copy in self._copies.node_reported(member, report.copies)]
+        self._membership.mark_ready(member)
+        self._retry_waiting()
+
+    def _unnoted_copies(self, member: MemberNode, request: UnnotedCopies) -> None:
+        copies = [Replica(artifact, None) for artifact in request.artifacts]
+        self._unowned += [(member, copy) for copy in self._copies.found(member, copies)]
+
+    def _lease_ended(self, member: MemberNode, request: messages.LeaseEnded) -> None:
+        if held := self._allocator.table.leases.get(request.lease):
+            self._end_lease(held, "ended")
+
+    def _end_leases(self, machine: Machine, how: str, is_over: Callable[[HeldLease], bool]) -> None:
+        for held in list(machine.leases.values()):
+            if held.lease.id in machine.leases and is_over(held):  # One member's end aborts its gang.
+                self._end_lease(held, how)
+
+    def _end_lease(self, held: HeldLease, how: str) -> None:
+        lease = held.lease
+        if lease.kind == "gang":
+            reason = f"rank {lease.rank} on node {lease.node} {how}"
+            self._state.generations.abort(self._runs.all[lease.pool], lease.generation, reason)
+        else:
+            self._allocator.pools.end(held)

@@ -1,0 +1,82 @@
+"""Which run a name means, and whether a request may continue it. Pure."""
+
+from drumline.control.effects import NotYet
+from drumline.control.generations import GangRun
+from drumline.control.jobs import Jobs
+from drumline.control.schema import RunRecord
+from drumline.errors import ResumeError
+from drumline.protocol.control_messages import (
+    DATA_TERM,
+    DATASET_VERSION_VARIABLE,
+    FILES_TERM,
+    FINGERPRINT_TERM,
+    MISREAD_ADVICE,
+    FindCheckpoint,
+    OldRunError,
+    OpenRun,
+    OtherDataError,
+    has_raised,
+)
+
+
+def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
+    """The newest run of a name that has a checkpoint, or else the run with that id.
+
+    A run whose code raised may have saved a ruined model, so an earlier run that finished is preferred.
+    """
+    named = [gang for gang in reversed(runs.values()) if gang.record.name == request.name]
+    named = [gang for gang in named if gang.record.saved and gang.record.id not in request.without]
+    while any(gang.record.state == "finished" for gang in named):
+        if not has_raised(runs.get(named[0].checkpoint_owner, named[0]).record.error):
+            break
+        del named[0]
+    return named[0] if named else runs.get(request.name)
+
+
+def to_resume(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> RunRecord:
+    """The run that `resume=True` continues. Raises `ResumeError` if there is none, or its terms differ."""
+    if request.name is None:
+        raise ResumeError("resume=True needs the name of the run to continue")
+    named = [gang.record for gang in runs.values() if gang.record.name == request.name]
+    for record in named:
+        if record.state == "open":
+            job = jobs.running[record.job]
+            if job.driver is None and not job.record.program:
+                raise NotYet  # Its program may have gone while no controller led.
+            raise ResumeError(f"{request.name!r} is still running, in job {record.job}")
+    if not (trained := [record for record in named if record.generations and not record.deleted]):
+        raise ResumeError(f"there is no saved checkpoint named {request.name!r} to resume")
+    if not trained[-1].saved:  # Going back to an older run would pass its model off as this one's.
+        raise ResumeError(f"the newest run named {request.name!r} ended before it saved a checkpoint")
+    _check_terms(trained[-1], request, f"cannot resume {request.name!r}", ignored="workers")
+    return trained[-1]
+
+
+def check_reopening(record: RunRecord, request: OpenRun) -> None:
+    """For a restarted program. It has matched the call itself, unless an old release began the run."""
+    if _is_old(record, request) or (record.saved and record.state == "open"):
+        refusal = f"job {record.job} was started again, and its call to train differs"
+        _check_terms(record, request, refusal, ignored=FILES_TERM)
+
+
+def _is_old(record: RunRecord, request: OpenRun) -> bool:
+    return FINGERPRINT_TERM in request.terms and FINGERPRINT_TERM not in record.terms
+
+
+def _check_terms(record: RunRecord, request: OpenRun, refusal: str, ignored: str) -> None:
+    terms = request.old_terms if _is_old(record, request) else request.terms
+    if terms is None:
+        raise OldRunError(f"run {record.id} has the terms of an earlier release")
+    before = {"workers": str(record.workers)} | record.terms
+    after = {"workers": str(request.workers)} | terms
+    changed = [name for name in before | after if name != ignored and before.get(name) != after.get(name)]
+    changes = "; ".join(f"{name} was {before.get(name)} and is now {after.get(name)}" for name in changed)
+    if DATA_TERM in changed or FILES_TERM in changed:
+        changes += (
+            ". If Drumline 0.1.0 began the run, and the program builds its data from the results of earlier "
+            f"queries, run it with {DATASET_VERSION_VARIABLE}=1, and if 0.2.0 did, with 2"
+        )
+        if _is_old(record, request):
+            changes += f". {MISREAD_ADVICE}"
+    if changed:
+        raise (OtherDataError if DATA_TERM in changed else ResumeError)(f"{refusal}: {changes}")

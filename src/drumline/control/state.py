@@ -1,0 +1,48 @@
+"""The parts of one term's state, which the controller's services share."""
+
+from collections.abc import Callable, Mapping
+
+from drumline.control import schema
+from drumline.control.allocator import Allocator
+from drumline.control.archive import Archive
+from drumline.control.calls import CallNotes
+from drumline.control.copies import Copies
+from drumline.control.generations import Generations
+from drumline.control.history import EventLog
+from drumline.control.jobs import Jobs
+from drumline.control.membership import Membership
+from drumline.control.outbox import Outbox
+from drumline.control.runs import Runs
+
+
+class ClusterState:
+    """Builds each part from its stored records. `in_doubt` says that those may not be the newest."""
+
+    def __init__(
+        self,
+        term: int,
+        outbox: Outbox,
+        stored: Mapping[str, bytes],
+        in_doubt: bool,
+        nonce: str,
+        wall_clock: Callable[[], float],
+    ) -> None:
+        self.term, self.outbox, self.cluster = term, outbox, outbox.cluster
+        self.events = events = EventLog(outbox, schema.load(stored, schema.EventRecord), wall_clock)
+        self.membership = nodes = Membership(outbox, events, schema.load(stored, schema.NodeRecord), in_doubt)
+        self.allocator = Allocator(outbox, nodes, lease_prefix=f"{term}.{nonce[:6]}")
+        self.copies = copies = Copies(outbox, nodes, self.allocator.table, term)
+        self.jobs = jobs = Jobs(outbox, events, nodes, copies, schema.load(stored, schema.JobRecord))
+        self.archive = Archive(outbox, stored)
+        self.generations = Generations(outbox, events, nodes, self.allocator, copies, jobs)
+        runs = schema.load(stored, schema.RunRecord)
+        self.runs = Runs(outbox, events, nodes, self.generations, copies, jobs, self.archive, runs)
+        self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
+        jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self.runs.forget_job
+
+    def _attempt_over(self, job: schema.JobRecord, reason: str) -> None:
+        self.allocator.pools.close_job(job.id)
+        self.runs.attempt_over(job, reason)
+        if job.state != "running":
+            self.calls.forget(job.id)
+            self.archive.store_stages(job.id)
