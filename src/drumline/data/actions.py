@@ -19,7 +19,7 @@ from drumline.data.operators import codec
 from drumline.data.operators.blocks import WriteBlocks, count_rows
 from drumline.data.planner.flow import StoredBlocks, schema_of
 from drumline.data.planner.planner import plan_last_stage
-from drumline.data.planner.query import Query, version_of
+from drumline.data.planner.query import Query, run_query, version_of
 from drumline.data.planner.record import QueryRecord
 from drumline.data.results import Results
 from drumline.protocol.store_messages import Keep
@@ -41,9 +41,8 @@ def collect(plan: Plan, pins: Sequence[bytes] | None = None) -> pl.DataFrame:
 
 def count(plan: Plan) -> int:
     async def work(query: Query) -> int:
-        stage = await query.add_stage("last", await plan_last_stage(query, frozenset()), count_rows, "count")
-        await query.measure(stage)
-        return sum(output.rows for output in stage.outputs if output)
+        flow = await plan_last_stage(query, frozenset())
+        return (await query.run("last", flow, count_rows, "count")).rows
 
     return _run(plan, work)
 
@@ -80,7 +79,7 @@ def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
             yield frame
         query.warn_of_bad_records()
     finally:
-        _close(session, query)
+        _call_soon(session, query.close)
 
 
 @dataclass(eq=False)
@@ -120,8 +119,7 @@ def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = N
 
     async def work() -> _StoredResult:
         flow = await plan_last_stage(query, is_kept=True)
-        stage = await query.add_stage("last", flow, WriteBlocks(Keep.VALUE, flow.keep_frames), "materialize")
-        await query.measure(stage)
+        stage = await query.run("last", flow, WriteBlocks(Keep.VALUE, flow.keep_frames), "materialize")
         query.warn_of_bad_records()
         stored = StoredBlocks(stage, schema_of(stage) or pinned.plan.schema, flow.keep_frames)
         return _StoredResult(query, stored, flow.properties)
@@ -129,9 +127,9 @@ def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = N
     try:
         result = session.run(work())
     except BaseException:
-        _close(session, query)
+        _call_soon(session, query.close)
         raise
-    weakref.finalize(result, _close, session, query).atexit = False
+    weakref.finalize(result, _call_soon, session, query.close).atexit = False
     weakref.finalize(hold := _Hold(), _call_soon, session, query.keep_only_lineage).atexit = False
     # Lost rows are made again from the inputs, so those stay. The inputs' own inputs need not.
     if inputs := [node for node in walk(pinned.plan) if isinstance(node, Materialized)]:
@@ -154,11 +152,7 @@ def write_parquet(
 
 
 def _concat(frames: list[pl.DataFrame], schema: pl.Schema) -> pl.DataFrame:
-    return (
-        pl.concat([codec.conform(frame, schema) for frame in frames])
-        if frames
-        else pl.DataFrame(schema=schema)
-    )
+    return pl.concat([codec.conform(frame, schema) for frame in frames] or [pl.DataFrame(schema=schema)])
 
 
 def _open(session: Session, pinned: Pinned, saved: QueryRecord | None = None) -> Query:
@@ -168,10 +162,6 @@ def _open(session: Session, pinned: Pinned, saved: QueryRecord | None = None) ->
     return session.run(make())
 
 
-def _close(session: Session, query: Query) -> None:
-    _call_soon(session, query.close)
-
-
 def _call_soon(session: Session, callback: Callable[[], None]) -> None:
     """Safe on any thread, and in a finalizer."""
     with contextlib.suppress(RuntimeError):  # The session's loop has ended, and the job's objects with it.
@@ -179,12 +169,4 @@ def _call_soon(session: Session, callback: Callable[[], None]) -> None:
 
 
 def _run(plan: Plan, work: Callable[[Query], Awaitable[T]], pins: Sequence[bytes] | None = None) -> T:
-    session, pinned = current_session(), pin(plan, pins)
-
-    async def run() -> T:
-        with contextlib.closing(Query(session, pinned)) as query:
-            result = await work(query)
-            query.warn_of_bad_records()
-            return result
-
-    return session.run(run())
+    return run_query(current_session(), pin(plan, pins), work)

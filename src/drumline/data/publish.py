@@ -83,13 +83,10 @@ async def write_parquet(query: Query, folder: Folder, tag: str, overwrite: bool)
             if keys := folder.partition_by:
                 flow = await _with_few_keys(query, flow, keys)
             sink = WriteParquet(target.destination, target.staging, flow.keep_frames and not keys, keys)
-            stage = await query.add_stage("last", flow, sink, "write_parquet")
-            await query.measure(stage)
+            stage = await query.run("last", flow, sink, "write_parquet")
             schema = schema_of(stage) or query.pinned.plan.schema
-            parts = [part for output in stage.outputs if output for part in output.parts if part.rows]
-            staged = await asyncio.to_thread(
-                target.finish_staging, [p.layout.decode() for p in parts], schema
-            )
+            names = [part.layout.decode() for part in stage.parts if part.rows]
+            staged = await asyncio.to_thread(target.finish_staging, names, schema)
             old = await asyncio.to_thread(target.old_files)
             await session.leader.call(ConfirmAttempt(session.caller))
             await asyncio.to_thread(target.publish, staged, old)
@@ -105,11 +102,12 @@ async def _with_few_keys(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flo
         return flow
     stage = await query.add_stage("keys", first_partitions(flow, 1), CountKeys(keys), "count keys")
     await query.measure(stage, is_last_read=False)
-    seen = sum(output.rows for output in stage.outputs if output)
-    return flow if 0 < seen <= FEW_KEYS else await sorted_by(query, flow, keys)
+    return flow if 0 < stage.rows <= FEW_KEYS else await sorted_by(query, flow, keys)
 
 
 class _Attempt:
+    """One attempt at a write. It owns a staging folder, and knows which older files it may replace."""
+
     def __init__(self, folder: Folder, tag: str, attempt: int, overwrite: bool) -> None:
         self.destination, self._path, self._files = folder.destination, folder.path, folder.files
         name = folder.name

@@ -19,6 +19,8 @@ MAX_AHEAD = 64
 
 
 class Results:
+    """Reads each task's blocks once, in order, and then deletes them. Lost ones are made again first."""
+
     def __init__(self, query: Query, stage: Stage) -> None:
         self._query, self._stage = query, stage
 
@@ -32,8 +34,7 @@ class Results:
     def schema(self) -> pl.Schema:
         """As far as the blocks made so far show it."""
         made = schema_of(self._stage)
-        is_empty = not any(output.rows for output in self._stage.outputs if output)
-        return (self._query.pinned.plan.schema if is_empty else made) or made or pl.Schema()
+        return (made if self._stage.rows else self._query.pinned.plan.schema) or made or pl.Schema()
 
     async def all(self) -> list[pl.DataFrame]:
         tasks = range(len(self._stage.needs))

@@ -23,7 +23,7 @@ from drumline.data.logical.digests import Digester
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.operators.partitions import check_keys
-from drumline.data.planner.query import Query
+from drumline.data.planner.query import run_query
 from drumline.data.replay import nodes_of, request_form, versions_read
 from drumline.errors import ResumeError
 from drumline.protocol.call_messages import LoggedCall
@@ -58,7 +58,7 @@ def write_once(
         check_keys(keys, plan.schema)
     log, folder = call_log_of(session), publish.Folder(name, options, keys)
     if not log.is_kept:
-        session.run(_write(session, pinning.pin(plan), folder, _tag(session, log.new_index()), overwrite))
+        _write(session, pinning.pin(plan), folder, _tag(session, log.new_index()), overwrite)
         return
     note = _describe(log, plan, folder)
     last_overwriter = _last_write_to_inputs(log, plan)
@@ -78,7 +78,7 @@ def write_once(
         record(state)
         # A paused predecessor may have finished, and these pins be of its output.
         if not folder.holds_finished(tag, state.since_attempt):
-            session.run(_write(session, pinned, folder, tag, overwrite))
+            _write(session, pinned, folder, tag, overwrite)
         record(replace(state, finished=True))
 
     if earlier and earlier.finished and _is_superseded(log, folder, index, has_lost_input):
@@ -120,7 +120,7 @@ def _candidates(
     placed = [(call, old) for call, old in _writes(log, folder) if old.stack == note.stack]
     fed_alike = [(call, old) for call, old in placed if note.inputs.items() <= old.inputs.items()]
     similar = [(call, old) for call, old in fed_alike if old.outline == note.outline]
-    # With no other round to mistake it for, weaker evidence will do to save an unfinished run its files.
+    # An open run needs its input files kept. So if this line made only one write, a looser match will do.
     is_needed = len(placed) == 1 and any(call.state == "open" for call in log.unclaimed)
     alike = [(call, old) for call, old in similar if is_needed or old.digest == note.digest]
     yield from ((call, old) for call, old in alike if old.readings == note.readings)
@@ -158,10 +158,8 @@ def _is_superseded(log: CallLog, folder: publish.Folder, index: int, has_lost_in
     return folder.holds_any(_tag(log.session, call.index) for call, _ in chain)
 
 
-async def _write(session: Session, pinned: Pinned, folder: publish.Folder, tag: str, overwrite: bool) -> None:
-    with contextlib.closing(Query(session, pinned)) as query:
-        await publish.write_parquet(query, folder, tag, overwrite)
-        query.warn_of_bad_records()
+def _write(session: Session, pinned: Pinned, folder: publish.Folder, tag: str, overwrite: bool) -> None:
+    run_query(session, pinned, lambda query: publish.write_parquet(query, folder, tag, overwrite))
 
 
 def _writes(log: CallLog, folder: publish.Folder) -> Iterator[tuple[LoggedCall, WriteNote]]:

@@ -16,6 +16,7 @@ from drumline.data.logical.trees import (
     Scope,
     Tree,
     deep_recursion,
+    finite_tree,
     from_tree,
     function_name,
     in_words,
@@ -75,7 +76,7 @@ def made_deterministic(expression: pl.Expr) -> pl.Expr:
     if not _MAY_BE_LEFT_TO_CHANCE.search(text := expression.meta.serialize(format="json")):
         return expression
     with deep_recursion():
-        tree = json.loads(NOT_FINITE.sub(r"\g<1>0.0", text))
+        tree = finite_tree(text)
         if (fixed := rewrite(tree, _fix)) == tree:
             return expression
     check_rewritable(text)

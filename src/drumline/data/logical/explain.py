@@ -39,7 +39,7 @@ def _describe(node: Plan) -> str:
             return f"keep {', '.join(node.schema or node.names)}"
         case nodes.Filter():
             return f"filter {node.predicate}"
-        case nodes.Select() | nodes.WithColumns():
+        case nodes.ComputedColumns():
             names = [each.meta.output_name(raise_if_undetermined=False) or each for each in node.expressions]
             return f"{node.operator} {', '.join(map(str, names))}"
         case nodes.MapBatches():

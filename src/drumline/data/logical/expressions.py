@@ -22,15 +22,14 @@ from drumline.data.logical.determinism import (
     needs_types,
 )
 from drumline.data.logical.trees import (
-    NOT_FINITE,
     Scope,
     Tree,
     deep_recursion,
+    finite_tree,
     from_tree,
     function_name,
     in_words,
     tagged,
-    to_tree,
 )
 from drumline.errors import PlanError
 
@@ -133,7 +132,7 @@ def check_aggregates(operator: str, expressions: Iterable[pl.Expr], schema: pl.S
 def _checking(operator: str, expression: pl.Expr, schema: pl.Schema | None, may_draw: bool) -> Iterator[Tree]:
     with refusals(operator, expression):
         text = expression.meta.serialize(format="json")
-        tree = json.loads(NOT_FINITE.sub(r"\g<1>0.0", text))
+        tree = finite_tree(text)
         check_deterministic(tree, text, schema, may_draw)
         made_deterministic(expression)
         yield tree
@@ -152,9 +151,8 @@ def refusals(operator: str, expression: pl.Expr) -> Iterator[None]:
 def depends_on_types(expression: pl.Expr) -> bool:
     """Whether the checks may have more to say once they have a schema."""
     with deep_recursion():
-        return bool(_NEEDS_TYPES.search(expression.meta.serialize(format="json"))) or needs_types(
-            to_tree(expression)
-        )
+        text = expression.meta.serialize(format="json")
+        return bool(_NEEDS_TYPES.search(text)) or needs_types(json.loads(text))
 
 
 def column_names(expressions: Iterable[pl.Expr]) -> frozenset[str] | None:

@@ -1,7 +1,7 @@
 """Plan nodes that only the engine makes."""
 
 import copy
-from dataclasses import dataclass, field
+from dataclasses import field
 from typing import Any, TypeVar
 
 import polars as pl
@@ -15,7 +15,6 @@ Node = TypeVar("Node", bound=Plan)
 DRAW = "__drumline_draw"
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Read(Plan):
     """A scan, with the filter and the choice of columns that were pushed into it."""
 
@@ -32,7 +31,6 @@ class Read(Plan):
         return whole if self.columns is None else pl.Schema({name: whole[name] for name in self.columns})
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Project(ByRow):
     """Those of the names that exist, in this order. If none does, one column stays to hold the rows."""
 
@@ -44,22 +42,18 @@ class Project(ByRow):
         return frames[0].select(pl.nth([positions[name] for name in self.names if name in positions] or 0))
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Draw(Plan):
     """Adds the random number that all sides of a `random_split` filter by."""
 
     seed: int
     origin: Plan  # The input as the user built it, which is the same object in every query.
 
-    @property
-    def operator(self) -> str:
-        return "random_split"
+    operator = "random_split"
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         return frames[0].with_columns(pl.lit(0.0).alias(DRAW))
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Materialized(Plan):
     """Rows that are already in the cluster. Their lineage stays as long as `result` does."""
 

@@ -52,7 +52,7 @@ def with_fixed_choices(node: Plan) -> Plan:
     match node:
         case nodes.Filter() if fixed := _fixed([node.predicate]):
             return replace(node, predicate=fixed[0])
-        case nodes.Select() | nodes.WithColumns() if fixed := _fixed(node.expressions):
+        case nodes.ComputedColumns() if fixed := _fixed(node.expressions):
             return replace(node, expressions=fixed)
         case nodes.Aggregate() if fixed := _fixed(node.aggregates):
             return replace(node, aggregates=fixed)
@@ -101,10 +101,8 @@ def _lower(plan: Plan) -> Plan:
                     (draws[child, node.seed],), pl.col(DRAW).is_between(node.low, node.high, "left")
                 )
                 return _as_select(nodes.Reshape((side,), "drop", (DRAW,), {}))
-            case nodes.WithRowIndex(inputs=(child,)) | ByPlace(inputs=(child,)) if order_depends_on_sizes(
-                child
-            ):
-                return node.with_inputs(set_apart(child))
+            case nodes.WithRowIndex() | ByPlace() if order_depends_on_sizes(node):
+                return node.with_inputs(set_apart(node.inputs[0]))
             case nodes.Reshape():
                 return _as_select(node)
         return node
@@ -173,19 +171,15 @@ def _push_filters(plan: Plan, splits_filters: bool) -> Plan:
     def change(old: Plan, node: Plan) -> Plan:
         if isinstance(node, nodes.Filter):
             predicate, [child] = node.predicate, node.inputs
-            if (
-                isinstance(child, Read)
-                and child not in shared
-                and child.predicate is None
-                and column_names([predicate])
-            ):
+            is_free = child not in shared and column_names([predicate])
+            if isinstance(child, Read) and child.predicate is None and is_free:
                 node = replace(child, predicate=predicate)
             elif splits_filters:
                 parts = all_of(predicate, child.schema)
                 is_safe = list(map(cannot_fail, parts))
                 for part in itertools.compress(parts, is_safe):
                     child = push(part, child)
-                # The others still see only rows that they would have seen.
+                # Parts that can fail stay here, so they never see a row that an earlier step removes.
                 node = child if all(is_safe) else node.with_inputs(child)
             elif cannot_fail(predicate, knows_functions=False):
                 for part in conjuncts(predicate):
@@ -215,7 +209,7 @@ def _sides_that_decide(node: Plan, names: frozenset[str]) -> Sequence[int]:
             return [0]
         case nodes.Aggregate(keys=keys) | nodes.Unique(subset=tuple(keys)) if names <= set(keys):
             return [0]
-        case nodes.Select() | nodes.WithColumns() if leaves_alone(node, names):
+        case nodes.ComputedColumns() if leaves_alone(node, names):
             return [0]
         case nodes.Join(inputs=(left, right)) if left.schema is not None and right.schema is not None:
             assert node.schema is not None
@@ -312,7 +306,7 @@ def _narrow(node: Plan, wanted: Wanted) -> tuple[dict[str, Any], list[Wanted]]:
     return {}, [None] * len(node.inputs)
 
 
-def _kept(node: nodes.Select | nodes.WithColumns | nodes.Aggregate, wanted: Wanted) -> tuple[pl.Expr, ...]:
+def _kept(node: nodes.ComputedColumns | nodes.Aggregate, wanted: Wanted) -> tuple[pl.Expr, ...]:
     if wanted is not None and (made := expressions_by_output(node)):
         return tuple(expression for name, expression in made.items() if name in wanted)
     return node.aggregates if isinstance(node, nodes.Aggregate) else node.expressions

@@ -8,7 +8,7 @@ names, and every expression outside `Aggregate.aggregates` is row-wise and keeps
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, dataclass_transform
 
 import polars as pl
 
@@ -20,8 +20,17 @@ JoinKind = Literal["inner", "left", "right", "full", "semi", "anti"]
 Keep = Literal["first", "last", "any", "none"]
 
 
-@dataclass(frozen=True, eq=False, repr=False)
-class Plan:
+@dataclass_transform(eq_default=False, frozen_default=True, field_specifiers=(field,))
+class _Node:
+    """Makes each subclass a frozen dataclass that compares by identity."""
+
+    def __init_subclass__(cls) -> None:
+        dataclass(frozen=True, eq=False, repr=False)(cls)
+
+
+class Plan(_Node):
+    """A node, and through `inputs` the plan beneath it. Building one checks it, as far as types are known."""
+
     inputs: tuple["Plan", ...]
     # None from a `MapBatches` onward, unless it declared one: see `output_schema`.
     schema: pl.Schema | None = field(init=False)
@@ -39,7 +48,7 @@ class Plan:
     @property
     def operator(self) -> str:
         """The name that the user knows this node by."""
-        return _OPERATORS.get(type(self), type(self).__name__.lower())
+        return type(self).__name__.lower()
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         """This node's rows from its inputs' rows. The default suits nodes that only move or drop rows."""
@@ -68,7 +77,6 @@ class Plan:
         return replace(self, inputs=inputs)
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Scan(Plan):
     source: Source
 
@@ -83,19 +91,17 @@ class ByRow(Plan):
 class Computation(ByRow):
     """Evaluates expressions. What only types can show is checked when the rows come, if it was not before."""
 
-    awaits_types: bool = False
-    _checked: pl.Schema | None = None
+    _awaits_types = False
+    _checked = pl.Schema()
 
+    @property
     def computed(self) -> Sequence[pl.Expr]:
         raise NotImplementedError
 
-    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
-        raise NotImplementedError
-
     def check(self, schema: pl.Schema | None) -> None:
-        varying = check_row_wise(self.operator, self.computed(), schema)
+        varying = check_row_wise(self.operator, self.computed, schema)
         if schema is None:
-            object.__setattr__(self, "awaits_types", any(map(depends_on_types, self.computed())))
+            object.__setattr__(self, "_awaits_types", any(map(depends_on_types, self.computed)))
         if isinstance(self, Select) and not _reads_columns(varying, schema):
             raise PlanError(
                 "select: no expression reads a column, so each block would give one row. For a "
@@ -103,8 +109,8 @@ class Computation(ByRow):
             )
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
-        result = self.compute(frames[0])
-        if self.awaits_types and (schema := frames[0].collect_schema()) != self._checked:
+        result: pl.LazyFrame = getattr(frames[0], self.operator)(*self.computed)
+        if self._awaits_types and (schema := frames[0].collect_schema()) != self._checked:
             result.collect_schema()
             self.check(schema)
             object.__setattr__(self, "_checked", schema)
@@ -120,40 +126,30 @@ def _reads_columns(varying: list[pl.Expr], schema: pl.Schema | None) -> bool:
     return bool(varying if schema is None else without_rows(schema).select(varying).collect_schema())
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Filter(Computation):
     predicate: pl.Expr
 
+    @property
     def computed(self) -> Sequence[pl.Expr]:
         return [self.predicate]
 
-    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
-        return rows.filter(self.predicate)
 
-
-@dataclass(frozen=True, eq=False, repr=False)
-class Select(Computation):
+class ComputedColumns(Computation):
     expressions: tuple[pl.Expr, ...]
 
+    @property
     def computed(self) -> Sequence[pl.Expr]:
         return self.expressions
 
-    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
-        return rows.select(self.expressions)
+
+class Select(ComputedColumns):
+    operator = "select"
 
 
-@dataclass(frozen=True, eq=False, repr=False)
-class WithColumns(Computation):
-    expressions: tuple[pl.Expr, ...]
-
-    def computed(self) -> Sequence[pl.Expr]:
-        return self.expressions
-
-    def compute(self, rows: pl.LazyFrame) -> pl.LazyFrame:
-        return rows.with_columns(self.expressions)
+class WithColumns(ComputedColumns):
+    operator = "with_columns"
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Reshape(ByRow):
     """The `LazyFrame` method of that name: drop, rename, drop_nulls, explode, unnest or cast."""
 
@@ -170,21 +166,23 @@ class Reshape(ByRow):
         return result
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class WithRowIndex(Plan):
     name: str
     offset: int
+
+    operator = "with_row_index"
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         return frames[0].with_row_index(self.name, self.offset)
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class MapBatches(Plan):
     """`fn` takes a frame, and returns one or yields several. A class is built once for each executor."""
 
     fn: Callable[..., Any]
     declared: pl.Schema | None = None  # If given, every frame that `fn` makes must have it.
+
+    operator = "map_batches"
 
     def declared_schema(self) -> pl.Schema | None:
         return self.declared
@@ -193,7 +191,6 @@ class MapBatches(Plan):
         return self.declared
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Repartition(Plan):
     """With `by`, the next `MapBatches` sees all rows of a key in one frame."""
 
@@ -205,12 +202,13 @@ class Repartition(Plan):
         return frames[0]
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Aggregate(Plan):
     """`group_by(keys).agg(aggregates)`, with at least one key and any aggregates that Polars takes."""
 
     keys: tuple[str, ...]
     aggregates: tuple[pl.Expr, ...]
+
+    operator = "group_by"
 
     def check(self, schema: pl.Schema | None) -> None:
         check_aggregates(self.operator, self.aggregates, schema)
@@ -219,7 +217,6 @@ class Aggregate(Plan):
         return frames[0].group_by(self.keys, maintain_order=True).agg(self.aggregates)
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Join(Plan):
     left_on: tuple[str, ...]
     right_on: tuple[str, ...]
@@ -241,7 +238,6 @@ class Join(Plan):
         )
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Unique(Plan):
     """Which row is first or last goes by the input's row order."""
 
@@ -253,7 +249,6 @@ class Unique(Plan):
         return frames[0].unique(self.subset, keep=keep, maintain_order=True)
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Sort(Plan):
     """Stable: equal keys keep the input's order."""
 
@@ -267,7 +262,6 @@ class Sort(Plan):
         )
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Concat(Plan):
     """The inputs' rows, one input after the other. They have equal schemas."""
 
@@ -285,7 +279,6 @@ class Concat(Plan):
         return pl.concat(frames)
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class RandomSplit(Plan):
     """One side of a split: the rows whose draw in [0, 1) is at least `low` and below `high`.
 
@@ -297,14 +290,7 @@ class RandomSplit(Plan):
     high: float
     seed: int
 
-
-_OPERATORS: dict[type[Plan], str] = {
-    Aggregate: "group_by",
-    MapBatches: "map_batches",
-    RandomSplit: "random_split",
-    WithColumns: "with_columns",
-    WithRowIndex: "with_row_index",
-}
+    operator = "random_split"
 
 
 def walk(plan: Plan) -> Iterator[Plan]:

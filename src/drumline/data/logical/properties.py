@@ -92,7 +92,7 @@ def _passes_on(node: Plan, names: tuple[str, ...]) -> bool:
     before, after = node.inputs[0].schema, node.schema
     if not (before and after and all(after.get(name) == before[name] for name in names)):
         return False
-    if isinstance(node, nodes.Select | nodes.WithColumns):
+    if isinstance(node, nodes.ComputedColumns):
         return leaves_alone(node, names)
     if isinstance(node, nodes.Reshape):
         return node.method in ("explode", "drop_nulls")
@@ -132,7 +132,7 @@ def with_keys_together(plan: Plan) -> Plan:
     return plan
 
 
-def leaves_alone(node: nodes.Select | nodes.WithColumns, names: Iterable[str]) -> bool:
+def leaves_alone(node: nodes.ComputedColumns, names: Iterable[str]) -> bool:
     """Whether it is known to put no other values under these names."""
     made = expressions_by_output(node)
     return bool(made) and all(
@@ -140,18 +140,14 @@ def leaves_alone(node: nodes.Select | nodes.WithColumns, names: Iterable[str]) -
     )
 
 
-def expressions_by_output(node: nodes.Select | nodes.WithColumns | nodes.Aggregate) -> dict[str, pl.Expr]:
+def expressions_by_output(node: nodes.ComputedColumns | nodes.Aggregate) -> dict[str, pl.Expr]:
     """Empty unless each expression is known to make one column, from columns that it names."""
     expressions = node.aggregates if isinstance(node, nodes.Aggregate) else node.expressions
     if node.schema is None or column_names(expressions) is None:
         return {}
     if isinstance(node, nodes.WithColumns):
-        names = (
-            nodes.without_rows(node.inputs[0].schema or pl.Schema())
-            .select(expressions)
-            .collect_schema()
-            .names()
-        )
+        rows = nodes.without_rows(node.inputs[0].schema or pl.Schema())
+        names = rows.select(expressions).collect_schema().names()
     else:
         names = node.schema.names()[len(node.keys) if isinstance(node, nodes.Aggregate) else 0 :]
     return dict(zip(names, expressions, strict=True)) if len(names) == len(expressions) else {}
@@ -160,9 +156,9 @@ def expressions_by_output(node: nodes.Select | nodes.WithColumns | nodes.Aggrega
 def may_widen(node: Plan) -> bool:
     """Whether it computes values of any length, or takes the number of columns past a power of two.
 
-    So a long chain of steps that each add a column is looked at whenever it has doubled.
+    A long chain of steps that each add a column is thus measured each time that its width doubles.
     """
-    if not isinstance(node, nodes.Select | nodes.WithColumns):
+    if not isinstance(node, nodes.ComputedColumns):
         return False
     before, after = node.inputs[0].schema, node.schema
     if not (before and after) or len(after).bit_length() > len(before).bit_length():

@@ -1,7 +1,5 @@
 """The plan node of `Vocabulary.transform`."""
 
-from dataclasses import dataclass
-
 import polars as pl
 
 from drumline.data.logical.plan import ByRow
@@ -13,7 +11,6 @@ def codes(labels: pl.Expr, table: pl.DataFrame) -> pl.Expr:
     return values.replace_strict(table["value"], table["code"], default=0, return_dtype=pl.Int64)
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Recode(ByRow):
     """Replaces a column with its `codes`. As an expression, a large table would take seconds to check."""
 

@@ -1,6 +1,5 @@
 """Plan nodes that pass on some of their input's rows unchanged, or check them on the way."""
 
-from dataclasses import dataclass
 from typing import Any, Literal
 
 import polars as pl
@@ -23,7 +22,6 @@ class ByPlace(AcrossRows):
         return {}, [None if order_depends_on_sizes(self) else wanted]
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Limit(ByPlace):
     rows: int
 
@@ -31,7 +29,6 @@ class Limit(ByPlace):
         return frames[0].head(self.rows)
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Sample(ByPlace):
     """Exactly this many `rows`, or this `fraction` of them. `rank` names a column for a random order."""
 
@@ -44,7 +41,6 @@ class Sample(ByPlace):
         return frames[0].with_columns(pl.lit(0, pl.UInt64).alias(self.rank)) if self.rank else frames[0]
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class KeySplit(ByRow):
     """One side of a split: the rows whose key's draw in [0, 1) is at least `low` and below `high`."""
 
@@ -53,9 +49,7 @@ class KeySplit(ByRow):
     high: float
     seed: int
 
-    @property
-    def operator(self) -> str:
-        return "random_split"
+    operator = "random_split"
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         keys = pl.struct(pl.selectors.by_name(self.by))
@@ -66,16 +60,13 @@ class KeySplit(ByRow):
         return draws_by_key(keys.struct.unnest().select(pl.selectors.by_name(self.by)), self.seed)
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Validated(AcrossRows):
     """The first input, a side of a join. The second has its repeated keys, and must be empty."""
 
     side: str
     validate: Validation
 
-    @property
-    def operator(self) -> str:
-        return "validate"
+    operator = "validate"
 
     def narrowed(self, wanted: Names) -> tuple[dict[str, Any], list[Names]]:
         return {}, [wanted, None]

@@ -22,6 +22,11 @@ def to_tree(expression: pl.Expr) -> Tree:
     return json.loads(expression.meta.serialize(format="json"))
 
 
+def finite_tree(serialized: str) -> Tree:
+    """For checks only: it has 0 for each NaN and infinity, so that Polars can read its parts back."""
+    return json.loads(NOT_FINITE.sub(r"\g<1>0.0", serialized))
+
+
 def from_tree(tree: Tree) -> pl.Expr:
     return pl.Expr.deserialize(json.dumps(tree).encode(), format="json")
 

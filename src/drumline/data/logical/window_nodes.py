@@ -1,7 +1,6 @@
 """Plan nodes that compute columns from other rows. All but `Totals` keep their rows, in order."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any, Literal
 
@@ -20,22 +19,19 @@ PLACE = "__drumline_place_in_input"
 
 
 class AcrossRows(Plan):
-    """What `planner/windows.py` runs."""
+    """A node that needs rows beyond one block, and tells the optimiser which columns it reads."""
 
     def narrowed(self, wanted: Names) -> tuple[dict[str, Any], list[Names]]:
         """The fields to change if only these columns are wanted, and what it then needs of each input."""
         raise NotImplementedError
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Totals(AcrossRows):
     """One row of aggregates of the whole input, even if that is empty."""
 
     expressions: tuple[pl.Expr, ...]
 
-    @property
-    def operator(self) -> str:
-        return "select"
+    operator = "select"
 
     def check(self, schema: pl.Schema | None) -> None:
         check_aggregates(self.operator, self.expressions, schema)
@@ -47,7 +43,6 @@ class Totals(AcrossRows):
         return {}, [column_names(self.expressions)]
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class Window(AcrossRows):
     """Evaluates named expressions over the rows of each key, in a stable order, and adds the `outputs`."""
 
@@ -58,9 +53,7 @@ class Window(AcrossRows):
     expressions: tuple[pl.Expr, ...]
     outputs: tuple[str, ...]
 
-    @property
-    def operator(self) -> str:
-        return "over"
+    operator = "over"
 
     @property
     def named_keys(self) -> dict[str, pl.Expr]:
@@ -122,7 +115,6 @@ class OrderedWindow(Window):
                 schema = pl.LazyFrame(schema=schema).with_columns(expression).collect_schema()
 
 
-@dataclass(frozen=True, eq=False, repr=False)
 class JoinAsof(AcrossRows):
     """Polars' `join_asof` of the inputs after a stable sort of each. The rows keep the left input's order."""
 
@@ -136,9 +128,7 @@ class JoinAsof(AcrossRows):
     coalesce: bool
     allow_exact_matches: bool
 
-    @property
-    def operator(self) -> str:
-        return "join_asof"
+    operator = "join_asof"
 
     def output_schema(self, *schemas: pl.Schema) -> pl.Schema | None:
         left, right = schemas

@@ -25,9 +25,9 @@ from drumline.data.logical.expressions import (
 from drumline.data.logical.plan import Plan
 from drumline.data.logical.selectors import by_output, with_inputs
 from drumline.data.logical.trees import (
-    NOT_FINITE,
     Tree,
     deep_recursion,
+    finite_tree,
     from_tree,
     function_name,
     tagged,
@@ -77,7 +77,7 @@ class _Over:
 
 @dataclass
 class _Layer:
-    """A node in the making."""
+    """The calls that will share one plan node."""
 
     kind: type[Window] | type[Totals]
     over: _Over
@@ -114,12 +114,13 @@ class _Lifter:
         with plan_errors(self._operator), deep_recursion():
             if self._plan.schema is not None:  # So that Polars' own complaints name no added column.
                 nodes.without_rows(self._plan.schema).select(expressions).collect_schema()
-            is_one_row = may_be_one_row and all(_is_scalar(_finite_tree(each)) for each in expressions)
+            trees = (finite_tree(each.meta.serialize(format="json")) for each in expressions)
+            is_one_row = may_be_one_row and all(map(_is_scalar, trees))
         for expression, has_windows in zip(expressions, is_across, strict=True):
             with refusals(self._operator, expression):
                 if has_windows or '{"Selector":' in expression.meta.serialize(format="json"):
-                    trees = by_output(expression, self._plan.schema)
-                    lifted += [from_tree(self._lift_whole(tree, _Over(), is_one_row)) for tree in trees]
+                    outputs = by_output(expression, self._plan.schema)
+                    lifted += [from_tree(self._lift_whole(tree, _Over(), is_one_row)) for tree in outputs]
                 else:
                     lifted.append(expression)
         return lifted
@@ -245,7 +246,8 @@ class _Lifter:
     def _lift_row_numbers(self, node: Tree, over: _Over) -> Tree | None:
         """`int_range(len())` or `int_range(1, len() + 1)` within `over`."""
         bounds = node["Function"]["input"]
-        starts = [at for at, end in enumerate([pl.len(), pl.len() + 1]) if bounds == _trees(pl.lit(at), end)]
+        ends = [to_tree(pl.len()), to_tree(pl.len() + 1)]
+        starts = [at for at, end in enumerate(ends) if bounds == [to_tree(pl.lit(at)), end]]
         if not starts or not (columns := [*over.keys, *(key for key, _, _ in over.order)]):
             return None
         column = from_tree(columns[0])
@@ -293,14 +295,6 @@ def _aggregate_name(node: Tree) -> str | None:
         return None if "Implode" in body else tagged(body)[0]
     name = function_name(body["function"]) if kind == "Function" else kind
     return name if name in _AGGREGATE_FUNCTIONS else None
-
-
-def _finite_tree(expression: pl.Expr) -> Tree:
-    return json.loads(NOT_FINITE.sub(r"\g<1>0.0", expression.meta.serialize(format="json")))
-
-
-def _trees(*expressions: pl.Expr) -> list[Tree]:
-    return list(map(to_tree, expressions))
 
 
 def _is_scalar(node: Tree) -> bool:

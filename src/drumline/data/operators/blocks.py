@@ -62,7 +62,7 @@ class WriteBlocks:
 
     def __call__(self, context: Context, frames: Frames) -> None:
         if not self.keep_frames:
-            # Merging frames that are large already would only copy them.
+            # A block's worth, since merging frames that are large already would only copy them.
             frames = rebatched(frames, sizes.FRAME_BYTES if context.version.is_old else sizes.BLOCK_BYTES)
         for blocks in batched(frames, sizes.BLOCK_BYTES):
             coder = codec.codec_for(blocks[0])
@@ -146,7 +146,7 @@ class Broadcast:
 
 
 def count_rows(context: Context, frames: Frames) -> None:
-    context.parts.append(Part(sum(map(len, frames)), 0, "", b""))
+    context.note(sum(map(len, frames)))
 
 
 @dataclass(frozen=True)

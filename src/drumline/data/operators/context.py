@@ -2,13 +2,13 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Protocol, TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import polars as pl
 
 from drumline.data.io.source import Tally
 from drumline.data.operators.work import Part, SharedObject, Task, part_key
-from drumline.data.versions import CURRENT, Version
+from drumline.data.versions import Version
 from drumline.protocol.store_messages import Keep, UnreadableError
 from drumline.storage.object_client import Buffer, Store
 
@@ -17,18 +17,15 @@ Frames = Iterator[pl.DataFrame]
 
 
 class Context:
+    """One attempt at a task: its access to the store, and the `parts` that make up its output."""
+
     def __init__(
-        self,
-        store: Store,
-        task: Task,
-        cache: dict[str, Any],
-        version: Version = CURRENT,
-        compresses: bool = True,
+        self, store: Store, task: Task, cache: dict[str, Any], version: Version, compresses: bool
     ) -> None:
         self.version = version
         self.store = store
         self.task = task
-        self.compresses = compresses  # Its pieces. That changes no part, so attempts may differ in it.
+        self.compresses = compresses  # Shuffle pieces. Parts stay the same, so attempts may differ in this.
         self.position = 0  # Of the partition in hand, within its branch.
         self.tally = Tally()
         self.parts: list[Part] = []
@@ -54,6 +51,10 @@ class Context:
     def emit_buckets(self, part: Part, buckets: Mapping[int, Buffer | list[Buffer]], keep: Keep) -> None:
         self.store.put_buckets(self._next_name(part), buckets, keep, self.compresses)
 
+    def note(self, rows: int = 0, layout: bytes = b"") -> None:
+        """Reports a count or a few bytes to the driver, as a part that has no object."""
+        self.parts.append(Part(rows, 0, "", b"", layout=layout))
+
     def _next_name(self, part: Part) -> str:
         self.parts.append(part)
         return f"{self.task.group}/{part_key(self.task.index, len(self.parts) - 1, part)}"
@@ -74,18 +75,11 @@ def by_source(sources: Mapping[str, str]) -> dict[str, list[str]]:
     return keys
 
 
-class Reader(Protocol):
-    def __call__(self, context: Context, input: Any, /) -> Frames:
-        """At least one frame, unless there are no rows and no schema."""
-
-
-class Step(Protocol):
-    def __call__(self, context: Context, frames: Frames, /) -> Frames: ...
-
-
-class Sink(Protocol):
-    def __call__(self, context: Context, frames: Frames, /) -> None:
-        """Gets only frames that have rows, and records what it makes in `context.parts`."""
+# Reads a partition's input. It gives at least one frame, unless there are no rows and no schema.
+Reader = Callable[[Context, Any], Frames]
+Step = Callable[[Context, Frames], Frames]
+# Gets only frames that have rows, and records what it makes in `context.parts`.
+Sink = Callable[[Context, Frames], None]
 
 
 @dataclass(frozen=True)

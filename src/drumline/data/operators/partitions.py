@@ -9,7 +9,6 @@ import polars as pl
 from drumline.data.io.folders import is_leftover
 from drumline.data.io.hive import NULL_FOLDER
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.work import Part
 from drumline.errors import PlanError
 
 MAX_NAME_BYTES = 255
@@ -66,4 +65,4 @@ class CountKeys:
         for frame in frames:
             check_keys(self.keys, frame.schema)
             most = max(most, frame.select(pl.selectors.by_name(self.keys)).n_unique())
-        context.parts.append(Part(most, 0, "", b""))
+        context.note(most)

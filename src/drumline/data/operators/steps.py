@@ -174,12 +174,12 @@ def weigh_rows(context: Context, frames: Frames) -> None:
     rows = size = 0
     for frame in frames:
         rows, size = rows + frame.height, size + codec.size_of(frame)
-    context.parts.append(Part(rows, 0, "", b"", layout=b"%d" % size))
+    context.note(rows, layout=b"%d" % size)
 
 
 def note_rows(context: Context, frames: Frames) -> Frames:
     """Records a part with each partition's row count, ahead of the sink's own, and passes nothing on."""
-    context.parts.append(Part(sum(map(len, frames)), 0, "", b""))
+    context.note(sum(map(len, frames)))
     return iter(())
 
 

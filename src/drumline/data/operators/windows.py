@@ -20,7 +20,6 @@ from drumline.data.operators.blocks import BlockRef, Broadcast
 from drumline.data.operators.context import Context, Frames, Reader
 from drumline.data.operators.exchange import BucketRange, Shuffled
 from drumline.data.operators.steps import collect
-from drumline.data.operators.work import Part
 
 Names = tuple[str, ...]
 
@@ -32,9 +31,7 @@ def whole(frames: Frames) -> pl.DataFrame:
 class SortKeyByKey(Sort):
     """Polars sorts by a text and a time five times faster in two stable passes, if the texts repeat."""
 
-    @property
-    def operator(self) -> str:
-        return "sort"
+    operator = "sort"
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         schema = frames[0].collect_schema()
@@ -82,7 +79,7 @@ class TimeSpan:
             while stop < len(firsts) and self._reaches(firsts[stop], last, 0):
                 stop += 1
             runs.append((start, stop))
-        context.parts.append(Part(0, 0, "", b"", layout=msgspec.msgpack.encode(runs)))
+        context.note(layout=msgspec.msgpack.encode(runs))
 
     @staticmethod
     def _reaches(later: tuple[Any, ...], earlier: tuple[Any, ...], length: int) -> bool:

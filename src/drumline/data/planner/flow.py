@@ -1,4 +1,4 @@
-"""Rows that a stage would make, while steps can still be fused onto it."""
+"""The rows of a stage that is still being planned, so that more steps can be fused onto it."""
 
 import bisect
 import itertools
@@ -27,6 +27,8 @@ class Input(NamedTuple):
 
 @dataclass(frozen=True)
 class Branch:
+    """Partitions that share a reader and steps. `whole` has the stages that each of them needs all of."""
+
     reader: Reader
     inputs: Sequence[Input]
     steps: tuple[Step, ...] = ()
@@ -50,6 +52,8 @@ class Branch:
 
 @dataclass(frozen=True)
 class Flow:
+    """A stage without its sink: where each partition comes from, its steps, and estimates of the result."""
+
     branches: tuple[Branch, ...]  # Several after a concat.
     labels: tuple[str, ...]
     estimated_bytes: int
@@ -86,7 +90,7 @@ class Flow:
 
 def schema_of(stage: Stage) -> pl.Schema | None:
     """From what the stage has made so far. Empty frames count only if there are no others."""
-    parts = [part for output in stage.outputs if output for part in output.parts if part.schema]
+    parts = [part for part in stage.parts if part.schema]
     ids = dict.fromkeys(part.schema for part in [part for part in parts if part.rows] or parts[:1])
     return codec.common_schema([codec.codec_of(id).schema for id in ids], stage.name) if ids else None
 
@@ -96,12 +100,7 @@ class StoredBlocks:
 
     def __init__(self, stage: Stage, schema: pl.Schema | None, keep_frames: bool) -> None:
         self.stage, self.schema, self.keep_frames = stage, schema, keep_frames
-        self.refs = [
-            BlockRef(task, key, part)
-            for task, output in enumerate(stage.outputs)
-            if output
-            for key, part in output.objects(task)
-        ]
+        self.refs = [BlockRef(*each) for each in stage.objects()]
         self.size = sum(ref.part.size for ref in self.refs)
         self.rows = sum(ref.part.rows for ref in self.refs)
 

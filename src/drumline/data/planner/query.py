@@ -1,9 +1,11 @@
 """One run of a plan: its pinned inputs, its stages, and its first error."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeVar, cast
+from functools import cache
+from typing import NamedTuple, TypeVar, cast
 
 import numpy as np
 import xxhash
@@ -28,7 +30,6 @@ from drumline.runtime.session import Session
 
 T = TypeVar("T")
 
-FIRST_ATTEMPT = 0
 PIECES_PER_SUM = 2**19  # So that a node answers long before it would count as silent.
 
 
@@ -64,8 +65,7 @@ class Query:
         self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         self.watchers: list[Callable[[Stage, list[int]], None]] = []
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
-        self._owners: dict[Stage, _Owner] = {}
-        self._versions: dict[Stage, bytes] = {}
+        self._version_of = cache(version_of)
         self._closed = False
 
     def fail(self, error: BaseException) -> None:
@@ -111,7 +111,7 @@ class Query:
             progress.done, progress.rows = progress.done + 1, progress.rows + output.rows
             if not output.size:
                 stage.move(task, NOWHERE)
-        if self.engine.session.caller.attempt > FIRST_ATTEMPT:
+        if self.engine.session.caller.attempt:  # An earlier attempt of the job may have left outputs.
             await self.engine.stores.adopt(stage.group)
         return stage
 
@@ -120,18 +120,23 @@ class Query:
         more = 1 if self.version.is_old else sizes.partitions_per_large_task(*shape)
         return max(sizes.partitions_per_task(*shape), more)
 
+    async def run(self, key: str, flow: Flow, sink: Sink, label: str) -> Stage:
+        """Adds the stage, unless the query has it already, and runs it."""
+        stage = self.stages.get(key) or await self.add_stage(key, flow, sink, label)
+        await self.measure(stage)
+        return stage
+
     def demand(self, stage: Stage, tasks: Sequence[int]) -> None:
         if not self._closed and not self.failed.done():
-            self.engine.scheduler.demand(self._owners.setdefault(stage, _Owner(self)), stage, tasks)
+            self.engine.scheduler.demand(_Owner(self, stage), stage, tasks)
             self.engine.wake()
 
     def withdraw(self, stage: Stage) -> None:
-        if owner := self._owners.pop(stage, None):
-            self.engine.scheduler.withdraw(owner)
-            self.engine.wake()
+        self.engine.scheduler.withdraw(_Owner(self, stage))
+        self.engine.wake()
 
     async def until(self, is_done: Callable[[], bool]) -> None:
-        """`is_done` is asked after each change to an output. Raises the query's first error."""
+        """Waits, and calls `is_done` after each change to an output. Raises the query's first error."""
         self._check()
         while not is_done():
             self._waiters[waiter := asyncio.get_running_loop().create_future()] = is_done
@@ -149,9 +154,8 @@ class Query:
         self.demand(stage, [task for task, output in enumerate(stage.outputs) if output is None])
         await self.until(lambda: not stage.unknown)
         self.withdraw(stage)
-        for shuffle in {
-            s for needs in stage.needs for s in needs.whole if is_last_read and not s.is_broadcast
-        }:
+        read = {side for needs in stage.needs for side in needs.whole if not side.is_broadcast}
+        for shuffle in read if is_last_read else ():
             self.engine.stores.tell(shuffle.visited, DemoteGroup(shuffle.group))
 
     def release_inputs(self, shuffle: Stage) -> None:
@@ -177,11 +181,8 @@ class Query:
             self.demand(stage, range(len(stage.needs)))
             await self.until(lambda: not stage.missing)
             held: dict[str, list[tuple[str, int]]] = {}
-            for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True)):
-                if output and holder:
-                    held.setdefault(holder, []).extend(
-                        (name, min(part.rows, fan_out)) for name, part in output.objects(task)
-                    )
+            for task, name, part in stage.objects():
+                held.setdefault(stage.holders[task] or NOWHERE, []).append((name, min(part.rows, fan_out)))
             totals = np.zeros(count, np.int64)
             if all(await asyncio.gather(*(self._add_up(stage, *each, totals) for each in held.items()))):
                 self.saved.bucket_sizes[key] = totals.tolist()
@@ -213,9 +214,7 @@ class Query:
         inputs = {stage: None for each in needs for stage in (*each.whole, *(s for s, _ in each.tasks))}
         state = xxhash.xxh3_64(f"{self.name}/{self.pinned.fingerprint}/{self.saved.version}/{key}".encode())
         for stage in inputs:
-            state.update(
-                self._versions.get(stage) or self._versions.setdefault(stage, version_of(stage).encode())
-            )
+            state.update(self._version_of(stage).encode())
         return f"{self.engine.session.caller.job}/{GROUP_PREFIX}{state.hexdigest()}"
 
     def _on_change(self, stage: Stage, tasks: list[int]) -> None:
@@ -236,23 +235,36 @@ class Query:
             raise Error("the query was closed")
 
     def _withdraw_all(self) -> None:
-        for stage in list(self._owners):
+        for stage in self.stages.values():
             self.withdraw(stage)
 
 
-class _Owner:
+class _Owner(NamedTuple):
     """A query has a demand of its own for each stage that it waits for."""
 
-    def __init__(self, query: Query) -> None:
-        self.fail = query.fail
+    query: Query
+    stage: Stage
+
+    def fail(self, error: BaseException) -> None:
+        self.query.fail(error)
+
+
+def run_query(session: Session, pinned: Pinned, work: Callable[[Query], Awaitable[T]]) -> T:
+    """Blocks while `work` runs on a new query, and then closes that."""
+
+    async def run() -> T:
+        with contextlib.closing(Query(session, pinned)) as query:
+            result = await work(query)
+            query.warn_of_bad_records()
+            return result
+
+    return session.run(run())
 
 
 def version_of(stage: Stage) -> str:
     state = xxhash.xxh3_128()
-    for task, output in enumerate(stage.outputs):
-        assert output is not None
-        for key, part in output.objects(task):
-            state.update(key.encode() + part.schema)
+    for _, key, part in stage.objects():
+        state.update(key.encode() + part.schema)
     return state.hexdigest()
 
 

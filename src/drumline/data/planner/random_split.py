@@ -4,7 +4,6 @@ A row's side goes by its place, so a function that orders its rows differently i
 on both sides. Tasks therefore note the order that they saw, and the driver compares the queries' notes.
 """
 
-from dataclasses import dataclass
 from weakref import WeakKeyDictionary
 
 import xxhash
@@ -15,6 +14,12 @@ from drumline.data.operators.steps import NoteOrder
 from drumline.data.planner.query import Query
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import DataLostError
+
+_OVERLAP = (
+    "random_split: a map_batches before it gave other rows, or another order, than last time, so the sides "
+    "would overlap. Pass maintain_order=True to group_by, unique and join inside the function, or call "
+    "materialize() before random_split."
+)
 
 # For each dataset that was split: by version of its input and partition, the digest of its order.
 _orders: "WeakKeyDictionary[Plan, dict[tuple[int, bytes], str]]" = WeakKeyDictionary()
@@ -28,28 +33,13 @@ def watch_order(query: Query, draw: Draw, key: str, branches: int) -> list[NoteO
     pins = b"".join(query.pinned.pins[node.source] for node in nodes if isinstance(node, Read))
     prefix = f"order at {key}:".encode()
     seen = _orders.setdefault(draw.origin, {})
-    query.watchers.append(_Watcher(query, prefix, xxhash.xxh3_64_intdigest(pins), seen))
-    return [NoteOrder(prefix + b"%d." % branch) for branch in range(branches)]
+    version = xxhash.xxh3_64_intdigest(pins)
 
-
-@dataclass(frozen=True)
-class _Watcher:
-    query: Query
-    prefix: bytes
-    version: int
-    seen: dict[tuple[int, bytes], str]
-
-    def __call__(self, stage: Stage, tasks: list[int]) -> None:
+    def compare(stage: Stage, tasks: list[int]) -> None:
         parts = (part for task in tasks if (output := stage.outputs[task]) for part in output.parts)
-        for part in parts:
-            if part.size or not part.layout.startswith(self.prefix):
-                continue
-            partition = part.layout.removeprefix(self.prefix)
-            if self.seen.setdefault((self.version, partition), part.digest) != part.digest:
-                self.query.fail(
-                    DataLostError(
-                        "random_split: a map_batches before it gave other rows, or another order, than "
-                        "last time, so the sides would overlap. Pass maintain_order=True to group_by, "
-                        "unique and join inside the function, or call materialize() before random_split."
-                    )
-                )
+        for note in (part for part in parts if not part.size and part.layout.startswith(prefix)):
+            if seen.setdefault((version, note.layout.removeprefix(prefix)), note.digest) != note.digest:
+                query.fail(DataLostError(_OVERLAP))
+
+    query.watchers.append(compare)
+    return [NoteOrder(prefix + b"%d." % branch) for branch in range(branches)]

@@ -129,13 +129,10 @@ class WindowPlanner:
         route = windows.ByPlace(np.array(rows.bounds[:-1]))
         shuffle = await self.planner.shuffles.into(len(own.inputs), results, route)
         assert shuffle.schema is not None
+        ranges = (shuffle.range_of(range(at, at + 1)) for at in range(len(own.inputs)))
         inputs = [
-            Input(
-                (each.value, wanted := shuffle.range_of(range(at, at + 1))),
-                each.size + wanted.size,
-                each.tasks,
-            )
-            for at, each in enumerate(own.inputs)
+            Input((each.value, wanted), each.size + wanted.size, each.tasks)
+            for each, wanted in zip(own.inputs, ranges, strict=True)
         ]
         reader = windows.ReadWithResults(own.reader, Shuffled(shuffle.stage.group, shuffle.schema, None))
         branch = Branch(reader, inputs, whole=(shuffle.stage,))
@@ -247,9 +244,8 @@ class WindowPlanner:
         else:
             ends = await self.planner.store(f"{role} ends", rows.flow.then("ends", windows.first_and_last))
             sink = partial(span.note_neighbours, keys)
-            [output] = (await self.planner.run(f"{role} overlap", ends.as_one(), sink, "overlap")).outputs
-            assert output is not None
-            runs = msgspec.msgpack.decode(output.parts[0].layout)
+            stage = await self.planner.run(f"{role} overlap", ends.as_one(), sink, "overlap")
+            runs = msgspec.msgpack.decode(stage.parts[0].layout)
             around = [(rows.bounds[start], rows.bounds[stop]) for start, stop in runs]
         before = stored.between([(wide[0], mine[0]) for wide, mine in zip(around, own, strict=True)])
         after = stored.between([(mine[1], wide[1]) for wide, mine in zip(around, own, strict=True)])
@@ -275,10 +271,8 @@ class WindowPlanner:
         rows = self._cut("input", left, _RESULT_BYTES * len(added))
         keys = (*node.right_by, node.right_on)
         left_names = dict(zip((*node.left_by, node.left_on), keys, strict=True))
-        times = [
-            pl.DataFrame(schema={"": each})
-            for each in (_schema(left)[node.left_on], _schema(right)[keys[-1]])
-        ]
+        types = _schema(left)[node.left_on], _schema(right)[node.right_on]
+        times = [pl.DataFrame(schema={"": each}) for each in types]
         [time_type] = pl.concat(times, how="vertical_relaxed").dtypes
         right = _with_columns(right, {node.right_on: pl.col(node.right_on).cast(time_type)})
         empty = {name: pl.lit(None, dtype).alias(name) for name, dtype in _schema(right).items()}
@@ -300,7 +294,7 @@ class WindowPlanner:
 
 
 def _rounds(calls: Sequence[pl.Expr]) -> list[list[pl.Expr]]:
-    """Calls that can share one pass over stored rows. Of those that read each other, only `Rows` can."""
+    """Groups calls into passes over stored rows. Only `Rows` calls share one with their operands."""
     rounds: list[list[pl.Expr]] = []
     round_of: dict[str, int] = {}
     kinds = {name_of(call): type(call_of(call)[0]) for call in calls}
@@ -330,7 +324,7 @@ def _reach_in_rows(calls: Sequence[pl.Expr]) -> Rows:
 
 
 def _span(calls: Sequence[pl.Expr], flow: Flow) -> windows.TimeSpan | None:
-    """The calls of a round all go by one time, which the rows are sorted by, or none does."""
+    """None if the round's calls count rows. Otherwise they all use the time that the rows are sorted by."""
     found = list(map(call_of, calls))
     if not (lengths := [reach.length for reach, _ in found if isinstance(reach, Span)]):
         return None

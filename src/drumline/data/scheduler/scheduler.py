@@ -273,7 +273,7 @@ class Scheduler:
 
     def decide(self, now: float) -> list[Effect]:
         queue = self._current_queue()
-        if self._overdue and self._idle:  # A gang may be waiting for one, however much else there is to do.
+        if self._overdue and self._idle:  # A few backups go before new tasks, since a gang may wait for one.
             racing = len(self._executors) - len(self._idle) - len(self._attempts)
             more = max(self.slots // RACING_SHARE + 1 - racing, 0)
             self._overdue[:more] = self._race(self._overdue[:more], now)

@@ -1,7 +1,7 @@
 """What the driver knows of a stage: what each task needs, what it made, and where that is now."""
 
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -42,6 +42,20 @@ class Stage:
     @property
     def usual_bytes(self) -> int:
         return self._recorded_bytes // max(len(self.needs) - self.unknown, 1)
+
+    @property
+    def parts(self) -> list[Part]:
+        """Of the tasks that have run, in their order."""
+        return [part for output in self.outputs if output for part in output.parts]
+
+    @property
+    def rows(self) -> int:
+        return sum(part.rows for part in self.parts)
+
+    def objects(self) -> Iterator[tuple[int, str, Part]]:
+        """The task, key and part of each object that was made, whether or not it is stored now."""
+        for task, output in enumerate(self.outputs):
+            yield from ((task, *each) for each in output.objects(task)) if output else ()
 
     def record(self, task: int, output: Output) -> bool:
         """Whether the output is the task's first, or equal to its first."""

@@ -18,6 +18,8 @@ MAJORITY = math.ceil(TASKS_REMEMBERED / 2)
 
 
 class Stragglers:
+    """Owns the set of `slow` nodes, judged by how their latest tasks compare with their stages' medians."""
+
     def __init__(self) -> None:
         self.slow: set[str] = set()
         self._were_slow: dict[str, deque[bool]] = defaultdict(lambda: deque(maxlen=TASKS_REMEMBERED))
