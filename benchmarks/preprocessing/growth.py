@@ -21,15 +21,40 @@ c = pl.col
 VALUES = pl.selectors.starts_with("v")
 
 
+def values(columns, prefix):
+    return {f"{prefix}{at}": c("id") * (7919 + at) % 10_007 for at in range(columns)}
+
+
 def table(numbers, columns, hot, prefix="v"):
     """Half of the rows have the key `hot`, and the others share theirs in pairs."""
     key = pl.when(c("id") % 2 == 0).then(c("id") // 4).otherwise(hot)
-    return numbers.select(k=key, **{f"{prefix}{at}": c("id") * (7919 + at) % 10_007 for at in range(columns)})
+    return numbers.select(k=key, **values(columns, prefix))
 
 
 def join(how, hot, numbers, columns):
     sides = table(numbers(), columns, hot), table(numbers(), columns, hot, "w")
     return sides[0].join(sides[1], on="k", how=how)
+
+
+def pairs(how, numbers, columns, only_hot=False):
+    """Of n rows, 2√n on each side have one key. It makes 4n pairs, so the result grows as the input does."""
+    is_hot = c("id") - c("id").sqrt().cast(pl.Int64) ** 2 < 2
+    rows = numbers().filter(is_hot) if only_hot else numbers()
+    key = pl.when(is_hot).then(-1).otherwise("id")
+    left, right = (rows.select(k=key, **values(columns, prefix)) for prefix in "vw")
+    return left.join(right, on="k", how=how)
+
+
+def hot_right_side(how, numbers, columns):
+    """The right side's hot key has one partner."""
+    left = numbers().select(k=c("id") - 1, **values(columns, "v"))
+    return left.join(table(numbers(), columns, -1, "w"), on="k", how=how)
+
+
+def asof(numbers, columns):
+    key = pl.when(c("id") % 2 == 0).then(c("id") % 1000).otherwise(-1)
+    left, right = (numbers().select("id", k=key, **values(columns, prefix)) for prefix in "vw")
+    return left.join_asof(right, on="id", by="k", check_sortedness=False)
 
 
 def aggregate(expression, numbers, columns):
@@ -49,19 +74,24 @@ def chain(numbers, columns):
 CASES = {
     **{f"null {how} join": partial(join, how, None) for how in ("inner", "left", "full", "anti")},
     "hot semi join": partial(join, "semi", -1),
+    **{f"hot pairs, {how} join": partial(pairs, how) for how in ("inner", "full")},
+    "hot pairs, small sides": partial(pairs, "inner", only_hot=True),
+    **{f"hot right side, {how} join": partial(hot_right_side, how) for how in ("left", "full")},
+    "hot as-of join": asof,
     "hot mean": partial(aggregate, VALUES.mean()),
     "hot median": partial(aggregate, VALUES.median()),
     "hot n_unique": partial(aggregate, VALUES.n_unique()),
     "hot skew": partial(aggregate, VALUES.skew()),
     "hot unique": lambda numbers, columns: table(numbers(), columns, None).unique("k", keep="first"),
+    "hot keep none": lambda numbers, columns: table(numbers(), columns, None).unique("k", keep="none"),
     "hot sort": lambda numbers, columns: table(numbers(), columns, None).sort("k").with_row_index(),
     "broadcast chain": chain,
 }
 
 
-def summary(rows):
+def summary(rows, **options):
     sums = rows.group_by(pl.lit(0).alias("all")).agg(pl.all().cast(pl.Float64).sum(), pl.len())
-    return sums.collect()
+    return sums.collect(**options)
 
 
 def cpu_seconds(leaders):
@@ -78,7 +108,8 @@ def measure(case, rows, columns, leaders):
         found = summary(case(lambda count=rows: dl.range(count), columns))
         seconds = time.perf_counter() - started
     cpu = cpu_seconds(leaders) - cpu_before
-    expected = summary(case(lambda count=rows: pl.LazyFrame().select(id=pl.int_range(count)), columns))
+    in_polars = case(lambda count=rows: pl.LazyFrame().select(id=pl.int_range(count)), columns)
+    expected = summary(in_polars, engine="streaming")
     assert_frame_equal(found, expected, rel_tol=1e-9)
     return seconds, cpu, peaks["node_mb"]
 
@@ -101,8 +132,9 @@ def main() -> None:
                 figures |= {
                     f"{grown}_time_ratio": more_seconds / seconds,
                     f"{grown}_cpu_ratio": more_cpu / cpu,
+                    f"{grown}_busy_cores": more_cpu / more_seconds,
+                    f"{grown}_node_mb": more_mb,
                 }
-                figures[f"{grown}_node_mb"] = more_mb
             print_figures(figures)
 
 
