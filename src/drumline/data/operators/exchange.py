@@ -30,6 +30,7 @@ Route = Callable[[Context, pl.DataFrame, int], tuple[pl.DataFrame, NDArray[Any]]
 
 STACKED_COLUMNS = 64  # From this width on, a piece has a header for each type instead of each column.
 FINE_BUCKET = "__drumline_bucket"
+SALT = "__drumline_salt"  # Where it is not 0, it stands in for the keys in choosing a bucket.
 
 
 def _scatter(
@@ -79,9 +80,30 @@ class ByHash:
     ) -> tuple[pl.DataFrame, NDArray[Any]]:
         with plan_errors(self.operator):
             hashes = hash_keys(frame, self.keys)
+        if SALT in frame and (salt := frame[SALT].to_numpy()).any():
+            hashes = np.where(salt, scramble(salt.astype(np.uint64)), hashes)
         if self.partitions is None:
             return frame, spread(hashes, count)
         return frame, spread(hashes, self.partitions) * np.uint64(count) // np.uint64(self.partitions)
+
+
+@dataclass(frozen=True)
+class SaltNullKeys:
+    """Has `ByHash` scatter the rows with a null key. The salt is a column so that a second pass agrees."""
+
+    keys: tuple[str, ...]
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        return transform(partial(self._salt, np.random.PCG64(context.position)), frames)
+
+    def _salt(self, draws: np.random.PCG64, frame: pl.DataFrame) -> pl.DataFrame:
+        salt = np.zeros(frame.height, np.uint16)
+        # The shuffle reports a key that a function's frame lacks.
+        if nulls := [
+            frame[key].is_null().to_numpy() for key in self.keys if key in frame and frame[key].has_nulls()
+        ]:
+            salt = (draws.random_raw(frame.height).astype(np.uint16) | 1) * np.any(nulls, axis=0)
+        return frame.hstack([pl.Series(SALT, salt)])
 
 
 @dataclass(frozen=True)

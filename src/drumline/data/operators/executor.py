@@ -26,6 +26,7 @@ for _module in (
     "operators.expansion",
     "operators.joins",
     "operators.key_sets",
+    "operators.skewed_joins",
     "operators.sorting",
     "io.csv",
     "io.memory",

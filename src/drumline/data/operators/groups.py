@@ -90,6 +90,16 @@ def _parts(share: ReducerInput, keys: Keys) -> Iterator[ReducerInput]:
     return (part for [part] in subdivide([share], [keys], lambda sides: sides[0].fits))
 
 
+def _is_end(keys: Keys) -> pl.Expr:
+    key = pl.struct(pl.all() if keys is None else pl.selectors.by_name(keys))
+    return key.is_first_distinct() | key.is_last_distinct()
+
+
+def first_and_last(keys: Keys, rows: pl.LazyFrame) -> pl.LazyFrame:
+    """Of each key. Two rows are enough to show that it repeats."""
+    return rows.filter(_is_end(keys))
+
+
 @dataclass(frozen=True)
 class ReadCandidates:
     """All rows of each key, or for a large key the first and last of each frame, which decide `unique`."""
@@ -102,9 +112,7 @@ class ReadCandidates:
             if share.fits:
                 yield share.whole()
                 continue
-            key = pl.struct(pl.all() if keys is None else pl.selectors.by_name(keys))
-            is_end = key.is_first_distinct() | key.is_last_distinct()
-            yield codec.merge([codec.detached(frame.filter(is_end)) for frame in share.frames()])
+            yield codec.merge([codec.detached(frame.filter(_is_end(keys))) for frame in share.frames()])
 
 
 @dataclass(frozen=True)

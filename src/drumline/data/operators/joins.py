@@ -21,7 +21,7 @@ from drumline.data.operators.lookup import KeyIndex, Rows, as_mask
 from drumline.data.operators.steps import Operation, collect
 from drumline.data.planner import sizes
 
-LEFT, RIGHT = 0, 1
+SIDES = LEFT, RIGHT = 0, 1
 _STREAMING_ROWS = 10_000
 _CELLS = 2**20  # Of a bitmap of key hashes, small enough to stay in a core's cache.
 
@@ -39,10 +39,18 @@ class JoinSpec:
     keys: tuple[tuple[str, ...], tuple[str, ...]]
     nulls_equal: bool
 
+    @property
+    def makes_pairs(self) -> bool:
+        return self.how not in ("semi", "anti")
+
+    def goes_by_presence(self, side: int) -> bool:
+        """Whether some of that side's rows are kept alone, for having a partner or for having none."""
+        return self.how in KEEPS_UNMATCHED[side] or (side == LEFT and self.how == "semi")
+
     def run(self, side: int, frame: pl.DataFrame, other: pl.DataFrame) -> pl.DataFrame:
         left, right = (frame, other) if side == LEFT else (other, frame)
         # Either engine keeps the order that the operation asks for. This one builds large tables faster.
-        streams = min(left.height, right.height) > _STREAMING_ROWS and self.how not in ("semi", "anti")
+        streams = min(left.height, right.height) > _STREAMING_ROWS and self.makes_pairs
         query = self.operation.apply(left.lazy(), right.lazy())
         return query.collect(engine="streaming") if streams else collect(query)
 
@@ -59,9 +67,15 @@ class JoinSpec:
         mask[collect(found)["index"].to_numpy()] = True
         return mask
 
+    def with_partners(self, side: int, frame: pl.DataFrame, other: pl.DataFrame) -> pl.DataFrame:
+        return frame.filter(self.matched(side, frame, other))
+
 
 class _Held:
-    """The side of a join that stays in memory while frames of the other side pass."""
+    """The side of a join that stays in memory while frames of the other side pass.
+
+    Its own rows come out only in pairs, whatever the kind of join.
+    """
 
     def __init__(self, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
         self._spec, self._side, self._frame = spec, side, frame
@@ -95,7 +109,7 @@ class _Held:
     def pieces(self, passing: pl.DataFrame) -> Frames:
         """Cut so that no piece's result is much over a frame."""
         allowed_rows = self.rows_at_once(passing)
-        if self._spec.how in ("semi", "anti") or passing.height * self._frame.height <= allowed_rows:
+        if not self._spec.makes_pairs or passing.height * self._frame.height <= allowed_rows:
             yield passing
         elif not self._repeats_keys:
             yield from passing.iter_slices(allowed_rows)
@@ -110,6 +124,8 @@ class _Held:
 
     def _candidates(self, passing: pl.DataFrame) -> pl.DataFrame:
         """Polars hashes both sides anew in each join, so first drop most held rows that cannot match."""
+        if self._spec.how in KEEPS_UNMATCHED[self._side]:
+            return self._spec.with_partners(self._side, self._frame, passing)
         if self._frame.height < max(2 * passing.height, 10_000):
             return self._frame
         present = np.zeros(_CELLS, np.bool_)
@@ -117,7 +133,7 @@ class _Held:
         return self._frame[np.flatnonzero(present.take(self._cells))]
 
 
-class _Indexed:
+class IndexedSide:
     """A held side whose keys are indexed once. Results come in the order of the passing rows.
 
     It leaves to `_Held` the keys that it cannot index, and for an older record, keys that repeat.
@@ -125,7 +141,7 @@ class _Indexed:
 
     def __init__(self, context: Context, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
         indexes_all = not context.version.is_old
-        if spec.how in ("semi", "anti") and not indexes_all:
+        if not spec.makes_pairs and not indexes_all:
             frame = frame.unique(spec.keys[side], maintain_order=True)
         self._spec, self._side, self._frame, self._indexes_all = spec, side, frame.rechunk(), indexes_all
         self._held, self._held_schema = _Held(spec, side, self._frame), (*frame.columns, *frame.dtypes)
@@ -154,7 +170,7 @@ class _Indexed:
         self, index: KeyIndex, names: list[str], allowed_rows: int, piece: pl.DataFrame
     ) -> Frames:
         rows, firsts = index.find(self._keys(1 - self._side, piece))
-        if self._spec.how in ("semi", "anti"):
+        if not self._spec.makes_pairs:
             matched = as_mask(piece.height, rows)
             return handed_over([piece.filter(matched if self._spec.how == "semi" else ~matched)])
         if index.repeats_keys:
@@ -236,10 +252,10 @@ class BroadcastJoin:
     def key_tests(self, context: Context, schema: pl.Schema) -> tuple[pl.Expr | None, pl.Expr | None]:
         return self._indexed(context).key_tests(schema)
 
-    def _indexed(self, context: Context) -> _Indexed:
+    def _indexed(self, context: Context) -> IndexedSide:
         if (key := f"join {id(self)}") not in context.cache:
-            context.cache[key] = _Indexed(context, self.spec, self.side, self.rows.frame(context))
-        return cast(_Indexed, context.cache[key])
+            context.cache[key] = IndexedSide(context, self.spec, self.side, self.rows.frame(context))
+        return cast(IndexedSide, context.cache[key])
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
         return flat_map(partial(self._join, context), frames)
@@ -257,6 +273,10 @@ class BroadcastJoin:
                 raise
 
 
+def either_fits(pair: Sequence[ReducerInput]) -> bool:
+    return any(share.fits for share in pair)
+
+
 @dataclass(frozen=True)
 class ShuffleJoin:
     spec: JoinSpec
@@ -264,15 +284,15 @@ class ShuffleJoin:
 
     def __call__(self, context: Context, ranges: tuple[BucketRange, BucketRange]) -> Frames:
         shares = [side.share(context, wanted) for side, wanted in zip(self.sides, ranges, strict=True)]
-        for pair in subdivide(shares, self.spec.keys, self._is_easy):
+        for pair in subdivide(shares, self.spec.keys, either_fits):
             if (side := self._side_to_hold(pair)) is not None:
-                hold = _Held if context.version.is_old else partial(_Indexed, context)
+                hold = _Held if context.version.is_old else partial(IndexedSide, context)
                 held = hold(self.spec, side, pair[side].whole())
                 yield from flat_map(held.join, pair[1 - side].frames())
                 del held
             elif (joined := self._join_at_once(pair)) is not None:
                 yield joined
-            elif not self._is_easy(pair) and (partners := self._stand_in(pair)) is not None:
+            elif not either_fits(pair) and (partners := self._stand_in(pair)) is not None:
                 yield from self._join_without_pairs(pair, partners)
             else:
                 yield from self._join_every_pair(pair)
@@ -280,9 +300,6 @@ class ShuffleJoin:
     def _side_to_hold(self, pair: Sequence[ReducerInput]) -> int | None:
         sides = [side for side in (RIGHT, LEFT) if pair[side].fits and self.spec.how in STREAMS[1 - side]]
         return min(sides, key=lambda side: pair[side].size, default=None)
-
-    def _is_easy(self, pair: Sequence[ReducerInput]) -> bool:
-        return any(share.fits for share in pair)
 
     def _join_at_once(self, pair: Sequence[ReducerInput]) -> pl.DataFrame | None:
         """A full join, if both sides and the result are small."""
@@ -298,7 +315,7 @@ class ShuffleJoin:
             codec.merge([codec.detached(frame.unique(keys)) for frame in share.frames()]).unique(keys)
             for share, keys in zip(pair, self.spec.keys, strict=True)
         )
-        has_pairs = self.spec.how not in ("semi", "anti") and self.spec.matched(LEFT, left, right).any()
+        has_pairs = self.spec.makes_pairs and self.spec.matched(LEFT, left, right).any()
         return None if has_pairs else right
 
     def _join_without_pairs(self, pair: Sequence[ReducerInput], partners: pl.DataFrame) -> Frames:
@@ -306,9 +323,9 @@ class ShuffleJoin:
         spec = self.spec
         empty = [pl.DataFrame(schema=share.schema) for share in pair]
         yield spec.run(LEFT, *empty)
-        if spec.how == "semi" or spec.how in KEEPS_UNMATCHED[LEFT]:
+        if spec.goes_by_presence(LEFT):
             for left in pair[LEFT].frames():
-                yield spec.run(LEFT, left, partners if spec.how in ("semi", "anti") else empty[RIGHT])
+                yield spec.run(LEFT, left, empty[RIGHT] if spec.makes_pairs else partners)
         if spec.how in KEEPS_UNMATCHED[RIGHT]:
             for right in pair[RIGHT].frames():
                 yield spec.run(RIGHT, right, empty[LEFT])
@@ -323,7 +340,7 @@ class ShuffleJoin:
             left_matched = np.zeros(left.height, np.bool_)
             for at, right in enumerate(small_right or pair[RIGHT].frames()):
                 left_matched |= (in_left := spec.matched(LEFT, left, right))
-                if spec.how not in ("semi", "anti"):
+                if spec.makes_pairs:
                     in_right = spec.matched(RIGHT, right, left)
                     right_matched[at] = right_matched.get(at, in_right) | in_right
                     yield from self._join_matched(left.filter(in_left), right.filter(in_right))
@@ -339,5 +356,5 @@ class ShuffleJoin:
         """Every row has a partner, and each piece meets only its partners, so the kind adds no rows."""
         pieces = list(_Held(self.spec, RIGHT, right).pieces(left))
         for piece in pieces:
-            partners = right if len(pieces) == 1 else right.filter(self.spec.matched(RIGHT, right, piece))
+            partners = right if len(pieces) == 1 else self.spec.with_partners(RIGHT, right, piece)
             yield self.spec.run(LEFT, piece, partners)

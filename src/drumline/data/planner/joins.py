@@ -1,7 +1,6 @@
 """Plans a join: as a bitmap of keys, by broadcasting one side, or by shuffling both."""
 
-from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 
 import polars as pl
@@ -9,18 +8,19 @@ import polars as pl
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.lowered import Project, Read, operation
 from drumline.data.logical.plan import Plan, walk
-from drumline.data.operators import exchange, groups, joins, key_sets, steps
-from drumline.data.operators.exchange import BucketRange, Shuffled
+from drumline.data.operators import exchange, groups, joins, key_sets, skewed_joins, steps
+from drumline.data.operators.blocks import Broadcast
 from drumline.data.operators.joins import LEFT, RIGHT
 from drumline.data.planner import join_sides, sizes
-from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
+from drumline.data.planner.flow import Flow, StoredBlocks
 from drumline.data.planner.node import NodePlanner
-from drumline.data.planner.shuffles import total_sizes
-from drumline.errors import PlanError
+from drumline.data.planner.shuffle_joins import require_schema, shuffle_join
+from drumline.data.scheduler.stage import Stage
 
 STAGE_BROADCAST_BYTES = 40 * sizes.MIB  # One side of the largest size, and any small ones.
 STAGE_LESSER_BYTES = 16 * sizes.MIB  # Of the sides but the largest, since each has an index too.
 STAGE_BROADCASTS = 8  # However small its side, a join may hold a frame while later steps work.
+HOT_REPEATS = 64  # A side with so many rows of one key may be shuffled, however small it is.
 
 
 @dataclass(frozen=True)
@@ -41,7 +41,7 @@ class JoinPlanner:
         if self.node.how in joins.STREAMS[LEFT] and planner.choose("stores early", is_tiny):
             stored = await planner.store_input(RIGHT, right)
             if planner.choose(f"broadcasts {RIGHT}", stored.size <= sizes.BROADCAST_BYTES):
-                await planner.broadcast(stored.as_one())
+                await self._broadcast(stored, RIGHT)
 
     async def build(self, left: Flow, right: Flow) -> Flow:
         planner, node, spec = self.planner, self.node, self.spec
@@ -55,8 +55,20 @@ class JoinPlanner:
             stored = await planner.store_input(side, flows[side])
             flows[side] = planner.reread(stored, f"input {side}")
             if planner.choose(f"broadcasts {side}", stored.size <= sizes.BROADCAST_BYTES):
-                return await self._broadcast_join(side, stored, flows[1 - side])
-        return await self._shuffle_join([_pruned(spec, side, flow) for side, flow in enumerate(flows)])
+                return await self._join_small_side(side, stored, flows)
+        return await self._shuffle_join(flows)
+
+    async def _broadcast(self, stored: StoredBlocks, side: int) -> tuple[Broadcast, Stage | None]:
+        require_schema(stored.schema)
+        note = skewed_joins.NoteRepeats(self.spec.keys[side], self.spec.nulls_equal)
+        return await self.planner.broadcast(stored.as_one().then(None, note), f"broadcast {side}")
+
+    async def _shuffle_join(self, flows: list[Flow], repeats_keys: bool = False) -> Flow:
+        flows = [_for_shuffle(self.spec, side, flow) for side, flow in enumerate(flows)]
+        if repeats_keys or self.node.how == "full":
+            # Small sides then get many buckets too, among which a hot key's stands out.
+            flows = [replace(flow, may_grow=True) for flow in flows]
+        return await shuffle_join(self.planner, self.spec, flows, repeats_keys)
 
     async def _key_set_join(self, left: Flow, stored: StoredBlocks) -> Flow:
         merged = stored.as_one().then(None, key_sets.merge_words)
@@ -65,10 +77,11 @@ class JoinPlanner:
         left = await self._with_room_for(stored.size, left)
         return left.then(self.node.operator, in_set, needs, unchanged=left.schema or ())
 
-    async def _broadcast_join(self, side: int, stored: StoredBlocks, passing: Flow) -> Flow:
-        node, spec = self.node, self.spec
-        require_schema(stored.schema)
-        rows, needs = await self.planner.broadcast(stored.as_one())
+    async def _join_small_side(self, side: int, stored: StoredBlocks, flows: list[Flow]) -> Flow:
+        node, spec, passing = self.node, self.spec, flows[1 - side]
+        rows, needs = await self._broadcast(stored, side)
+        if self.planner.choose("multiplies", spec.makes_pairs and _may_multiply(needs, stored, passing)):
+            return await self._shuffle_join(flows, repeats_keys=True)
         step = joins.BroadcastJoin(spec, side, rows)
         passing = await self._with_room_for(stored.size, passing)
         # A whole table is likely to have a partner for every row.
@@ -90,32 +103,14 @@ class JoinPlanner:
             return self.planner.reread(await self.planner.store("passing", flow), "passing")
         return flow
 
-    async def _shuffle_join(self, flows: list[Flow]) -> Flow:
-        planner, spec = self.planner, self.spec
-        sides = {f"side {at}": (flows[at], exchange.ByHash("join", spec.keys[at])) for at in (LEFT, RIGHT)}
-        shuffles = await planner.shuffles.by_hash(sides)
-        left, right = (
-            Shuffled(shuffle.stage.group, require_schema(shuffle.schema or flow.schema), keys)
-            for shuffle, flow, keys in zip(shuffles, flows, spec.keys, strict=True)
-        )
-        planner.check(left.schema, right.schema)
-        totals = total_sizes(shuffles)
-        inputs = [
-            Input(pair, sum(each.size // each.shares for each in pair))
-            for run in sizes.runs(totals, planner.partition_bytes("shuffle", sum(totals)))
-            for pair in _share_out(spec.how, [shuffle.range_of(run) for shuffle in shuffles])
-        ]
-        branch = Branch(
-            joins.ShuffleJoin(spec, (left, right)), inputs, whole=tuple(s.stage for s in shuffles)
-        )
-        return Flow((branch,), ("join",), sum(totals), may_grow=True)
 
-
-def _pruned(spec: joins.JoinSpec, side: int, flow: Flow) -> Flow:
-    """Leaves a null or hot key large on one side at most, so that several tasks can share it."""
+def _for_shuffle(spec: joins.JoinSpec, side: int, flow: Flow) -> Flow:
+    """Leaves a key that makes no pairs large on one side at most, so that several tasks can share it."""
     keys = spec.keys[side]
     if not spec.nulls_equal and spec.how not in joins.KEEPS_UNMATCHED[side]:
         flow = flow.then(None, steps.DropNullKeys(keys))
+    if not spec.nulls_equal and spec.how == "full":
+        flow = flow.then(None, exchange.SaltNullKeys(keys))
     if side == RIGHT and spec.how in ("semi", "anti"):
         distinct = partial(pl.LazyFrame.unique, subset=keys, keep="first", maintain_order=True)
         shrink = steps.Fused((steps.Operation("join", distinct),))
@@ -123,15 +118,17 @@ def _pruned(spec: joins.JoinSpec, side: int, flow: Flow) -> Flow:
     return flow
 
 
-def _share_out(how: str, ranges: list[BucketRange]) -> Iterator[tuple[BucketRange, ...]]:
-    """A hot range of one side goes to several tasks, each of which reads all of the other side's."""
-    for side in (LEFT, RIGHT):
-        hot, other = ranges[side], ranges[1 - side]
-        if how in joins.STREAMS[side] and hot.size > sizes.FRAME_BYTES >= other.size:
-            for part in hot.shared_out(sizes.ceil_div(hot.size, sizes.BLOCK_BYTES)):
-                yield (part, other) if side == LEFT else (other, part)
-            return
-    yield tuple(ranges)
+def _may_multiply(broadcast: Stage | None, held: StoredBlocks, passing: Flow) -> bool:
+    """Whether a broadcast could leave a few tasks with a great many pairs to make."""
+    output = broadcast.outputs[0] if broadcast else None
+    repeats = int(output.parts[0].layout) if output else 0
+    has_few_tasks = (
+        passing.partitions < sizes.COARSE_PARTS and passing.estimated_bytes <= 4 * sizes.BROADCAST_BYTES
+    )
+    if repeats < HOT_REPEATS or not has_few_tasks:
+        return False
+    rows = passing.estimated_rows or passing.estimated_bytes // (8 * len(passing.schema or ()) or 8)
+    return repeats * (passing.estimated_bytes + rows * held.size // held.rows) > 2 * sizes.PAIR_BYTES
 
 
 def _is_worth_measuring(node: nodes.Join, flows: list[Flow], side: int) -> bool:
@@ -160,12 +157,3 @@ def keeps_all_rows(plan: Plan) -> bool:
         else isinstance(node, nodes.Select | nodes.WithColumns | nodes.Concat | Project)
         for node in walk(plan)
     )
-
-
-def require_schema(schema: pl.Schema | None) -> pl.Schema:
-    if schema is None:
-        raise PlanError(
-            "join: one side's map_batches made no frame at all, so its columns are not known. "
-            "Pass schema= to map_batches."
-        )
-    return schema

@@ -75,7 +75,7 @@ class NodePlanner(ABC):
         stage = await self.run(role, flow, blocks.write_whole, "broadcast")
         [output] = stage.outputs
         assert output is not None
-        rows = blocks.Broadcast(stage.group if output.size else None, output.parts[0].schema)
+        rows = blocks.Broadcast(stage.group if output.size else None, output.parts[-1].schema)
         return rows, stage if output.size else None
 
     def check(self, *schemas: pl.Schema | None) -> pl.Schema | None:

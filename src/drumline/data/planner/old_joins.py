@@ -4,7 +4,8 @@ from drumline.data.operators import joins
 from drumline.data.operators.joins import LEFT, RIGHT
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Flow
-from drumline.data.planner.joins import JoinPlanner, keeps_all_rows, require_schema
+from drumline.data.planner.joins import JoinPlanner, keeps_all_rows
+from drumline.data.planner.shuffle_joins import require_schema, shuffle_join
 
 
 class OldJoinPlanner(JoinPlanner):
@@ -23,7 +24,7 @@ class OldJoinPlanner(JoinPlanner):
                 rows, needs = await planner.broadcast(stored.as_one())
                 step = joins.BroadcastJoin(self.spec, side, rows)
                 return flows[1 - side].then(self.node.operator, step, needs, may_grow=True)
-        return await self._shuffle_join(flows)
+        return await shuffle_join(planner, self.spec, flows)
 
     def _is_worth_measuring(self, flows: list[Flow], side: int) -> bool:
         how, limit = self.node.how, sizes.BROADCAST_BYTES

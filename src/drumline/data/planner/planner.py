@@ -261,13 +261,13 @@ class _Operators(NodePlanner):
         return replace(flow, labels=(node.operator,))
 
     async def _unique(self, node: nodes.Unique, flow: Flow) -> Flow:
-        again = None
-        if node.keep != "none":
-            combine = groups.Combine(node.subset, steps.Fused((operation(node),)), steps.Fused(()))
-            flow, again = (
-                flow.then(None, combine),
-                groups.Recombine(combine) if not self.query.version.is_old else None,
-            )
+        shrink, is_old = operation(node), self.query.version.is_old
+        if node.keep == "none":
+            shrink = steps.Operation(node.operator, partial(groups.first_and_last, node.subset))
+        combine = groups.Combine(node.subset, steps.Fused((shrink,)), steps.Fused(()))
+        if not (is_old and node.keep == "none"):
+            flow = flow.then(None, combine)
+        again = None if is_old else groups.Recombine(combine)
         flow = await self._by_key(flow, node.subset, groups.ReadCandidates, again)
         return flow.fuse(node.operator, operation(node))
 

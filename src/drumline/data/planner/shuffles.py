@@ -36,6 +36,11 @@ class Shuffle:
     def size(self) -> int:
         return sum(self.bucket_sizes)
 
+    @property
+    def row_bytes(self) -> float:
+        rows = sum(output.rows for output in self.stage.outputs if output)
+        return self.size / rows if rows else 1
+
     def range_of(self, run: range) -> BucketRange:
         maps = self.map_bounds[run.start // self.span], self.map_bounds[sizes.ceil_div(run.stop, self.span)]
         return BucketRange(run.start, run.stop, sum(self.bucket_sizes[run.start : run.stop]), maps)
@@ -87,6 +92,10 @@ class ShufflePlanner:
         second = await self._second_pass("shuffle", first, exchange.by_fine_bucket, factor)
         return replace(second, bucket_sizes=second.bucket_sizes[:count])
 
+    async def beside(self, rows: Shuffle, role: str, flow: Flow, route: Route) -> Shuffle:
+        """Shuffles a summary of a few of the buckets of `rows` into the same ones, and keeps the rows."""
+        return await self._first_pass(role, flow, route, len(rows.bucket_sizes), is_last_read=False)
+
     @property
     def _has_two_passes(self) -> bool:
         return not self.query.version.is_old
@@ -97,10 +106,12 @@ class ShufflePlanner:
     def _first_pass_buckets(self, count: int, maps: int, estimated_bytes: int) -> int:
         return sizes.first_pass_buckets(count, maps, estimated_bytes) if self._has_two_passes else count
 
-    async def _first_pass(self, role: str, flow: Flow, route: Route, count: int) -> Shuffle:
+    async def _first_pass(
+        self, role: str, flow: Flow, route: Route, count: int, is_last_read: bool = True
+    ) -> Shuffle:
         key, sink = f"{self.key}.{role}", exchange.WriteBuckets(count, route, self.combine)
         stage = await self.query.add_stage(key, flow, sink, "shuffle")
-        return await self._run(key, stage, [len(stage.needs)], count)
+        return await self._run(key, stage, [len(stage.needs)], count, is_last_read)
 
     async def _second_pass(self, role: str, first: Shuffle, route: Route, factor: int) -> Shuffle:
         """The route's buckets must nest in the first pass's, `factor` in each."""
@@ -121,9 +132,11 @@ class ShufflePlanner:
         )
         return await self._run(key, stage, tasks, factor)
 
-    async def _run(self, key: str, stage: Stage, tasks: Sequence[int], span: int) -> Shuffle:
+    async def _run(
+        self, key: str, stage: Stage, tasks: Sequence[int], span: int, is_last_read: bool = True
+    ) -> Shuffle:
         """Each run of `span` buckets is written by the next so many `tasks`."""
-        await self.query.measure(stage)
+        await self.query.measure(stage, is_last_read)
         outputs = [output for output in stage.outputs if output]
         if (count := span * len(tasks)) > 1:
             bucket_sizes = await self.query.sum_buckets(key, stage, count, span)

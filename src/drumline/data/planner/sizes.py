@@ -12,6 +12,8 @@ BROADCAST_BYTES = 32 * MIB
 # The largest key that `repartition(by=)` hands to a function as one frame.
 KEY_BYTES = 128 * MIB
 MAX_SPLIT_BYTES = 48 * MIB
+# What one task makes of the pairs of a join's hot key, up to so many tasks.
+PAIR_BYTES, MAX_PAIR_TASKS = 64 * MIB, 4096
 # Below this, what one map sends to one bucket costs more in overhead than in bytes.
 PIECE_BYTES = 16 * 2**10
 
