@@ -1,0 +1,94 @@
+"""A booster's stored state still loads, and goes on. Running this module writes the fixtures anew."""
+
+import sys
+from pathlib import Path
+from types import FunctionType, SimpleNamespace
+
+import msgspec
+import numpy as np
+import pytest
+
+import drumline as dl
+from drumline.training.checkpoints.format import RankState
+from drumline.training.checkpoints.packing import unpack
+from drumline.training.member.tracking import Tracker
+
+xgb, lgb = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
+
+FEATURES = np.array([[row % 7, row % 11] for row in range(77)], np.float64)
+LABELS = FEATURES[:, 0] ** 2 + 3 * FEATURES[:, 1]
+STORED_ROUNDS = 3
+each_library = pytest.mark.parametrize("library", ["xgboost", "lightgbm"])
+
+
+class StandIn(SimpleNamespace):
+    __hash__ = object.__hash__
+
+
+def stand_in_for_rounds(tracker, first, snapshots, count, top):
+    tracker.call_from(top)
+    tracker.enter("epochs", restore=True)
+    for step in range(first, count):
+        yield step
+        snapshots.append(tracker.capture(in_epoch=False))
+
+
+def gang_of_one(tracker, step, snapshots):
+    # Frames are told from the function's by their module, so this iterator takes the gang's.
+    rounds = FunctionType(stand_in_for_rounds.__code__, vars(sys.modules[Tracker.__module__]))
+    return StandIn(
+        rank=0,
+        size=1,
+        step=step,
+        track=lambda **objects: tracker.track(objects),
+        report=lambda **_: None,
+        all_reduce=lambda array: array,
+        _steps=SimpleNamespace(rounds=lambda count, _, __, top: rounds(tracker, step, snapshots, count, top)),
+    )
+
+
+def train(library, rounds, tracker, step=0, snapshots=None):
+    gang = gang_of_one(tracker, step, [] if snapshots is None else snapshots)
+    tracker.call_from(sys._getframe())
+    if library == "xgboost":
+        rows, params = xgb.DMatrix(FEATURES, LABELS), {"max_depth": 2, "nthread": 1}
+        return dl.xgboost.train(gang, params, rows, rounds, evals=[(rows, "own")], early_stopping_rounds=2)
+    rows, params = lgb.Dataset(FEATURES, LABELS), {"num_leaves": 4, "min_data_in_leaf": 2, "num_threads": 1}
+    params["objective"] = "l2"
+    return dl.lightgbm.train(gang, params, rows, rounds, valid_sets=[rows], early_stopping_rounds=2)
+
+
+def predictions(booster):
+    return booster.predict(xgb.DMatrix(FEATURES) if isinstance(booster, xgb.Booster) else FEATURES).tolist()
+
+
+def fixture_of(library):
+    return Path(__file__).with_name(f"{library}-state-1.bin")
+
+
+def stored(library):
+    form = tuple[RankState, dict[str, bytes], list[float]]
+    return msgspec.msgpack.decode(fixture_of(library).read_bytes(), type=form)
+
+
+@each_library
+def test_a_stored_booster_predicts_as_it_did(library):
+    state, pieces, predicted = stored(library)
+    saved = unpack(state.tracked["booster"], pieces)
+    assert (saved["version"], saved["first_round"], saved["best_rounds"]) == (1, 0, STORED_ROUNDS)
+    booster = getattr(dl, library).load_booster(dl.Checkpoint(STORED_ROUNDS, {"booster": saved}))
+    assert predictions(booster) == pytest.approx(predicted, rel=1e-5)
+
+
+@each_library
+def test_three_stored_rounds_and_two_more_are_five(library):
+    state, pieces, predicted = stored(library)
+    resumed = predictions(train(library, 5, Tracker(state, pieces), STORED_ROUNDS))
+    assert resumed == pytest.approx(predictions(train(library, 5, Tracker())), rel=1e-5)
+    assert resumed != pytest.approx(predicted, rel=1e-2)
+
+
+if __name__ == "__main__":
+    for each in ("xgboost", "lightgbm"):
+        booster = train(each, STORED_ROUNDS, Tracker(), snapshots=(snapshots := []))
+        fixture_of(each).write_bytes(msgspec.msgpack.encode((*snapshots[-1], predictions(booster))))
