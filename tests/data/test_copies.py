@@ -42,6 +42,11 @@ def test_a_copy_that_kept_its_time_needs_no_comparison(shared_cluster, tmp_path,
     assert ADVICE not in result.stderr
 
 
+def test_a_small_stale_copy_with_the_right_size_and_time_is_refused(shared_cluster, tmp_path):
+    result = run(shared_cluster, tmp_path, "csv", [1, 7, 3], 1000.5)
+    assert "differs from the program's" in result.stderr
+
+
 @pytest.mark.parametrize("values", [[1, 7, 3], [1, 2]], ids=["same size", "shorter"])
 def test_a_stale_copy_is_refused_by_name(shared_cluster, tmp_path, values):
     result = run(shared_cluster, tmp_path, "csv", values, 5)

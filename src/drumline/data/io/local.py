@@ -2,8 +2,8 @@
 
 Sizes and times cannot tell: a lookup table in which one digit was corrected has its old size, and `cp -p`,
 `rsync -a` and `tar` set the time. So a worker that finds another inode than the listed one asks the process
-that listed it whether that one is unchanged. If the worker's copy has another time, or has changed since the
-listing, the bytes that it reads are compared too.
+that listed it whether that one is unchanged. If the worker's copy is small, has another time, or has changed
+since the listing, the bytes that it reads are compared too.
 """
 
 import contextlib
@@ -25,6 +25,7 @@ from drumline.runtime.session_calls import call_in_session
 
 log = logging.getLogger(__name__)
 _CHUNK_BYTES = 1 << 20
+_SMALL_BYTES = 256 << 10  # Comparing this much costs about as much as asking whether to.
 _SECOND_NS = 10**9
 
 
@@ -86,7 +87,7 @@ class LocalStorage:
         """For what may be this host's own copy. Hosts' clocks differ, so ages are compared, not times."""
         if here.size != listed.size or not in_worker():
             raise changed(listed, here)
-        if not _same_time(here.modified_ns, listed.modified_ns):
+        if here.size <= _SMALL_BYTES or not _same_time(here.modified_ns, listed.modified_ns):
             return True
         if not isinstance(listed.version, Inode) or not isinstance(here.version, Inode):
             return False
