@@ -37,11 +37,26 @@ field that begins with a zero and a digit, or if a float is past 2⁵³.
 
 | Choice | Why |
 |---|---|
-| A line of separators alone is no row | Polars writes an all-null row the same way, so this loses such rows. Spreadsheets write them all the time, and they hold no value |
 | `07` is a number in a column named `month` | Otherwise the usual `month=07` folders would turn into text |
 | A bare `NaN` in JSON is a null | Python writes it for a missing value, also among texts. `Infinity` is still refused, since a null would lose it |
 | A column declared as `pl.Date` is refused if all its dates look like `01/02/2027` | The type does not say which comes first, and Polars always takes the day |
 | A quoted JSON number stays text unless the type is chosen | Writers quote ids on purpose |
+
+## Empty rows
+
+A spreadsheet's empty row and a data frame's row of nulls are the same bytes.
+
+| Rule | What is wrong with it |
+|---|---|
+| Keep them all, as 0.2.0 did | A sheet's count is too high, with no sign of it |
+| Drop them all, as we did next | A frame that Polars wrote loses rows, with no sign of it |
+| Go by CRLF or a byte-order mark | pandas writes CRLF on Windows and can write the mark, and LibreOffice need write neither |
+| Refuse them all | Empty rows below a table are too common, and nearly always mean nothing |
+| **Go by their place** | Chosen. A frame whose only rows of nulls are its last still loses them, so that is printed with the option that keeps them |
+
+A task whose part of a file ends in empty rows reads on until it finds a value or the end. So the answer does not
+depend on the cuts, and other files pay only for a look at each chunk's last line. Writing the tests showed two more
+losses: rows of empty texts were dropped too, and so were the first nulls of a single column without a header.
 
 ## Cost
 

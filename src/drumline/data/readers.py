@@ -2,13 +2,14 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, get_args
 
 import polars as pl
 from polars._typing import PolarsDataType, SchemaDict
 
 from drumline.data.dataset import MAX_BLOCKS, Dataset, check_count
 from drumline.data.io.csv import CsvFormat
+from drumline.data.io.csv_empty_rows import EmptyRows
 from drumline.data.io.csv_header import HeaderOptions
 from drumline.data.io.csv_syntax import CsvSyntax
 from drumline.data.io.csv_values import CsvColumnRules
@@ -56,6 +57,7 @@ def read_csv(
     decimal_comma: bool | None = None,
     null_values: str | Sequence[str] | Mapping[str, str] | None = None,
     empty_string_is_null: bool = True,
+    empty_rows: EmptyRows = "auto",
     truncate_ragged_lines: bool = False,
     ignore_errors: bool = False,
     missing_columns: MissingColumns = "raise",
@@ -79,6 +81,8 @@ def read_csv(
         check_count("read_csv", option, count, least=0)
     if infer_schema_length not in (None, "auto"):
         check_count("read_csv", "infer_schema_length", infer_schema_length, least=0)
+    if empty_rows not in get_args(EmptyRows):
+        raise PlanError(f"read_csv: empty_rows must be one of {get_args(EmptyRows)}, not {empty_rows!r}.")
     choices = {"has_header": has_header, "separator": separator, "decimal_comma": decimal_comma}
     stated = [option for option, value in choices.items() if value is not None]
     chosen = pl.Schema(schema_overrides if isinstance(schema_overrides, Mapping) else schema or {})
@@ -109,6 +113,7 @@ def read_csv(
         null_values=dict(null_values) if isinstance(null_values, Mapping) else tuple(null_values or ()),
         empty_string_is_null=empty_string_is_null,
         try_parse_dates=try_parse_dates,
+        empty_rows=empty_rows,
         ragged=truncate_ragged_lines,
         ignore_errors=ignore_errors,
         sampled_rows=infer_schema_length if infer_schema else 0,

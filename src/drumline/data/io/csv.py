@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -11,7 +11,9 @@ import polars as pl
 import polars.selectors as cs
 
 from drumline.data.io import csv_advice as advice
+from drumline.data.io import csv_empty_rows
 from drumline.data.io import csv_values as values
+from drumline.data.io.csv_empty_rows import EmptyRows, TableEnds
 from drumline.data.io.csv_header import HeaderOptions
 from drumline.data.io.csv_layout import Layout, Names, cells, is_unnamed
 from drumline.data.io.csv_skipping import LineSkipper
@@ -64,6 +66,7 @@ class CsvFormat:
     null_values: Names | Mapping[str, str]
     empty_string_is_null: bool
     try_parse_dates: bool
+    empty_rows: EmptyRows
     ragged: bool
     ignore_errors: bool
     sampled_rows: SampledRows
@@ -76,6 +79,9 @@ class CsvFormat:
 
     def _layout(self, text: Text, expected: Collection[str]) -> tuple[int, Layout]:
         return self.header.read(text, expected, dict(self.renames))
+
+    def _doubts_empty_rows(self, layout: Layout) -> bool:
+        return self.empty_rows == "auto" and not layout.has_title and len(layout.names) > 1
 
     # In the driver
 
@@ -116,11 +122,16 @@ class CsvFormat:
                     raise RecordError(*odd)
             return {name: frozenset(kinds) for name, kinds in found.items()}
 
+    def _sample_rows(self, data: bytes, layout: Layout) -> _Rows:
+        """Empty rows say nothing of types, so they are left for the read to judge."""
+        lenient = replace(self, empty_rows="skip") if len(layout.names) > 1 else self
+        return lenient._rows(layout.syntax.tidy(data), layout, Tally(), drops_header=True)
+
     def _check_chosen_dates(self, text: Text, layout: Layout, names: Sequence[str]) -> None:
         if not (data := text.ahead(layout.syntax, SMALL_FILE_BYTES)):
             return
         with errors_from(text.offset):
-            rows = self._rows(layout.syntax.tidy(data), layout, Tally(), drops_header=True)
+            rows = self._sample_rows(data, layout)
             for texts in self._texts(rows, layout, names) if rows.data else ():
                 _check_dates(texts, rows)
 
@@ -128,7 +139,7 @@ class CsvFormat:
         self, data: bytes, layout: Layout, start: int, is_first: bool
     ) -> dict[str, dict[Any, Example]]:
         """The kinds of texts in a chunk, each with an example and its offset in the file."""
-        rows = self._rows(layout.syntax.tidy(data), layout, Tally(), drops_header=True)
+        rows = self._sample_rows(data, layout)
         if not rows.data:
             return {}
         texts = self._texts(rows, layout, layout.names)
@@ -177,10 +188,12 @@ class CsvFormat:
                 rows = rows.with_columns(pl.lit(None, request.schema[name]).alias(name) for name in absent)
             return request.finish(rows).collect(engine="in-memory")
 
-        chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
-        return self.decoder.parse(request.storage, chunks, parse)
+        ends = TableEnds()
+        chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request, ends))
+        yield from self.decoder.parse(request.storage, chunks, parse)
+        ends.report()
 
-    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Layout]]:
+    def _chunks(self, piece: Piece, request: ReadRequest, ends: TableEnds) -> Iterator[Chunk[Layout]]:
         with self.decoder.open(request.storage, piece.file) as text:
             offset, layout = self._layout(text, request.schema)
             syntax, width = layout.syntax, len(layout.names)
@@ -198,7 +211,10 @@ class CsvFormat:
                 text.seek(syntax.boundary(text, body, piece.start, width))
             elif piece.start:
                 return  # Such a file is read whole, with its first piece.
-            for start, data in text.chunks(syntax, stop):
+            chunks = text.chunks(syntax, stop)
+            if self._doubts_empty_rows(layout):
+                chunks = ends.chunks(text, layout, stop, piece.file.path)
+            for start, data in chunks:
                 if (end := syntax.last_end(data)) < len(data):
                     raise RecordError(start + end, syntax.unending())
                 yield Chunk(piece.file, start, data, layout)
@@ -271,7 +287,12 @@ class CsvFormat:
         records = syntax.records(data)
         if not len(records.ends):
             raise RecordError(0, syntax.unending())
-        is_row = (records.fields != 0) & ~syntax.empty_rows(data, records)
+        is_empty = csv_empty_rows.find(data, records, layout)
+        if is_empty.any() and self._doubts_empty_rows(layout):
+            raise RecordError(int(records.starts[is_empty][0]), csv_empty_rows.AMBIGUOUS)
+        if self.empty_rows == "keep":
+            is_empty &= records.fields != len(names)
+        is_row = (records.fields != 0) & ~is_empty
         if drops_header:
             is_row[syntax.find(data, records, layout.header_lines)] = False
         kept = is_row & (records.fields > 0 if self.ragged else records.fields == len(names))
@@ -284,7 +305,7 @@ class CsvFormat:
         if records.ends[-1] < len(data):
             raise RecordError(int(records.ends[-1]), syntax.unending())
         tally.bad_records += len(bad)
-        if len(names) == 1:  # There, an empty line is how a null is written.
+        if len(names) == 1 and self.empty_rows != "skip":  # There, an empty line is how a null is written.
             for index in np.flatnonzero(records.fields == 0):
                 kept[index] = not data.startswith(syntax.comment or (), records.starts[index])
         if kept.all():

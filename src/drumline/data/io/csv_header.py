@@ -35,8 +35,9 @@ class HeaderOptions:
             text.record(Lines(syntax.eol))
         for _ in range(self.skip_rows):
             _next_record(text, syntax)
+        blanks = []
         while (record := _next_record(text, syntax)) and not record.strip(b" \t\r\n"):
-            pass
+            blanks.append(record)
         text.unread(record)
         if not record:
             return text.offset, Layout(syntax, ())
@@ -48,7 +49,8 @@ class HeaderOptions:
             self._check(record, syntax)
         names = header_names(record, syntax)
         if self.has_header is False:
-            text.unread(record)
+            # In a single column, the empty lines before it are nulls.
+            text.unread(b"".join([*blanks, record]) if len(names) == 1 and not above else record)
             numbered = tuple(f"column_{index}" for index in range(len(names)))
             names, lines = tuple(expected) if expected and not renames else numbered, []
         else:
@@ -58,7 +60,7 @@ class HeaderOptions:
         if renames:
             names = tuple(renames.get(name, name) for name in spelled_as(names, renames))
         names = spelled_as(names, expected) if expected else names
-        return offset, self._layout(text.ahead(syntax, _NOTATION_BYTES), syntax, names, lines)
+        return offset, self._layout(text.ahead(syntax, _NOTATION_BYTES), syntax, names, lines, above > 0)
 
     def _check(self, header: bytes, syntax: CsvSyntax) -> None:
         if not self.is_lossy:
@@ -99,7 +101,9 @@ class HeaderOptions:
             return len(names) == len(expected) or len(expected) == 1
         return {*spelled_as(names, expected)} >= {*expected}
 
-    def _layout(self, head: bytes, syntax: CsvSyntax, names: Names, lines: list[bytes]) -> Layout:
+    def _layout(
+        self, head: bytes, syntax: CsvSyntax, names: Names, lines: list[bytes], has_title: bool
+    ) -> Layout:
         width = csv_layout.record_width(head, syntax, names)
         padding = (f"_duplicated_{index}" for index in range(len(names), width))
         return Layout(
@@ -108,6 +112,7 @@ class HeaderOptions:
             tuple(line.rstrip(b"\r\n") for line in lines if _has_words(line, syntax)),
             csv_layout.find_notation(head, syntax, self.decimal_comma),
             csv_layout.quotes_nulls(head, syntax),
+            has_title,
         )
 
 

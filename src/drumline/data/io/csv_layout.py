@@ -30,6 +30,7 @@ class Layout:
     header_lines: tuple[bytes, ...] = ()  # With the title's. They come again where files were joined.
     notation: Notation = field(default_factory=Notation)
     quotes_nulls: bool = False  # Every field is quoted, so `""` is the only way to write a null.
+    has_title: bool = False  # Or a `sep=` line.
 
 
 def cells(record: bytes, syntax: CsvSyntax) -> list[str]:

@@ -132,22 +132,6 @@ class CsvSyntax(Lines):
                 fields[index] = -1
         return RecordBounds(starts, ends, fields)
 
-    def empty_rows(self, data: bytes, records: RecordBounds) -> NDArray[np.bool_]:
-        """Which records have several fields, and nothing in them."""
-        array = np.frombuffer(data, np.uint8)
-        starts, ends, fields = records
-        sizes = ends - starts
-        blank = self.separator + self.eol + b" \r"
-        if not (empty := (sizes <= 3 * fields + 1) & (fields > 1)).any():
-            return empty
-        is_blank = np.isin(np.arange(256), list(blank + (self.quote or b"")))
-        for step in range(4):  # Rules out nearly all rows that have values, without a loop over them.
-            empty[empty] = is_blank[array[np.minimum(starts[empty] + step, ends[empty] - 1)]]
-        for index in np.flatnonzero(empty):
-            cells = data[starts[index] : ends[index]].rstrip(self.eol).split(self.separator)
-            empty[index] = {cell.strip() for cell in cells} <= {b"", (self.quote or b"") * 2}
-        return empty
-
     def find(self, data: bytes, records: RecordBounds, lines: Collection[bytes]) -> list[int]:
         """The records that equal one of `lines`, but for a byte-order mark and the case of ASCII letters."""
         array, found = np.frombuffer(data, np.uint8), []

@@ -137,10 +137,12 @@ class Text:
         self._used, self.offset = end, self.offset + len(record)
         return record
 
-    def unread(self, record: bytes) -> None:
-        """Takes back the last `record`."""
-        self._used -= len(record)
-        self.offset -= len(record)
+    def unread(self, records: bytes) -> None:
+        """Takes back the last records."""
+        if len(records) > self._used:
+            self._buffer, self._used = records + self._buffer[self._used :], len(records)
+        self._used -= len(records)
+        self.offset -= len(records)
 
     def chunks(self, syntax: Lines, stop: int | None, size: int = FRAME_BYTES) -> Iterator[tuple[int, bytes]]:
         """The rest, or all before `stop`, as runs of records with their offsets. Each ends a line."""
