@@ -51,6 +51,22 @@ lower.
 - Arrow decodes any bytes as text, and Polars trusts them. Text is now validated, with a quicker test for ASCII.
 - Checksums cost what `zlib.crc32` and a second read of the bytes cost. A faster CRC library was not tried.
 
+## Writing checksums
+
+Polars cannot write page checksums, so our own output was the one input that we never checked. These are milliseconds of
+CPU time for one file of 3 to 12 MB, with one thread on a busy machine, as the range of five runs.
+
+| Columns | Polars writes | Arrow, all dictionaries | **Arrow, dictionaries where a sample repeats** | Reading Polars' file | Reading the new one |
+|---|---|---|---|---|---|
+| Eight of random floats, and an id | 35–69 | 280–403 | 55–65 | 22–33 | 29–39 |
+| Keys, numbers and times | 86–103 | 67–115 | 74–80 | 27–41 | 25–28 |
+| Distinct texts | 79–103 | 49–61 | 43–71 | 21–36 | 18–25 |
+| Arrays of 32 floats | 36–41 | 77–106 | 50–61 | 21–35 | 22–28 |
+
+So floats take up to 1.6 times as long to write, and texts less time than before. The files are between 16% smaller and
+3% larger. Computing a CRC of Polars' bytes cost only 1 to 5%, but putting it into the pages would mean rewriting every
+offset in the footer with Thrift code of our own. That was not built.
+
 ## Requests to S3
 
 0.2.0 fetched each column chunk alone. For 8 files with five columns:

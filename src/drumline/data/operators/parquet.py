@@ -15,10 +15,38 @@ from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
 from drumline.errors import Error
 
+GROUP_ROWS = 2**17
+_SAMPLED_ROWS = 4096
+
 
 def write_file(destination: Destination, path: str, frame: pl.DataFrame) -> None:
-    frame.write_parquet(data := io.BytesIO())
-    destination.write(path, data.getbuffer())
+    destination.write(path, encode(frame))
+
+
+def encode(frame: pl.DataFrame) -> memoryview:
+    """Only Arrow writes page checksums. Polars writes what Arrow cannot, such as 128-bit integers."""
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    try:
+        pq.write_table(
+            frame.to_arrow(),
+            data := io.BytesIO(),
+            row_group_size=GROUP_ROWS,
+            compression="zstd",
+            use_dictionary=_repetitive_columns(frame),
+            write_page_checksum=True,
+        )
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        frame.write_parquet(data := io.BytesIO())
+    return data.getbuffer()
+
+
+def _repetitive_columns(frame: pl.DataFrame) -> list[str]:
+    """Arrow would try a dictionary for every column, which takes six times as long for measurements."""
+    sample = frame.gather_every(frame.height // _SAMPLED_ROWS + 1)
+    flat = (column for column in sample if not column.dtype.is_nested())
+    return [column.name for column in flat if 2 * column.n_unique() <= len(column)]
 
 
 @dataclass(frozen=True)

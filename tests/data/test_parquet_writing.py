@@ -1,0 +1,70 @@
+"""The files that `write_parquet` makes hold every type as it was, and show when they are damaged."""
+
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
+
+import numpy as np
+import polars as pl
+import pytest
+from polars.testing import assert_frame_equal
+
+import drumline as dl
+from drumline.data.operators.parquet import encode
+from tests.data.reading import read, write
+
+KIND = pl.Enum(["tram", "bus", "unused"])
+VALUES = [
+    (pl.Null, None),
+    (pl.Boolean, True),
+    (pl.Int8, -128),
+    (pl.UInt32, 2**32 - 1),
+    (pl.UInt64, 2**64 - 1),
+    (pl.Int128, -(2**100)),
+    (pl.UInt128, 2**127),
+    (pl.Float16, 1.5),
+    (pl.Float32, float("nan")),
+    (pl.Decimal(5, 2), Decimal("-1.25")),
+    (pl.Decimal(38, 0), Decimal(10**37)),
+    (pl.String, "Zoë"),
+    (pl.Binary, b"\xff"),
+    (pl.Categorical, "bus"),
+    (pl.Categorical(pl.Categories("lines", physical=pl.UInt8)), "bus"),
+    (KIND, "bus"),
+    (pl.Date, date(9999, 12, 31)),
+    (pl.Time, time(23, 59, 59, 1)),
+    (pl.Duration("ms"), timedelta(days=-3)),
+    (pl.Datetime("ms"), datetime(9999, 12, 31)),
+    (pl.Datetime("ns", "Asia/Kolkata"), datetime(2027, 1, 1)),
+]
+SHAPES = {
+    "flat": lambda column: column,
+    "list": lambda column: pl.when(column.is_not_null()).then(pl.concat_list(column, column.shift())),
+    "array": lambda column: pl.concat_arr(column, column.shift()),
+    "null array": lambda column: pl.when(column.is_not_null()).then(pl.concat_arr(column, column.shift())),
+    "struct": lambda column: pl.when(column.is_not_null()).then(pl.struct(column, b=column.shift())),
+}
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_every_type_is_read_back_as_it_was_written(tmp_path, shape):
+    for index, (dtype, value) in enumerate(VALUES):
+        rows = pl.Series("a.b", [value, None] * 9, dtype).to_frame().select(SHAPES[shape](pl.col("a.b")))
+        for part in (rows, rows.slice(1, 2), rows.slice(1, 1), rows.clear()):
+            path = write(tmp_path / f"{index}-{part.height}.parquet", bytes(encode(part)))
+            assert_frame_equal(pl.read_parquet(path), part)
+            assert_frame_equal(read(dl.read_parquet(path)), part)
+
+
+def test_statistics_do_not_hide_a_nan_from_a_filter(tmp_path):
+    path = write(tmp_path / "a.parquet", bytes(encode(pl.DataFrame({"x": [1.0, float("nan")]}))))
+    for wanted in (pl.col("x") > 5, pl.col("x") != 1, pl.col("x").is_nan()):
+        assert read(dl.read_parquet(path), predicate=wanted).height == 1
+        assert pl.scan_parquet(path).filter(wanted).collect().height == 1
+
+
+@pytest.mark.parametrize("count", [1000, 100_000])
+def test_a_changed_bit_is_noticed(tmp_path, count):
+    data = bytearray(encode(pl.DataFrame({"x": np.random.default_rng(0).integers(-(2**63), 2**63, count)})))
+    data[len(data) // 2] ^= 1
+    with pytest.raises(dl.InputError, match="checksum"):
+        read(dl.read_parquet(write(tmp_path / "a.parquet", bytes(data))))
