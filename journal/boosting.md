@@ -20,6 +20,12 @@ For XGBoost only the last option was built. The others were rejected after readi
 | Play its tracker, and swap its listeners afterwards | It copies a private protocol, and still listens everywhere for a moment |
 | **Redirect `bind` and `connect` in that one library** | Chosen. It knows nothing of the protocol, and stops with an error if it finds no such import |
 
+At first the library still listened, on loopback, where any user of the host could connect. Now `listen` and `accept` are
+redirected too, and every connection enters by the member's gate. Inside a host the authenticated socket is then handed
+to the library, so no bytes are relayed. Checking the caller's user id was rejected, because two nodes of one host may
+run as different users. The first stand-in for the listener was a Unix socket, and the tracker hung; it became a TCP
+pair, which works. LightGBM and the PyTorch backend needed no change, since they use only the gang's collectives.
+
 ## The same bits
 
 A model does not hold the libraries' generators, so each round is seeded from its number. XGBoost 3.2 also keeps a

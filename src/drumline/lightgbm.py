@@ -1,6 +1,7 @@
 """LightGBM on a gang: each rank has a share of the rows, and each boosting round is a step."""
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import lightgbm as lgb
@@ -8,7 +9,7 @@ import numpy as np
 from lightgbm.basic import _ConfigAliases, _InnerPredictor
 
 from drumline.boosting.lightgbm_network import connect
-from drumline.boosting.rounds import Callback, Saved, Score, boost
+from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_ranking
 from drumline.training.api import Checkpoint, Gang
 
 __all__ = ["load_booster", "train"]
@@ -48,6 +49,8 @@ def train(
         raise ValueError(
             "pass each Dataset before it is constructed, so that all ranks can agree on its bins"
         )
+    if train_set.group is not None:
+        refuse_ranking(gang)
     names = valid_names or [f"valid_{index}" for index in range(len(valid_sets))]
     settled, objective = _settle(params, gang.size), None
     if callable(settled.get("objective")):
@@ -121,17 +124,18 @@ class _Trainer:
         self._update(number, objective)
         # LightGBM evaluates only this rank's rows.
         found = [
-            (Score(f"{name}-{result[1]}", result[2], result[3]), rows.num_data())
+            (Score(f"{name}-{result[1]}", result[2], result[3]), _weight(rows))
             for name, rows in self._valid_sets.items()
             for result in self._booster.eval(rows, name, metric)
         ]
         if not found:
             return []
-        sums = self._gang.all_reduce(np.array([(score.value * count, count) for score, count in found]))
-        return [
-            Score(score.name, total / count, score.is_higher_better)
-            for (score, _), (total, count) in zip(found, sums, strict=True)
-        ]
+        scores, weights = zip(*found, strict=True)
+        powers = np.array([2 if score.name.endswith("-rmse") else 1 for score in scores])
+        sums = np.array([score.value for score in scores]) ** powers * weights
+        sums, totals = self._gang.all_reduce(np.array([sums, weights]))
+        means = ((sums / totals) ** (1 / powers)).tolist()
+        return [replace(score, value=mean) for score, mean in zip(scores, means, strict=True)]
 
     def predictions(self) -> np.ndarray:
         return np.asarray(self._booster._Booster__inner_predict(data_idx=0))
@@ -176,6 +180,11 @@ class _Trainer:
             fraction = float(fractions[0]) * (1 - 1e-12 * (1 + number % 2))
             seeds |= seed("bagging_seed", number // every) | {"bagging_fraction": fraction}
         return seeds
+
+
+def _weight(rows: lgb.Dataset) -> float:
+    weights = rows.get_weight()
+    return float(rows.num_data() if weights is None else np.sum(weights, dtype=np.float64))
 
 
 def _first_rounds(model: bytes, rounds: int | None = None) -> lgb.Booster | None:

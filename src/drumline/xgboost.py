@@ -10,7 +10,7 @@ import numpy as np
 import xgboost as xgb
 from xgboost.tracker import RabitTracker
 
-from drumline.boosting.rounds import Callback, Saved, Score, boost
+from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_ranking
 from drumline.boosting.tunnel import Tunnel, address_of
 from drumline.storage.artifact_client import digest_of
 from drumline.training.api import Checkpoint, Gang
@@ -60,6 +60,8 @@ def train(
     """
     if "updater" in params or params.get("booster") == "gblinear":
         raise ValueError("only trees that `tree_method` grows can be continued after a restart")
+    if str(params.get("objective")).startswith("rank:") or len(dtrain.get_group()):
+        refuse_ranking(gang)
     connect(gang)
     if isinstance(dtrain, xgb.QuantileDMatrix):
         cuts = digest_of(b"".join(each.tobytes() for each in dtrain.get_quantile_cut()))

@@ -7,9 +7,12 @@ from pathlib import Path
 
 import cloudpickle
 import numpy as np
+import psutil
 import pytest
 
 import drumline as dl
+from drumline.rpc.auth import dial
+from drumline.runtime.context import current_worker
 from tests.boosting import program
 from tests.faults.hosts import Hosts
 from tests.support.network import namespaces_work
@@ -125,6 +128,52 @@ def test_bins_that_differ_between_ranks_are_refused(connected):
 
     with pytest.raises(dl.TaskError, match=r"call drumline\.xgboost\.connect"):
         dl.train(fit, dl.range(100), workers=2)
+
+
+@each_library
+def test_ranking_on_several_ranks_is_refused(connected, library):
+    def fit(gang):
+        x = gang.share()["id"][:, None] / 1
+        labels, group = x[:, 0] % 2, [len(x)]
+        if library == "xgboost":
+            dl.xgboost.train(gang, {"objective": "rank:ndcg"}, xgb.DMatrix(x, labels, group=group), 1)
+        else:
+            dl.lightgbm.train(gang, {"objective": "lambdarank"}, lgb.Dataset(x, labels, group=group), 1)
+
+    with pytest.raises(dl.TaskError, match="ranking needs workers=1"):
+        dl.train(fit, dl.range(100), workers=2)
+    assert dl.train(fit, dl.range(100), workers=1).steps == 1
+
+
+def test_lightgbm_reports_the_weighted_errors_of_all_rows(connected):
+    def fit(gang):
+        x = gang.share()["id"][:, None] / 1
+        y, weights = x[:, 0] * (1 + 9 * gang.rank), np.full(len(x), 1.0 + 3 * gang.rank)
+        rows = lgb.Dataset(x, y, weight=weights)
+        params = {"metric": ["rmse", "l1"]}
+        booster = dl.lightgbm.train(gang, params, rows, 2, valid_sets=[rows], valid_names=["all"])
+        return np.array([booster.predict(x) - y, weights])
+
+    result = dl.train(fit, dl.range(200), workers=2)
+    errors, weights = np.hstack(result.values)
+    assert result.metrics["all-l1"][-1] == pytest.approx(np.average(abs(errors), weights=weights))
+    assert result.metrics["all-rmse"][-1] == pytest.approx(np.average(errors**2, weights=weights) ** 0.5)
+
+
+def test_xgboost_opens_no_port_but_a_gate_that_asks_for_the_token(connected):
+    def fit(gang):
+        def ports():
+            return {each.laddr for each in psutil.Process().net_connections() if each.status == "LISTEN"}
+
+        before = ports()
+        dl.xgboost.connect(gang)
+        total = xgb.collective.allreduce(np.ones(1), xgb.collective.Op.SUM)
+        opened = ports() - before
+        for host, port in opened:
+            dial(f"{host}:{port}", current_worker().key).close()
+        return total.item(), len(opened)
+
+    assert dl.train(fit, dl.range(2), workers=2).values == [(2, 1)] * 2
 
 
 @each_library

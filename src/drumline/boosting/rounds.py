@@ -91,6 +91,11 @@ class _State(Generic[B]):
             self.saved = Saved.read(state, self._trainer.library)
 
 
+def refuse_ranking(gang: Gang) -> None:
+    if gang.size > 1:
+        raise ValueError("the rows of one query may be on several ranks, so ranking needs workers=1")
+
+
 def boost(
     gang: Gang,
     trainer: RoundTrainer[B],

@@ -1,13 +1,15 @@
-"""Keeps a library's own TCP connections on loopback, and carries those between hosts over Drumline's TLS."""
+"""Makes a library's own TCP connections through Drumline's handshake, and over its TLS between hosts."""
 
 import contextlib
 import ctypes
+import errno
 import hmac
 import os
 import socket
 import struct
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from ipaddress import IPv4Address
 
@@ -15,6 +17,7 @@ from drumline.boosting.callbacks import halting
 from drumline.boosting.interpose import interpose, libc
 from drumline.rpc.auth import Gate, introduce
 from drumline.rpc.sockets import new_socket, receive_exactly, split_address
+from drumline.rpc.tls import TlsSocket
 from drumline.runtime.context import current_worker
 from drumline.training.api import Gang
 from drumline.training.collectives.connect import CONNECT_TIMEOUT_S
@@ -26,6 +29,8 @@ HELLO = struct.Struct("<32sIH")  # The generation's password, the caller's rank,
 LENGTH = struct.Struct("<I")  # Before each chunk. 0 means that the library closed its end.
 SOCKADDR_IN = struct.Struct("=H2s4s8x")
 SocketCall = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int, ctypes.c_void_p, ctypes.c_uint, use_errno=True)
+Listen = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int, ctypes.c_int)
+Accept = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p, use_errno=True)
 Poll = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_ulong, ctypes.c_int, use_errno=True)
 
 
@@ -33,12 +38,41 @@ def address_of(rank: int) -> str:
     return str(FIRST_ADDRESS + rank)
 
 
+class _Listener:
+    """Replaces the library's listening socket with one that receives a byte for each admitted connection."""
+
+    def __init__(self, fd: int) -> None:
+        self._bound = socket.socket(fileno=os.dup(fd))  # Keeps the port taken, and never listens.
+        host, self.port = self._bound.getsockname()
+        self._backlog = deque[tuple[socket.socket, int]]()
+        self._wakeup, theirs = _connected_pair(host)
+        _replace(fd, theirs)
+
+    def offer(self, sock: socket.socket, peer: int) -> None:
+        self._backlog.append((sock, peer))
+        try:
+            self._wakeup.sendall(b"\0")
+        except ConnectionError:  # The library has stopped listening.
+            sock.close()
+
+    def accept(self, fd: int, address: int | None) -> int:
+        if (count := libc.read(fd, ctypes.create_string_buffer(1), 1)) < 1:
+            ctypes.set_errno(ctypes.get_errno() if count else errno.EINVAL)  # As after `shutdown`.
+            return -1
+        sock, peer = self._backlog.popleft()
+        if address:  # XGBoost's tracker knows a rank by where its call comes from.
+            ctypes.memmove(address, _address(address_of(peer), 0), SOCKADDR_IN.size)
+        sock.setblocking(True)
+        return sock.detach()
+
+
 class Tunnel:
     """Gives each rank a loopback address, at which the library on any host of the generation reaches it.
 
-    From its creation until the process ends, the library can listen on no other address. Only members of
-    this generation can enter from another host. A broken or silent connection halts the member, as one of the
-    gang's own does. Creating it is a collective call.
+    From its creation until the process ends, no port of the library is open. Each connection that it accepts
+    has entered by this member's gate, and comes from a member of this generation. A broken or silent
+    connection between hosts halts the member, as one of the gang's own does. Creating it is a collective
+    call.
     """
 
     def __init__(self, gang: Gang, library: str) -> None:
@@ -47,32 +81,33 @@ class Tunnel:
         self._gate = Gate(worker.key, worker.host, advertise=worker.advertise)
         self._password = gang.broadcast(os.urandom(32))
         self._gates = gang.all_gather(self._gate.address)
-        own_host = split_address(self._gate.address)[0]
-        self._remote_ranks = {
-            address_of(rank): rank
-            for rank, gate in enumerate(self._gates)
-            if split_address(gate)[0] != own_host
-        }
+        self._ranks = {address_of(rank): rank for rank in range(gang.size)}
+        self._listeners_by_port: dict[int, _Listener] = {}
+        self._listeners_by_fd: dict[int, _Listener] = {}
         self._links: set[Link] = set()
         self._closing = threading.Lock()
         interpose(library, "bind", SocketCall(halting(gang, self._bind)))
+        interpose(library, "listen", Listen(halting(gang, self._listen)))
+        interpose(library, "accept", Accept(halting(gang, self._accept)))
         interpose(library, "connect", SocketCall(halting(gang, self._connect)))
         interpose(library, "poll", Poll(halting(gang, self._poll)))
         self._start(self._serve)
 
     def _bind(self, fd: int, address: int, _: int) -> int:
-        return _call(libc.bind, fd, address_of(self._gang.rank), _read_address(address)[1])
+        own = _address(address_of(self._gang.rank), _read_address(address)[1])
+        return int(libc.bind(fd, own, len(own)))
+
+    def _listen(self, fd: int, _: int) -> int:
+        listener = _Listener(fd)
+        self._listeners_by_port[listener.port] = self._listeners_by_fd[fd] = listener
+        return 0
+
+    def _accept(self, fd: int, address: int | None, _: int | None) -> int:
+        return self._listeners_by_fd[fd].accept(fd, address)
 
     def _connect(self, fd: int, address: int, _: int) -> int:
         host, port = _read_address(address)
-        own = address_of(self._gang.rank)
-        _call(libc.bind, fd, own, 0)  # XGBoost's tracker knows a rank by where its call comes from.
-        if (peer := self._remote_ranks.get(host)) is None:
-            return _call(libc.connect, fd, host, port)
-        link = self._dial(peer, port)
-        with socket.create_server((own, 0)) as entrance:
-            _call(libc.connect, fd, *entrance.getsockname())
-            self._relay(entrance.accept()[0], link)
+        _replace(fd, self._end_of(self._dial(self._ranks[host], port)))
         return 0
 
     def _poll(self, descriptors: int, count: int, timeout_ms: int) -> int:
@@ -106,9 +141,16 @@ class Tunnel:
             password, peer, port = HELLO.unpack(receive_exactly(sock, HELLO.size))
         if not hmac.compare_digest(password, self._password):
             return sock.close()
-        rank = self._gang.rank
-        local = socket.create_connection((address_of(rank), port), source_address=(address_of(peer), 0))
-        self._relay(local, Link(sock, rank, peer))
+        self._listeners_by_port[port].offer(self._end_of(Link(sock, self._gang.rank, peer)), peer)
+
+    def _end_of(self, link: Link) -> socket.socket:
+        """The socket for the library. Inside a host that is the link's own, so nothing is copied."""
+        here, there = (split_address(self._gates[rank])[0] for rank in (link.rank, link.peer))
+        if here == there and not isinstance(link.sock, TlsSocket):
+            return link.sock
+        ours, theirs = _connected_pair(address_of(link.rank))
+        self._relay(ours, link)
+        return theirs
 
     def _relay(self, local: socket.socket, link: Link) -> None:
         def both_ways() -> None:
@@ -129,6 +171,24 @@ class Tunnel:
         thread = threading.Thread(None, halting(self._gang, work), "drumline-tunnel", arguments, daemon=True)
         thread.start()
         return thread
+
+
+def _replace(fd: int, sock: socket.socket) -> None:
+    """Moves the socket to the library's descriptor, which keeps its mode."""
+    with sock:
+        sock.setblocking(os.get_blocking(fd))
+        os.dup2(sock.fileno(), fd, inheritable=False)
+
+
+def _connected_pair(host: str) -> tuple[socket.socket, socket.socket]:
+    """As `socketpair`, for a library that insists on TCP. Any other caller is turned away."""
+    with socket.create_server((host, 0)) as entrance:
+        theirs = socket.create_connection(entrance.getsockname())
+        while True:
+            ours, caller = entrance.accept()
+            if caller == theirs.getsockname():
+                return ours, theirs
+            ours.close()
 
 
 def _send(local: socket.socket, link: Link) -> None:
@@ -160,6 +220,5 @@ def _read_address(pointer: int) -> tuple[str, int]:
     return socket.inet_ntoa(host), int.from_bytes(port, "big")
 
 
-def _call(function: Callable[..., int], fd: int, host: str, port: int) -> int:
-    address = SOCKADDR_IN.pack(socket.AF_INET, port.to_bytes(2, "big"), socket.inet_aton(host))
-    return function(fd, address, len(address))
+def _address(host: str, port: int) -> bytes:
+    return SOCKADDR_IN.pack(socket.AF_INET, port.to_bytes(2, "big"), socket.inet_aton(host))
