@@ -15,7 +15,7 @@ from drumline.control.effects import (
     Refuse,
     Reply,
     RequestId,
-    Ticked,
+    TimePassed,
     Write,
     Written,
 )
@@ -145,7 +145,7 @@ class Bench:
     def wait(self, seconds):
         for _ in range(round(seconds / TICK_S)):
             self.ticks += 1
-            self.feed(Ticked(TICK_S))
+            self.feed(TimePassed(TICK_S))
             for node in self.nodes.values() if self.ticks % 5 == 0 else ():
                 if node.peer and not node.is_silent:
                     self.feed(Received(RequestId(node.peer, 0), messages.Heartbeat(0, 0)))
@@ -175,7 +175,7 @@ class Bench:
         self.machine = Controller(
             self.term, self.revision, self.records, True, f"{self.term}nonce", lambda: 0, restarts
         )
-        self.feed(Ticked(0))
+        self.feed(TimePassed(0))
 
     def _perform(self, effect):
         match effect:

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from drumline.control.effects import Ticked
+from drumline.control.effects import TimePassed
 from drumline.control.records import RecordsError
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import control_messages as messages
@@ -67,7 +67,7 @@ def test_silence_takes_two_seconds_and_the_node_rejoins_as_a_new_incarnation():
 
 def test_the_leaders_own_pause_is_not_silence():
     bench = Bench()
-    bench.feed(Ticked(600))
+    bench.feed(TimePassed(600))
     bench.wait(1)
     assert dead(bench) == []
 

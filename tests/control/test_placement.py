@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 
 from drumline.control.measurements import LANDMARKS, REPORT_HALF_LIFE_S, Measurements
-from drumline.control.placement import Needs, place
+from drumline.control.placement import GangNeeds, place
 from drumline.control.step_model import Candidate, StepLoad, predict_step_s
 from drumline.protocol.control_messages import Heartbeat, Processor, SpeedSample
 from drumline.protocol.sum_tree import ranks_in, sum_tree
@@ -28,39 +28,41 @@ def members(ranks):
 
 def test_light_steps_pack_and_heavy_ones_keep_off_sibling_hyperthreads():
     nodes = machines(48, cores=8, has_hyperthreads=True)
-    assert max(members(place(Needs(64, StepLoad(0.00005, 42_000, 1000)), nodes)).values()) == 8
-    assert max(members(place(Needs(64, HEAVY), nodes)).values()) <= 4
+    assert max(members(place(GangNeeds(64, StepLoad(0.00005, 42_000, 1000)), nodes)).values()) == 8
+    assert max(members(place(GangNeeds(64, HEAVY), nodes)).values()) <= 4
 
 
 def test_members_do_not_crowd_a_cache_while_like_machines_are_free():
-    assert set(members(place(Needs(64), machines(48, cores=8))).values()) == {4}
-    assert set(members(place(Needs(256), machines(48, cores=8))).values()) == {8}
+    assert set(members(place(GangNeeds(64), machines(48, cores=8))).values()) == {4}
+    assert set(members(place(GangNeeds(256), machines(48, cores=8))).values()) == {8}
 
 
 def test_a_gang_spreads_when_its_rows_would_fill_a_link():
     hungry = StepLoad(0.001, 42_000, 4_000_000)
-    assert set(members(place(Needs(16, hungry), machines(16))).values()) == {1}
+    assert set(members(place(GangNeeds(16, hungry), machines(16))).values()) == {1}
 
 
 def test_a_node_keeps_cores_spare_for_heavy_rows():
-    assert max(members(place(Needs(256, StepLoad(0.003, 42_000, 150_000)), machines(48, 8))).values()) == 6
+    assert (
+        max(members(place(GangNeeds(256, StepLoad(0.003, 42_000, 150_000)), machines(48, 8))).values()) == 6
+    )
 
 
 def test_a_gang_that_fits_on_one_machine_needs_no_network():
-    assert len(members(place(Needs(4, LIGHT), machines(8)))) == 1
+    assert len(members(place(GangNeeds(4, LIGHT), machines(8)))) == 1
 
 
 def test_distance_counts_for_light_steps_and_speed_for_heavy_ones():
     near_and_slow = machines(8, slowness=1.5)
     far_and_fast = machines(16, round_trips={"here": 0.002})[8:]
     nodes = near_and_slow + far_and_fast
-    assert set(place(Needs(16, LIGHT), nodes)) <= set(near_and_slow)
-    assert set(place(Needs(16, HEAVY), nodes)) <= set(far_and_fast)
+    assert set(place(GangNeeds(16, LIGHT), nodes)) <= set(near_and_slow)
+    assert set(place(GangNeeds(16, HEAVY), nodes)) <= set(far_and_fast)
 
 
 def test_the_most_central_nodes_get_the_first_ranks():
     nodes = [replace(node, round_trips={"here": (9 - i) / 1000}) for i, node in enumerate(machines(4))]
-    assert list(dict.fromkeys(place(Needs(16), nodes))) == nodes[::-1]
+    assert list(dict.fromkeys(place(GangNeeds(16), nodes))) == nodes[::-1]
 
 
 @pytest.mark.parametrize(("workers", "cores"), [(64, 4), (64, 8), (48, 4), (20, 4), (24, 8), (16, 2)])
@@ -68,14 +70,14 @@ def test_each_node_gets_one_whole_branch_of_the_sums(workers, cores):
     def branches(tree):
         return [ranks_in(tree)] + ([] if isinstance(tree, int) else branches(tree[0]) + branches(tree[1]))
 
-    ranks = place(Needs(workers, LIGHT), machines(workers // cores, cores))
+    ranks = place(GangNeeds(workers, LIGHT), machines(workers // cores, cores))
     for node in set(ranks):
         assert [rank for rank in range(workers) if ranks[rank] is node] in branches(sum_tree(workers))
 
 
 def test_logical_nodes_of_one_host_are_dealt_evenly():
     nodes = [replace(node, host="one", round_trips={}) for node in machines(8)]
-    assert sorted(members(place(Needs(20), nodes)).values()) == [2] * 4 + [3] * 4
+    assert sorted(members(place(GangNeeds(20), nodes)).values()) == [2] * 4 + [3] * 4
 
 
 def test_a_second_gang_takes_the_nodes_that_the_first_left_idle():
@@ -88,7 +90,7 @@ def test_a_gang_keeps_its_nodes_unless_others_are_clearly_better():
     def stays(slowness):
         nodes = machines(4) + machines(8, slowness=slowness)[4:]
         previous = {node.id for node in nodes[4:]}
-        return members(place(Needs(4, HEAVY, previous=previous), nodes)).keys() <= previous
+        return members(place(GangNeeds(4, HEAVY, previous=previous), nodes)).keys() <= previous
 
     assert stays(1.03)
     assert not stays(1.5)
@@ -96,7 +98,7 @@ def test_a_gang_keeps_its_nodes_unless_others_are_clearly_better():
 
 def test_a_kind_of_processor_with_a_node_to_spare_is_preferred_and_kinds_mix_only_if_they_must():
     nodes = machines(2, processor="fast", slowness=0.5) + machines(5, processor="plenty")[2:]
-    kinds = [{node.processor for node in place(Needs(workers), nodes)} for workers in (4, 8, 16)]
+    kinds = [{node.processor for node in place(GangNeeds(workers), nodes)} for workers in (4, 8, 16)]
     assert kinds == [{"fast"}, {"plenty"}, {"fast", "plenty"}]
 
 

@@ -8,13 +8,13 @@ import pytest
 from drumline.runtime.tasks import dispatch
 from drumline.runtime.tasks.dispatch import Dispatcher, Fault, GiveUp, ReleaseLease, Send, Want
 from drumline.runtime.tasks.messages import Stored, TaskSpec, Value
-from drumline.runtime.tasks.references import TASK_RECORD_BYTES, ReferenceTable, Task, Waiter
+from drumline.runtime.tasks.references import TASK_RECORD_BYTES, ReferenceTable, TaskRecord, Waiter
 
 names = map(str, itertools.count())
 
 
 def task(id, needs=(), retries=3, **more):
-    return Task(TaskSpec(id, "f", b"", retries, needs=tuple(needs), **more), "f")
+    return TaskRecord(TaskSpec(id, "f", b"", retries, needs=tuple(needs), **more), "f")
 
 
 def stored(node, digest):

@@ -77,7 +77,7 @@ class Fleet:
         draw = self.random
         room = {id: draw.choice((m.info.slots, draw.randint(1, m.info.slots))) for id, m in self.live.items()}
         load = StepLoad(draw.choice((0.0001, 0.05)), 1000, 1000)
-        needs = placement.Needs(draw.randint(1, sum(room.values()) + 1), load)
+        needs = placement.GangNeeds(draw.randint(1, sum(room.values()) + 1), load)
         offered = [(self.live[id].info, slots) for id, slots in room.items()]
         ranks = placement.place(needs, self.measurements.candidates(offered, 1, self.now))
         members = Counter(node.id for node in ranks)

@@ -11,7 +11,7 @@ from drumline.control.effects import (
     Refuse,
     Reply,
     RequestId,
-    Ticked,
+    TimePassed,
     Write,
     Written,
 )
@@ -55,7 +55,7 @@ class Leader(Process):
             self._feed(Disconnected(link.peer))
 
     def _tick(self, last):
-        self._feed(Ticked(self.world.now - last))
+        self._feed(TimePassed(self.world.now - last))
         self.after(MAX_TICK_S, self._tick, self.world.now)
 
     def _feed(self, event):

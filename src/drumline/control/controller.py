@@ -99,7 +99,7 @@ class Controller:
                     self._allocator.table.machines[member.info.id].asked_at = None
             case effects.Disconnected(peer):
                 self._disconnect(peer)
-            case effects.Ticked(elapsed_s):
+            case effects.TimePassed(elapsed_s):
                 self._tick(min(elapsed_s, MAX_TICK_S))
         if not self.stale:
             self._advance()

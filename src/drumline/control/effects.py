@@ -36,11 +36,11 @@ class Written(Struct):
     revision: int
 
 
-class Ticked(Struct):
+class TimePassed(Struct):
     elapsed_s: float
 
 
-Input = Received | Answered | Disconnected | Written | Ticked
+Input = Received | Answered | Disconnected | Written | TimePassed
 
 
 class Reply(Struct):

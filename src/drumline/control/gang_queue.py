@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from drumline.control.effects import RequestId
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.placement import Needs, place
+from drumline.control.placement import GangNeeds, place
 from drumline.control.pools import TURN_S, Pools
 from drumline.control.slots import Machine, SlotTable
 from drumline.control.step_model import TYPICAL_LOAD
@@ -195,7 +195,7 @@ class GangQueue:
     def _place(self, ticket: Ticket, workers: int, room: list[tuple[NodeInfo, int]]) -> list[Machine]:
         request = ticket.request
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
-        needs = Needs(workers, TYPICAL_LOAD, *past)
+        needs = GangNeeds(workers, TYPICAL_LOAD, *past)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
         return [self._table.machines[node.id] for node in place(needs, candidates)]
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from drumline.control.effects import RequestId
 from drumline.control.generations import GangRun, Standby
-from drumline.control.placement import Needs, place
+from drumline.control.placement import GangNeeds, place
 from drumline.control.slots import Machine
 from drumline.control.state import ClusterState
 from drumline.control.step_model import TYPICAL_LOAD, predict_step_s
@@ -108,7 +108,9 @@ class Moves:
             node for id, node in candidates.items() if id not in diagnosis.nodes and node.processor in kinds
         ]
         load = replace(TYPICAL_LOAD, compute_s=diagnosis.compute_s)
-        needs = Needs(len(now), load, record.processor, own.keys(), admission.avoid, admission.avoid_pairs)
+        needs = GangNeeds(
+            len(now), load, record.processor, own.keys(), admission.avoid, admission.avoid_pairs
+        )
         if not (best := place(needs, sound)):
             raise MoveRefusedError("the other nodes have too few free slots")
         if predict_step_s(load, best) >= predict_step_s(load, [candidates[node] for node in now]):

@@ -26,7 +26,7 @@ STAYING = 0.9  # A node that had members may be this much worse than a new one, 
 
 
 @dataclass(frozen=True)
-class Needs:
+class GangNeeds:
     workers: int
     load: StepLoad = TYPICAL_LOAD
     processor: str | None = None  # The kind that the run has trained on so far.
@@ -41,7 +41,7 @@ class _Option(NamedTuple):
     landmark: str
 
 
-def place(needs: Needs, candidates: Sequence[Candidate]) -> list[Candidate]:
+def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
     """A node for each rank, or none at all if the gang does not fit. Earlier candidates win ties."""
     shunned = _shunned(needs, {node.id for node in candidates})
     for usable in [node for node in candidates if node.id not in shunned], candidates:
@@ -61,7 +61,7 @@ def _room(nodes: Sequence[Candidate]) -> int:
     return sum(node.room for node in nodes)
 
 
-def _shunned(needs: Needs, usable: Collection[str]) -> set[str]:
+def _shunned(needs: GangNeeds, usable: Collection[str]) -> set[str]:
     # Members may find a machine silent before the controller does. That says nothing against their own.
     pairs = [pair for pair in needs.avoid_pairs if pair[0] in usable and pair[1] in usable]
     # A node with a broken link tends to appear in many pairs, so it is the one to leave out.
@@ -73,7 +73,7 @@ def _shunned(needs: Needs, usable: Collection[str]) -> set[str]:
     return shunned
 
 
-def _alike(needs: Needs, nodes: Sequence[Candidate]) -> list[Sequence[Candidate]]:
+def _alike(needs: GangNeeds, nodes: Sequence[Candidate]) -> list[Sequence[Candidate]]:
     """The sets of nodes to choose within. Processors of different kinds may round differently."""
     kinds: dict[str | None, list[Candidate]] = {}
     for node in nodes:
@@ -86,7 +86,7 @@ def _alike(needs: Needs, nodes: Sequence[Candidate]) -> list[Sequence[Candidate]
     return spare or enough or [nodes]
 
 
-def _options(needs: Needs, nodes: Sequence[Candidate]) -> Iterator[_Option]:
+def _options(needs: GangNeeds, nodes: Sequence[Candidate]) -> Iterator[_Option]:
     largest = min(needs.workers, max(node.room for node in nodes))
     for team in (2**power for power in range((largest - 1).bit_length() + 1)):
         for landmark in landmarks_of(nodes):
@@ -94,7 +94,7 @@ def _options(needs: Needs, nodes: Sequence[Candidate]) -> Iterator[_Option]:
             yield _Option(step_around_s(needs.load, members, landmark), members, landmark)
 
 
-def _fill(needs: Needs, nodes: Sequence[Candidate], team: int, landmark: str) -> Counter[Candidate]:
+def _fill(needs: GangNeeds, nodes: Sequence[Candidate], team: int, landmark: str) -> Counter[Candidate]:
     members: Counter[Candidate] = Counter()
     left, trips = needs.workers, round_trips_in_step(-(-needs.workers // team))
 

@@ -26,7 +26,7 @@ from drumline.control.effects import (
     Refuse,
     Reply,
     RequestId,
-    Ticked,
+    TimePassed,
     Write,
     Written,
 )
@@ -138,7 +138,7 @@ class ControllerServer:
         last = time.monotonic()
         while not (machine.stale and machine.is_settled):
             now = time.monotonic()
-            self._feed(Ticked(now - last))
+            self._feed(TimePassed(now - last))
             last = now
             await asyncio.sleep(TICK_S)
         log.error("%s", machine.stale)

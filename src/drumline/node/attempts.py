@@ -10,7 +10,7 @@ ENDED_JOBS_REMEMBERED = 1024
 
 
 class Attempts:
-    """A new job can reach the node before the controller's word of it does, so strangers get a grace."""
+    """A new job can call before the controller announces it, so an unknown job is served for a while."""
 
     def __init__(self) -> None:
         self._current: dict[str, int] = {}

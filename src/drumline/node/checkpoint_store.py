@@ -20,9 +20,9 @@ import xxhash
 from drumline.errors import DataLostError, Error, OutOfSpaceError
 from drumline.node.disk import off_loop
 from drumline.protocol.control_messages import Replica
-from drumline.protocol.node_messages import ListParts, Part
+from drumline.protocol.node_messages import CopyArtifact, ListParts, Part, PruneArtifacts, ReadPart
 from drumline.protocol.store_messages import Range
-from drumline.protocol.types import Artifact, NodeInfo
+from drumline.protocol.types import Artifact
 from drumline.rpc.pool import ConnectionPool
 from drumline.rpc.retry import every
 from drumline.storage import artifact_files as files
@@ -41,7 +41,7 @@ Source = Callable[[], AsyncIterator[bytes | memoryview]]
 
 
 @dataclass(eq=False)
-class _Held:
+class _HeldArtifact:
     layout: ArtifactLayout
     revision: int | None = None
 
@@ -58,7 +58,7 @@ class CheckpointStore:
     ) -> None:
         self._folder, self._pool = folder, pool
         self._read_object, self._report_lost = read_object, report_lost
-        self._held: dict[Artifact, _Held] = {}
+        self._held: dict[Artifact, _HeldArtifact] = {}
         self._users: Counter[Path] = Counter()  # Of each file: held artifacts, and those being written.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
         self._draft_numbers = itertools.count()
@@ -74,7 +74,7 @@ class CheckpointStore:
             log.warning("removing %d unfinished or damaged files from %s", len(leftovers), self._folder)
             files.remove(leftovers)
         for layout, revision in found:
-            self._held[layout.artifact] = _Held(layout, revision)
+            self._held[layout.artifact] = _HeldArtifact(layout, revision)
             self._users.update(layout.files)
 
     def list_parts(self, artifact: Artifact) -> list[Part]:
@@ -89,7 +89,8 @@ class CheckpointStore:
             sources[part.digest] += [partial(self._from_store, *where, part.size) for where in part.objects]
         await self._store(ArtifactManifest(artifact, {part.digest: part.size for part in parts}), sources)
 
-    async def copy(self, artifact: Artifact, revision: int, holders: Sequence[NodeInfo]) -> None:
+    async def copy(self, order: CopyArtifact) -> None:
+        artifact, holders = order.artifact, order.holders
         problem: Error = DataLostError(f"no holder of {artifact.owner} at step {artifact.step} is alive")
         for holder in holders:
             try:
@@ -108,7 +109,7 @@ class CheckpointStore:
             for part in parts
         }
         await self._store(ArtifactManifest(artifact, {part.digest: part.size for part in parts}), sources)
-        await self.note_commit(artifact, revision)
+        await self.note_commit(artifact, order.revision)
 
     async def note_commit(self, artifact: Artifact, revision: int) -> None:
         async with self._naming:
@@ -120,13 +121,14 @@ class CheckpointStore:
                 if noted is not None:
                     await off_loop(files.remove, [held.layout.commit_note(noted)])
 
-    async def read(self, artifact: Artifact, digest: str, offset: int, length: int) -> bytes:
+    async def read(self, request: ReadPart) -> bytes:
+        artifact, digest, offset, length = request.artifact, request.digest, request.offset, request.length
         held = self._find(artifact)
         if (extent := held.layout.parts.get(digest)) is None:
             raise DataLostError(f"{artifact.owner} at step {artifact.step} has no part {digest}")
         # Checked once for each reader, at its last chunk, when the rest is in the page cache.
         if offset + length > extent.size and not await off_loop(files.matches, extent, digest):
-            await self._condemn(held)
+            await self._discard_damaged(held)
             raise DataLostError("its copy is damaged")
         try:
             return await off_loop(files.read, extent, offset, length)
@@ -134,15 +136,12 @@ class CheckpointStore:
             await self._verify(held)
             raise DataLostError(f"its copy cannot be read: {error}") from None
 
-    async def prune(self, owner: str, keep: Artifact | None, ended: bool) -> None:
-        def is_obsolete(artifact: Artifact) -> bool:
-            return (
-                artifact.owner == owner
-                and artifact != keep
-                and (ended or not keep or artifact.order < keep.order)
-            )
-
-        await self._drop([held for artifact, held in self._held.items() if is_obsolete(artifact)])
+    async def prune(self, order: PruneArtifacts) -> None:
+        keep = order.keep
+        others = (artifact for artifact in self._held if artifact.owner == order.owner and artifact != keep)
+        await self._drop(
+            [self._held[each] for each in others if order.ended or not keep or each.order < keep.order]
+        )
 
     async def scrub_forever(self) -> None:
         """Find damage while other copies can still replace this one."""
@@ -151,28 +150,28 @@ class CheckpointStore:
                 await asyncio.sleep(sum(part.size for part in held.layout.parts.values()) / SCRUB_BYTES_PER_S)
                 await self._verify(held)
 
-    def _find(self, artifact: Artifact) -> _Held:
+    def _find(self, artifact: Artifact) -> _HeldArtifact:
         if artifact not in self._held:
             raise DataLostError(f"it holds no copy of {artifact.owner} at step {artifact.step}")
         return self._held[artifact]
 
-    def _is_held(self, held: _Held) -> bool:
+    def _is_held(self, held: _HeldArtifact) -> bool:
         return self._held.get(held.layout.artifact) is held
 
-    async def _verify(self, held: _Held) -> None:
+    async def _verify(self, held: _HeldArtifact) -> None:
         try:
             if self._is_held(held) and not await off_loop(files.is_intact, held.layout):
-                await self._condemn(held)
+                await self._discard_damaged(held)
         except OSError as error:
             log.warning("could not check %s: %s", held.layout.path, error)
 
-    async def _condemn(self, held: _Held) -> None:
+    async def _discard_damaged(self, held: _HeldArtifact) -> None:
         if self._is_held(held):
             log.error("discarding the damaged copy of %s", held.layout.artifact)
             self._report_lost(held.layout.artifact)
             await self._drop([held])
 
-    async def _drop(self, dropped: list[_Held]) -> None:
+    async def _drop(self, dropped: list[_HeldArtifact]) -> None:
         released: list[Path] = []
         for held in dropped:
             del self._held[held.layout.artifact]
@@ -201,6 +200,7 @@ class CheckpointStore:
         drafts: dict[Path, Path] = {}  # By final name.
         async with self._naming:  # A deletion that is under way must not take a part that is then reused.
             self._users.update(layout.files)
+        is_published = False
         try:
             with self._disk_errors():
                 await self._write_drafts(layout, sources, drafts)
@@ -208,16 +208,11 @@ class CheckpointStore:
                 async with self._naming:
                     if layout.artifact not in self._held:  # A repeat of the request may have overtaken this.
                         await off_loop(files.publish, self._folder, drafts)
-                        self._held[layout.artifact] = _Held(layout)
-                        return
-        except BaseException:
-            await self._abandon(layout, drafts)
-            raise
-        await self._abandon(layout, drafts)
-
-    async def _abandon(self, layout: ArtifactLayout, drafts: dict[Path, Path]) -> None:
-        async with self._naming:
-            await self._release(list(layout.files), also_remove=list(drafts.values()))
+                        self._held[layout.artifact], is_published = _HeldArtifact(layout), True
+        finally:
+            if not is_published:
+                async with self._naming:
+                    await self._release(list(layout.files), also_remove=list(drafts.values()))
 
     async def _write_drafts(
         self, layout: ArtifactLayout, sources: dict[str, list[Source]], drafts: dict[Path, Path]
@@ -244,7 +239,7 @@ class CheckpointStore:
         return self._folder / f"{next(self._draft_numbers)}.draft"
 
     def _older_copies(self, digest: str) -> list[Source]:
-        """Of a small part. A large one is shared, not copied."""
+        """The copies of a small part in other artifacts. A large part's file is shared instead."""
         layouts = (held.layout for held in self._held.values())
         extents = (layout.parts[digest] for layout in layouts if digest in layout.parts)
         return [partial(_from_disk, extent) for extent in extents if extent.size < files.PACKED_PART_BYTES]

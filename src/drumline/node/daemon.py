@@ -101,15 +101,11 @@ class NodeDaemon:
         membership.obey(
             NoteCommit, lambda order: self._checkpoints.note_commit(order.artifact, order.revision)
         )
-        membership.obey(
-            CopyArtifact, lambda order: self._checkpoints.copy(order.artifact, order.revision, order.holders)
-        )
-        membership.obey(
-            PruneArtifacts, lambda order: self._checkpoints.prune(order.owner, order.keep, order.ended)
-        )
+        membership.obey(CopyArtifact, self._checkpoints.copy)
+        membership.obey(PruneArtifacts, self._checkpoints.prune)
         self._routes = Routes()
         self._routes.add(HoldArtifact, self._hold_artifact)
-        self._routes.add(ReadPart, self._read_part)
+        self._routes.add(ReadPart, lambda _, request: self._checkpoints.read(request))
         self._routes.add(ListParts, lambda _, request: self._checkpoints.list_parts(request.artifact))
         self._store.add_routes(self._routes)
         self._workers.add_routes(self._routes)
@@ -222,6 +218,3 @@ class NodeDaemon:
         if request.caller:
             self._check_caller(request.caller)
         await self._checkpoints.hold(request.artifact, request.parts)
-
-    async def _read_part(self, _: Connection, request: ReadPart) -> bytes:
-        return await self._checkpoints.read(request.artifact, request.digest, request.offset, request.length)

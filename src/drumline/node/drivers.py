@@ -107,7 +107,7 @@ class Drivers:
                 await disk.off_loop(self._log_of(order.caller).write_text, f"drumline: {problem}\n")
             await asyncio.sleep(FAILED_START_PAUSE_S)
             code = None
-        with contextlib.suppress(Error):  # A refusal is an answer too: the attempt was over already.
+        with contextlib.suppress(Error):  # A refusal means that the attempt was over already.
             await self._report(DriverEnded(order.caller, code))
         driver.reported = True
 
@@ -135,5 +135,7 @@ class Drivers:
                 preexec_fn=linux.adopt_orphans,
             )
         outcome = await driver.process.ended
-        await asyncio.wait([recorded], timeout=LAST_OUTPUT_WAIT_S)  # Readers take an ended log for whole.
+        await asyncio.wait(
+            [recorded], timeout=LAST_OUTPUT_WAIT_S
+        )  # The log must be whole before the end is told.
         return _reported_code(outcome)

@@ -27,11 +27,11 @@ WITNESS_WRITE_GAP_S = 2.0
 WITNESS_WRITE_GAP_RESTS = 20  # Longer on a crowded host, since all of its nodes hear of every commit.
 
 
-class _Versioned(Struct):
+class _Formatted(Struct):
     format: int
 
 
-class Allegiance(_Versioned):
+class Allegiance(_Formatted):
     cluster: str | None = None
     highest_term: int = 0
     witness: Witness | None = None
@@ -99,7 +99,7 @@ class NodeFolder:
     def _read_allegiance(self) -> Allegiance:
         try:
             record = self._record.read_bytes()
-            if (found := msgspec.json.decode(record, type=_Versioned).format) != FORMAT:
+            if (found := msgspec.json.decode(record, type=_Formatted).format) != FORMAT:
                 raise Error(f"{self.path} has format {found}, and this version of Drumline reads {FORMAT}")
             return msgspec.json.decode(record, type=Allegiance)
         except FileNotFoundError:

@@ -44,7 +44,7 @@ class _Parent:
 
 
 class Forker:
-    """With `stay_warm` the parent always runs. Without, an idle node is spared its memory."""
+    """Owns one warm parent. Unless `stay_warm`, it ends the parent when idle, to save memory."""
 
     def __init__(self, processes: Processes, stay_warm: bool, preload: Preload = PLAIN) -> None:
         self._processes, self._preload = processes, preload

@@ -1,4 +1,4 @@
-"""The node's standing with the leading controller: registration, heartbeats, and whose orders count."""
+"""The node's session with the leading controller: registration, heartbeats, and fencing of orders."""
 
 import asyncio
 import logging

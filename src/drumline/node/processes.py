@@ -31,7 +31,7 @@ class Exit(NamedTuple):
 
 
 class Process:
-    """A descendant that nobody reaps before `ended` is set, so its pid stays its own."""
+    """A descendant. It is not reaped before `ended` is set, so its pid cannot be reused until then."""
 
     def __init__(self, pid: int) -> None:
         self.pid = pid

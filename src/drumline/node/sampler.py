@@ -52,7 +52,7 @@ class Sampler:
 
 
 def _stretch_by_strangers(leased_slots: int) -> float:
-    """Other programs would share the cores with members, though a sample is too short to be interrupted."""
+    """Other programs would slow members down. A sample is too short to show that, so count their threads."""
     strangers = linux.runnable_threads() - leased_slots - OWN_THREADS
     return 1 + max(strangers, 0) / (os.cpu_count() or 1)
 

@@ -34,7 +34,7 @@ Stream = Literal["stdout", "stderr"]
 STREAMS: tuple[Stream, ...] = ("stdout", "stderr")
 
 
-class _Worker:
+class _WorkerProcess:
     def __init__(self, lease: Lease, listener: Connection, preload: Preload) -> None:
         self.lease, self.preload = lease, preload
         self.listener = listener
@@ -75,7 +75,7 @@ class Workers:
         self._tasks, self._forkers, self._site_of = tasks, forkers, site_of
         self._check_caller, self._report_ended = check_caller, report_ended
         self._table = LeaseTable()
-        self._running: dict[str, _Worker] = {}
+        self._running: dict[str, _WorkerProcess] = {}
         self._assigned = asyncio.Event()
         self._expiry_timer: asyncio.TimerHandle | None = None
 
@@ -140,7 +140,7 @@ class Workers:
             raise FencedError(f"lease {request.lease} has ended, or never reached its node")
         if lease.id not in self._running:
             self._table.use(lease.id)
-            self._running[lease.id] = _Worker(lease, connection, request.preload)
+            self._running[lease.id] = _WorkerProcess(lease, connection, request.preload)
             self._tasks.spawn(self._run(self._running[lease.id]))
         worker = self._running[lease.id]
         worker.listener = connection
@@ -159,7 +159,7 @@ class Workers:
         if (worker := self._running.get(request.lease)) and worker.process:
             worker.process.signal(request.signal)
 
-    async def _run(self, worker: _Worker) -> None:
+    async def _run(self, worker: _WorkerProcess) -> None:
         try:
             worker.report_end(await self._run_process(worker))
         except OSError as error:
@@ -168,7 +168,7 @@ class Workers:
         del self._running[worker.lease.id]
         self.end(worker.lease.id)
 
-    async def _run_process(self, worker: _Worker) -> Exit:
+    async def _run_process(self, worker: _WorkerProcess) -> Exit:
         with contextlib.ExitStack() as cleanup:
             outputs: list[int] = []
             try:

@@ -360,7 +360,7 @@ class RemoveNode(Request[None], id=127):
 
 
 class ConfirmRecords(Request[bool], id=128):
-    """An operator's word to go on from records that were restored. The answer is whether they were."""
+    """An operator confirms going on from restored records. Returns whether they had been restored."""
 
 
 class ListNodes(Request[list[NodeInfo]], id=129):

@@ -2,7 +2,7 @@
 
 One that leaves the host is TLS from its first byte. Inside a host, or with a token that opts out, the ends
 answer each other's challenges and go on in plain text. Each end decides from what it alone knows, and plain
-text needs both to agree, so nothing on the network can talk either down.
+text needs both to agree, so an attacker on the network cannot force plain text.
 """
 
 import hmac

@@ -138,7 +138,7 @@ class TlsSocket(socket.socket):
         return self._move(True, buffers)
 
     def sendall(self, data: Any) -> None:  # type: ignore[override]
-        # A finalizer may send in the middle of a send. So whoever is sending also sends for the latecomer.
+        # A finalizer may send in the middle of a send, so data is queued, and the lock's holder sends it all.
         self._queued.append(memoryview(data))
         while self._queued and self._sending.acquire(blocking=False):
             try:
@@ -155,7 +155,7 @@ class TlsSocket(socket.socket):
                 self._sending.release()
 
     def recvmsg_into(self, buffers: Iterable[Any]) -> tuple[int, list[Any], int, None]:  # type: ignore[override]
-        """Ask for no more than the peer has to send without being asked again."""
+        """The buffers must hold no more than the peer will send before it waits for an answer."""
         return self._move(False, buffers), [], 0, None
 
     def recv_into(self, buffer: Any) -> int:  # type: ignore[override]

@@ -37,7 +37,7 @@ class ClusterLink:
     def __init__(self, key: bytes, job: Caller | OpenJob, is_driver: bool, versions: dict[str, str]) -> None:
         self.key, self.routes, self.pool = key, Routes(), ConnectionPool(key)
         self.nodes: dict[str, NodeInfo] = {}
-        self.on_new_leader: list[Callable[[], None]] = []  # A new leader knows nothing that was only told.
+        self.on_new_leader: list[Callable[[], None]] = []  # To repeat notices, which no leader stores.
         self.closed = False
         self._job, self._is_driver, self._versions = job, is_driver, versions
         self._leader_connection: Connection | None = None

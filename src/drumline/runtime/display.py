@@ -5,7 +5,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple, TextIO
 
 from drumline.protocol.status_messages import GangProgress, Progress, StageProgress
 
@@ -97,24 +97,18 @@ def _gang_line(gang: GangProgress, meter: _Meter) -> _Line:
 
 
 class _Cell:
-    """Jupyter picks the cell for a write by its context, and that of Drumline's own thread never changes."""
+    """The running notebook cell. Jupyter finds it by a context variable, which Drumline's thread lacks."""
 
     def __init__(self) -> None:
         self._context = contextvars.copy_context()
+        if (ipython := sys.modules.get("IPython")) and (shell := ipython.get_ipython()):
+            shell.events.register("pre_run_cell", self._on_begun)
 
-    @property
-    def context(self) -> contextvars.Context:
-        return self._context.copy()  # One context cannot be entered by two threads.
+    def write(self, target: TextIO, text: str) -> None:
+        self._context.copy().run(target.write, text)  # One context cannot be entered by two threads.
 
-    def on_begun(self, _: object) -> None:
+    def _on_begun(self, _: object) -> None:
         self._context = contextvars.copy_context()
-
-
-def _running_cell() -> _Cell:
-    cell = _Cell()
-    if (ipython := sys.modules.get("IPython")) and (shell := ipython.get_ipython()):
-        shell.events.register("pre_run_cell", cell.on_begun)
-    return cell
 
 
 class ProgressDisplay:
@@ -127,7 +121,7 @@ class ProgressDisplay:
         self._plain_after_s = PLAIN_AFTER_S
         self._plain_lines: set[str] = set()
         self._live: Live | None = None
-        self._cell = _running_cell()
+        self._cell = _Cell()
 
     def refresh(self) -> None:
         now = self._clock()
@@ -146,7 +140,7 @@ class ProgressDisplay:
     def print(self, stream: str, text: str) -> None:
         """Write lines to "stdout" or "stderr", above the live display if there is one."""
         target = sys.stdout if stream == "stdout" else sys.stderr
-        self._cell.context.run(target.write, text if text.endswith("\n") else text + "\n")
+        self._cell.write(target, text if text.endswith("\n") else text + "\n")
         target.flush()
 
     def close(self) -> None:

@@ -23,7 +23,7 @@ class Loans:
             self._tell(only_wait, is_waiting)
 
     def forget(self, lease: str) -> None:
-        """The lease is ending. It stays lent until then, so that no borrower is cut short for it."""
+        """The lease is ending. It stays lent until then, so that its borrowers are not preempted in vain."""
         self._waits.pop(lease, None)
 
     def tell_again(self) -> None:

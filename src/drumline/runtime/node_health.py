@@ -37,7 +37,7 @@ class NodeHealth:
         self.set_shunned(node, False)
 
     def blame(self, reader: str | None, source: str, shunned: Collection[str], now: float) -> str | None:
-        """Note a failed read, and return the node to do without, if any. A reader of None is no executor."""
+        """Note a failed read, and return the node to avoid, if any. Only executors count as readers."""
         failed_at = {pair: at for pair, at in self._read_failed_at.items() if now - at < MEMORY_S}
         self._read_failed_at = failed_at
         if now - failed_at.setdefault((reader, source), now) < SAME_FAILURE_S:

@@ -52,7 +52,7 @@ def _fill_cache(cached: Any, state: dict[str, Any]) -> None:
     vars(cached).update(state, cache_parameters=cached.cache_parameters)
 
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Keeps the file names of functions, which cloudpickle drops and tracebacks need."""
 
     dispatch_table = ChainMap(
@@ -64,7 +64,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 def dumps(obj: object, what: str, on_buffer: Callable[[pickle.PickleBuffer], object] | None = None) -> bytes:
     file = io.BytesIO()
     try:
-        _Pickler(file, protocol=5, buffer_callback=on_buffer).dump(obj)
+        _CodePickler(file, protocol=5, buffer_callback=on_buffer).dump(obj)
     except Exception as error:
         raise PicklingError(
             f"{what} cannot be pickled, so it cannot be sent to another process: {error}{_culprit(obj)}. "

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Callable
-from typing import Literal
+from typing import Any, Literal
 
 from drumline.daemons import allow_many_files
 from drumline.errors import ActorDiedError, Error
@@ -37,25 +37,17 @@ class WorkerLink:
     def __init__(self, lease: Lease, node: NodeInfo, label: str) -> None:
         self.lease, self.node, self.label = lease, node, label
         self.connection: Connection | None = None
-        self.end: WorkerEnded | None = None
-        self._end_known = asyncio.Event()
-
-    async def wait_for_end(self) -> WorkerEnded:
-        await self._end_known.wait()
-        assert self.end
-        return self.end
+        self.end: asyncio.Future[WorkerEnded] = asyncio.get_running_loop().create_future()
 
     def note_end(self, end: WorkerEnded) -> None:
-        self.end = end
-        self._end_known.set()
+        self.end.set_result(end)
         if self.connection:
             self.connection.abort()
 
     def death(self) -> str:
-        assert self.end
-        if self.end.cause == "aborted":
-            return self.end.detail
-        return f"{self.label or 'a worker'} on node {self.node.id} died: {self.end.detail or self.end.cause}"
+        if (end := self.end.result()).cause == "aborted":
+            return end.detail
+        return f"{self.label or 'a worker'} on node {self.node.id} died: {end.detail or end.cause}"
 
 
 class WorkerLinks:
@@ -87,11 +79,11 @@ class WorkerLinks:
         self._links[lease.id] = link = WorkerLink(lease, node, label)
         try:
             with BackgroundTasks() as tasks:
-                starting, ending = tasks.spawn(self._start(link, preload)), tasks.spawn(link.wait_for_end())
-                await asyncio.wait([starting, ending], return_when=asyncio.FIRST_COMPLETED)
-                if link.connection is None or link.end:
-                    await ending
-                    raise ActorDiedError(link.death())
+                either: list[asyncio.Future[Any]] = [tasks.spawn(self._start(link, preload)), link.end]
+                await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+            if link.connection is None or link.end.done():
+                await asyncio.shield(link.end)
+                raise ActorDiedError(link.death())
         except BaseException:
             self.stop(lease)
             raise
@@ -124,10 +116,8 @@ class WorkerLinks:
         links = list(self._links.values())
         for link in links:
             self.stop(link.lease)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(LAST_OUTPUT_TIMEOUT_S):
-                for link in links:
-                    await link.wait_for_end()
+        if links:
+            await asyncio.wait([link.end for link in links], timeout=LAST_OUTPUT_TIMEOUT_S)
 
     async def _start(self, link: WorkerLink, preload: Preload) -> None:
         cluster, lease = self._cluster, link.lease

@@ -30,7 +30,7 @@ def digest_of(data: bytes | bytearray | memoryview) -> str:
 def _in_order_of_choice(
     nodes: Sequence[NodeInfo], owner: str, prefer: Sequence[str], busy: Container[str]
 ) -> list[NodeInfo]:
-    """After the preferred, an order of the owner's own: owners spread out, and each keeps its holders."""
+    """The preferred first. The rest are ordered by a hash, so owners spread out and each keeps its nodes."""
     places = {node_id: place for place, node_id in enumerate(dict.fromkeys(prefer))}
     return sorted(
         nodes,

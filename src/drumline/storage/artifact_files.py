@@ -104,7 +104,7 @@ def is_intact(layout: ArtifactLayout) -> bool:
 
 @contextlib.contextmanager
 def _damage_suppressed() -> Iterator[None]:
-    """Only a file that is gone or unreadable is damaged. A shortage of descriptors condemns nothing."""
+    """Only a file that is gone or unreadable is damaged. Other errors, such as EMFILE, are raised."""
     try:
         yield
     except OSError as error:

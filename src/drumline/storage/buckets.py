@@ -22,7 +22,7 @@ Read = Callable[[int, int], memoryview]  # Takes an offset and a length in the o
 
 
 def aligned(offset: int) -> int:
-    """Each piece is padded to this."""
+    """Round up to the multiple of 8 bytes to which each piece is padded."""
     return (offset + 7) & ~7
 
 

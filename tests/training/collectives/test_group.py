@@ -21,7 +21,7 @@ from drumline.training.collectives.group import (
     PeerLostError,
 )
 from drumline.training.collectives.link import Link
-from drumline.training.collectives.routes import PAIRS, Route, Routes
+from drumline.training.collectives.routes import PAIRS, Route, SumRoutes
 from drumline.training.collectives.waiting import BRIEF_SPIN_S, LONG_SPIN_S
 
 
@@ -102,7 +102,7 @@ def added_in_order(vectors):
 @pytest.mark.parametrize("is_far", [False, True], ids=["plain", "encrypted"])
 def test_every_route_adds_in_the_same_order_on_any_placement(route, nodes, is_far, monkeypatch):
     monkeypatch.setattr(handshake, "_needs_tls", lambda sock, _: is_far and sock.family != socket.AF_UNIX)
-    monkeypatch.setattr(Routes, "choose", lambda *_: route)
+    monkeypatch.setattr(SumRoutes, "choose", lambda *_: route)
     monkeypatch.setattr(hubs, "SEGMENT_BYTES", 2**20)
     counts = [0, 1, 2, 10_499, 40_001, 1, 300_001, 7]
 
@@ -119,7 +119,7 @@ def test_every_route_adds_in_the_same_order_on_any_placement(route, nodes, is_fa
 
 
 def test_a_node_sends_one_vector_and_shares_memory_with_no_other(monkeypatch):
-    monkeypatch.setattr(Routes, "choose", lambda *_: Route("hubs", 2))
+    monkeypatch.setattr(SumRoutes, "choose", lambda *_: Route("hubs", 2))
 
     def member(group):
         def sent():
@@ -273,7 +273,7 @@ def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node, slow_network, 
     nodes = [rank // per_node for rank in range(size)]
     [(with_hubs, slow)] = set(run(size, member, nodes=nodes, spans_hosts=True))
     assert with_hubs
-    monkeypatch.setattr(Routes, "choose", lambda *_: PAIRS)
+    monkeypatch.setattr(SumRoutes, "choose", lambda *_: PAIRS)
     assert set(run(size, member)) == {(False, slow)}
 
 
@@ -336,7 +336,7 @@ def test_members_that_fill_a_host_sleep_on_cores_of_their_own(cores, is_bound, s
     ],
 )
 def test_the_route_follows_the_gang_and_the_vector(nodes, per_node, size, route):
-    routes = Routes([Peer("", str(node), str(node)) for node in range(nodes) for _ in range(per_node)])
+    routes = SumRoutes([Peer("", str(node), str(node)) for node in range(nodes) for _ in range(per_node)])
     routes.round_trip_s = 0.001
     assert routes.choose(size) == route
     assert len(routes.partners(nodes * per_node - 1)) <= hubs.MOST_HUBS + 10

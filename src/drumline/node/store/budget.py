@@ -95,7 +95,7 @@ class Budget:
 
     def unpin(self, extent: Extent) -> list[Effect]:
         extent.pins -= 1
-        if extent.named and not extent.on_disk and not self._waiting:  # Once for each map and reducer.
+        if extent.named and not extent.on_disk and not self._waiting:  # The common case, kept quick.
             return []
         return self._reclaim(extent) + self._advance()
 
@@ -146,7 +146,7 @@ class Budget:
             return []
         size = rounded(extent.size)
         over_limit = 0 if extent.temporary else self._object_bytes + size - self._object_limit
-        # With enough bytes free but no hole for them, move as much again.
+        # If enough bytes are free but no hole fits, evict the extent's whole size.
         short = over_limit if over_limit > 0 else size - self._free.bytes if size > self._free.bytes else size
         victims = []
         for victim in self._candidates(extent, cached_too=over_limit <= 0):

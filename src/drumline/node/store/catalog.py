@@ -14,7 +14,7 @@ from drumline.protocol.store_messages import Keep, ObjectInfo, UnreadableError
 
 log = logging.getLogger(__name__)
 
-# Nothing tells this node when the original is deleted.
+# A cached copy expires, because nothing tells this node when the original is deleted.
 CACHE_LIFE_S = 5.0
 
 

@@ -30,7 +30,7 @@ class Spread:
 
 
 class Pace:
-    """A read takes about as long as the client has left between reads, but never outlasts the next one."""
+    """Spreads a read over the usual gap between the client's reads. The next read ends the spreading."""
 
     def __init__(self) -> None:
         self._begun_at: deque[float] = deque(maxlen=3)

@@ -38,7 +38,7 @@ class Replicas:
         """Copy the ranges with these indexes out of what was gathered, in the background."""
         starts = [0, *itertools.accumulate(wanted.length for wanted in ranges)]
         new = {ranges[at]: starts[at] for at in kept if self._is_worth_keeping(ranges[at])}
-        # One at a time, or a slow disk would leave ever more reads pinned while room is made.
+        # One copy at a time: each pins its read while room is made, which takes long on a slow disk.
         if new and gathered.offset is not None and (self._copying is None or self._copying.done()):
             self._catalog.space.budget.pin(gathered)
             self._copying = self._catalog.space.tasks.spawn(self._copy(new, gathered))

@@ -24,7 +24,7 @@ from drumline.rpc.connection import Connection, Routes, Server
 from drumline.rpc.frames import FencedError
 from drumline.rpc.sockets import scatter_async
 
-# A reader must hear a refusal well before it would take this store for silent.
+# Well below a reader's timeout, so that it gets a refusal and does not blame this store.
 ARRIVAL_S = m.SILENT_SOURCE_S / 3
 
 
@@ -167,7 +167,7 @@ class StoreService:
         return self._hand_over(connection, request.client, extent)
 
     async def _await_arrival(self, ranges: list[m.Range]) -> None:
-        """Nodes that are told at the same time begin in any order, so the fetch may be yet to begin."""
+        """Wait briefly for objects that this node was told to fetch. A reader may ask before that begins."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(ARRIVAL_S):
                 for name in (wanted.name for wanted in ranges):

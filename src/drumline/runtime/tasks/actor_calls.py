@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Hashable
 
 from drumline.runtime.tasks.dispatch import MAX_BATCH_BYTES, MAX_BATCH_CALLS, MAX_MACHINE_LOSSES
-from drumline.runtime.tasks.references import Task
+from drumline.runtime.tasks.references import TaskRecord
 
 
 class ActorCalls:
@@ -13,14 +13,14 @@ class ActorCalls:
     def __init__(self, max_restarts: int) -> None:
         self._restarts_left = max_restarts  # Negative for no limit.
         self._failed_starts = 0
-        self._queues: dict[Hashable, deque[Task]] = {}
-        self._running: dict[int, Task] = {}
+        self._queues: dict[Hashable, deque[TaskRecord]] = {}
+        self._running: dict[int, TaskRecord] = {}
         self._has_run = self._built = False
 
-    def add(self, caller: Hashable, task: Task) -> None:
+    def add(self, caller: Hashable, task: TaskRecord) -> None:
         self._queues.setdefault(caller, deque()).append(task)
 
-    def take_constructor(self, task: Task) -> list[Task]:
+    def take_constructor(self, task: TaskRecord) -> list[TaskRecord]:
         if self._has_run or task.missing or not task.pending:
             return []
         self._has_run, self._running = True, {task.call.id: task}
@@ -29,11 +29,11 @@ class ActorCalls:
     def built(self) -> None:
         self._built, self._failed_starts = True, 0
 
-    def take_batch(self) -> list[Task]:
+    def take_batch(self) -> list[TaskRecord]:
         """One batch at a time, so that a crash takes as few calls as it can with it."""
         if self._running or not self._built:
             return []
-        tasks: list[Task] = []
+        tasks: list[TaskRecord] = []
         size = 0
         for caller in list(self._queues):
             queue = self._queues.pop(caller)
@@ -50,13 +50,13 @@ class ActorCalls:
         self._running = {task.call.id: task for task in tasks}
         return tasks
 
-    def is_running(self, task: Task) -> bool:
+    def is_running(self, task: TaskRecord) -> bool:
         return task.call.id in self._running
 
-    def reported(self, done: list[int]) -> list[Task]:
+    def reported(self, done: list[int]) -> list[TaskRecord]:
         return [self._running.pop(call) for call in done]
 
-    def ended(self, for_good: bool) -> tuple[bool, list[Task]]:
+    def ended(self, for_good: bool) -> tuple[bool, list[TaskRecord]]:
         """Return whether to start it again, and the calls that fail."""
         if for_good:
             again = False

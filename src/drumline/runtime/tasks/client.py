@@ -50,7 +50,7 @@ class Client:
         clients_by_driver[driver] = self
 
     def new_ids(self, count: int) -> int:
-        """Return the first of a run."""
+        """Return the first of `count` consecutive ids."""
         if self._thread.failure:
             raise self._thread.fresh_failure()
         with self._id_lock:

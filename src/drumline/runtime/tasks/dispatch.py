@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import NamedTuple
 
-from drumline.runtime.tasks.references import Task
+from drumline.runtime.tasks.references import TaskRecord
 
 BATCH_S = 0.002
 MAX_BATCH_CALLS = 1000
@@ -23,7 +23,7 @@ class Fault(Enum):
 
 class Send(NamedTuple):
     lease: str
-    tasks: list[Task]
+    tasks: list[TaskRecord]
 
 
 class Want(NamedTuple):
@@ -39,7 +39,7 @@ class Interrupt(NamedTuple):
 
 
 class GiveUp(NamedTuple):
-    task: Task
+    task: TaskRecord
     why: str
 
 
@@ -47,8 +47,8 @@ Instruction = Send | Want | ReleaseLease | Interrupt | GiveUp
 
 
 @dataclass(eq=False)
-class _Worker:
-    running: dict[int, Task] = field(default_factory=dict)
+class _WorkerState:
+    running: dict[int, TaskRecord] = field(default_factory=dict)
     revoked: bool = False
     interrupted: bool = False
 
@@ -65,13 +65,13 @@ class Dispatcher:
     """
 
     def __init__(self) -> None:
-        self._queues: defaultdict[int, deque[Task]] = defaultdict(deque)  # By depth.
+        self._queues: defaultdict[int, deque[TaskRecord]] = defaultdict(deque)  # By depth.
         self._queued = 0
-        self._workers: dict[str, _Worker] = {}
+        self._workers: dict[str, _WorkerState] = {}
         self._idle_since: dict[str, float] = {}  # Longest idle first.
         self._busy = 0
         self._seconds: dict[str, float] = {}  # What each function took last time.
-        self._cancelled: dict[Task, bool] = {}  # Whether by force.
+        self._cancelled: dict[TaskRecord, bool] = {}  # Whether by force.
         self._wanted = self._failed_starts = 0
         self._instructions: list[Instruction] = []
 
@@ -79,12 +79,12 @@ class Dispatcher:
     def has_idle_workers(self) -> bool:
         return bool(self._idle_since)
 
-    def add(self, task: Task) -> None:
+    def add(self, task: TaskRecord) -> None:
         self._queues[task.call.depth].append(task)
         self._queued += 1
 
     def granted(self, lease: str) -> None:
-        self._workers[lease] = _Worker()
+        self._workers[lease] = _WorkerState()
 
     def started(self, lease: str, now: float) -> None:
         self._failed_starts = 0
@@ -105,7 +105,7 @@ class Dispatcher:
             if not worker.running:
                 self._release(lease)
 
-    def cancelled(self, task: Task, force: bool) -> None:
+    def cancelled(self, task: TaskRecord, force: bool) -> None:
         self._cancelled[task] = force
 
     def insisted(self, ref: int) -> None:
@@ -115,7 +115,7 @@ class Dispatcher:
 
     def reported(
         self, lease: str, done: list[int], seconds: float, unstarted: list[int], now: float
-    ) -> list[Task]:
+    ) -> list[TaskRecord]:
         """Return the tasks of `done`, or nothing if the worker has been given up on."""
         worker = self._workers.get(lease)
         if worker is None or not worker.running:
@@ -184,11 +184,11 @@ class Dispatcher:
             instructions.insert(0, Want(wanted))  # First, or a released lease would be granted again.
         return instructions
 
-    def _take_batch(self) -> list[Task]:
+    def _take_batch(self) -> list[TaskRecord]:
         # Deepest first: their parents are waiting, each in a process of its own.
         queue = self._queues[depth := max(self._queues)]
         share = min(-(-self._queued // len(self._workers)), MAX_BATCH_CALLS)
-        tasks: list[Task] = []
+        tasks: list[TaskRecord] = []
         seconds, size = 0.0, 0
         while queue and len(tasks) < share and seconds < BATCH_S and size < MAX_BATCH_BYTES:
             task = queue[0]
@@ -207,7 +207,7 @@ class Dispatcher:
             del self._queues[depth]
         return tasks
 
-    def _requeue(self, tasks: list[Task]) -> None:
+    def _requeue(self, tasks: list[TaskRecord]) -> None:
         for task in reversed(tasks):
             self._queues[task.call.depth].appendleft(task)
         self._queued += len(tasks)

@@ -16,7 +16,7 @@ from drumline.runtime.leases import LeasePools
 from drumline.runtime.loans import Loans
 from drumline.runtime.local_store import LocalStore
 from drumline.runtime.tasks import messages as m
-from drumline.runtime.tasks.references import Task, Waiter
+from drumline.runtime.tasks.references import TaskRecord, Waiter
 from drumline.runtime.tasks.worker_pools import ActorSupervisor, JobState, WorkerOwner, WorkerPool
 
 IDS_FOR_EACH_PROCESS = 2**40
@@ -80,7 +80,7 @@ class TaskManager:
         self._cluster.on_nodes(self._on_nodes)
 
     def take_orders(self, requester: Requester, orders: list[m.Order]) -> None:
-        drops: list[int] = []  # Last, which only keeps values a little longer.
+        drops: list[int] = []  # Applied last, which is safe: values only live a little longer.
         for order in orders:
             if isinstance(order, int):
                 drops.append(order)
@@ -169,9 +169,9 @@ class TaskManager:
         actor = self._actors.get(call.actor)
         if call.role == "task":
             definition = self._job.definitions[call.function]
-            task = Task(call, call.name or definition.name, definition)
+            task = TaskRecord(call, call.name or definition.name, definition)
         else:
-            task = Task(call, call.function)
+            task = TaskRecord(call, call.function)
         self.references.submit(task)
         if requester.lease:
             self._count_holds(requester, task.results)
@@ -189,7 +189,7 @@ class TaskManager:
         largest = self._largest_node
         return f"{name} can never run: it needs {slots} slots on one node, and the largest has {largest}"
 
-    def _route(self, task: Task) -> None:
+    def _route(self, task: TaskRecord) -> None:
         call = task.call
         if not task.pending:
             return

@@ -70,7 +70,7 @@ class Put(_Compact, tag=3):
 
 class Hold(_Compact, tag=4):
     id: int
-    for_good: bool = False  # The ref was pickled out of sight, so it is kept until the job ends.
+    for_good: bool = False  # The user's own code pickled the ref, so it is kept until the job ends.
 
 
 class Cancel(_Compact, tag=5):

@@ -16,7 +16,7 @@ _UNKNOWN = failed(DataLostError, "this ref's value has been freed")
 
 
 @dataclass(slots=True, eq=False)
-class Task:
+class TaskRecord:
     call: TaskSpec
     name: str
     definition: Definition | None = None  # A method has none.
@@ -43,36 +43,36 @@ class Waiter:
         self.ids, self.missing, self.stops_at_failure = ids, count, stops_at_failure
 
 
-class _Entry:
+class _Reference:
     __slots__ = ("contains", "digest", "holds", "id", "needed", "task", "value", "waiters")
 
-    def __init__(self, ref: int, task: Task | None) -> None:
+    def __init__(self, ref: int, task: TaskRecord | None) -> None:
         self.id, self.task = ref, task
         self.holds = 1  # By processes, unfinished calls and other values. Keeps the value.
         self.needed = 0  # By finished tasks that may have to run again. Keeps the record.
         self.value: Value | None = None
         self.contains: tuple[int, ...] = ()
         self.digest = ""
-        self.waiters: dict[Task | Waiter, None] | None = None
+        self.waiters: dict[TaskRecord | Waiter, None] | None = None
 
 
 class ReferenceTable:
     """Methods record events. What is to be done then collects in `ready`, `woken`, `garbage` and `unheld`."""
 
     def __init__(self, lineage_bytes: int = LINEAGE_BYTES) -> None:
-        self.ready: deque[Task] = deque()
+        self.ready: deque[TaskRecord] = deque()
         self.woken: list[Waiter] = []
         self.garbage: list[Stored] = []
         self.unheld: list[int] = []  # Of the refs that stand for no value, such as actors'.
-        self.pending: dict[int, Task] = {}
+        self.pending: dict[int, TaskRecord] = {}
         self.argument_bytes = 0  # Of the pending tasks.
-        self._entries: dict[int, _Entry] = {}
+        self._entries: dict[int, _Reference] = {}
         self._rebuildable: defaultdict[str, set[int]] = defaultdict(set)  # By node.
-        self._lineage: OrderedDict[int, Task] = OrderedDict()  # Oldest first.
+        self._lineage: OrderedDict[int, TaskRecord] = OrderedDict()  # Oldest first.
         self._lineage_room = lineage_bytes
-        # Chains of tasks may be far deeper than Python's stack.
-        self._wanted: list[_Entry] = []
-        self._unused: list[_Entry] = []
+        # Work lists in place of recursion, since a chain of tasks may be deeper than Python's stack.
+        self._wanted: list[_Reference] = []
+        self._unused: list[_Reference] = []
 
     def __len__(self) -> int:
         return len(self._entries)
@@ -81,12 +81,12 @@ class ReferenceTable:
         entry = self._entries.get(ref)
         return entry.value if entry else _UNKNOWN
 
-    def producer(self, ref: int) -> Task | None:
+    def producer(self, ref: int) -> TaskRecord | None:
         entry = self._entries.get(ref)
         return entry.task if entry else None
 
     def put(self, ref: int, value: Value | None) -> None:
-        self._entries[ref] = entry = _Entry(ref, None)
+        self._entries[ref] = entry = _Reference(ref, None)
         if value:
             self._set(entry, value)
 
@@ -99,16 +99,16 @@ class ReferenceTable:
         self._release(refs)
         self._sweep()
 
-    def submit(self, task: Task) -> None:
-        """Its submitter holds its results. Nobody holds a constructor's."""
+    def submit(self, task: TaskRecord) -> None:
+        """Its results start with one hold, the submitter's. A constructor has no result."""
         if task.call.role != "constructor":
             for ref in task.results:
-                self._entries[ref] = _Entry(ref, task)
+                self._entries[ref] = _Reference(ref, task)
         self._start(task)
         if self._wanted:
             self._rebuild_wanted()
 
-    def settle(self, task: Task, values: list[Value]) -> None:
+    def settle(self, task: TaskRecord, values: list[Value]) -> None:
         """Record its results, or one error for all of them. Results that come too late are discarded."""
         if not task.pending:
             return self.discard(values)
@@ -174,7 +174,7 @@ class ReferenceTable:
             if (entry := self._entries[ref]).task:
                 self._unset(entry)
 
-    def _start(self, task: Task) -> None:
+    def _start(self, task: TaskRecord) -> None:
         call = task.call
         task.pending = True
         self.pending[call.id] = task
@@ -183,7 +183,7 @@ class ReferenceTable:
             self.hold(call.refs + call.needs)
         self._gather_inputs(task)
 
-    def _gather_inputs(self, task: Task) -> None:
+    def _gather_inputs(self, task: TaskRecord) -> None:
         call = task.call
         task.bytes = len(call.arguments or b"")
         if call.needs:
@@ -199,7 +199,7 @@ class ReferenceTable:
             call.inputs = inputs if task.bytes <= MAX_INPUT_BYTES else None
         self.ready.append(task)
 
-    def _await(self, entry: _Entry, waiter: Task | Waiter) -> None:
+    def _await(self, entry: _Reference, waiter: TaskRecord | Waiter) -> None:
         if entry.waiters is None:
             entry.waiters = {}
         entry.waiters[waiter] = None
@@ -221,7 +221,7 @@ class ReferenceTable:
                 why = "it came from put(), an actor, a task with max_retries=0, or a task too far back"
                 self._set(entry, failed(DataLostError, f"a value was lost and cannot be recomputed: {why}"))
 
-    def _checked(self, entry: _Entry, task: Task, value: Value) -> Value:
+    def _checked(self, entry: _Reference, task: TaskRecord, value: Value) -> Value:
         if value.stored and value.stored.digest == entry.digest:
             return value
         self.discard([value])
@@ -229,7 +229,7 @@ class ReferenceTable:
         why = why or "running the task again gave a different value"
         return failed(DataLostError, f"a result of {task.name} was lost, and {why}")
 
-    def _set(self, entry: _Entry, value: Value) -> None:
+    def _set(self, entry: _Reference, value: Value) -> None:
         entry.value = value
         if value.refs or entry.contains:
             self.hold(value.refs)
@@ -243,14 +243,14 @@ class ReferenceTable:
             if waiter.missing <= 0:
                 continue
             waiter.missing -= 1
-            if isinstance(waiter, Task):
+            if isinstance(waiter, TaskRecord):
                 if not waiter.missing and waiter.pending:
                     self._gather_inputs(waiter)
             elif not waiter.missing or (value.failure and waiter.stops_at_failure):
                 waiter.missing = 0
                 self.woken.append(waiter)
 
-    def _unset(self, entry: _Entry) -> None:
+    def _unset(self, entry: _Reference) -> None:
         if entry.value and (stored := entry.value.stored):
             self.garbage.append(stored)
             self._rebuildable[stored.node].discard(entry.id)
@@ -282,19 +282,19 @@ class ReferenceTable:
                 if task and task.call.id in self._lineage and self._entries.keys().isdisjoint(task.results):
                     self._forget(task)
 
-    def _keep(self, task: Task) -> None:
+    def _keep(self, task: TaskRecord) -> None:
         call = task.call
         for ref in call.refs + call.needs:
             if entry := self._entries.get(ref):
                 entry.needed += 1
-        if call.arguments is None:  # Nothing else could make them again.
+        if call.arguments is None:  # Large arguments cannot be recomputed, so they are held.
             self.hold(call.needs[-1:])
         self._lineage[call.id] = task
         self._lineage_room -= self._weigh(task)
         while self._lineage_room < 0:
             self._forget(next(iter(self._lineage.values())))
 
-    def _forget(self, task: Task) -> None:
+    def _forget(self, task: TaskRecord) -> None:
         call = self._lineage.pop(task.call.id).call
         self._lineage_room += task.lineage_bytes
         if not task.pending:
@@ -306,13 +306,13 @@ class ReferenceTable:
                 entry.needed -= 1
                 self._unused.append(entry)
 
-    def _weigh(self, task: Task) -> int:
+    def _weigh(self, task: TaskRecord) -> int:
         arguments = self.value(task.call.needs[-1]) if task.call.arguments is None else None
         stored_bytes = arguments.stored.size if arguments and arguments.stored else 0
         task.lineage_bytes = TASK_RECORD_BYTES + task.bytes + stored_bytes
         return task.lineage_bytes
 
-    def _detach(self, task: Task) -> None:
+    def _detach(self, task: TaskRecord) -> None:
         for ref in task.results:
             if entry := self._entries.get(ref):
                 entry.task = None

@@ -59,7 +59,7 @@ class _Options:
         return replace(self, **changes)
 
 
-class _Code:
+class _Definable:
     """A function or class. It is pickled at its first call, and reaches each worker once."""
 
     def __init__(self, target: Callable[..., Any]) -> None:
@@ -140,7 +140,7 @@ class _RemoteCode:
     OPTIONS: tuple[str, ...]
     __call__: Callable[..., NoReturn]  # It says how to call `remote` instead.
 
-    def __init__(self, code: _Code, options: _Options) -> None:
+    def __init__(self, code: _Definable, options: _Options) -> None:
         self._code, self._options = code, options
         functools.update_wrapper(self, code.target, updated=())
 
@@ -277,8 +277,8 @@ def remote(target: Any = None, /, **options: Any) -> Any:
     if inspect.isclass(target):
         for name in _methods(target):
             _refuse_async(getattr(target, name))
-        return ActorClass(_Code(target), _Options(slots=0, max_retries=0)).options(**options)
+        return ActorClass(_Definable(target), _Options(slots=0, max_retries=0)).options(**options)
     if not callable(target):
         raise TypeError(f"remote takes a function or a class, not {type(target).__name__}")
     _refuse_async(target)
-    return RemoteFunction(_Code(target), _Options(slots=1, max_retries=3)).options(**options)
+    return RemoteFunction(_Definable(target), _Options(slots=1, max_retries=3)).options(**options)

@@ -59,7 +59,7 @@ class Runner:
             self._watch_batch()
         function = calls[0].function
         while call := _take(self._queue):
-            # Early, so that a method that kills the process cannot take others' results with it.
+            # Report before another method runs, in case that one kills the process.
             if call.function != function:
                 self._report()
             running, function = call, call.function

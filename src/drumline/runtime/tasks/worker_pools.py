@@ -17,7 +17,7 @@ from drumline.runtime.tasks.actor_calls import ActorCalls
 from drumline.runtime.tasks.dispatch import Dispatcher, Fault
 from drumline.runtime.tasks.exits import ActorExit
 from drumline.runtime.tasks.messages import CreateActor, Define, Definition, Report, RunCalls, Value, failed
-from drumline.runtime.tasks.references import ReferenceTable, Task
+from drumline.runtime.tasks.references import ReferenceTable, TaskRecord
 from drumline.runtime.worker_links import WorkerLink
 
 
@@ -42,14 +42,14 @@ class JobState:
             self.references.discard(outcome.values)
 
 
-class _Worker:
+class _StartedWorker:
     """A started worker, and the functions that it has been sent."""
 
     def __init__(self, job: JobState, link: WorkerLink) -> None:
         self._job, self.link = job, link
         self._knows: set[str] = set()
 
-    def send(self, tasks: list[Task]) -> None:
+    def send(self, tasks: list[TaskRecord]) -> None:
         assert self.link.connection
         for task in tasks:
             if task.definition and task.definition.key not in self._knows:
@@ -65,7 +65,7 @@ async def _run_worker(
     job: JobState,
     owner: "WorkerOwner",
     lease: Lease,
-    on_started: Callable[[_Worker], None],
+    on_started: Callable[[_StartedWorker], None],
     label: str = "",
     preload: Preload = PLAIN,
 ) -> ActorExit:
@@ -75,9 +75,9 @@ async def _run_worker(
     except ActorDiedError as error:
         return ActorExit("not started", str(error))
     job.owners[lease.id] = owner
-    on_started(_Worker(job, link))
+    on_started(_StartedWorker(job, link))
     job.act(owner)
-    end = await link.wait_for_end()
+    end = await asyncio.shield(link.end)
     del job.owners[lease.id]
     return ActorExit(end.cause, link.death(), end.detail)
 
@@ -90,7 +90,7 @@ class WorkerPool:
         self.dispatcher = Dispatcher()
         self._pool = job.pools.add(self._on_grant, self._on_revoke, slots)
         self._leases: dict[str, Lease] = {}
-        self._workers: dict[str, _Worker] = {}
+        self._workers: dict[str, _StartedWorker] = {}
         self._loop = asyncio.get_running_loop()
         self._idle_check: asyncio.TimerHandle | None = None
 
@@ -125,7 +125,7 @@ class WorkerPool:
         if self._idle_check is None and self.dispatcher.has_idle_workers:
             self._idle_check = self._loop.call_later(dispatch.IDLE_S / 4, self._check_idle)
 
-    def _retries(self, task: Task, value: Value) -> bool:
+    def _retries(self, task: TaskRecord, value: Value) -> bool:
         if value.failure is None or value.failure.kind != TaskError.__name__:
             return False
         task.crashes += 1
@@ -145,7 +145,7 @@ class WorkerPool:
         self._job.act(self)
 
     async def _employ(self, lease: Lease) -> None:
-        def on_started(worker: _Worker) -> None:
+        def on_started(worker: _StartedWorker) -> None:
             self._workers[lease.id] = worker
             self.dispatcher.started(lease.id, self._loop.time())
 
@@ -170,9 +170,9 @@ class ActorSupervisor:
         self._processes = 0  # Those that were given up on count until they are gone.
         self.calls = ActorCalls(order.max_restarts)
         self.exit: ActorExit | None = None  # Set once it has ended for good.
-        self._exit_calls: list[Task] = []
+        self._exit_calls: list[TaskRecord] = []
         self._lease: Lease | None = None
-        self._worker: _Worker | None = None
+        self._worker: _StartedWorker | None = None
         self._pool: LeasePool | None = None
         self._arguments = order.constructor.refs + order.constructor.needs
         job.references.hold(self._arguments)  # For restarts.
@@ -183,7 +183,7 @@ class ActorSupervisor:
             slots = order.constructor.slots
             self._pool = job.pools.add(self._on_grant, lambda _: None, slots, "actor")
 
-    def add(self, caller: Hashable, task: Task) -> None:
+    def add(self, caller: Hashable, task: TaskRecord) -> None:
         if task.call.role == "exit":
             self._exit_calls.append(task)
             self._announce_exit()
@@ -212,7 +212,7 @@ class ActorSupervisor:
         elif self._worker:
             if tasks := self.calls.take_constructor(constructor) or self.calls.take_batch():
                 self._worker.send(tasks)
-        elif self._pool and not (self._lease or constructor.missing):  # Its inputs may need the slots first.
+        elif self._pool and not (self._lease or constructor.missing):  # Not before its inputs exist.
             self._pool.want(1)
 
     def kill(self, why: str, for_good: bool = True) -> None:
@@ -242,8 +242,8 @@ class ActorSupervisor:
         while self.exit and not self._processes and self._exit_calls:
             self._job.references.settle(self._exit_calls.pop(), [Value(pickle.dumps(self.exit))])
 
-    def _submit_constructor(self) -> Task:
-        task = Task(replace(self.order.constructor), self.name, self._definition)
+    def _submit_constructor(self) -> TaskRecord:
+        task = TaskRecord(replace(self.order.constructor), self.name, self._definition)
         self._job.references.submit(task)
         return task
 
@@ -260,7 +260,7 @@ class ActorSupervisor:
         self._job.pools.cluster.spawn(self._employ(lease))
 
     async def _employ(self, lease: Lease) -> None:
-        def on_started(worker: _Worker) -> None:
+        def on_started(worker: _StartedWorker) -> None:
             if self._lease is lease:
                 self._worker = worker
 

@@ -16,7 +16,7 @@ from drumline.training.collectives import _loop
 from drumline.training.collectives.background import Background
 from drumline.training.collectives.connect import Listener, Peer, connect, share_memory
 from drumline.training.collectives.link import Link, PeerLostError
-from drumline.training.collectives.routes import PAIRS, Route, Routes
+from drumline.training.collectives.routes import PAIRS, Route, SumRoutes
 from drumline.training.collectives.schedule import Schedule
 from drumline.training.collectives.stamp import DTYPES, POSITION, Call
 from drumline.training.collectives.waiting import Waiting
@@ -60,7 +60,7 @@ class Group:
         self.library_waited_s = 0.0  # On the connections that a library has of its own.
         self._blocked_s = 0.0
         self._waiting = Waiting(rank, peers)
-        self._routes = routes = Routes(peers)
+        self._routes = routes = SumRoutes(peers)
         self._links = connect(listener, rank, peers, routes.partners(rank), generation)
         self.linked_ranks = sorted(self._links)
         members = routes.hubs.members[routes.hubs.leader_of[rank]]

@@ -10,7 +10,7 @@ from collections.abc import Mapping, Sequence
 
 from drumline.protocol.sum_tree import Tree, ranks_in, sum_tree
 from drumline.training.collectives.connect import Peer
-from drumline.training.collectives.schedule import Buffer, Schedule, Span
+from drumline.training.collectives.schedule import Buffer, ByteSpan, Schedule
 
 SEGMENT_BYTES = 4 * 2**20  # The longest vector for one schedule.
 # Every leader has a link to every hub, so this keeps the links from growing with the square of the nodes.
@@ -59,8 +59,8 @@ class Hubs:
         while it is read.
         """
         schedule, leader = Schedule(), self.leader_of[rank]
-        followers, target = self.members[leader][1:], Span(Buffer.TARGET, 0, size)
-        result = Span(Buffer.SHARED, 0, size) if followers else target
+        followers, target = self.members[leader][1:], ByteSpan(Buffer.TARGET, 0, size)
+        result = ByteSpan(Buffer.SHARED, 0, size) if followers else target
         sums = self._add_inside_node(schedule, rank, result, width)
         if rank != leader:
             schedule.receive(leader)
@@ -88,13 +88,15 @@ class Hubs:
         """Each leader begins with its successor, so that they do not all send to one node at once."""
         return sorted(self.members.keys() - {leader}, key=lambda other: (other < leader, other))
 
-    def _add_inside_node(self, schedule: Schedule, rank: int, result: Span, width: int) -> dict[int, Span]:
+    def _add_inside_node(
+        self, schedule: Schedule, rank: int, result: ByteSpan, width: int
+    ) -> dict[int, ByteSpan]:
         """Return where the leader finds the sum of each of the node's subtrees."""
-        leader, source = self.leader_of[rank], Span(Buffer.SOURCE, 0, result.size)
+        leader, source = self.leader_of[rank], ByteSpan(Buffer.SOURCE, 0, result.size)
         members = self.members[leader]
         if len(members) == 1:
             return {rank: source}
-        first_slot = Span(Buffer.SHARED, SEGMENT_BYTES, result.size)
+        first_slot = ByteSpan(Buffer.SHARED, SEGMENT_BYTES, result.size)
         slots = {member: first_slot.repeated(index) for index, member in enumerate(members)}
         # The only node's only subtree is the whole sum.
         outs = slots if len(self.members) > 1 else slots | {leader: result}
@@ -131,7 +133,13 @@ class Hubs:
         schedule.wait()
 
     def _add_at_hubs(
-        self, schedule: Schedule, rank: int, sums: dict[int, Span], result: Span, width: int, hubs: list[int]
+        self,
+        schedule: Schedule,
+        rank: int,
+        sums: dict[int, ByteSpan],
+        result: ByteSpan,
+        width: int,
+        hubs: list[int],
     ) -> None:
         shares = {hub: (index, len(hubs), width) for index, hub in enumerate(hubs)}
         other_hubs = [other for other in self._others(rank) if other in shares]
@@ -146,8 +154,8 @@ class Hubs:
             schedule.receive(hub, result.part(*shares[hub]))
         schedule.wait(is_long=not share)
 
-    def _add_nodes(self, schedule: Schedule, rank: int, own: dict[int, Span], out: Span) -> None:
-        first_cell = Span(Buffer.SCRATCH, 0, out.size)
+    def _add_nodes(self, schedule: Schedule, rank: int, own: dict[int, ByteSpan], out: ByteSpan) -> None:
+        first_cell = ByteSpan(Buffer.SCRATCH, 0, out.size)
         cells = {
             first: first_cell.repeated(index) for index, first in enumerate(ranks_in(self._between_nodes))
         }
@@ -158,8 +166,12 @@ class Hubs:
 
 
 def _add_up(
-    schedule: Schedule, tree: Tree, inputs: Mapping[int, Span], cells: Mapping[int, Span], out: Span
-) -> Span:
+    schedule: Schedule,
+    tree: Tree,
+    inputs: Mapping[int, ByteSpan],
+    cells: Mapping[int, ByteSpan],
+    out: ByteSpan,
+) -> ByteSpan:
     """Return where the sum is: in `out`, unless the tree is one leaf. `cells` may be overwritten."""
     if isinstance(tree, int):
         return inputs[tree]

@@ -7,7 +7,7 @@ a balanced tree over rank order.
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from drumline.training.collectives.schedule import Buffer, Schedule, Span
+from drumline.training.collectives.schedule import Buffer, ByteSpan, Schedule
 
 # Below this, a further round costs more than the bytes that it saves.
 HALVE_ABOVE_BYTES = 64 * 2**10
@@ -26,8 +26,8 @@ class Partners(NamedTuple):
 
 class Exchange(NamedTuple):
     peer: int
-    send: Span | None
-    receive: Span | None
+    send: ByteSpan | None
+    receive: ByteSpan | None
     combine: bool  # Otherwise what arrives is final.
 
 
@@ -60,7 +60,7 @@ class Pairs:
     def exchanges(self, rank: int, size: int, width: int) -> list[Exchange]:
         """For a vector of `size` bytes, whose elements have `width` bytes."""
         folds_into, folds_in, levels = partners(rank, self._ranks)
-        kept = Span(Buffer.TARGET, 0, size)
+        kept = ByteSpan(Buffer.TARGET, 0, size)
         if folds_into is not None:
             return [Exchange(folds_into, kept, None, False), Exchange(folds_into, None, kept, False)]
         outward, back = [], []
@@ -83,7 +83,7 @@ class Pairs:
                 schedule.send(peer, send._replace(buffer=latest))
             if receive:
                 schedule.receive(
-                    peer, theirs := Span(Buffer.SCRATCH, 0, receive.size) if combine else receive
+                    peer, theirs := ByteSpan(Buffer.SCRATCH, 0, receive.size) if combine else receive
                 )
             schedule.wait()
             if receive and combine:
@@ -97,10 +97,10 @@ class Pairs:
         schedule, (folds_into, folds_in, levels) = Schedule(), partners(rank, self._ranks)
         surplus = self._ranks - 2 ** (self._ranks.bit_length() - 1)
 
-        def of_ranks(first: int, end: int) -> Span:
-            return Span(Buffer.TARGET, starts[first], starts[end] - starts[first])
+        def of_ranks(first: int, end: int) -> ByteSpan:
+            return ByteSpan(Buffer.TARGET, starts[first], starts[end] - starts[first])
 
-        def known_to(member: int, level: int) -> Span:
+        def known_to(member: int, level: int) -> ByteSpan:
             first = max(member // 2, member - surplus) >> level << level  # Counting a folded pair as one.
             return of_ranks(*(place + min(place, surplus) for place in (first, first + 2**level)))
 

@@ -31,7 +31,7 @@ class Route(NamedTuple):
 PAIRS = Route("pairs")
 
 
-class Routes:
+class SumRoutes:
     """The ways in which one gang can add up a vector. Until `round_trip_s` is set, it counts as nothing."""
 
     def __init__(self, peers: Sequence[Peer]) -> None:

@@ -23,25 +23,25 @@ class _Code(IntEnum):  # As in `_loop.c`.
     COPY = 5
 
 
-class Span(NamedTuple):
+class ByteSpan(NamedTuple):
     """Bytes of a buffer."""
 
     buffer: Buffer
     start: int
     size: int
 
-    def part(self, index: int, parts: int, width: int) -> "Span":
+    def part(self, index: int, parts: int, width: int) -> "ByteSpan":
         """One of `parts` nearly equal runs of whole elements."""
         start, stop = (self.size // width * each // parts * width for each in (index, index + 1))
-        return Span(self.buffer, self.start + start, stop - start)
+        return ByteSpan(self.buffer, self.start + start, stop - start)
 
-    def repeated(self, index: int) -> "Span":
+    def repeated(self, index: int) -> "ByteSpan":
         """In a row of spans like this one, each on cache lines of its own."""
         stride = -(-self.size // CACHE_LINE_BYTES) * CACHE_LINE_BYTES
         return self._replace(start=self.start + index * stride)
 
 
-_UNUSED = Span(Buffer.SOURCE, 0, 0)
+_UNUSED = ByteSpan(Buffer.SOURCE, 0, 0)
 
 
 class Schedule:
@@ -56,31 +56,31 @@ class Schedule:
         self.peers: list[int] = []  # Instructions name a peer by its index here.
         self.scratch_bytes = 0
 
-    def send(self, peer: int, *payload: Span) -> None:
+    def send(self, peer: int, *payload: ByteSpan) -> None:
         self._add_frame(_Code.SEND, peer, payload)
 
-    def receive(self, peer: int, *payload: Span) -> None:
+    def receive(self, peer: int, *payload: ByteSpan) -> None:
         self._add_frame(_Code.RECEIVE, peer, payload)
 
     def wait(self, is_long: bool = False) -> None:
         """A long wait is one for the network, in which the member can do other work once it has sent."""
         self._add(_Code.WAIT, is_long)
 
-    def combine(self, lower: Span, upper: Span, out: Span) -> None:
+    def combine(self, lower: ByteSpan, upper: ByteSpan, out: ByteSpan) -> None:
         """The lower ranks' value goes first everywhere, which settles NaN payloads and signed zeros."""
         self._add(_Code.COMBINE, 0, out, lower, upper)
 
-    def copy(self, source: Span, out: Span) -> None:
+    def copy(self, source: ByteSpan, out: ByteSpan) -> None:
         self._add(_Code.COPY, 0, out, source)
 
-    def _add_frame(self, code: _Code, peer: int, payload: tuple[Span, ...]) -> None:
+    def _add_frame(self, code: _Code, peer: int, payload: tuple[ByteSpan, ...]) -> None:
         if peer not in self.peers:
             self.peers.append(peer)
         self._add(code, self.peers.index(peer))
         for span in payload:
             self._add(_Code.PAYLOAD, 0, span)
 
-    def _add(self, code: _Code, argument: int, *spans: Span) -> None:
+    def _add(self, code: _Code, argument: int, *spans: ByteSpan) -> None:
         self.instructions.extend((code, argument))
         for span in (*spans, _UNUSED, _UNUSED, _UNUSED)[:3]:
             self.instructions.extend(span)

@@ -80,7 +80,7 @@ class Mover:
         try:
             while True:
                 await asyncio.wait([(running := self._running).task])
-                if self._request and self._state.phase is state.Phase.SWITCHING:
+                if self._request and self._state.phase is state.MovePhase.SWITCHING:
                     await asyncio.wait([self._request])  # The switch itself ends the old members.
                 if self._running is running:
                     return running.task.result()

@@ -27,7 +27,7 @@ FIRST_WAIT_S, LONGEST_WAIT_S, CALM_S = 4.0, 600.0, 60.0
 NAMES_SHOWN = 3
 
 
-class Phase(Enum):
+class MovePhase(Enum):
     WATCHING = auto()
     PROBING = auto()
     PLANNING = auto()
@@ -142,7 +142,7 @@ class MoveState:
     """
 
     def __init__(self) -> None:
-        self.phase = Phase.WATCHING
+        self.phase = MovePhase.WATCHING
         self.checkpoint_s = 0.0  # What saving one takes, and so about what loading one does.
         self._set_ups_s: dict[int, float] = {}  # By rank, the time to its first step in the run.
         self._generation = -1
@@ -156,7 +156,7 @@ class MoveState:
     def begin(self, generation: int, nodes: list[str]) -> None:
         """Watch a generation that has started to run. Any attempt ended with the last one."""
         self._generation, self._nodes, self._detector = generation, nodes, SlowdownDetector(len(nodes))
-        self.phase, self._attempt = Phase.WATCHING, None
+        self.phase, self._attempt = MovePhase.WATCHING, None
 
     def handle(self, event: Event) -> list[Instruction]:
         attempt = self._attempt
@@ -165,24 +165,24 @@ class MoveState:
         if attempt is None:
             return []
         match self.phase, event:
-            case Phase.PROBING, Probed():
+            case MovePhase.PROBING, Probed():
                 return self._on_probed(attempt, event)
-            case Phase.PLANNING, Planned():
-                self.phase = Phase.PAUSING
+            case MovePhase.PLANNING, Planned():
+                self.phase = MovePhase.PAUSING
                 return [CompareSteps(attempt.steps)]
-            case Phase.PAUSING, Paused():
+            case MovePhase.PAUSING, Paused():
                 return self._collect(attempt, attempt.old, event, self._on_old_paused)
-            case Phase.TRYING, TrialBegan():
+            case MovePhase.TRYING, TrialBegan():
                 attempt.trial, attempt.new = event, {}
-            case Phase.TRYING, Paused() if (
+            case MovePhase.TRYING, Paused() if (
                 attempt.trial and event.sender.generation == attempt.trial.generation
             ):
                 return self._collect(attempt, attempt.new, event, self._on_new_paused)
-            case Phase.SWITCHING, Switched() if attempt.trial:
+            case MovePhase.SWITCHING, Switched() if attempt.trial:
                 self.begin(attempt.trial.generation, attempt.trial.nodes)
                 self._wait_longer()
                 return [GoOn()]
-            case Phase.PLANNING | Phase.TRYING | Phase.SWITCHING, MoveFailed(reason):
+            case MovePhase.PLANNING | MovePhase.TRYING | MovePhase.SWITCHING, MoveFailed(reason):
                 return self._stay(attempt, reason)
         return []
 
@@ -194,7 +194,7 @@ class MoveState:
         slowdown = self._detector.on_report(report)
         if (
             not slowdown
-            or self.phase is not Phase.WATCHING
+            or self.phase is not MovePhase.WATCHING
             or self._now_s < self._attempted_at_s + self._wait_s
         ):
             return []
@@ -207,7 +207,7 @@ class MoveState:
         # The price doubles if a second trial is needed, and the rest of the run must pay for that too.
         if slowdown.lost_s < price_s or self._still_to_lose_s(report, slowdown) < 2 * price_s:
             return []
-        self.phase, self._attempt = Phase.PROBING, attempt
+        self.phase, self._attempt = MovePhase.PROBING, attempt
         return [ProbeMachines(slowdown.suspects_cores)]
 
     @property
@@ -233,11 +233,11 @@ class MoveState:
         attempt.diagnosis = diagnose(self._nodes, list(attempt.probes.values()), attempt.slowdown)
         if not attempt.diagnosis.nodes:
             self._detector.accept()
-            self.phase, self._attempt = Phase.WATCHING, None
+            self.phase, self._attempt = MovePhase.WATCHING, None
             return []
         if self._trial_s(attempt) > LONGEST_TRIAL_S / 2:
             return self._stay(attempt, "new members would take too long to start and be checked")
-        self.phase = Phase.PLANNING
+        self.phase = MovePhase.PLANNING
         return [CheckForRoom(attempt.diagnosis)]
 
     def _collect(
@@ -261,7 +261,7 @@ class MoveState:
         return [self._start_trial(attempt)]
 
     def _start_trial(self, attempt: _Move) -> StartTrial:
-        self.phase, attempt.trial = Phase.TRYING, None
+        self.phase, attempt.trial = MovePhase.TRYING, None
         limit_s = min(SHORTEST_TRIAL_LIMIT_S + TRIAL_LIMIT_FACTOR * self._trial_s(attempt), LONGEST_TRIAL_S)
         return StartTrial(attempt.diagnosis, attempt.old[0].start, attempt.steps, limit_s, attempt.cause)
 
@@ -279,15 +279,15 @@ class MoveState:
             attempt.first_try = attempt.new
             reason = f"a second trial will show whether {_some_of(differing)} differ every time"
             return [EndTrial(reason), self._start_trial(attempt)]
-        self.phase = Phase.SWITCHING
+        self.phase = MovePhase.SWITCHING
         step = attempt.old[0].start.step + attempt.steps
         return [Switch(f"at step {step}, because {attempt.cause}. It now takes {_ms(new_s)}")]
 
     def _stay(self, attempt: _Move, reason: str) -> list[Instruction]:
         ending: list[Instruction] = (
-            [EndTrial(reason)] if self.phase in (Phase.TRYING, Phase.SWITCHING) else []
+            [EndTrial(reason)] if self.phase in (MovePhase.TRYING, MovePhase.SWITCHING) else []
         )
-        self.phase, self._attempt = Phase.WATCHING, None
+        self.phase, self._attempt = MovePhase.WATCHING, None
         self._wait_longer()
         return [*ending, GoOn(), Stay(f"although {attempt.cause}: {reason}")]
 

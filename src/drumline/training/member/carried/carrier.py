@@ -17,7 +17,7 @@ from drumline.training.member.carried import arrays, frames
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.baseline import MISSING, Baseline, Node
 from drumline.training.member.carried.changes import ChangeReader, ChangeWriter
-from drumline.training.member.carried.frames import Call
+from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.kinds import (
     PLAIN,
     Globals,
@@ -66,7 +66,7 @@ class _Loop:
     """One of the gang's two iterators, and who asked it for its first item."""
 
     source: Callable[[], object]  # A weak reference, so that `break` still closes it.
-    first: list[Call] | None
+    first: list[ActiveCall] | None
 
 
 class Carrier:
@@ -82,7 +82,7 @@ class Carrier:
         self.epoch_index: Callable[[object], int | None] = lambda _: None
         self.epoch_at: Callable[[int], object] = lambda _: None
         self._epochs = self._batches = _Loop(lambda: None, None)
-        self._epoch_calls: list[Call] | None = None
+        self._epoch_calls: list[ActiveCall] | None = None
         self._saved_labels: list[str] = []
         self._numbers: dict[Path, dict[Any, Any]] = {}
         self._holding_numbers: list[Node] = []
@@ -191,7 +191,7 @@ class Carrier:
         """Set variables, by the names that `live_variables` gives them."""
         self._write(self._waiting_calls(), values)
 
-    def _changed_numbers(self, outer: list[Call]) -> dict[Path, dict[Any, Any]]:
+    def _changed_numbers(self, outer: list[ActiveCall]) -> dict[Path, dict[Any, Any]]:
         """The others need no note, and one that is a constant may be edited before a resume."""
         now = {node.path: node for node in self._holding_numbers}
         changed = {}
@@ -200,15 +200,15 @@ class Carrier:
             changed[path] = {key: then for key, then in numbers.items() if held.get(key, MISSING) is not then}
         return changed
 
-    def _waiting_calls(self) -> list[Call]:
+    def _waiting_calls(self) -> list[ActiveCall]:
         return (self._epoch_calls or []) + (frames.calls_below(self.top) or [])
 
-    def _write(self, calls: list[Call], values: Mapping[str, Any]) -> None:
+    def _write(self, calls: list[ActiveCall], values: Mapping[str, Any]) -> None:
         for label, frame in self._frames(calls).items():
             named = ((name.rpartition("."), value) for name, value in values.items())
             frames.write_variables(frame, {name: value for (at, _, name), value in named if at == label})
 
-    def _wrappers(self, calls: list[Call], in_epoch: bool) -> list[Any]:
+    def _wrappers(self, calls: list[ActiveCall], in_epoch: bool) -> list[Any]:
         """The search takes a pass over the heap, so it is not repeated where it found nothing."""
         path = tuple(call.site.place for call in calls)
         if path in self._unwrapped:
@@ -242,7 +242,7 @@ class Carrier:
                 if node.digest in digests:
                     node.digest = node.copy = None
 
-    def _frames(self, calls: list[Call]) -> dict[str, FrameType]:
+    def _frames(self, calls: list[ActiveCall]) -> dict[str, FrameType]:
         """By function name. A function that was renamed before a resume keeps the name it was saved by."""
         distinct = list(dict.fromkeys(call.frame for call in calls))
         names = [frame.f_code.co_name for frame in distinct]
@@ -253,7 +253,7 @@ class Carrier:
             labelled[saved[depth] if is_renamed else label] = frame
         return labelled
 
-    def _variables(self, calls: list[Call]) -> dict[str, Any]:
+    def _variables(self, calls: list[ActiveCall]) -> dict[str, Any]:
         """The live variables, as `function.variable`."""
         variables: dict[str, Any] = {}
         for label, frame in self._frames(calls).items():

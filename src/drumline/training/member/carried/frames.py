@@ -18,12 +18,12 @@ WRAPPERS = frozenset(
 _SOUGHT = WRAPPERS | {GeneratorType}
 
 
-class Call(NamedTuple):
+class ActiveCall(NamedTuple):
     frame: FrameType
     site: Site  # Where the frame was when this was noted.
 
 
-def calls_below(top: FrameType | None) -> list[Call] | None:
+def calls_below(top: FrameType | None) -> list[ActiveCall] | None:
     """The frames of the caller's stack that `top` led to, outermost first, without Drumline's own.
 
     Returns None in a thread other than that of `top`.
@@ -34,7 +34,7 @@ def calls_below(top: FrameType | None) -> list[Call] | None:
         if frame is None:
             return None
         if not _is_own(frame):
-            calls.append(Call(frame, site_at(frame.f_code, frame.f_lasti)))
+            calls.append(ActiveCall(frame, site_at(frame.f_code, frame.f_lasti)))
         frame = frame.f_back
     return calls[::-1]
 
@@ -55,7 +55,7 @@ def write_variables(frame: FrameType, values: Mapping[str, Any]) -> None:
         ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), ctypes.c_int(0))
 
 
-def hidden_state(calls: list[Call], first: list[Call], outer: list[Call]) -> str | None:
+def hidden_state(calls: list[ActiveCall], first: list[ActiveCall], outer: list[ActiveCall]) -> str | None:
     """Say why setting variables would not bring a new process to where `calls` are, if it would not.
 
     `first` asked for the iterator's first item, as a new process will. `outer` asked for the epoch.
@@ -111,5 +111,5 @@ def _is_own(frame: Any) -> bool:
     return str(frame.f_globals.get("__name__")).startswith("drumline.training.")
 
 
-def _name(call: Call) -> str:
+def _name(call: ActiveCall) -> str:
     return f"{call.frame.f_code.co_qualname} (line {call.frame.f_lineno})"
