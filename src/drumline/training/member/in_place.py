@@ -15,11 +15,10 @@ from typing import Any
 import numpy as np
 
 from drumline.training.checkpoints import set_layouts
+from drumline.training.member.carried.kinds import PLAIN, are_plain, kind_of, put_back
 
 Anchors = dict[Hashable, tuple[object, "Anchors"]]  # By key: the object that was there, and its own.
 Kept = dict[Hashable, "Kept"]  # The keys that still hold their anchor.
-
-_SCALARS = frozenset({bool, bytes, float, int, str, type(None), np.float32, np.float64, np.int64})
 
 
 def has_state_dict(obj: object) -> bool:
@@ -32,7 +31,7 @@ def is_restorable(obj: object) -> bool:
 
 def find_anchors(obj: object, _parents: frozenset[int] = frozenset()) -> Anchors:
     children = _children(obj)
-    if id(obj) in _parents or _SCALARS.issuperset(map(type, children.values())):
+    if id(obj) in _parents or are_plain(children.values()):
         return {}
     parents = _parents | {id(obj)}
     return {
@@ -86,17 +85,13 @@ def _overwrite_container(target: Any, saved: Any, kept: Kept) -> None:
             overwrite(live[key], contents[key], below)
             contents[key] = live[key]
     if isinstance(target, list | deque):
-        target.clear()
-        target.extend(contents.values())
+        put_back(target, "sequence", contents)
     elif not isinstance(target, tuple):
-        mapping = target if isinstance(target, dict) else vars(target)
-        mapping.clear()
-        for key, child in contents.items():
-            mapping[key] = child
+        put_back(target if isinstance(target, dict) else vars(target), "mapping", contents)
 
 
 def _children(obj: object) -> Mapping[Any, Any]:
-    if type(obj) in _SCALARS or _is_leaf(obj):
+    if type(obj) in PLAIN or _is_leaf(obj):
         return {}
     if isinstance(obj, dict):
         return obj
@@ -111,23 +106,12 @@ def _is_plain_instance(obj: object) -> bool:
         return True
     hooks = ("__reduce__", "__reduce_ex__", "__getstate__")
     plain = all(getattr(type(obj), hook) is getattr(object, hook) for hook in hooks)
-    return (
-        plain
-        and hasattr(obj, "__dict__")
-        and type(obj).__module__ != "builtins"
-        and not isinstance(obj, type)
-    )
+    is_instance = type(obj).__module__ != "builtins" and not isinstance(obj, type)
+    return plain and is_instance and hasattr(obj, "__dict__")
 
 
 def _is_leaf(obj: object) -> bool:
-    generator = isinstance(obj, np.random.Generator | np.random.RandomState | random.Random)
-    return (
-        generator
-        or _is_torch(obj, "Generator")
-        or _is_array(obj)
-        or isinstance(obj, set)
-        or has_state_dict(obj)
-    )
+    return kind_of(obj) == "generator" or _is_array(obj) or isinstance(obj, set) or has_state_dict(obj)
 
 
 def _is_array(obj: object) -> bool:

@@ -1,5 +1,6 @@
 """NumPy arrays and PyTorch tensors, handled alike."""
 
+import math
 import sys
 from collections.abc import Hashable, Iterator
 from typing import Any, NoReturn
@@ -7,7 +8,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from drumline.training.checkpoints.packing import pack
-from drumline.training.member.carried.kinds import PLAIN, contents, kind_of
+from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, kind_of
 
 Path = tuple[Hashable, ...]
 
@@ -18,7 +19,7 @@ def arrays_in(obj: Any, path: Path = ()) -> Iterator[tuple[Path, Any]]:
     if kind == "array":
         yield path, obj
     elif isinstance(obj, dict | list | tuple) and len(path) < 6:
-        if PLAIN.issuperset(map(type, obj.values() if isinstance(obj, dict) else obj)):
+        if are_plain(obj.values() if isinstance(obj, dict) else obj):
             return
         for key, child in contents(obj, kind).items():
             if type(key) in PLAIN and type(child) not in PLAIN:
@@ -57,9 +58,8 @@ def unchanged_elements(array: Any, before: Any) -> bytes:
     return np.packbits(mask).tobytes() if mask.any() else b""
 
 
-def copy_elements(array: np.ndarray, source: np.ndarray, bits: bytes) -> None:
-    mask = np.unpackbits(np.frombuffer(bits, np.uint8), count=array.size)
-    np.copyto(array, source, where=mask.view(bool).reshape(array.shape))
+def mask_of(bits: bytes, shape: tuple[int, ...]) -> np.ndarray:
+    return np.unpackbits(np.frombuffer(bits, np.uint8), count=math.prod(shape)).view(bool).reshape(shape)
 
 
 def is_read_only(array: Any) -> bool:

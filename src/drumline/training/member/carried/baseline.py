@@ -16,7 +16,7 @@ from drumline.training.checkpoints.set_layouts import Layout, is_hashed_by_addre
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.frames import read_variables
-from drumline.training.member.carried.kinds import PLAIN, Kind, behind, contents, kind_of
+from drumline.training.member.carried.kinds import PLAIN, Kind, are_plain, behind, contents, kind_of
 
 # Arrays are copied so that single elements can be told apart. Past these sizes there is only a digest.
 COPIED_ARRAY_BYTES, COPIED_BYTES = 8 * 2**20, 64 * 2**20
@@ -60,15 +60,14 @@ class Baseline:
             node = self.nodes[id(obj)] = Node(obj, kind, path, contents(obj, kind))
             if isinstance(obj, set | frozenset) and kind != "whole":
                 node.layout, node.is_unordered = layout_of(obj), any(map(is_hashed_by_address, obj))
-            if not (node.is_unordered or PLAIN.issuperset(map(type, node.held.values()))):
+            if not (node.is_unordered or are_plain(node.held.values())):
                 node.edges = {
                     key if type(key) in PLAIN else ("<entry>", index): child
                     for index, (key, child) in enumerate(node.held.items())
                     if type(child) not in PLAIN
                 }
-            if kind == "attributes":
-                node.edges |= behind(obj)
-            elif kind == "array" and not (arrays.memory_of(obj) in saved_anyway or arrays.is_read_only(obj)):
+            node.edges |= behind(obj, kind)
+            if kind == "array" and not (arrays.memory_of(obj) in saved_anyway or arrays.is_read_only(obj)):
                 node.digest = arrays.digest_of(obj)
                 if arrays.is_dense(obj) and obj.nbytes <= min(COPIED_ARRAY_BYTES, self._bytes_left):
                     node.copy = arrays.copy_of(obj)
@@ -93,11 +92,7 @@ class Baseline:
 
 
 def is_same(now: Mapping[Any, Any], then: Mapping[Any, Any]) -> bool:
-    return (
-        len(now) == len(then)
-        and all(map(operator.is_, now.values(), then.values()))
-        and has_keys_of(now, then)
-    )
+    return all(map(operator.is_, now.values(), then.values())) and has_keys_of(now, then)
 
 
 def has_keys_of(now: Mapping[Any, Any], then: Mapping[Any, Any]) -> bool:

@@ -18,6 +18,7 @@ from types import FunctionType, GeneratorType
 from typing import Any
 
 import cloudpickle
+import numpy as np
 
 from drumline.errors import ResumeError
 from drumline.pickled import StoredUnpickler
@@ -36,7 +37,7 @@ from drumline.training.member.carried.baseline import (
     progress_of,
 )
 from drumline.training.member.carried.frames import WRAPPERS
-from drumline.training.member.carried.kinds import PLAIN, contents, kind_of, put_back
+from drumline.training.member.carried.kinds import CONTAINERS, PLAIN, are_plain, contents, kind_of, put_back
 
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
 VARIABLE, SETS = "variable", "<sets>"
@@ -58,9 +59,9 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         self.arrays: dict[str, list[Any]] = defaultdict(list)
         self.unsaved: dict[str, None] = {}
         self.obstacle: str | None = None
-        self._nodes, self._roots, self._tracked_memory = baseline.nodes, baseline.roots, tracked_memory
+        self._baseline, self._nodes, self._tracked_memory = baseline, baseline.nodes, tracked_memory
         self._epoch_index, self._is_the_loops = epoch_index, is_the_loops
-        self._baseline, self._name = baseline, ""
+        self._name = ""
         self._replaced: set[int] = set()  # Objects of the baseline that cannot be restored in place.
         self._owners: dict[Hashable, Any] = {}
         self._seen: dict[int, tuple[Any, Any]] = {}
@@ -75,7 +76,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         for name, value in variables.items():
             # An unchanged name for a mutable object is saved too: `track` may lead set-up to another.
             is_constant = kind_of(value) in ("value", "link") and id(value) not in self._replaced
-            if not is_constant or self._roots.get(name, MISSING) is not value:
+            if not is_constant or self._baseline.roots.get(name, MISSING) is not value:
                 entries[name].append(((name,), VARIABLE, value))
             if kind_of(value) == "array":
                 self._note_owner(value)
@@ -153,7 +154,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             return self._array_change(node)
         if node.kind == "generator":
             return (pickle.dumps(obj),)
-        if node.kind not in ("mapping", "sequence", "attributes"):
+        if node.kind not in CONTAINERS:
             return None
         layout = node.layout and set_layouts.layout_of(obj)
         if node.kind != "attributes" and not then and not obj and layout == node.layout:
@@ -170,7 +171,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             }
             return changed, [key for key in then if key not in now]
         # Plain values need no call of `persistent_id` each.
-        is_plain = PLAIN.issuperset(map(type, now.values())) and PLAIN.issuperset(map(type, now))
+        is_plain = are_plain(now.values()) and are_plain(now)
         return pickle.dumps(now) if is_plain else now, None, *([layout] if layout else [])
 
     def _array_change(self, node: Node) -> Change | None:
@@ -204,9 +205,8 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             return None
         if not (is_drumlines or (kind == "fixed" and isinstance(obj, io.IOBase))) and pickle_digest(obj):
             return None
-        if not (
-            is_drumlines and isinstance(obj, Iterator)
-        ):  # Code above the loop asks for its batches again.
+        # Code above the loop asks for its batches again.
+        if not (is_drumlines and isinstance(obj, Iterator)):
             self._leave_out(obj, has_moved=True)
         return ("missing",)
 
@@ -277,7 +277,7 @@ class ChangeReader(StoredUnpickler):
             self._restore_array(node, *(change or ()))
         elif node.kind == "generator" and change:
             in_place.overwrite(node.obj, pickle.loads(change[0]), {})
-        elif node.kind in ("mapping", "sequence", "attributes"):
+        elif node.kind in CONTAINERS:
             changed, removed, *layout = change or ({}, [], node.layout)
             changed = pickle.loads(changed) if isinstance(changed, bytes) else changed
             now = contents(node.obj, node.kind)
@@ -293,13 +293,11 @@ class ChangeReader(StoredUnpickler):
     ) -> None:
         data = self._data[place[0]][place[1]] if place else node.copy
         if data is not None and not arrays.fill(node.obj, data):
-            raise ResumeError(
-                f"{'.'.join(map(str, node.path))} does not fit the checkpoint: it is "
-                f"{node.obj.dtype}{list(node.obj.shape)}, and was saved as {data.dtype}{list(data.shape)}"
-            )
+            name, problem = ".".join(map(str, node.path)), in_place.misfit(node.obj, data)
+            raise ResumeError(f"{name} does not fit the checkpoint: {problem}")
         # An element that the loop never wrote belongs to set-up, like any other constant.
         if unchanged and node.copy is not None:
-            arrays.copy_elements(node.obj, node.copy, unchanged)
+            np.copyto(node.obj, node.copy, where=arrays.mask_of(unchanged, node.obj.shape))
         arrays.with_autograd(node.obj, autograd)
 
     def _merged(self, saved: Any, fresh: Any, depth: int = 0) -> Any:
@@ -310,7 +308,7 @@ class ChangeReader(StoredUnpickler):
             return saved
         if isinstance(saved, FunctionType):
             return self._merged_function(saved, fresh)
-        if self._has_gaps and depth < 4 and (kind := kind_of(saved)) in ("mapping", "sequence", "attributes"):
+        if self._has_gaps and depth < 4 and (kind := kind_of(saved)) in CONTAINERS:
             held, others = contents(saved, kind), contents(fresh, kind)
             merged = {key: self._merged(held[key], others.get(key, MISSING), depth + 1) for key in held}
             if not is_same(merged, held):

@@ -10,7 +10,7 @@ from typing import Any
 from drumline.storage.artifact_client import digest_of
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import MISSING, Baseline, pickle_digest
-from drumline.training.member.carried.kinds import PLAIN, behind, contents, is_users, kind_of
+from drumline.training.member.carried.kinds import are_plain, behind, contents, is_users, kind_of
 
 # Mappings and objects get a digest for each entry, within these bounds. A clock reading in one entry then
 # does not excuse a difference in another.
@@ -38,8 +38,8 @@ class StateDigests:
             self.digests[name] = AS_SET_UP
             return
         if kind in ("mapping", "attributes") and depth < NAMED_DEPTH and id(value) not in self._seen:
-            held = _reached_from(value)
-            if len(held) <= MOST_NAMED_ENTRIES and PLAIN.issuperset(map(type, held)):
+            held = contents(value, kind) | behind(value, kind)
+            if len(held) <= MOST_NAMED_ENTRIES and are_plain(held):
                 self._seen[id(value)] = value
                 node = self._baseline.nodes.get(id(value))
                 for key, child in held.items():
@@ -63,10 +63,10 @@ class StateDigests:
             return self._position_in(name, value) if isinstance(value, io.IOBase) else None
         if kind in ("whole", "generator"):
             return pickle_digest(value)
-        held = _reached_from(value)
+        held = contents(value, kind) | behind(value, kind)
         if isinstance(value, set | frozenset):
             return sorted(_digest(self._describe(name, item)) for item in value)
-        if PLAIN.issuperset(map(type, itertools.chain(held, held.values()))):
+        if are_plain(itertools.chain(held, held.values())):
             return _digest(held)
         return [(self._describe(name, key), self._describe(name, child)) for key, child in held.items()]
 
@@ -113,11 +113,6 @@ def _counters_in(held: Mapping[Any, Any], module: str, depth: int) -> Iterator[o
             yield from _counters_in(value if cls is dict else dict(enumerate(value)), module, depth - 1)
         elif depth and (value if issubclass(cls, type) else cls).__module__ == module:
             yield from _counters_in(getattr(value, "__dict__", {}), module, depth - 1)
-
-
-def _reached_from(obj: Any) -> dict[Any, Any]:
-    kind = kind_of(obj)
-    return contents(obj, kind) | (behind(obj) if kind == "attributes" else {})
 
 
 def _digest(description: object) -> str:

@@ -14,7 +14,7 @@ import sys
 import sysconfig
 import types
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -35,6 +35,7 @@ Kind = Literal[
     "whole",  # Any other, which only its own pickle can describe.
 ]
 
+CONTAINERS = ("mapping", "sequence", "attributes")  # The kinds whose contents can be put back.
 PLAIN = frozenset({bool, bytes, complex, float, int, str, type(None), np.float32, np.float64, np.int64})
 _VALUES = (
     *(*PLAIN, range, slice, np.generic, np.dtype, enum.Enum, pathlib.PurePath, types.CodeType),
@@ -58,6 +59,10 @@ class Globals:
 
     namespace: dict[str, Any]
     code: types.CodeType
+
+
+def are_plain(values: Iterable[object]) -> bool:
+    return PLAIN.issuperset(map(type, values))
 
 
 def kind_of(obj: Any) -> Kind:
@@ -133,8 +138,10 @@ def contents(obj: Any, kind: Kind) -> dict[Any, Any]:
     return _attributes(obj) if kind == "attributes" else {}
 
 
-def behind(obj: Any) -> dict[Any, Any]:
+def behind(obj: Any, kind: Kind) -> dict[Any, Any]:
     """What an object's code can reach, apart from its contents."""
+    if kind != "attributes":
+        return {}
     if isinstance(obj, types.FunctionType):
         cells = dict(zip(obj.__code__.co_freevars, obj.__closure__ or (), strict=True))
         defaults = {"<defaults>": obj.__defaults__, "<keywords>": obj.__kwdefaults__}

@@ -16,7 +16,7 @@ import numpy as np
 
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import pickle_digest
-from drumline.training.member.carried.kinds import PLAIN, behind, contents, kind_of, put_back
+from drumline.training.member.carried.kinds import PLAIN, are_plain, behind, contents, kind_of, put_back
 
 MOST_ENTRIES = 256  # A larger container of plain values is compared as a whole.
 
@@ -48,8 +48,7 @@ def leaves_of(variables: dict[str, Any], fixed: Mapping[str, Any]) -> dict[str, 
         for index, (key, child) in enumerate(contents(value, kind).items()):
             slot = leaf.slot if kind == "link" else (value, key)
             queue.append((f"{name}.{key if type(key) in PLAIN else index}", Leaf(child, slot)))
-        if kind == "attributes":
-            queue += ((f"{name}.{key}", Leaf(child, None)) for key, child in behind(value).items())
+        queue += ((f"{name}.{key}", Leaf(child, None)) for key, child in behind(value, kind).items())
     return leaves
 
 
@@ -155,7 +154,7 @@ def _is_flat(value: Any) -> bool:
         return True
     if not isinstance(value, dict | list | tuple | deque) or len(value) <= MOST_ENTRIES:
         return False
-    return PLAIN.issuperset(map(type, value.values() if isinstance(value, dict) else value))
+    return are_plain(value.values() if isinstance(value, dict) else value)
 
 
 def _summary(value: Any) -> Any:
@@ -191,9 +190,7 @@ def _has_nans(value: Any) -> bool:
 
 
 def _fill_with_nans(array: Any, bits: bytes | None) -> None:
-    mask = np.ones(tuple(array.shape), bool)
-    if bits:
-        mask = np.unpackbits(np.frombuffer(bits, np.uint8), count=mask.size).view(bool).reshape(mask.shape)
+    mask = arrays.mask_of(bits, array.shape) if bits else np.ones(array.shape, bool)
     if isinstance(array, np.ndarray):
         array[mask] = math.nan
     else:
