@@ -72,7 +72,9 @@ class Results:
         engine, coder = self._query.engine, codec.codec_of(part.schema)
 
         def read(source: str) -> list[pl.DataFrame]:
-            pieces = engine.reader.read(self._stage.group, {source: [key]}, 0, part.blocks)[key].pieces
+            pieces = engine.reader.read_buckets(self._stage.group, {source: [key]}, 0, part.blocks)[
+                key
+            ].pieces
             return [coder.decode([piece]) for piece in pieces] if keep_frames else [coder.decode(pieces)]
 
         while True:

@@ -4,13 +4,17 @@ An object's name is `job/group/key`. A group is listed, summed or deleted as a w
 objects are deleted when the job ends.
 """
 
+from collections.abc import Iterable
 from enum import IntEnum
+from typing import TypeVar
 
 from msgspec import Struct
 
 from drumline.errors import Error
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import Request
+
+T = TypeVar("T")
 
 SILENT_SOURCE_S = 3.0
 
@@ -45,6 +49,14 @@ class Range(Struct, array_like=True, frozen=True):
     name: str
     offset: int
     length: int
+
+
+def by_source(wanted: Iterable[tuple[str, T]]) -> dict[str, list[T]]:
+    """Group what is wanted by the address of its store, so that each store gets one request."""
+    groups: dict[str, list[T]] = {}
+    for source, item in wanted:
+        groups.setdefault(source, []).append(item)
+    return groups
 
 
 class ListObjects(Request[list[ObjectInfo]], id=601):

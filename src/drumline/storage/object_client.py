@@ -5,7 +5,7 @@ import mmap
 import os
 import socket
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, TypeAlias
 
@@ -20,7 +20,8 @@ from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.rpc.idle import IdleSockets, is_readable
 from drumline.rpc.retry import attempts
 from drumline.storage import spill_files
-from drumline.storage.bucket_reader import BucketReader, Found, buckets_of
+from drumline.storage.buckets import Read
+from drumline.storage.object_reader import ObjectReader, PinObject
 from drumline.storage.pieces import pack
 
 # Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
@@ -93,7 +94,7 @@ class Gathering:
         self._store._cancelled.append(self)
 
 
-class Store:
+class Store(ObjectReader):
     """A process's one way to write and read objects. It owns the process's pins and its sockets to stores.
 
     It is blocking and thread-safe, and shares the arena if the node is on this host.
@@ -101,13 +102,12 @@ class Store:
     """
 
     def __init__(self, node: NodeInfo, key: bytes, caller: Caller) -> None:
-        self.address = node.store_address
-        self._node, self._key, self._caller = node, key, caller
+        super().__init__(key)
+        self.address, self._node, self._caller = node.store_address, node, caller
         self._open_pins: _Pins | None = _Pins(node, key, caller)
         self._idle = IdleSockets()
         self._busy: set[Channel] = set()
         self._cancelled: list[Gathering] = []
-        self._buckets = BucketReader(key)
 
     def put(self, name: str, buffers: Sequence[Buffer], keep: Keep) -> ObjectInfo:
         """Store the buffers back to back. If the name is taken, that object stays and is returned."""
@@ -154,33 +154,6 @@ class Store:
         """
         return self._view(self._call(m.Pin(self._pins.client, name, list(sources), keep)))
 
-    def read_buckets(
-        self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int
-    ) -> dict[str, Found]:
-        """Read buckets `start` to `stop - 1` of each object, with one request to each source."""
-        remote = dict(keys_by_source)
-        local = (
-            remote.pop(self.address, ()) if self._reads_in_place(len(remote.get(self.address, ()))) else ()
-        )
-        found = {key: self._buckets_here(f"{group}/{key}", start, stop) for key in local}
-        return found | self._buckets.read(group, remote, start, stop)
-
-    def find_buckets(
-        self, group: str, keys_by_source: Mapping[str, Sequence[str]], start: int, stop: int
-    ) -> dict[str, bytes]:
-        """Each object's index entries for those buckets."""
-        return self._buckets.find(group, keys_by_source, start, stop)
-
-    def read_ranges(self, ranges: Sequence[Range]) -> list[memoryview]:
-        """Read the ranges into this process, with one request to each source."""
-        local = [wanted for wanted in ranges if wanted.source == self.address]
-        found = {}
-        for wanted in local if self._reads_in_place(len(local)) else ():
-            with self._reading(self._pin_here(wanted.name)) as read:
-                found[wanted] = read(wanted.offset, wanted.length)
-        found |= self._buckets.read_ranges([wanted for wanted in ranges if wanted not in found])
-        return [found[wanted] for wanted in ranges]
-
     def gather(self, ranges: Sequence[Range], is_ahead: bool = False, kept: Sequence[int] = ()) -> Gathering:
         """Have the node read these ranges, back to back, into one temporary buffer."""
         for gathering in [gathering for gathering in self._cancelled if gathering.done()]:
@@ -196,12 +169,13 @@ class Store:
             raise
 
     def delete(self, names: Sequence[str]) -> None:
+        """For a worker's own temporary objects. A driver deletes through its `ObjectCollector`."""
         self._call(m.DeleteObjects(self._caller, list(names)))
 
     def close(self) -> None:
         """Interrupt calls in other threads. Views that are still in use stay valid."""
         self._open_pins = None
-        self._buckets.close()
+        super().close()
         self._cancelled.clear()
         for channel in list(self._busy):
             with contextlib.suppress(OSError):
@@ -253,34 +227,29 @@ class Store:
             return False
         return True
 
-    def _reads_in_place(self, count: int) -> bool:
-        return count <= MAX_READS_IN_PLACE and self._pins.arena_fd is not None
-
-    def _pin_here(self, name: str) -> m.Place:
-        return self._call(m.Pin(self._pins.client, name, [], Keep.CACHED))
-
-    def _buckets_here(self, name: str, start: int, stop: int) -> Found:
-        with self._reading(place := self._pin_here(name)) as read:
-            return buckets_of(read, place.size, start, stop)
+    def _pin_at(self, source: str, count: int) -> PinObject | None:
+        if source != self.address or count > MAX_READS_IN_PLACE or self._pins.arena_fd is None:
+            return None
+        return lambda name: self._reading(self._call(m.Pin(self._pins.client, name, [], Keep.CACHED)))
 
     def _view(self, place: m.Place) -> memoryview:
-        with self._reading(place) as read:
-            return read(0, place.size)
+        with self._reading(place) as (read, size):
+            return read(0, size)
 
     @contextlib.contextmanager
-    def _reading(self, place: m.Place) -> Iterator[Callable[[int, int], memoryview]]:
+    def _reading(self, place: m.Place) -> Iterator[tuple[Read, int]]:
         """Takes over the pin. A spill file is never mapped, since its bytes could change after the check."""
         pins = self._pins
         if pins.arena_fd is None or place.file is not None or not place.size:
             try:
-                yield partial(self._copy, place)
+                yield partial(self._copy, place), place.size
             finally:
                 pins.release(place.handle)
             return
-        # Every view of the bytes keeps this array alive, so its end is the last reader's.
+        # Every view of the bytes keeps this array alive, so the pin lasts until the last view is freed.
         owner = np.frombuffer(pins.arena, np.uint8, place.size, place.offset)
         weakref.finalize(owner, pins.release, place.handle).atexit = False
-        yield lambda offset, length: owner.data[offset : offset + length]
+        yield (lambda offset, length: owner.data[offset : offset + length]), place.size
 
     def _copy(self, place: m.Place, offset: int, length: int) -> memoryview:
         data, pins = np.empty(length, np.uint8).data, self._pins

@@ -22,7 +22,7 @@ from drumline.data.planner.aggregates import recombining
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Stage
 from drumline.data.versions import CURRENT
-from drumline.storage.bucket_reader import Found
+from drumline.storage.object_reader import Found
 from tests.data.engine.test_recovery import PRELUDE, go, scans
 from tests.support.waiting import wait_for
 

@@ -9,7 +9,7 @@ import polars as pl
 from drumline.data.io.source import Tally
 from drumline.data.operators.work import Part, SharedObject, Task, part_key
 from drumline.data.versions import Version
-from drumline.protocol.store_messages import Keep, UnreadableError
+from drumline.protocol.store_messages import Keep, UnreadableError, by_source
 from drumline.storage.object_client import Buffer, Store
 
 T = TypeVar("T")
@@ -42,7 +42,9 @@ class Context:
         self, group: str, sources: Mapping[str, str], start: int, stop: int
     ) -> dict[str, list[memoryview]]:
         """Buckets of the objects whose keys `sources` maps to their stores."""
-        found = self.store.read_buckets(group, by_source(sources), start, stop)
+        found = self.store.read_buckets(
+            group, by_source((at, key) for key, at in sources.items()), start, stop
+        )
         return {key: each.pieces for key, each in found.items()}
 
     def emit(self, part: Part, buffers: Sequence[Buffer], keep: Keep) -> None:
@@ -66,13 +68,6 @@ class Context:
             return memoryview(bytes(self.store.get(location.name, location.sources, Keep.RECOVERY)))
         except UnreadableError:
             raise UnreadableError(f"{location.sources[-1]} cannot give {location.name}") from None
-
-
-def by_source(sources: Mapping[str, str]) -> dict[str, list[str]]:
-    keys: dict[str, list[str]] = {}
-    for key, source in sources.items():
-        keys.setdefault(source, []).append(key)
-    return keys
 
 
 # Reads a partition's input. It gives at least one frame, unless there are no rows and no schema.

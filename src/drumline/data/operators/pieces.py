@@ -8,11 +8,10 @@ from typing import NamedTuple, Self
 
 import msgspec
 
-from drumline.data.operators.context import by_source
 from drumline.data.operators.work import Table
 from drumline.data.planner import sizes
 from drumline.errors import DataLostError
-from drumline.protocol.store_messages import Range
+from drumline.protocol.store_messages import Range, by_source
 from drumline.storage import buckets
 from drumline.storage.object_client import Store
 from drumline.storage.pieces import unpack
@@ -66,7 +65,7 @@ class Locations:
             yield _by_schema((outputs[at].schema, unpack(entries[at], next(data))) for at in run)
 
     def _keys_by_source(self) -> dict[str, list[str]]:
-        return by_source({key: source for key, source, _ in self.outputs})
+        return by_source((source, key) for key, source, _ in self.outputs)
 
     def _check(self, found_bytes: int, size: int | None) -> None:
         if size not in (None, found_bytes):

@@ -22,7 +22,7 @@ from drumline.protocol.types import Lease, NodeInfo
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.api import ActorHandle, exit_of, lease_pool, remote
 from drumline.runtime.session import Session
-from drumline.storage.bucket_reader import BucketReader
+from drumline.storage.object_reader import ObjectReader
 
 TICK_S = 0.1
 RETRY_S = 0.05
@@ -82,7 +82,7 @@ class Engine:
         self.session = session
         self.scheduler = decisions.Scheduler()
         self.query_numbers = itertools.count()
-        self.reader = BucketReader(session.key)  # Unlike the session's store, it depends on no one node.
+        self.reader = ObjectReader(session.key)  # Unlike the session's store, it depends on no one node.
         session.at_close.callback(self.reader.close)
         self._work: dict[str, Work] = {}
         self._stages: dict[str, Stage] = {}

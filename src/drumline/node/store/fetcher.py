@@ -4,16 +4,16 @@ import asyncio
 import contextlib
 import random
 import socket
-from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
+from itertools import accumulate
 from weakref import WeakValueDictionary
 
 from drumline.errors import Error
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.pacing import Spread
 from drumline.node.store.sender import copy_pieces, pieces_of
-from drumline.protocol.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError
+from drumline.protocol.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError, by_source
 from drumline.rpc import frames
 from drumline.rpc.auth import HANDSHAKES_AT_ONCE, dial_async
 from drumline.rpc.idle import IdleSockets
@@ -53,18 +53,19 @@ class Fetcher:
 
     async def gather(self, ranges: Sequence[Range], target: memoryview, spread: Spread | None = None) -> None:
         """Fill `target` with the ranges, back to back. Nothing writes to it once this has ended."""
-        by_source: dict[str, list[tuple[Range, memoryview]]] = defaultdict(list)
-        at = 0
-        for wanted in ranges:
-            by_source[wanted.source].append((wanted, target[at : (at := at + wanted.length)]))
+        ends = accumulate(wanted.length for wanted in ranges)
+        sources = by_source(
+            (each.source, (each, target[end - each.length : end]))
+            for each, end in zip(ranges, ends, strict=True)
+        )
         # In a random order, or a gang's readers would all begin with the same stores.
-        queue = enumerate(random.sample(list(by_source.items()), len(by_source)))
+        queue = enumerate(random.sample(list(sources.items()), len(sources)))
         failures: list[UnreadableError] = []
 
         async def work_through_sources() -> None:
             for turn, (source, wants) in queue:
                 if spread:
-                    await spread.turn(turn / len(by_source))
+                    await spread.turn(turn / len(sources))
                 if failures:
                     return
                 try:
@@ -72,7 +73,7 @@ class Fetcher:
                 except UnreadableError as error:
                     failures.append(error)
 
-        await asyncio.gather(*(work_through_sources() for _ in range(min(SOURCES_AT_ONCE, len(by_source)))))
+        await asyncio.gather(*(work_through_sources() for _ in range(min(SOURCES_AT_ONCE, len(sources)))))
         if failures:
             raise failures[0]
 

@@ -1,4 +1,4 @@
-"""Reads ranges of buckets from many stores, straight into this process's memory."""
+"""Reads ranges of bytes or of buckets from many stores, straight into this process's memory."""
 
 import contextlib
 import random
@@ -13,7 +13,14 @@ from typing import TypeVar
 import numpy as np
 from msgspec import Struct
 
-from drumline.protocol.store_messages import SILENT_SOURCE_S, Range, ReadBuckets, ReadRanges, UnreadableError
+from drumline.protocol.store_messages import (
+    SILENT_SOURCE_S,
+    Range,
+    ReadBuckets,
+    ReadRanges,
+    UnreadableError,
+    by_source,
+)
 from drumline.rpc.auth import dial
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import R, Request
@@ -26,6 +33,8 @@ K = TypeVar("K")
 T = TypeVar("T")
 Keys = Mapping[str, Sequence[str]]
 REQUESTS_AHEAD = 8
+# Takes an object's name, and gives a way to read it and its size.
+PinObject = Callable[[str], contextlib.AbstractContextManager[tuple[buckets.Read, int]]]
 Asked = tuple[Channel, Callable[[], R]]  # With what waits for the reply.
 
 
@@ -44,44 +53,59 @@ def _blaming(source: str) -> Iterator[None]:
         raise UnreadableError(f"{source} cannot be read: {error}") from None
 
 
-class BucketReader:
+class ObjectReader:
+    """Each read sends one request to each source, and raises `UnreadableError` if one of them fails."""
+
     def __init__(self, key: bytes) -> None:
-        self._key = key
-        self._idle = IdleSockets()
-        self._random = random.Random()
+        self._key, self._sources, self._random = key, IdleSockets(), random.Random()
 
     def close(self) -> None:
-        self._idle.close()
+        self._sources.close()
 
-    def read(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, Found]:
-        return self._ask_all(
-            keys_by_source, lambda keys: ReadBuckets(group, keys, start, stop), _receive_pieces
-        )
+    def read_buckets(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, Found]:
+        """Buckets `start` to `stop - 1` of each object."""
 
-    def find(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, bytes]:
-        return self._ask_all(
-            keys_by_source,
-            lambda keys: ReadBuckets(group, keys, start, stop, index_only=True),
-            lambda _, indexes: indexes,
-        )
+        def in_place(pin: PinObject, key: str) -> Found:
+            with pin(f"{group}/{key}") as (read, size):
+                entries = buckets.find(read(0, min(size, buckets.HEAD_BYTES)), read, start, stop)
+                return Found(entries, unpack(entries, read(*buckets.data_range(entries))))
 
-    def read_ranges(self, ranges: Sequence[Range]) -> dict[Range, memoryview]:
-        by_source: dict[str, list[Range]] = {}
-        for wanted in ranges:
-            by_source.setdefault(wanted.source, []).append(wanted)
-        return self._ask_all(by_source, ReadRanges, _receive)
+        request_for = partial(ReadBuckets, group, start=start, stop=stop)
+        return self._read(keys_by_source, request_for, _receive_pieces, in_place)
 
-    def _ask_all(
+    def find_buckets(self, group: str, keys_by_source: Keys, start: int, stop: int) -> dict[str, bytes]:
+        """Each object's index entries for those buckets."""
+        request_for = partial(ReadBuckets, group, start=start, stop=stop, index_only=True)
+        return self._read(keys_by_source, request_for, lambda _, indexes: indexes)
+
+    def read_ranges(self, ranges: Sequence[Range]) -> list[memoryview]:
+        def in_place(pin: PinObject, wanted: Range) -> memoryview:
+            with pin(wanted.name) as (read, _):
+                return read(wanted.offset, wanted.length)
+
+        found = self._read(by_source((each.source, each) for each in ranges), ReadRanges, _receive, in_place)
+        return [found[wanted] for wanted in ranges]
+
+    def _pin_at(self, source: str, count: int) -> PinObject | None:
+        """How to read this many objects of the source in place, if that is possible and cheaper."""
+        return None
+
+    def _read(
         self,
         wanted: Mapping[str, Sequence[K]],
         request_for: Callable[[list[K]], Request[R]],
         receive: Callable[[Channel, R], list[T]],
+        in_place: Callable[[PinObject, K], T] | None = None,
     ) -> dict[K, T]:
-        # In one order, all reducers would ask the same node at the same time.
-        sources = [source for source, keys in wanted.items() if keys]
-        self._random.shuffle(sources)
-        asked: deque[tuple[str, Future[Asked[R]]]] = deque()
         found: dict[K, T] = {}
+        sources = []
+        for source, keys in wanted.items():
+            if in_place and (pin := self._pin_at(source, len(keys))):
+                found |= {key: in_place(pin, key) for key in keys}
+            elif keys:
+                sources.append(source)
+        self._random.shuffle(sources)  # Otherwise all reducers would ask the same node at the same time.
+        asked: deque[tuple[str, Future[Asked[R]]]] = deque()
         dialers = ThreadPoolExecutor(REQUESTS_AHEAD)  # It starts threads only if there is a store to dial.
         try:
             while sources or asked:
@@ -94,7 +118,7 @@ class BucketReader:
                     values = receive(channel, reply())
                 found.update(zip(wanted[source], values, strict=True))
                 asked.popleft()
-                self._idle.give(source, channel.sock)
+                self._sources.give(source, channel.sock)
         finally:
             dialers.shutdown(wait=False)
             for _, asking in asked:
@@ -103,7 +127,7 @@ class BucketReader:
 
     def _ask(self, source: str, request: Request[R], dialers: ThreadPoolExecutor) -> Future[Asked[R]]:
         """A dial takes three round trips, so dials overlap as requests do."""
-        if (sock := self._idle.take(source)) is None:
+        if (sock := self._sources.take(source)) is None:
             return dialers.submit(lambda: _begin(dial(source, self._key, SILENT_SOURCE_S), request))
         asking: Future[Asked[R]] = Future()
         with _blaming(source):
@@ -130,8 +154,3 @@ def _receive(channel: Channel, lengths: list[int]) -> list[memoryview]:
 def _receive_pieces(channel: Channel, indexes: list[bytes]) -> list[Found]:
     data = _receive(channel, [buckets.data_range(entries)[1] for entries in indexes])
     return list(map(Found, indexes, map(unpack, indexes, data)))
-
-
-def buckets_of(read: buckets.Read, size: int, start: int, stop: int) -> Found:
-    entries = buckets.find(read(0, min(size, buckets.HEAD_BYTES)), read, start, stop)
-    return Found(entries, unpack(entries, read(*buckets.data_range(entries))))
