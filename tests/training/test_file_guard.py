@@ -1,4 +1,4 @@
-"""What the set-up code of a member on trial may do to files. A hook stays, so each case has a process."""
+"""What the set-up code of a member on trial may do to files. A filter stays, so each case has a process."""
 
 import subprocess
 import sys
@@ -6,11 +6,14 @@ import sys
 import pytest
 
 PROGRAM = """
-import os, pathlib, shutil, sys, tempfile
+import contextlib, ctypes, os, pathlib, shutil, sys, tempfile
+import polars as pl
 from drumline.training.member.file_guard import FileGuard
 
-guard = FileGuard(lambda why: (print(why, flush=True), os._exit(0)))
-exec(sys.argv[1])
+guard = FileGuard()
+with contextlib.suppress(PermissionError):
+    exec(sys.argv[1])
+print(guard.first_harm())
 """
 HARMLESS = """
 open("out/log").read(), open("out/log", "a"), open(os.devnull, "w"), os.makedirs("out", exist_ok=True)
@@ -18,6 +21,7 @@ pathlib.Path("absent").unlink(missing_ok=True)
 with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile():
     for _ in range(2):
         pathlib.Path(folder, "own").write_text("x")
+        pl.DataFrame({"a": [1]}).write_parquet(f"{folder}/rows")
 guard.lift()
 os.rename("out/log", "out/log")
 """
@@ -32,6 +36,12 @@ os.rename("out/log", "out/log")
         ("if os.path.exists('out/log'): os.remove('out/log')", "remove {}/out/log"),
         ("shutil.rmtree('out', ignore_errors=True)", "remove {}/out/log"),
         ("shutil.move('out', 'old')", "rename {}/out"),
+        ("os.symlink('out/log', 'link'); open('link', 'r+')", "overwrite {}/out/log"),
+        ("open('out/log', 'a').truncate(0)", "overwrite {}/out/log"),
+        ("pl.DataFrame({'a': [1]}).write_parquet('out/log')", "overwrite {}/out/log"),
+        ("ctypes.PyDLL(None).fopen(b'out/log', b'w')", "overwrite {}/out/log"),  # With the GIL held.
+        ("os.system('cd out; echo new > log')", None),  # Some kernels hide a child's paths.
+        ("os.system('rm -rf out')", None),
         pytest.param(HARMLESS, "", id="harmless"),
     ],
 )
@@ -39,5 +49,5 @@ def test_only_harm_to_an_earlier_file_is_refused(tmp_path, code, refusal):
     (tmp_path / "out").mkdir()
     (log := tmp_path / "out/log").write_text("kept")
     said = subprocess.check_output([sys.executable, "-c", PROGRAM, code], cwd=tmp_path, text=True)
-    assert said.strip().removeprefix("its set-up code would ") == refusal.format(tmp_path.resolve())
+    assert said.strip() if refusal is None else said.strip() == refusal.format(tmp_path.resolve())
     assert log.read_text() == "kept"

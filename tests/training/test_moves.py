@@ -24,6 +24,9 @@ def fit(gang, kind, released):
     if kind == "header":
         with open(f"{released}-log-{gang.rank}", "w") as header:
             header.write("steps")
+    if kind == "native header":
+        import polars as pl
+        pl.DataFrame({"steps": []}).write_csv(f"{released}-log-{gang.rank}", line_terminator="")
     if kind == "crash" and gang.generation:
         os._exit(7)
     if kind == "exclusive":
@@ -42,7 +45,7 @@ def fit(gang, kind, released):
                 counter.calls += 1
             if kind == "file":
                 log.write(".")
-            if kind == "header" and gang.step < 2:
+            if kind.endswith("header") and gang.step < 2:
                 with open(f"{released}-log-{gang.rank}", "a") as lines:
                     lines.write(".")
                 del lines
@@ -164,9 +167,10 @@ def test_a_gang_stays_if_new_members_would_not_be_the_same(make_cluster, kind, r
     assert any(reason in event["text"] for event in cluster.json("events") if event["kind"] == "gang stays")
 
 
-def test_a_gang_stays_if_its_set_up_code_would_empty_a_file(make_cluster):
+@pytest.mark.parametrize("kind", ["header", "native header"])
+def test_a_gang_stays_if_its_set_up_code_would_empty_a_file(make_cluster, kind):
     cluster = make_cluster(nodes=3, slots=1)
-    generations, _, _ = run_throttled(cluster, "header", "gang stays")
+    generations, _, _ = run_throttled(cluster, kind, "gang stays")
     assert generations == 1
     assert any("set-up code would overwrite" in event["text"] for event in cluster.json("events"))
     assert [log.read_text() for log in cluster.work.glob("released-log-*")] == ["steps.."] * 2

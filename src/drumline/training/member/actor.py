@@ -59,6 +59,7 @@ class Member:
             value = function(Gang(launch, group, tracker, steps))
             final = snapshots.take_final(steps.finish(value), steps.epoch_rows, value)
         except BaseException as error:
+            orders.check_denied_writes()
             if steps.takeover:
                 steps.takeover.check_error(error)
             steps.reporter.send(steps.step)

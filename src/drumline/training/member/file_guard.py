@@ -1,60 +1,181 @@
-"""Keeps the set-up code of a member on trial from destroying files that the running gang has written."""
+"""Keeps the set-up code of a member on trial from destroying files that the running gang has written.
 
+A seccomp filter has the kernel ask a supervisor about each system call that could, whether Python, native
+code or a child process makes it. The supervisor is a process, since native code may wait with the GIL held.
+It runs this file as a script, so only the standard library is imported.
+"""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
 import os
+import select
+import socket
+import struct
+import subprocess
 import sys
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+
+_X86_CALLS = {2: "open", 76: "truncate", 77: "ftruncate", 82: "rename", 83: "mkdir", 84: "rmdir"}
+_X86_CALLS |= {85: "creat", 87: "unlink", 257: "openat", 258: "mkdirat", 263: "unlinkat", 264: "renameat"}
+_ARM_CALLS = {34: "mkdirat", 35: "unlinkat", 38: "renameat", 45: "truncate", 46: "ftruncate", 56: "openat"}
+# By machine: its number in seccomp, that of the call `seccomp`, and those of the calls that are asked about.
+_MACHINES = {
+    "x86_64": (0xC000003E, 317, _X86_CALLS | {316: "renameat2", 437: "openat2"}),
+    "aarch64": (0xC00000B7, 277, _ARM_CALLS | {276: "renameat2", 437: "openat2"}),
+}
+_FLAGS_ARGUMENT = {"open": 1, "openat": 2}
+_WRITES = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
+
+# From the kernel's seccomp.h, filter.h and prctl.h.
+_LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY, _RETURN = 0x20, 0x15, 0x45, 0x06
+_NUMBER_AT, _MACHINE_AT, _ARGUMENTS_AT = 0, 4, 16
+_ALLOW, _ASK = 0x7FFF0000, 0x7FC00000
+_SET_MODE_FILTER, _FILTER_FLAGS = 1, 0b11101  # TSYNC, SPEC_ALLOW, NEW_LISTENER and TSYNC_ESRCH.
+_RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
+_QUESTION, _ANSWER = struct.Struct("QI4xi12x6Q"), struct.Struct("QqiI")
+_PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
+_AT_FDCWD, _PATH_MAX = -100, 4096
 
 
 class FileGuard:
-    """Until `lift`, calls `refuse` before Python empties, removes or renames what this process did not make.
+    """Until `lift`, denies each call that would overwrite, remove or rename what this process did not make.
 
-    `refuse` must not return. An audit hook cannot be removed, so only members on trial get one.
+    A filter cannot be removed, so only members on trial get one. Raises `OSError` if the kernel gives none.
     """
 
-    def __init__(self, refuse: Callable[[str], object]) -> None:
-        self._refuse = refuse
+    def __init__(self) -> None:
+        self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            command = [sys.executable, "-I", "-S", __file__]
+            self._supervisor = subprocess.Popen(command, stdin=theirs, stdout=subprocess.DEVNULL)
+        listener = _install_filter(self._supervisor.pid)
+        socket.send_fds(self._socket, [b"guard"], [listener])
+        os.close(listener)
+
+    def first_harm(self) -> str:
+        """What the first call that was denied would have done. Empty if none was."""
+        return self._ask(b"harm")
+
+    def lift(self) -> None:
+        self._ask(b"lift")
+
+    def _ask(self, request: bytes) -> str:
+        self._socket.send(request)
+        return self._socket.recv(2 * _PATH_MAX).decode().strip()
+
+
+def _install_filter(supervisor: int) -> int:
+    if (name := os.uname().machine) not in _MACHINES:
+        raise OSError(f"the system calls of {name} are not known")
+    machine, seccomp, calls = _MACHINES[name]
+    ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
+    code = [(_LOAD, 0, 0, _MACHINE_AT), (_JUMP_IF_EQUAL, 1, 0, machine), allow, (_LOAD, 0, 0, _NUMBER_AT)]
+    for number, call in calls.items():
+        verdict = [ask]
+        if call in _FLAGS_ARGUMENT:
+            load_flags = _LOAD, 0, 0, _ARGUMENTS_AT + 8 * _FLAGS_ARGUMENT[call]
+            verdict = [load_flags, (_JUMP_IF_ANY, 0, 1, _WRITES), ask, allow]
+        code += [(_JUMP_IF_EQUAL, 0, len(verdict), number), *verdict]
+    code.append(allow)
+    packed = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in code))
+    program = struct.pack("HP", len(code), ctypes.addressof(packed))
+    libc = ctypes.CDLL(None, use_errno=True)
+    # The supervisor reads paths from this process's memory.
+    for option, value in (_PR_SET_PTRACER, supervisor), (_PR_SET_NO_NEW_PRIVS, 1):
+        libc.prctl(option, *map(ctypes.c_ulong, (value, 0, 0, 0)))
+    listener: int = libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, _FILTER_FLAGS)), program)
+    if listener < 0:
+        raise OSError(f"seccomp: {os.strerror(ctypes.get_errno())}")
+    return listener
+
+
+class _Judge:
+    """Says what harm a system call would do. It remembers what the guarded processes have made."""
+
+    def __init__(self) -> None:
         self._made: set[Path] = set()
-        checks: dict[str, Callable[..., None]] = {
-            "open": self._on_open,
-            "os.mkdir": lambda path, _, dir_fd: self._on_make(_resolved(path, dir_fd)),
-            "os.truncate": lambda path, _: self._on_open(path, None, os.O_TRUNC),
-            "os.remove": lambda path, dir_fd: self._check("remove", _resolved(path, dir_fd)),
-            "os.rmdir": lambda path, dir_fd: self._check("remove", _resolved(path, dir_fd)),
-            "os.rename": self._on_rename,
-        }
 
-        def hook(event: str, arguments: tuple[Any, ...]) -> None:  # A method would cost more for each event.
-            if event in checks:
-                checks[event](*arguments)
+    def harm_of(self, pid: int, call: str, arguments: list[int]) -> str:
+        def next_path() -> str:
+            folder = ctypes.c_int(arguments.pop(0)).value if has_folders else _AT_FDCWD
+            name = _read_memory(pid, arguments.pop(0), _PATH_MAX).partition(b"\0")[0]
+            base = "cwd" if folder == _AT_FDCWD else f"fd/{folder}"
+            return os.path.join(f"/proc/{pid}", base, os.fsdecode(name))
 
-        self.lift = checks.clear
-        sys.addaudithook(hook)
+        has_folders = call != "creat" and call.endswith(("at", "at2"))
+        match call:
+            case "open" | "openat":
+                return self._opening(next_path(), arguments[0])
+            case "openat2":
+                return self._opening(next_path(), *struct.unpack("Q", _read_memory(pid, arguments[0], 8)))
+            case "creat" | "truncate":
+                return self._opening(next_path(), os.O_TRUNC)
+            case "ftruncate":
+                return self._opening(f"/proc/{pid}/fd/{arguments[0]}", os.O_TRUNC)
+            case "mkdir" | "mkdirat":
+                self._making(_entry(next_path()))
+                return ""
+            case "rename" | "renameat" | "renameat2":
+                source, target = _entry(next_path()), _entry(next_path())
+                self._making(target)
+                return self._changing("rename", source) or self._changing("overwrite", target)
+        return self._changing("remove", _entry(next_path()))
 
-    def _on_open(self, path: Any, _: object, flags: int) -> None:
-        if isinstance(path, int) or not flags & (os.O_CREAT | os.O_TRUNC):
-            return
-        file = _resolved(path)
-        self._on_make(file)
-        if flags & os.O_TRUNC and os.path.isfile(file) and os.path.getsize(file):
-            self._check("overwrite", file)
+    def _opening(self, path: str, flags: int) -> str:
+        self._making(file := Path(os.path.realpath(path)))
+        may_overwrite = flags & os.O_TRUNC or (flags & _WRITES and not flags & (os.O_APPEND | os.O_EXCL))
+        has_content = os.path.isfile(file) and os.path.getsize(file)
+        return self._changing("overwrite", file) if may_overwrite and has_content else ""
 
-    def _on_rename(self, source: Any, target: Any, source_dir_fd: int, target_dir_fd: int) -> None:
-        self._check("rename", _resolved(source, source_dir_fd))
-        self._check("overwrite", _resolved(target, target_dir_fd))
-
-    def _on_make(self, path: Path) -> None:
+    def _making(self, path: Path) -> None:
         if not os.path.lexists(path):
             self._made.add(path)
 
-    def _check(self, verb: str, path: Path) -> None:
+    def _changing(self, verb: str, path: Path) -> str:
         is_own = "__pycache__" in path.parts or not self._made.isdisjoint((path, *path.parents))
-        if not is_own and os.path.lexists(path):
-            self._refuse(f"its set-up code would {verb} {path}")
+        return f"{verb} {path}" if not is_own and os.path.lexists(path) else ""
 
 
-def _resolved(path: Any, dir_fd: int = -1) -> Path:
+def _read_memory(pid: int, address: int, size: int) -> bytes:
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        return os.pread(memory.fileno(), size, address)
+
+
+def _entry(path: str) -> Path:
     """An absolute path, with the links among its folders followed."""
-    folder, name = os.path.split(os.path.join(f"/proc/self/fd/{dir_fd}" * (dir_fd >= 0), os.fsdecode(path)))
+    folder, name = os.path.split(path.rstrip("/"))
     return Path(os.path.realpath(folder), name)
+
+
+def _supervise(member: socket.socket) -> None:
+    """Answer the kernel until the last process with the filter has ended."""
+    if not (received := socket.recv_fds(member, 16, 1)[1]):
+        return
+    listener, calls = received[0], _MACHINES[os.uname().machine][2]
+    judge, is_lifted, first_harm = _Judge(), False, ""
+    events = select.poll()
+    for source in listener, member:
+        events.register(source, select.POLLIN)
+    while not (ready := dict(events.poll())).get(listener, 0) & select.POLLHUP:
+        with contextlib.suppress(OSError):  # The caller was interrupted, or has ended.
+            if listener in ready:
+                fcntl.ioctl(listener, _RECEIVE, question := bytearray(_QUESTION.size))
+                id, pid, number, *arguments = _QUESTION.unpack(question)
+                try:
+                    harm = "" if is_lifted else judge.harm_of(pid, calls[number], arguments)
+                except OSError as error:
+                    harm = f"write to a file whose name cannot be read ({error.strerror})"
+                first_harm = first_harm or harm
+                verdict = (-errno.EPERM, 0) if harm else (0, _CONTINUE)
+                fcntl.ioctl(listener, _SEND, _ANSWER.pack(id, 0, *verdict))
+            elif ready[member.fileno()] & select.POLLHUP:
+                events.unregister(member)
+            else:
+                is_lifted |= member.recv(16) == b"lift"
+                member.send(f"{first_harm}\n".encode(errors="backslashreplace"))
+
+
+if __name__ == "__main__":
+    _supervise(socket.socket(fileno=0))

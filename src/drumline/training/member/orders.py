@@ -35,14 +35,22 @@ class Orders:
         self.compared_from: Position | None = None
         self._halfway = 0, 0.0  # A step, and when it ended.
         self._known_packages = {name.partition(".")[0] for name in sys.modules}
-        self._guard = (
-            FileGuard(lambda why: link.halt_for(GangFailedError(why))) if launch.trial_steps else None
-        )
+        try:
+            self._guard = FileGuard() if launch.trial_steps else None
+        except OSError as error:
+            raise GangFailedError(f"this kernel cannot guard files from its set-up code: {error}") from None
 
     def before_steps(self) -> None:
         """The code above the loop has run. The steps may write what the old members wrote in them."""
-        if self._guard:
-            self._guard.lift()
+        self.check_denied_writes()
+        if guard := self._guard:
+            self._guard = None
+            guard.lift()
+
+    def check_denied_writes(self) -> None:
+        """Halt if the guard has denied one, whether or not the function caught that error."""
+        if self._guard and (harm := self._guard.first_harm()):
+            self._link.halt_for(GangFailedError(f"its set-up code would {harm}"))
 
     def has_arrived(self) -> bool:
         """True on rank 0 if an order is waiting."""
