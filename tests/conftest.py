@@ -28,6 +28,7 @@ def _no_outside_cluster(tmp_path_factory):
         for name in [name for name in os.environ if name.startswith(("DRUMLINE_", "AWS_"))]:
             patch.delenv(name)
         patch.setenv("DRUMLINE_DIR", str(tmp_path_factory.mktemp("no-cluster")))
+        patch.setenv("HOME", str(tmp_path_factory.mktemp("home")))  # Private clusters keep their runs there.
         patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
         for name in ("AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE", "BOTO_CONFIG"):
             patch.setenv(name, os.devnull)

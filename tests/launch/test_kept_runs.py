@@ -1,5 +1,6 @@
 """With no cluster started, named runs outlast their programs."""
 
+import json
 import os
 import shutil
 import signal
@@ -9,13 +10,13 @@ import pytest
 from tests.support.waiting import wait_for
 
 PROGRAM = """
-    import os, sys, time
+    import json, os, sys, time
     import numpy as np
     import drumline as dl
     from drumline.launch import sizes
 
     sizes.usable_cores = lambda: 2
-    command, name, epochs = sys.argv[1:]
+    command, name, epochs, size = sys.argv[1:]
 
     def fit(gang):
         total = np.zeros(1)
@@ -28,7 +29,7 @@ PROGRAM = """
                     time.sleep(600)
         return began
 
-    print(dl.connect().dir)
+    print(dl.connect(**json.loads(size)).dir)
     if command == "idle":
         print("connected")
         time.sleep(600)
@@ -47,11 +48,11 @@ class Home:
         del outside.env["DRUMLINE_DIR"]
         outside.env["HOME"] = str(path)
 
-    def start(self, command, name="", epochs=1):
-        return self.outside.start(PROGRAM, command, name, epochs)
+    def start(self, command, name="", epochs=1, **size):
+        return self.outside.start(PROGRAM, command, name, epochs, json.dumps(size))
 
-    def run(self, *arguments):
-        return self.start(*arguments).wait().stdout.splitlines()[-1]
+    def run(self, *arguments, **size):
+        return self.start(*arguments, **size).wait().stdout.splitlines()[-1]
 
     def folders(self):
         return sorted(self.private.iterdir())
@@ -77,6 +78,18 @@ def test_only_named_runs_are_kept_and_they_resume_and_load(home):
         assert home.outside.json("status", "--dir", folder)["nodes"]
     finally:
         home.outside.cli("down", "--dir", folder)
+
+
+def test_a_cluster_of_a_given_size_keeps_its_named_runs_for_clusters_of_any_size(home):
+    home.run("train", nodes=1, slots=2)
+    assert home.folders() == []
+    assert home.run("train", "model", nodes=1, slots=2) == "from 0 to 10"
+    assert home.run("resume", "model", 2, nodes=3, slots=1) == "from 10 to 20"
+    (folder,) = home.folders()
+    assert home.run("resume", "model", 3, nodes=1, slots=2) == "from 20 to 30"
+    assert home.run("load", "model") == "loaded 60.0"
+    assert str(folder) not in home.start("train", nodes=2).wait().stdout  # It has too many nodes.
+    assert home.folders() == [folder]
 
 
 def test_a_killed_program_resumes_at_once_from_its_checkpoint(home):

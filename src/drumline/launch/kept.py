@@ -1,4 +1,4 @@
-"""The folders of the clusters that a plain `connect()` starts. One stays if a named run was begun in it.
+"""The folders of the clusters that `connect()` starts. One stays if a named run was begun in it.
 
 Each serves one program at a time, so programs that run side by side have a folder each.
 """
@@ -14,7 +14,8 @@ from pathlib import Path
 import xxhash
 
 from drumline.durable import make_folder, replace_file, sync
-from drumline.launch.folder import DEFAULT_DIR
+from drumline.launch.failures import LaunchError
+from drumline.launch.folder import DEFAULT_DIR, ClusterFolder
 
 NAMES = "names"  # A file for each name, which was last written when a run of that name began.
 PROGRAM_LOCK, SWEEPER_LOCK = "program.lock", "sweeper.lock"
@@ -41,11 +42,16 @@ class Claim:
         return file.fileno()
 
 
-def claims() -> Iterator[Claim]:
-    """Claim each free folder in turn, the most recently used first, and at last a new one."""
-    for lock in _newest_first(_root().glob(f"*/{PROGRAM_LOCK}")):
-        with contextlib.suppress(OSError):
-            yield Claim(lock.parent)
+def claims(nodes: int) -> Iterator[Claim]:
+    """Claim in turn each free folder that has at most this many nodes, and at last a new one.
+
+    Those of just that size come first, and among them the most recently used.
+    """
+    dirs = [lock.parent for lock in _newest_first(_root().glob(f"*/{PROGRAM_LOCK}"))]
+    for dir in sorted(dirs, key=lambda dir: _nodes_in(dir) != nodes):
+        if _nodes_in(dir) <= nodes:
+            with contextlib.suppress(OSError):
+                yield Claim(dir)
     make_folder(_root())
     while True:
         with contextlib.suppress(BlockingIOError):  # Another program took it first.
@@ -73,6 +79,13 @@ def folder_of(name: str) -> Path | None:
     """Where the newest run of this name began."""
     notes = _newest_first(_root().glob(f"*/{NAMES}/{_file_name(name)}"))
     return notes[0].parents[1] if notes else None
+
+
+def _nodes_in(dir: Path) -> int:
+    with contextlib.suppress(OSError, LaunchError):  # Starting such a folder says what is wrong with it.
+        if shape := ClusterFolder(dir).read_shape():
+            return shape.nodes
+    return 0
 
 
 def _root() -> Path:

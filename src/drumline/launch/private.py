@@ -34,8 +34,9 @@ class PrivateCluster:
         self.claim = claim
         self.dir = claim.dir if claim else Path(tempfile.mkdtemp(prefix="drumline-"))
         if before := ClusterFolder(self.dir).read_shape():
-            # The nodes hold the checkpoints, so they stay. This program's limits may be other ones.
-            sizing = Sizing(None, sizes.default_slots(before.nodes), sizes.default_memory(before.nodes))
+            # The nodes hold the checkpoints, so none may go. This program's limits may be other ones.
+            nodes = max(before.nodes, nodes or sizes.default_nodes())
+            sizing = Sizing(nodes, slots or sizes.default_slots(nodes), memory or sizes.default_memory(nodes))
         lifeline_end, self._lifeline = os.pipe()
         presence_end, presence = os.pipe()  # Open for as long as any daemon lives.
         self._cluster = LocalCluster(ClusterFolder(self.dir), lifeline_end, [presence])

@@ -28,9 +28,9 @@ def connect(
     """Join a cluster, and return the session, which is also a context manager.
 
     With no arguments this is the session that is already open, or else one on the cluster named by
-    `$DRUMLINE_DIR` or `$DRUMLINE_ADDRESS`, or else one on a private cluster, which keeps its named runs
-    for later programs. With any argument it is always a new private cluster, which keeps nothing:
-    `nodes` logical nodes, each with `slots` slots and a store of `memory`.
+    `$DRUMLINE_DIR` or `$DRUMLINE_ADDRESS`, or else one on a private cluster. With any argument it is
+    always a new private cluster: `nodes` logical nodes, each with `slots` slots and a store of `memory`.
+    A private cluster keeps its named runs for later programs.
     """
     private = (nodes, slots, memory) != (None, None, None)
     with _lock:

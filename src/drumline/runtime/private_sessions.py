@@ -7,25 +7,26 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.launch import kept
+from drumline.launch import kept, sizes
 from drumline.launch.discovery import Endpoint, find_cluster
 from drumline.launch.folder import ClusterFolder
-from drumline.launch.local import LocalCluster
+from drumline.launch.local import LocalCluster, Sizing
 from drumline.launch.private import PrivateCluster
 from drumline.protocol.control_messages import DeleteCheckpoint
 from drumline.protocol.status_messages import GetStatus
 from drumline.runtime.session import Session
 
 _names_lock = threading.Lock()
+_sizings: dict[Path, Sizing] = {}  # By folder, the size that this program asked for.
 
 
 def start_private(nodes: int | None, slots: int | None, memory: str | int | None) -> Session:
-    """With no size, the cluster takes a folder that outlasts it, so that named runs are kept."""
-    if (nodes, slots, memory) == (None, None, None):
-        try:
-            return _start_in_kept_folder()
-        except OSError as error:
-            _say(f"Checkpoints will end with this program, since there is no folder to keep them in: {error}")
+    """The cluster takes a folder that outlasts it, so that named runs are kept."""
+    sizing = Sizing(nodes, slots, memory)
+    try:
+        return _start_in_kept_folder(sizing)
+    except OSError as error:
+        _say(f"Checkpoints will end with this program, since there is no folder to keep them in: {error}")
     return _session_on(PrivateCluster(nodes, slots, memory))
 
 
@@ -40,15 +41,15 @@ def session_of_run(session: Session, name: str, is_new: bool) -> Iterator[Sessio
     if is_new or dir is None or dir == session.dir:
         yield session
     else:
-        with _visit(dir, name) as other:
+        with _visit(dir, name, _sizings[session.dir]) as other:
             yield other
 
 
-def _start_in_kept_folder() -> Session:
-    for claim in kept.claims():
+def _start_in_kept_folder(sizing: Sizing) -> Session:
+    for claim in kept.claims(sizing.nodes or sizes.default_nodes()):
         try:
             if not _is_up(claim.dir):
-                return _session_on(PrivateCluster(claim=claim))
+                return _start_in(claim, sizing)
         except Error:
             # An unusable folder must stop only the programs that ask for its runs.
             if not kept.has_names(claim.dir):
@@ -57,12 +58,17 @@ def _start_in_kept_folder() -> Session:
     raise AssertionError("a new folder is neither up nor named")
 
 
-def _visit(dir: Path, name: str) -> Session:
+def _start_in(claim: kept.Claim, sizing: Sizing) -> Session:
+    _sizings[claim.dir] = sizing
+    return _session_on(PrivateCluster(sizing.nodes, sizing.slots, sizing.memory, claim))
+
+
+def _visit(dir: Path, name: str, sizing: Sizing) -> Session:
     try:
         with contextlib.suppress(BlockingIOError):
             claim = kept.Claim(dir)
             if not _is_up(dir):
-                return _session_on(PrivateCluster(claim=claim))
+                return _start_in(claim, sizing)
             claim.close()
         endpoint = find_cluster(dir)
         assert endpoint

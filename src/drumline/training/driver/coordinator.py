@@ -122,11 +122,6 @@ class Coordinator:
         try:
             run = await self._find_run()
             self._progress.run = run.id
-            if self._spec.name and self._session.dir and not self._session.keeps_runs:
-                self._tell(
-                    "loses its checkpoints when this temporary cluster ends. To keep them, call dl.connect() "
-                    "with no size, after `drumline up --nodes N` if you want N nodes"
-                )
             if run.state == "failed":
                 raise rebuild_error(run.error or "the run has failed")
             await self._recorder.load(run)
