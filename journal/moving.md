@@ -41,6 +41,21 @@ Two things went wrong here:
 - **Our own benchmark** reset a counter to 0 when `gang.generation` changed. A move would have changed its result, so it
   would have been refused. The benchmark now keeps clock readings there.
 
+## Set-up code that writes files
+
+A trial runs `fn`'s set-up again beside a live gang, and by our choice. An audit hook stopped Python's own overwrites, but
+not those of Polars, `torch.save` or a shell command. Only the hook and the last design were built.
+
+| Design | Why not |
+|---|---|
+| Landlock, or a read-only mount namespace | A member that passes its trial must write again, and Landlock cannot be lifted. A namespace needs rights that containers often lack |
+| A sandboxed rehearsal before the real trial | A second start for each move, and a denied `rm -f` that nobody checks would pass it |
+| Stay if `/proc/self/io` shows that the first members wrote in set-up | It counts a harmless append, and misses a removal, or a write that happens only once the file exists |
+| **A seccomp filter that asks a supervisor** | Chosen. It sees each call with its path, in children too, and the supervisor can start to allow everything |
+
+The supervisor is a process. A thread would never answer a library that opens its file with the GIL held. The Arm call
+numbers have not been run.
+
 ## When to move
 
 A rank's own times cannot tell a slow machine from slow code. The nodes' own samples are a mean of about 20 s, and are

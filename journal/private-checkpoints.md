@@ -29,3 +29,7 @@ over, and only a call that asks for one of its runs gets the error.
 
 **Cost.** Connecting took 0.33 s with a new folder, and 0.31 s and 0.41 s with a kept one, on a busy 32-core host. Spill
 files now go under the home folder. A resume that has to go to another folder cannot use what the program has materialized.
+
+**Clusters of a given size** at first kept nothing and said so, which still lost the work of anyone who copied
+`dl.connect(nodes=2)` from an example. They now use the same folders. A folder can gain nodes but not lose any, since its nodes hold
+the copies. So a program passes over larger folders, and reaches their runs as it does those of a busy one.

@@ -68,11 +68,34 @@ The first draft redid every replaced write that was not in place. Reading it sho
 `a` to `b` and `b` to `a` would start over from its last round's rows. A write whose input a later call has replaced is
 therefore treated like one in place.
 
-**What is left.** Calls that differ only in a file that `fn` reads, or that other code rewrites, still go by order. We
-found no safe default. That the successor makes fewer identical calls is known only when it ends, after it has used the
-results. Refusing to choose among several identical runs fails too: after one finished day there is only one, and the
-second day's call looks just like the first day's made again. Only never reusing a run would be safe, so the manual asks
-for distinct names. In-place writes that a loop skips have the same limit.
+## Loops that skip their finished rounds
+
+Calls that differed only in a file that `fn` reads, or that other code rewrites, still went by order. A loop that skipped
+two finished days got day 1's result for day 3, and its in-place write was passed over as already made. At first we saw no safe
+default: after one finished day, the second day's call looks just like the first day's made again. But that is true only
+of the call. The program around it knows which day it is.
+
+| Option | Verdict |
+|---|---|
+| Never reuse a run that has ended | Safe for `train`, but every sweep trains again, and it does nothing for writes |
+| Record the files that `fn` opens, through an audit hook | Blind to Polars, databases and servers, and to writes. Built as a second line, for calls that no loop of the user's surrounds |
+| Compare every variable on the stack | A timing or a temporary folder would cost a long run its checkpoint |
+| **Compare the variables of the loops around the call** | Chosen. It does not matter how the round's values reach `fn` |
+
+An unfinished run needs only the loops' counters to agree, since a program does not skip what has not ended. A run that has
+ended needs the rest too. Its files are digested as the call returns: a program that died before that never saw the result.
+
+A changed file counts only if this attempt changed it. Otherwise a program that starts from `model.pt` and saves its result
+there would train a second time, on its own result.
+
+For a write in place, both mistakes give wrong rows, so there is no safe side. In `for column, mean in means.items()`, the
+second attempt computes other means from rows that are already centred, and the round only looks new. So a round is new only
+by a name, date, path or count, or by an item that the source spells out. Where only other values differ, the write is refused.
+That refuses this example, which used to go by order and be right. It cannot be told from a loop over pairs of a name and
+a rate that skips its first pair.
+
+**What is left.** With no loop in the user's code, calls that differ only in what Python does not open still go by order.
+So do in-place writes. A loop over names or whole numbers that are computed from the folder that it rewrites is taken at its word.
 
 ## The fingerprint
 

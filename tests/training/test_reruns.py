@@ -288,3 +288,125 @@ for step in range(5):
 answer(dl.read_parquet(a).collect()["id"].sum())
 """
     assert answer_of(cluster, program) == [32]
+
+
+SETTINGS = """
+def is_done(day):
+    return (top / f"done-{day}").exists()
+
+def pending():
+    return [day for day in (1, 2, 3) if not is_done(day)]
+
+def finish(day):
+    (top / f"done-{day}").touch()
+    if day == 2:
+        lose_machine()
+
+def stage(day):
+    pl.DataFrame({"id": [day]}).write_csv(top / "day.csv")
+
+def stage_next():
+    return pending() and not stage(pending()[0])
+
+def record(result):
+    with open(top / "results", "a") as results:
+        print(result, file=results)
+    finish(pending()[0])
+
+def natively(gang):
+    return pl.read_csv(top / "day.csv").item()
+
+def by_python(gang):
+    return int((top / "day.csv").read_text().split()[1])
+
+def trained(fit=natively, rows=None):
+    return dl.train(fit, rows, workers=1).values[0]
+"""
+SKIPPING_LOOPS = {
+    "for": "for day in (1, 2, 3):\n    if not is_done(day): stage(day), record(trained())",
+    "comprehension": "[(stage(day), record(trained())) for day in pending()]",
+    "count": "for _ in range(len(pending())):\n    day = pending()[0]; stage(day), record(trained())",
+    "no variable": "while stage_next(): record(trained())",
+    "unrolled": "\n".join(f"if not is_done({day}): stage({day}), record(trained())" for day in (1, 2, 3)),
+    "library": "list(map(lambda day: (stage(day), record(trained(by_python))), pending()))",
+    "dataset": "for day in pending():\n    stage(day)\n"
+    "    record(int(trained(summing(), dl.read_csv(top / 'day.csv'))[1]))",
+    "write": "for day in pending():\n    stage(day)\n"
+    "    dl.read_csv(top / 'day.csv').write_parquet(top / 'stage', overwrite=True)\n"
+    "    record(dl.read_parquet(top / 'stage').collect().item())",
+}
+
+
+@pytest.mark.parametrize("loop", SKIPPING_LOOPS)
+def test_rounds_that_differ_only_in_a_file_get_their_own_results(cluster, loop):
+    program = f"{SETTINGS}{SKIPPING_LOOPS[loop]}\nanswer(*(top / 'results').read_text().split())"
+    assert answer_of(cluster, program) == ["1", "2", "3"]
+
+
+def test_finished_rounds_that_read_a_file_are_not_trained_again(cluster):
+    program = """
+def fit(gang):
+    return summing(by_python(gang))(gang)[1]
+
+results = []
+for day in (1, 2, 3):
+    began = time.perf_counter()
+    stage(day), print(time.perf_counter() - began)
+    results.append(trained(fit, dl.range(10)))
+results.append(trained(fit, dl.range(20)))
+stage(7), lose_machine()
+answer(*results)
+"""
+    assert answer_of(cluster, SETTINGS + program) == [45, 90, 135, 570]
+    assert (cluster.work / "begun").read_text().split() == ["1", "2", "3", "3"]
+
+
+def test_a_result_that_was_saved_over_the_runs_input_is_not_trained_on(cluster):
+    program = """
+if not again:
+    stage(1)
+stage(result := trained(lambda gang: by_python(gang) + 1))
+lose_machine()
+answer(result)
+"""
+    assert answer_of(cluster, SETTINGS + program) == [2]
+
+
+@pytest.mark.parametrize(
+    ("head", "change", "expected"),
+    [
+        ("for day in pending():", "c('id') * (day + 1)", [0, 24]),
+        ("for index, day in enumerate(pending()):", "c('id') * 2", [0, 8]),
+        ("for day in (1, 2, 3):\n    top_id = pl.read_parquet(data)['id'].max()", "c('id') + top_id", [7, 8]),
+        (
+            "for scale in [day / 2 for day in pending()]:\n    day = int(2 * scale)",
+            "c('id') * scale",
+            "Nothing was written",
+        ),
+    ],
+    ids=["other plans", "equal plans", "no skipping", "unknowable"],
+)
+def test_each_round_of_a_loop_in_place_is_applied_once(cluster, head, change, expected):
+    program = f"""
+data = top / "data"
+if not again:
+    data.mkdir(), pl.DataFrame({{"id": [0, 1]}}).write_parquet(data / "0.parquet")
+sys.excepthook = lambda _, error, __: (answer(str(error)), os._exit(0))
+{head}
+    dl.read_parquet(data).select({change}).write_parquet(data, overwrite=True)
+    finish(day)
+answer(*dl.read_parquet(data).collect()["id"])
+"""
+    values = answer_of(cluster, SETTINGS + program)
+    assert expected in values[0] if isinstance(expected, str) else values == expected
+
+
+def test_a_skipping_loop_in_place_keeps_the_rounds_that_followed_its_first_write(cluster):
+    program = """
+dl.range(2).write_parquet(data := top / "data", overwrite=True)
+for day in pending():
+    dl.read_parquet(data).select(c("id") * (day + 1)).write_parquet(data, overwrite=True)
+    finish(day)
+answer(*dl.read_parquet(data).collect()["id"])
+"""
+    assert answer_of(cluster, SETTINGS + program) == [0, 24]

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from drumline.data import old_records, replay
 from drumline.data.actions import rematerialized
-from drumline.data.logical import clock_readings, fingerprint
+from drumline.data.logical import clock_readings, fingerprint, loop_rounds
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan
@@ -26,7 +26,8 @@ from drumline.rpc.sockets import split_address
 from drumline.runtime.session import Session
 
 __all__ = ["Block", "BlockStream", "Chunking", "Encoder", "Plan", "open_block_stream"]
-__all__ += ["Digester", "clock_readings", "fingerprint", "old_records", "rematerialized", "replay"]
+__all__ += ["Digester", "clock_readings", "fingerprint", "loop_rounds", "old_records"]
+__all__ += ["rematerialized", "replay"]
 
 LAST = "last"
 PARTITIONS_PER_PIECE = 8192

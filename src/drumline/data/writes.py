@@ -1,11 +1,10 @@
 """Makes each `write_parquet` call of a job once, however often its program is started.
 
-A call is known by its folder, its place in the program and its dataset. Identical calls go by order.
+A call is known by its folder, its place in the program, its loops' round and its dataset.
 """
 
 import contextlib
 import hmac
-import traceback
 from collections.abc import Iterator, Mapping
 from functools import partial
 from itertools import takewhile
@@ -18,8 +17,8 @@ from msgspec.structs import replace
 from drumline.data import publish
 from drumline.data.logical import clock_readings as clock
 from drumline.data.logical import pinning
-from drumline.data.logical.code_forms import is_library
 from drumline.data.logical.digests import Digester
+from drumline.data.logical.loop_rounds import Round, current_round, user_stack
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.operators.partitions import check_keys
@@ -41,6 +40,7 @@ class WriteNote(Struct, frozen=True, tag="write 1"):
     outline: str = ""  # The digest apart from references and trainable parameters too.
     readings: list[clock.Reading] = []
     interval: clock.Interval = clock.Interval(0, 0)
+    round: Round = Round()
     inputs: dict[str, FolderVersion] = {}  # Of each folder that it reads and the program wrote.
     in_place: bool = False
     since_attempt: int = 0  # Files that the call made in an attempt before this one hold other rows.
@@ -68,6 +68,8 @@ def write_once(
     if earlier and not has_lost_input and _is_outdated(log, earlier, note):
         earlier = None
     tag = _tag(session, index)
+    if note.in_place and any(call.index < index for call, _ in _writes_from_here(log, folder, note)):
+        pinning.owed_writes.pop(folder.url, None)  # The loop has skipped rounds, whose rows this one needs.
 
     def record(state: WriteNote) -> None:
         log.note(index, lambda: msgspec.msgpack.encode(state))
@@ -102,11 +104,12 @@ def _describe(log: CallLog, plan: Plan, folder: publish.Folder) -> WriteNote:
     outline = digester.digest(request_form(plan))
     return WriteNote(
         folder.url,
-        _user_stack(),
+        user_stack(),
         Digester().digest([outline, digester.unstable]),
         outline=outline,
         readings=digester.readings,
         interval=clock.Interval.until_now(),
+        round=current_round(),
         inputs=versions_read([plan], log.folder_versions),
         in_place=pinning.reads(nodes_of([plan]), folder.url),
         since_attempt=log.session.caller.attempt,
@@ -117,8 +120,9 @@ def _candidates(
     log: CallLog, folder: publish.Folder, note: WriteNote, overwrite: bool, last_overwriter: int
 ) -> Iterator[tuple[LoggedCall, WriteNote]]:
     """The earlier calls that this one may be, surest first."""
-    placed = [(call, old) for call, old in _writes(log, folder) if old.stack == note.stack]
-    fed_alike = [(call, old) for call, old in placed if note.inputs.items() <= old.inputs.items()]
+    placed = _writes_from_here(log, folder, note)
+    in_round = [(call, old) for call, old in placed if note.round.has_key_of(old.round)]
+    fed_alike = [(call, old) for call, old in in_round if note.inputs.items() <= old.inputs.items()]
     similar = [(call, old) for call, old in fed_alike if old.outline == note.outline]
     # An open run needs its input files kept. So if this line made only one write, a looser match will do.
     is_needed = len(placed) == 1 and any(call.state == "open" for call in log.unclaimed)
@@ -127,10 +131,24 @@ def _candidates(
     for call, old in alike:
         if clock.all_follow_clock(old.readings, note.readings, old.interval, note.interval, is_needed):
             yield call, old
-    # A plan may depend on an input that is gone. Without `overwrite`, no other call could write here.
-    for call, old in fed_alike + placed:
-        if note.in_place or call.index < last_overwriter or not overwrite:
-            yield call, old
+    # A plan may depend on an input that is gone, and so may a loop's variables.
+    unrepeatable = [(call, old) for call, old in placed if note.in_place or call.index < last_overwriter]
+    yield from (each for each in fed_alike + in_round if each in unrepeatable)
+    if not overwrite:  # No other call could write here.
+        yield from fed_alike + in_round + placed
+    if any(note.round.has_labels_of(old.round) for _, old in unrepeatable):
+        raise ResumeError(
+            f"the program was started again, and its write to {folder.name} at line {note.stack[0][1]} "
+            "may be one that has already replaced its own input, or a later round: the loop's variables "
+            "have other values, but no other name, date or count. Nothing was written. Loop over the rounds' "
+            "names, or write each round to a folder of its own"
+        )
+
+
+def _writes_from_here(
+    log: CallLog, folder: publish.Folder, note: WriteNote
+) -> list[tuple[LoggedCall, WriteNote]]:
+    return [(call, old) for call, old in _writes(log, folder) if old.stack == note.stack]
 
 
 def _last_write_to_inputs(log: CallLog, plan: Plan) -> int:
@@ -176,11 +194,6 @@ def _all_writes(log: CallLog) -> Iterator[tuple[LoggedCall, WriteNote]]:
 def _tag(session: Session, index: int) -> str:
     """Ends the names of a call's files, in every attempt."""
     return hmac.digest(session.key, f"{session.caller.job}/write {index}".encode(), "sha256").hex()[:8]
-
-
-def _user_stack() -> list[tuple[str, int]]:
-    frames = ((frame.f_globals.get("__name__"), line) for frame, line in traceback.walk_stack(None))
-    return [(str(module), line) for module, line in frames if not is_library(module)]
 
 
 def _refuse(name: str) -> None:

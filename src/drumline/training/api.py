@@ -18,7 +18,7 @@ from drumline.runtime.serialization import dumps
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
-from drumline.training.driver.calls import identify, runs_ahead
+from drumline.training.driver.calls import identified, runs_ahead
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, TrainCall, TrainSpec
 from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.member.actor import Member
@@ -138,8 +138,8 @@ def train(
         async with naming_misread_file(spec.plans.get("data")):
             return await Coordinator(session, call, spec).run()
 
-    with session_for_run(name, is_new=not resume) as session:
-        finished = session.run(coordinate(*identify(session, fn, spec)))
+    with session_for_run(name, is_new=not resume) as session, identified(session, fn, spec) as call:
+        finished = session.run(coordinate(*call))
     values = [unpack(value, finished.pieces) for value in finished.values]
     table = finished.metrics.columns()
     metrics = pl.DataFrame(table, dict.fromkeys(table, pl.Float64) | {"step": pl.Int64})

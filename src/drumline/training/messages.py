@@ -37,6 +37,7 @@ class MemberSpec(Struct, frozen=True):
     deterministic: bool = True
     threads: int = 1  # In each member's BLAS and PyTorch.
     initial: InitialState | None = None  # Only for a generation that starts at step 0.
+    reports_reads: bool = False
 
 
 class Sender(Struct, frozen=True):
@@ -135,6 +136,12 @@ class StepSummary(FromMember[None], id=1007):
     position: Position  # After the step.
     samples: dict[str, Sample]  # By what was sampled.
     unsaved: list[str]
+
+
+class FilesRead(FromMember[None], id=1012):
+    """By the function, which has ended."""
+
+    paths: list[str]
 
 
 class MemberFailed(FromMember[None], id=1008):

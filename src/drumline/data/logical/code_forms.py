@@ -11,6 +11,7 @@ import types
 import warnings
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import islice
 from typing import Any
 
 _LIBRARY_FOLDERS = tuple(
@@ -60,12 +61,21 @@ def assignments(namespace: dict[str, Any], name: str) -> tuple[Any, set[str]]:
     statements = [
         node
         for node in _parse(source)[0].body
-        if isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign) and name in _names(node, ast.Store)
+        if isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign) and name in names_in(node, ast.Store)
     ]
-    return _tree_form(statements), {read for node in statements for read in _names(node, ast.Load)}
+    return _tree_form(statements), {read for node in statements for read in names_in(node, ast.Load)}
 
 
-def _names(tree: ast.AST, use: type) -> set[str]:
+def nodes_around(frame: types.FrameType) -> tuple[list[ast.AST], tuple[int, int]]:
+    """The nodes of the source that hold what a frame is doing, outermost first, and where that ends."""
+    positions = islice(frame.f_code.co_positions(), frame.f_lasti // 2, None)
+    line, end_line, column, end_column = (number or 0 for number in next(positions))
+    start, end = (line, column), (end_line, end_column)
+    tree = _parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))[0]
+    return [node for node in ast.walk(tree) if hasattr(node, "lineno") and _holds(node, start, end)], end
+
+
+def names_in(tree: ast.AST, use: type) -> set[str]:
     return {node.id for node in ast.walk(tree) if isinstance(node, ast.Name) and isinstance(node.ctx, use)}
 
 

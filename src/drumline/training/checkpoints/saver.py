@@ -30,6 +30,7 @@ class SavingRun(Protocol):
 
     pace: CheckpointPace
     replays: Replays
+    files_read: set[str] | None
 
     def records(self) -> Mapping[str, Sequence[bytes]]: ...
     def on_saved(self, artifact: Artifact) -> None: ...

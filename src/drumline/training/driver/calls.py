@@ -1,5 +1,6 @@
 """Finds the run that an earlier attempt of a submitted program began for the same `train` call."""
 
+import contextlib
 import threading
 from collections.abc import Callable, Iterator
 from dataclasses import replace
@@ -7,12 +8,13 @@ from dataclasses import replace
 import msgspec
 from msgspec import Struct
 
-from drumline.data.block_stream import Digester, replay
+from drumline.data.block_stream import Digester, loop_rounds, replay
 from drumline.data.block_stream import clock_readings as clock
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.call_log import CallLog, FolderVersion, call_log_of
 from drumline.runtime.session import Session
 from drumline.training.driver.coordinator import TrainCall, TrainSpec
+from drumline.training.read_files import digests_of, is_any_rewritten
 
 
 class TrainNote(Struct, frozen=True, tag="train 1"):
@@ -25,39 +27,56 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     on_main_thread: bool
     kept: replay.PlanNote
     inputs: dict[str, FolderVersion] = {}  # Of each folder that it reads and the program wrote.
+    stack: list[tuple[str, int]] = []
+    round: loop_rounds.Round = loop_rounds.Round()
+    files: dict[str, str] = {}  # Once the run has ended, a digest of each file that its function read.
 
 
-def identify(session: Session, fn: Callable[..., object], spec: TrainSpec) -> tuple[TrainCall, TrainSpec]:
-    """The call's place in the job, and its spec, which has the earlier attempt's data if it goes on."""
+@contextlib.contextmanager
+def identified(
+    session: Session, fn: Callable[..., object], spec: TrainSpec
+) -> Iterator[tuple[TrainCall, TrainSpec]]:
+    """The call's place in the job, and its spec, which has the earlier attempt's data if it goes on.
+
+    The files that the run read are noted on the way out, before the program can act on its end.
+    """
     log = call_log_of(session)
     if not log.is_kept:
-        return TrainCall(log.new_index()), spec
+        yield TrainCall(log.new_index()), spec
+        return
     note = _describe(log, fn, spec)
-    if (found := log.claim(_candidates(log, spec, note))) is None:
-        if any(call.state == "open" and call.name == spec.name is not None for call in log.unclaimed):
-            session.print(
-                "stderr",
-                f"drumline: run {spec.name} does not go on from before the program was restarted, because "
-                "its data, its options, or a value that its function uses is not the same",
-            )
-        log.has_trained_anew = True
-        log.note(index := log.new_index(), lambda: msgspec.msgpack.encode(note))
-        return TrainCall(index), spec
-    call, earlier = found
-    if earlier is None:
-        return TrainCall(call.index), spec
-    if call.state != "open":
-        return TrainCall(call.index, ended_run=call.run), spec
-    if earlier.digest == note.digest:
-        if earlier.readings == note.readings:
-            earlier.kept.settings.clear()
-        spec = replace(spec, plans=replay.as_before(spec.plans, earlier.kept))
-    return TrainCall(call.index), spec
+    call, earlier = log.claim(_candidates(log, spec, note)) or (_begin(log, spec, note), note)
+    if earlier is None or call.state not in (None, "open"):
+        yield TrainCall(call.index, ended_run=call.run if earlier else None), spec
+        return
+    if earlier is not note and earlier.digest == note.digest:
+        has_moved = earlier.readings != note.readings
+        kept = earlier.kept if has_moved else msgspec.structs.replace(earlier.kept, settings={})
+        spec = replace(spec, plans=replay.as_before(spec.plans, kept))
+    files: set[str] = set()
+    try:
+        yield TrainCall(call.index, files_read=files), spec
+    finally:
+        if files:
+            ended = msgspec.structs.replace(earlier, files=digests_of(files))
+            log.note(call.index, lambda: msgspec.msgpack.encode(ended))
 
 
 def runs_ahead(session: Session) -> list[str]:
     """The runs of later calls in an earlier attempt. That attempt could not see them at this point."""
     return [call.run for call in call_log_of(session).unclaimed if call.run]
+
+
+def _begin(log: CallLog, spec: TrainSpec, note: TrainNote) -> LoggedCall:
+    if any(call.state == "open" and call.name == spec.name is not None for call in log.unclaimed):
+        log.session.print(
+            "stderr",
+            f"drumline: run {spec.name} does not go on from before the program was restarted, because its "
+            "data, its options, its loop's variables or a value that its function uses is not the same",
+        )
+    log.has_trained_anew = True
+    log.note(index := log.new_index(), lambda: msgspec.msgpack.encode(note))
+    return LoggedCall(index, None)
 
 
 def _describe(log: CallLog, fn: Callable[..., object], spec: TrainSpec) -> TrainNote:
@@ -69,7 +88,8 @@ def _describe(log: CallLog, fn: Callable[..., object], spec: TrainSpec) -> Train
     on_main_thread = threading.current_thread() is threading.main_thread()
     kept = replay.keep(spec.plans.values())
     now, inputs = clock.Interval.until_now(), replay.versions_read(spec.plans.values(), log.folder_versions)
-    return TrainNote(digest, digester.readings, unstable, now, on_main_thread, kept, inputs)
+    place = loop_rounds.user_stack(), loop_rounds.current_round()
+    return TrainNote(digest, digester.readings, unstable, now, on_main_thread, kept, inputs, *place)
 
 
 def _candidates(
@@ -85,6 +105,7 @@ def _candidates(
         call, old = similar[0]
         if _are_in_order(old, note) and (call.name or call.state == "open"):
             alike = similar
+    alike = [(call, old) for call, old in alike if _is_same_round(call, old, note)]
     yield from ((call, old) for call, old in alike if old.readings == note.readings)
     for call, old in alike:
         may_be_rounded = call.state == "open" and _are_in_order(old, note)
@@ -94,6 +115,15 @@ def _candidates(
         yield from ((call, old) for call, old in noted if call.state == "open")
     # Releases 0.1.0 and 0.2.0 kept no notes, and went by order.
     yield from ((call, None) for call in named if call.note is None)
+
+
+def _is_same_round(call: LoggedCall, old: TrainNote, new: TrainNote) -> bool:
+    """A program skips only what has ended, so a run that has ended needs the stronger evidence."""
+    if call.state == "open":
+        return new.round.has_key_of(old.round, may_be_rounded=_are_in_order(old, new))
+    if _are_in_order(old, new) and old.stack != new.stack:
+        return False
+    return new.round.is_surely(old.round) and not is_any_rewritten(old.files, new.interval.start)
 
 
 def _are_in_order(old: TrainNote, new: TrainNote) -> bool:

@@ -83,6 +83,7 @@ class TrainCall:
 
     index: int
     ended_run: str | None = None
+    files_read: set[str] | None = None  # If given, it gets the paths that the function opens.
 
 
 @dataclass(frozen=True)
@@ -104,7 +105,7 @@ class Coordinator:
 
     def __init__(self, session: Session, call: TrainCall, spec: TrainSpec) -> None:
         self.pace = CheckpointPace(spec.checkpoint_s)
-        self.replays = Replays()
+        self.replays, self.files_read = Replays(), call.files_read
         self._session, self._spec = session, spec
         self._restarts = Restarts(spec.max_restarts)
         self._progress = GangProgress("", spec.name)
@@ -333,6 +334,7 @@ class Coordinator:
             spec.deterministic,
             min(threads, spec.slots_per_worker),
             spec.initial if not start and isinstance(spec.initial, InitialState) else None,
+            reports_reads=self.files_read is not None,
         )
         return Generation(
             self._session,

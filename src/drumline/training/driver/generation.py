@@ -23,6 +23,7 @@ from drumline.training.driver.stalls import TICK_S
 from drumline.training.failures import GenerationLostError
 from drumline.training.messages import (
     AwaitRollCall,
+    FilesRead,
     FromMember,
     Launch,
     MemberMetrics,
@@ -191,7 +192,13 @@ class Generation:
     def _on_message(
         self,
         _: Connection,
-        message: state.Event | SnapshotTaken | StepSummary | MemberMetrics | MoveMessage | AwaitRollCall,
+        message: state.Event
+        | SnapshotTaken
+        | StepSummary
+        | MemberMetrics
+        | MoveMessage
+        | AwaitRollCall
+        | FilesRead,
     ) -> object:
         if isinstance(message, AwaitRollCall):
             return self._await_roll_call()
@@ -199,6 +206,10 @@ class Generation:
             return self._on_snapshot(message)
         if isinstance(message, StepSummary):
             self._on_summary(message)
+            return None
+        if isinstance(message, FilesRead):
+            if self._owner.files_read is not None:
+                self._owner.files_read.update(message.paths)
             return None
         if isinstance(message, MemberMetrics):
             self._record(message)

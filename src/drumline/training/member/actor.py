@@ -18,7 +18,8 @@ from drumline.training.member.orders import Orders
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
-from drumline.training.messages import CheckpointUnreadable, Launch, MemberCutOff
+from drumline.training.messages import CheckpointUnreadable, FilesRead, Launch, MemberCutOff
+from drumline.training.read_files import watch_reads
 
 
 class Member:
@@ -52,6 +53,7 @@ class Member:
             lambda: (group.calls, steps.reporter.data_s),
             lambda: steps.batch_rows is not None,
         )
+        paths = watch_reads() if launch.spec.reports_reads else []
         try:
             function = load_in_hash_order(launch.spec.function)
             seed_generators(launch.spec.seed, rank, launch.spec.tickets.get("data"))
@@ -63,7 +65,10 @@ class Member:
             if steps.takeover:
                 steps.takeover.check_error(error)
             steps.reporter.send(steps.step)
+            link.notify(FilesRead(launch.sender, paths))
             link.halt_for(task_error(error, f"rank {rank} at step {steps.step}"))
+        if paths:
+            link.notify(FilesRead(launch.sender, paths))
         link.halt(final)
 
     def _load_state(self, launch: Launch, link: DriverLink) -> Tracker:

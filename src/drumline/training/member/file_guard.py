@@ -49,7 +49,7 @@ class FileGuard:
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             command = [sys.executable, "-I", "-S", __file__]
-            self._supervisor = subprocess.Popen(command, stdin=theirs, stdout=subprocess.DEVNULL)
+            self._supervisor = subprocess.Popen(command, stdin=theirs.fileno(), stdout=subprocess.DEVNULL)
         listener = _install_filter(self._supervisor.pid)
         socket.send_fds(self._socket, [b"guard"], [listener])
         os.close(listener)
