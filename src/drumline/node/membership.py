@@ -1,7 +1,9 @@
 """The node's session with the leading controller: registration, heartbeats, and fencing of orders."""
 
 import asyncio
+import contextlib
 import logging
+import math
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
@@ -10,7 +12,8 @@ from drumline.node.folder import NodeFolder
 from drumline.protocol.control_messages import Heard, Heartbeat, Leader, NotLeaderError, Register
 from drumline.protocol.leader_link import LeaderLink
 from drumline.rpc.connection import Connection, Routes
-from drumline.rpc.frames import ConnectionLostError, FencedError, R, Request
+from drumline.rpc.frames import ConnectionLostError, FencedError, Request
+from drumline.rpc.retry import attempts_async
 
 log = logging.getLogger(__name__)
 
@@ -50,15 +53,12 @@ class LeaderSession:
         if self._leader:
             self._leader.notify(request)
 
-    async def call(self, request: Request[R]) -> R:
+    async def call(self, request: Request[None]) -> None:
         """Repeat the request until a leader answers it, however long that takes."""
-        while True:
-            try:
+        async for _ in attempts_async(math.inf, REFUSED_RETRY_S):
+            with contextlib.suppress(ClusterUnavailableError):
                 if self._link:
                     return await self._link.call(request, timeout_s=None)
-            except ClusterUnavailableError:
-                pass
-            await asyncio.sleep(REFUSED_RETRY_S)
 
     async def keep(self) -> None:
         """Runs until cancelled, unless the token or the build is wrong from the start."""

@@ -125,7 +125,7 @@ class SnapshotTaken(FromMember[float], id=1006):
     waited_s: float  # For the other ranks and the network, apart from that cost.
 
 
-class Sample(Struct, frozen=True):
+class ValueSample(Struct, frozen=True):
     values: list[float]
     margin: float  # The sum of differences that rounding could explain.
 
@@ -134,7 +134,7 @@ class StepSummary(FromMember[None], id=1007):
     """Of one of the first steps after a checkpoint."""
 
     position: Position  # After the step.
-    samples: dict[str, Sample]  # By what was sampled.
+    samples: dict[str, ValueSample]  # By what was sampled.
     unsaved: list[str]
 
 

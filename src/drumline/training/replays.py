@@ -1,10 +1,10 @@
 """Compares a step that runs again after a restart with the summary of its first run."""
 
 from drumline.training.checkpoints.format import Position
-from drumline.training.messages import Sample, StepSummary
+from drumline.training.messages import StepSummary, ValueSample
 
 
-def differ(one: Sample, other: Sample) -> bool:
+def differ(one: ValueSample, other: ValueSample) -> bool:
     distance = sum(abs(a - b) for a, b in zip(one.values, other.values, strict=False))
     return len(one.values) != len(other.values) or distance > max(one.margin, other.margin)
 

@@ -15,7 +15,7 @@ from drumline.rpc.auth import WrongKeyError, dial
 from drumline.rpc.frames import FencedError
 from drumline.training.collectives import hubs, pairs
 from drumline.training.collectives.group import (
-    Group,
+    CollectiveGroup,
     Listener,
     Peer,
     PeerLostError,
@@ -35,7 +35,7 @@ def run(size, fn, nodes=None, spans_hosts=False):
     ]
 
     def member(rank):
-        group = Group(listeners[rank], rank, peers, 3)
+        group = CollectiveGroup(listeners[rank], rank, peers, 3)
         try:
             return fn(group)
         except dl.Error as error:
@@ -224,7 +224,7 @@ def test_a_frame_or_a_connection_of_another_generation_is_refused():
     assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
 
     def join(listener, rank):
-        return Group(listener, rank, peers, 3)
+        return CollectiveGroup(listener, rank, peers, 3)
 
     # The zombie has the token, and even the generation's number, as a member of another run may.
     ours, late, zombie = (Listener(key, "127.0.0.1", None, b"token") for key in (b"now", b"now", b"earlier"))

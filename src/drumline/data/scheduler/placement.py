@@ -9,7 +9,7 @@ from collections.abc import Mapping, Set
 from drumline.data.scheduler.stage import Stage
 
 # How long a gang may wait for a slot on a node with room. After that, any node makes rows and may spill them.
-PATIENCE_S = 3.0
+LONGEST_STALL_S = 3.0
 MOST_OF_EVEN_SHARE = 1.1
 
 
@@ -26,7 +26,7 @@ class PlacementPolicy:
 
     def tick(self, is_stalled: bool, now: float) -> None:
         self._stalled_since = (self._stalled_since or now) if is_stalled and self.is_awaited else None
-        self._has_given_up |= now - (self._stalled_since or now) > PATIENCE_S
+        self._has_given_up |= now - (self._stalled_since or now) > LONGEST_STALL_S
 
     def is_better_elsewhere(self, node: str, running: int) -> bool:
         if self._has_given_up or self._fits(node, running):

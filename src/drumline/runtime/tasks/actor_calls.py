@@ -73,7 +73,7 @@ class ActorCalls:
             return False, interrupted + [task for queue in queues.values() for task in queue]
         for task in interrupted:
             task.crashes += 1
-        retried = deque(task for task in interrupted if not 0 <= task.call.retries < task.crashes)
+        retried = deque(task for task in interrupted if not task.is_out_of_retries)
         retried += self._queues.pop(None, ())
         self._queues = {None: retried} | self._queues
-        return True, [task for task in interrupted if 0 <= task.call.retries < task.crashes]
+        return True, [task for task in interrupted if task.is_out_of_retries]

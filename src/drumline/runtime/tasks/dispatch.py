@@ -152,11 +152,7 @@ class Dispatcher:
             else:
                 task.suspect = True
             retries = task.call.retries
-            if (
-                retries == 0
-                or 0 < retries < task.crashes
-                or (retries > 0 and task.losses > MAX_MACHINE_LOSSES)
-            ):
+            if retries == 0 or task.is_out_of_retries or (retries > 0 and task.losses > MAX_MACHINE_LOSSES):
                 attempts = task.crashes + task.losses
                 self._instructions.append(
                     GiveUp(task, f"{why} (attempts: {attempts}, max_retries={retries})")

@@ -32,6 +32,10 @@ class TaskRecord:
     children: list[int] | None = None
 
     @property
+    def is_out_of_retries(self) -> bool:
+        return 0 <= self.call.retries < self.crashes
+
+    @property
     def results(self) -> range:
         return range(self.call.id, self.call.id + self.call.returns)
 

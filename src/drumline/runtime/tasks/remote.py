@@ -8,8 +8,6 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Any, Literal, NoReturn, Self, overload
 
-import xxhash
-
 from drumline.errors import Error
 from drumline.protocol.types import Lease, Preload
 from drumline.runtime.connecting import current_client
@@ -197,16 +195,14 @@ class ActorClass(_RemoteCode):
             client.post(order)
         elif client.ask(order):
             raise ValueError(f"the name {options.name!r} is taken by another actor")
-        return ActorHandle(ObjectRef(client, call.actor), description, call.arguments)
+        return ActorHandle(ObjectRef(client, call.actor), description)
 
 
 class ActorHandle:
     """`handle.method.remote(...)` calls the actor. Each process's calls run in the order made."""
 
-    def __init__(self, ref: ObjectRef[Any], description: bytes, arguments: bytes | None = None) -> None:
+    def __init__(self, ref: ObjectRef[Any], description: bytes) -> None:
         self._actor_ref, self._actor_description = ref, description
-        # Unlike the ref, this is the same when the program runs again.
-        self._actor_origin = xxhash.xxh3_128_digest(description + (arguments or b""))
 
     def __getattr__(self, name: str) -> "ActorMethod":
         class_name, methods, max_retries, inline = pickle.loads(self._actor_description)

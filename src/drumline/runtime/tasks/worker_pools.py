@@ -129,7 +129,7 @@ class WorkerPool:
         if value.failure is None or value.failure.kind != TaskError.__name__:
             return False
         task.crashes += 1
-        return not 0 <= task.call.retries < task.crashes
+        return not task.is_out_of_retries
 
     def _check_idle(self) -> None:
         self._idle_check = None

@@ -21,7 +21,7 @@ from drumline.training.collectives.schedule import Schedule
 from drumline.training.collectives.stamp import DTYPES, POSITION, Call
 from drumline.training.collectives.waiting import Waiting
 
-__all__ = ["Group", "Listener", "Peer", "PeerLostError"]
+__all__ = ["CollectiveGroup", "Listener", "Peer", "PeerLostError"]
 
 # The first round of `all_gather` and `broadcast` has this much room, shared by all that offer an object.
 FIRST_ROUND_BYTES = 4 * 2**10
@@ -40,7 +40,7 @@ class _Segment(NamedTuple):
     links: tuple[Link, ...]
 
 
-class Group:
+class CollectiveGroup:
     """One member's links to the others, and the calls that all members make in the same order.
 
     Every frame carries the generation, the position and the call, and is refused unless all three are the

@@ -9,7 +9,7 @@ from drumline.runtime.context import current_worker
 from drumline.runtime.failures import task_error
 from drumline.storage.artifact_client import read_part_blocking
 from drumline.training.checkpoints.set_layouts import load_in_hash_order
-from drumline.training.collectives.group import Group, Listener, Peer
+from drumline.training.collectives.group import CollectiveGroup, Listener, Peer
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import seed_generators
 from drumline.training.member.handle import Gang
@@ -39,7 +39,7 @@ class Member:
         except ConnectionLostError as error:
             return MemberCutOff(launch.sender, str(error))
         try:
-            group = Group(self._listener, rank, launch.peers, launch.sender.generation)
+            group = CollectiveGroup(self._listener, rank, launch.peers, launch.sender.generation)
             tracker = self._load_state(launch, link)
             snapshots = Snapshots(launch, link, group, self._worker.store, tracker)
             orders = Orders(launch, link, group, tracker, self._worker.key)

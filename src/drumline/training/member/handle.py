@@ -7,7 +7,7 @@ from typing import Literal, SupportsFloat, TypeVar, cast
 import numpy as np
 
 from drumline.runtime.arguments import whole_number
-from drumline.training.collectives.group import Group
+from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.steps import Batch, Epoch, Pending, StepController
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Launch
@@ -21,7 +21,9 @@ Op = Literal["sum", "mean", "min", "max"]
 class Gang:
     """One member's view of the gang. `rank` runs from 0 to `size` - 1, and `generation` counts restarts."""
 
-    def __init__(self, launch: Launch, group: Group, tracker: Tracker, steps: StepController) -> None:
+    def __init__(
+        self, launch: Launch, group: CollectiveGroup, tracker: Tracker, steps: StepController
+    ) -> None:
         self.rank, self.size = launch.sender.rank, len(launch.peers)
         self.generation = launch.sender.generation
         data = launch.spec.tickets.get("data")

@@ -8,7 +8,7 @@ from drumline.errors import GangFailedError
 from drumline.rpc.channel import Channel
 from drumline.rpc.idle import is_readable
 from drumline.training.checkpoints.format import Position
-from drumline.training.collectives.group import Group
+from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried.digests import library_digests
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.file_guard import FileGuard
@@ -27,7 +27,9 @@ class Orders:
     trial starts from the last one, and its steps must not reach a checkpoint before they are accepted.
     """
 
-    def __init__(self, launch: Launch, link: DriverLink, group: Group, tracker: Tracker, key: bytes) -> None:
+    def __init__(
+        self, launch: Launch, link: DriverLink, group: CollectiveGroup, tracker: Tracker, key: bytes
+    ) -> None:
         self.steps_to_compare = launch.trial_steps  # From the next snapshot, or a trial's start.
         self._launch, self._link, self._group, self._tracker, self._key = launch, link, group, tracker, key
         self._channel: Channel | None = None

@@ -4,7 +4,7 @@ import time
 from array import array
 from collections import defaultdict
 
-from drumline.training.collectives.group import Group
+from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.messages import MemberMetrics, MemberProgress
 
@@ -17,7 +17,7 @@ def until_next_tick_s(interval_s: float) -> float:
 
 
 class Reporter:
-    def __init__(self, link: DriverLink, group: Group) -> None:
+    def __init__(self, link: DriverLink, group: CollectiveGroup) -> None:
         self.epochs = 0
         self.rows = 0
         self.data_s = 0.0

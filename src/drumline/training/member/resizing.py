@@ -5,7 +5,7 @@ from typing import Any, NoReturn
 
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import RankState
-from drumline.training.collectives.group import Group
+from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member import in_place
 from drumline.training.member.carried import uneven
 from drumline.training.member.driver_link import DriverLink
@@ -23,7 +23,7 @@ class Takeover:
     """
 
     def __init__(
-        self, resumption: Resumption, seed: int, link: DriverLink, group: Group, tracker: Tracker
+        self, resumption: Resumption, seed: int, link: DriverLink, group: CollectiveGroup, tracker: Tracker
     ) -> None:
         self._resumption, self._seed = resumption, seed
         self._link, self._group, self._tracker = link, group, tracker

@@ -12,7 +12,7 @@ from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Store
 from drumline.training.checkpoints.format import MAX_INLINE_BYTES, Position
 from drumline.training.checkpoints.sharing import Upload, uploads_of
-from drumline.training.collectives.group import Group
+from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.tracking import NO_VALUE, Tracker
 from drumline.training.messages import Launch, SnapshotTaken
@@ -22,7 +22,7 @@ POLL_INTERVAL_S = 0.02
 
 class Snapshots:
     def __init__(
-        self, launch: Launch, link: DriverLink, group: Group, store: Store, tracker: Tracker
+        self, launch: Launch, link: DriverLink, group: CollectiveGroup, store: Store, tracker: Tracker
     ) -> None:
         self._link, self._group, self._store, self._tracker = link, group, store, tracker
         self._store_group, self._threads = launch.snapshot_group, launch.spec.threads

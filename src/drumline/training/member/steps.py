@@ -13,7 +13,7 @@ import numpy as np
 from drumline.errors import Error, ResumeError
 from drumline.runtime.arguments import whole_number
 from drumline.training.checkpoints.format import Position
-from drumline.training.collectives.group import Group
+from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.loader.arrays import join
 from drumline.training.loader.batches import Loader
 from drumline.training.loader.resizing import Resizes
@@ -115,7 +115,7 @@ class StepController:
         self,
         launch: Launch,
         link: DriverLink,
-        group: Group,
+        group: CollectiveGroup,
         tracker: Tracker,
         snapshots: Snapshots,
         orders: Orders,

@@ -12,7 +12,7 @@ import numpy as np
 from drumline.training.checkpoints.format import Position
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.tracking import Tracker
-from drumline.training.messages import Sample, StepSummary
+from drumline.training.messages import StepSummary, ValueSample
 
 SUMMARISED_STEPS = 3
 SAMPLES = 64
@@ -21,7 +21,7 @@ LAST_BITS = 4
 SHARE_OF_CHANGE = 0.01
 
 
-def sample_of(array: Any, before: Sample | None = None) -> Sample:
+def sample_of(array: Any, before: ValueSample | None = None) -> ValueSample:
     """Evenly spaced elements, so that the cost does not grow with the array."""
     stride = max(math.prod(array.shape) // SAMPLES, 1) | 1
     if isinstance(array, np.ndarray):
@@ -33,7 +33,7 @@ def sample_of(array: Any, before: Sample | None = None) -> Sample:
     values = np.nan_to_num(values, nan=1e99, posinf=2e99, neginf=-2e99)
     change = values - before.values if before and len(before.values) == len(values) else values
     margin = LAST_BITS * epsilon * np.abs(values).sum() + SHARE_OF_CHANGE * np.abs(change).sum()
-    return Sample(values.tolist(), float(margin) if epsilon else 0)
+    return ValueSample(values.tolist(), float(margin) if epsilon else 0)
 
 
 class Summariser:
@@ -43,8 +43,8 @@ class Summariser:
         self.until = 0
         self.samples_reductions = True
         self._link, self._tracker, self._is_wanted = link, tracker, is_wanted
-        self._largest: tuple[int, Sample] | None = None
-        self._before: dict[str, Sample] | None = None  # As of the checkpoint.
+        self._largest: tuple[int, ValueSample] | None = None
+        self._before: dict[str, ValueSample] | None = None  # As of the checkpoint.
 
     def begin_at(self, step: int) -> None:
         self.until = step + SUMMARISED_STEPS if self._is_wanted else 0
@@ -66,6 +66,6 @@ class Summariser:
             samples[f"an all_reduce of {self._largest[0]} numbers"] = self._largest[1]
         self._link.notify(StepSummary(self._link.sender, position, samples, self._tracker.unsaved))
 
-    def _sample(self, before: dict[str, Sample]) -> dict[str, Sample]:
+    def _sample(self, before: dict[str, ValueSample]) -> dict[str, ValueSample]:
         watched = self._tracker.watched_arrays()
         return {name: sample_of(array, before.get(name)) for name, array in watched.items()}
