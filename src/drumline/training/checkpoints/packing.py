@@ -1,12 +1,15 @@
 """Objects to content-named pieces and back. Large arrays are not copied on the way out."""
 
+import gc
 import io
 import pickle
 import sys
+from collections import OrderedDict
 from collections.abc import Mapping
 from typing import Any
 
 import cloudpickle
+import numpy as np
 
 from drumline.pickled import StoredUnpickler, rebuild_tensor
 from drumline.storage.artifact_client import digest_of
@@ -15,6 +18,9 @@ from drumline.training.checkpoints.format import Packed
 
 OUT_OF_BAND_BYTES = 2**20
 PIECE_BYTES = 8 * 2**20  # Bounds what a node holds in memory while it copies a checkpoint.
+_SCALARS = frozenset({bool, bytes, float, int, str, type(None)})
+_CONTAINERS = frozenset({dict, list, tuple, OrderedDict})
+MOST_LEVELS, MOST_IN_LEVEL, MOST_IN_SEQUENCE = 8, 10_000, 512
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -39,6 +45,27 @@ def _is_plain(tensor: Any, torch: Any) -> bool:
     return bool(dense and tensor.is_contiguous() and tensor.numel())
 
 
+def _may_hold_sets(obj: object) -> bool:
+    """False for a usual `state_dict`, whose pickle would take a fifth longer with a search of its memo."""
+    level: list[Any] = [obj]
+    tensor = getattr(sys.modules.get("torch"), "Tensor", None)
+    for _ in range(MOST_LEVELS):
+        containers = []
+        for each in level:
+            if (kind := type(each)) in (list, tuple) and len(each) > MOST_IN_SEQUENCE:
+                return True  # Probably of numbers, which the memo does not hold.
+            if kind in _CONTAINERS:
+                containers.append(each)
+            elif not (
+                kind in _SCALARS or kind is tensor or (kind is np.ndarray and each.dtype.kind in "biuf")
+            ):
+                return True
+        if not containers or sum(map(len, containers)) > MOST_IN_LEVEL:
+            break
+        level = gc.get_referents(*containers)
+    return bool(containers)
+
+
 def pack(obj: object, what: str, pieces: dict[str, memoryview]) -> Packed:
     """Add the object's pieces to `pieces`. They may be views of the object, so use them at once."""
     buffers: list[memoryview] = []
@@ -58,7 +85,7 @@ def pack(obj: object, what: str, pieces: dict[str, memoryview]) -> Packed:
     stream = io.BytesIO()
     try:
         (pickler := _Pickler(stream, protocol=5, buffer_callback=stays_in_band)).dump(obj)
-        if orders := set_layouts.orders_of(pickler.sets()):
+        if _may_hold_sets(obj) and (orders := set_layouts.orders_of(pickler.sets())):
             pickler.dump(orders)  # It shares the memo, so it refers to the first pickle's sets.
     except Exception as error:
         raise TypeError(f"{what} cannot be pickled, so it cannot be saved: {error}") from None

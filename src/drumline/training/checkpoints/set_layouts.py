@@ -36,10 +36,10 @@ _free = ctypes.PYFUNCTYPE(None, ctypes.c_void_p)(("PyMem_Free", ctypes.pythonapi
 
 
 def layout_of(members: AnySet) -> Layout:
-    body = _body_of(members)
-    if not (body.fill or body.finger) and body.mask < _SMALL:
+    body = _Body.from_address(id(members) + object.__basicsize__)
+    if not (body.fill or body.finger) and body.mask == _SMALL - 1:  # Each PyTorch module has such a set.
         return _OF_NEW_SET
-    table = _table_of(body)
+    table = _table_of(_body_of(members))
     is_dummy = table[:, 1] == _DUMMY_HASH
     return body.finger, len(table), np.packbits([(table[:, 0] != 0) & ~is_dummy, is_dummy]).tobytes()
 

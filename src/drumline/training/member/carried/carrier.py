@@ -42,15 +42,16 @@ class Capture:
     unsaved: list[str] = field(default_factory=list)
     loop: dict[str, Any] = field(default_factory=dict)
     functions: list[str] = field(default_factory=list)
+    tracked_paths: dict[Hashable, Path] | None = None  # By memory, unless they may have changed since.
 
     def set_aside(self, tracked: TrackedArrays) -> None:
         """Copy the arrays that are not tracked, for a checkpoint that is made later."""
-        memory = set(map(arrays.memory_of, tracked.values()))
+        memory, self.tracked_paths = _by_memory(tracked), None
         for found in self.arrays.values():
             found[:] = [each if arrays.memory_of(each) in memory else arrays.copy_of(each) for each in found]
 
     def pack(self, tracked: TrackedArrays, rebound: list[str], pieces: dict[str, memoryview]) -> Carried:
-        paths = {arrays.memory_of(array): path for path, array in tracked.items()}
+        paths = self.tracked_paths or _by_memory(tracked)
         values = {}
         for name, stream in self.streams.items():
             data = [paths.get(arrays.memory_of(a)) or arrays.data_of(a) for a in self.arrays.get(name, ())]
@@ -139,7 +140,7 @@ class Carrier:
             sources = [source for loop in (self._epochs, self._batches) if (source := loop.source())]
             return obj in sources or any(obj in frames.wrappers_of(source) for source in sources)
 
-        memory = set(map(arrays.memory_of, tracked.values()))
+        memory = _by_memory(tracked)
         writer = ChangeWriter(self.baseline, memory, self.epoch_index, is_the_loops)
         variables = self._variables(outer + calls)
         try:
@@ -154,7 +155,8 @@ class Carrier:
             "epoch counts": self._epoch_counts(in_epoch) if wrappers else [],
         }
         functions = list(self._frames(outer + calls))
-        return Capture(writer.obstacle, writer.streams, writer.arrays, list(writer.unsaved), loop, functions)
+        unsaved = list(writer.unsaved)
+        return Capture(writer.obstacle, writer.streams, writer.arrays, unsaved, loop, functions, memory)
 
     def restore(
         self, saved: Carried, pieces: Mapping[str, bytes], tracked: TrackedArrays, in_epoch: bool
@@ -261,6 +263,10 @@ class Carrier:
             bound = frames.read_variables(frame)
             variables |= {f"{label}.{name}": bound[name] for name in sorted(live & bound.keys())}
         return variables
+
+
+def _by_memory(tracked: TrackedArrays) -> dict[Hashable, Path]:
+    return {arrays.memory_of(array): path for path, array in tracked.items()}
 
 
 def _weakly(source: object) -> Callable[[], object]:

@@ -42,6 +42,7 @@ _VALUES = (
     *(datetime.date, datetime.time, datetime.timedelta, decimal.Decimal, fractions.Fraction),
 )
 _LINKS = (tuple, frozenset, types.MethodType, types.BuiltinMethodType, functools.partial)
+_CODE = (types.ModuleType, type, types.FunctionType)
 _DESCRIPTORS = (staticmethod, classmethod, property)
 _LIBRARY_FOLDERS = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
 # Each process keeps its own of these in a DistributedDataParallel: the native reducer, flags that describe
@@ -66,10 +67,9 @@ def are_plain(values: Iterable[object]) -> bool:
 
 
 def kind_of(obj: Any) -> Kind:
-    if isinstance(obj, types.ModuleType):
-        return "attributes" if is_users(obj.__name__) else "fixed"
-    if isinstance(obj, type | types.FunctionType):
-        return "attributes" if is_users(obj.__module__) and not isinstance(obj, enum.EnumType) else "fixed"
+    if isinstance(obj, _CODE):
+        module = obj.__name__ if isinstance(obj, types.ModuleType) else obj.__module__
+        return "attributes" if is_users(module) and not isinstance(obj, enum.EnumType) else "fixed"
     cls: Any = type(obj)
     kind = _kind_of_instances(cls)
     return "whole" if kind == "array" and not _has_plain_memory(obj) else kind
