@@ -9,7 +9,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.planner import query, sizes
+from drumline.data.planner import joins, query, sizes
 from tests.data.engine.test_recovery import go, start
 from tests.support.waiting import wait_for
 
@@ -59,11 +59,14 @@ def random_table(rng, keys, name):
 def test_random_skew_gives_polars_answer(seed, connected, monkeypatch):
     rng = random.Random(seed)
     # Only the driver's sizes shrink, so that these tables are planned as large ones are.
-    tiny = {"MIB": 4000, "BLOCK_BYTES": 800, "FRAME_BYTES": 1600, "BROADCAST_BYTES": rng.choice([-1, 10**6])}
+    tiny = {"MIB": 4000, "BLOCK_BYTES": 800, "FRAME_BYTES": 1600, "BROADCAST_BYTES": -1}
+    if rng.random() < 0.3:
+        tiny = {}
     for name, value in tiny.items():
         monkeypatch.setattr(sizes, name, value)
     monkeypatch.setattr(sizes, "PAIR_BYTES", 20_000)
     monkeypatch.setattr(sizes, "MAX_PAIR_TASKS", 8)
+    monkeypatch.setattr(joins, "HOT_REPEATS", 2)
     factor = rng.choice([1, 3])
     monkeypatch.setattr(sizes, "split_factor", lambda *_: factor)
     keys = rng.choices(KEYS, k=rng.choice([1, 1, 2]))
@@ -126,6 +129,28 @@ def test_a_large_key_of_an_outer_join_is_shared_by_tasks(how, left_hot, right_ho
     found, expected = (left.join(right, on="k", how=how).collect() for left, right in pairs)
     assert_frame_equal(found.sort("a", "b"), expected.sort("a", "b"))
     assert largest_share(stages[-1]) < 0.2
+
+
+@pytest.mark.parametrize("how", ["inner", "left"])
+def test_hot_rows_in_one_of_many_partitions_are_cut_and_keep_their_order(how, stages, monkeypatch):
+    monkeypatch.setattr(sizes, "PAIR_BYTES", 2**20)
+    key = pl.when(c("id").is_between(1000, 1500)).then(-1).otherwise("id")
+    left, right = (dl.range(rows, 50).select("id", k=key) for rows in (100_000, 2000))
+    expected = left.collect().join(right.collect(), on="k", how=how, maintain_order="left_right")
+    assert_frame_equal(left.join(right, on="k", how=how).collect(), expected)
+    assert largest_share(stages[-1]) < 0.3
+
+
+def test_a_small_full_join_of_many_hot_keys_is_made_by_many_tasks(stages):
+    numbers = dl.range(40_000).select(k=c("id") % 100)
+    assert numbers.join(numbers.with_columns(a=0), on="k", how="full").count() == 100 * 400**2
+    assert largest_share(stages[-1]) < 0.4
+
+
+def test_a_functions_key_of_the_wrong_type_is_refused_beside_a_hot_key(connected):
+    texts = dl.range(100_000).map_batches(lambda frame: frame.select(k=c("id").cast(pl.String)))
+    with pytest.raises(dl.PlanError, match="join"):
+        texts.join(dl.range(5000).select(k=c("id") * 0), on="k").collect()
 
 
 def test_even_keys_are_not_counted(stages):

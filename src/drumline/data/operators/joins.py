@@ -71,7 +71,7 @@ class JoinSpec:
         return frame.filter(self.matched(side, frame, other))
 
 
-class _Held:
+class HeldSide:
     """The side of a join that stays in memory while frames of the other side pass.
 
     Its own rows come out only in pairs, whatever the kind of join.
@@ -102,9 +102,11 @@ class _Held:
     def _repeats_keys(self) -> bool:
         return bool((self._sorted_hashes[1:] == self._sorted_hashes[:-1]).any())
 
+    def pair_bytes(self, passing: pl.DataFrame) -> float:
+        return max(self._row_bytes + codec.size_of(passing) / max(passing.height, 1), 1)
+
     def rows_at_once(self, passing: pl.DataFrame) -> int:
-        row_bytes = self._row_bytes + codec.size_of(passing) / max(passing.height, 1)
-        return max(int(2 * sizes.FRAME_BYTES / max(row_bytes, 1)), 1)
+        return max(int(2 * sizes.FRAME_BYTES / self.pair_bytes(passing)), 1)
 
     def pieces(self, passing: pl.DataFrame) -> Frames:
         """Cut so that no piece's result is much over a frame."""
@@ -114,9 +116,12 @@ class _Held:
         elif not self._repeats_keys:
             yield from passing.iter_slices(allowed_rows)
         else:
-            hashes, held = hash_keys(passing, self._spec.keys[1 - self._side]), self._sorted_hashes
-            partners = np.searchsorted(held, hashes, "right") - np.searchsorted(held, hashes)
-            yield from (passing[run] for run in _runs_of_rows(partners, allowed_rows))
+            yield from (passing[run] for run in runs_of_rows(self.count_partners(passing), allowed_rows))
+
+    def count_partners(self, passing: pl.DataFrame) -> NDArray[np.intp]:
+        """For each passing row. It goes by hashes, so a count may be too high but never too low."""
+        hashes, held = hash_keys(passing, self._spec.keys[1 - self._side]), self._sorted_hashes
+        return np.searchsorted(held, hashes, "right") - np.searchsorted(held, hashes)
 
     @cached_property
     def _cells(self) -> NDArray[np.intp]:
@@ -136,7 +141,7 @@ class _Held:
 class IndexedSide:
     """A held side whose keys are indexed once. Results come in the order of the passing rows.
 
-    It leaves to `_Held` the keys that it cannot index, and for an older record, keys that repeat.
+    It leaves to `HeldSide` the keys that it cannot index, and for an older record, keys that repeat.
     """
 
     def __init__(self, context: Context, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
@@ -144,7 +149,7 @@ class IndexedSide:
         if not spec.makes_pairs and not indexes_all:
             frame = frame.unique(spec.keys[side], maintain_order=True)
         self._spec, self._side, self._frame, self._indexes_all = spec, side, frame.rechunk(), indexes_all
-        self._held, self._held_schema = _Held(spec, side, self._frame), (*frame.columns, *frame.dtypes)
+        self.held, self._held_schema = HeldSide(spec, side, self._frame), (*frame.columns, *frame.dtypes)
         index = KeyIndex.of(self._keys(side, self._frame), spec.nulls_equal)
         self._index = index if index and (indexes_all or not index.repeats_keys) else None
         # The result's columns, by both sides' schemas. A reducer meets the same ones in every partition.
@@ -156,9 +161,9 @@ class IndexedSide:
         empty = self._empty[schema]
         ours, theirs = self._keys(self._side, self._frame), self._keys(1 - self._side, passing)
         if self._index is None or [key.dtype for key in ours] != [key.dtype for key in theirs]:
-            yield from self._held.join(passing)
+            yield from self.held.join(passing)
             return
-        allowed_rows = self._held.rows_at_once(passing)
+        allowed_rows = self.held.rows_at_once(passing)
         if not passing.height:
             yield empty
             return
@@ -212,7 +217,7 @@ class IndexedSide:
             matched = as_mask(passing.height, rows)
             firsts, counts = (_scattered(passing.height, rows, each) for each in (firsts, counts))
             rows, counts = np.arange(passing.height, dtype=np.uint32), np.maximum(counts, 1)
-        for run in _runs_of_rows(counts, allowed_rows):
+        for run in runs_of_rows(counts, allowed_rows):
             repeated = pl.Series(np.repeat(rows[run], counts[run]))
             partners = index.partners(firsts[run], counts[run])
             yield passing[repeated], self._gather(partners, None if matched is None else matched[repeated])
@@ -237,7 +242,7 @@ def _scattered(height: int, rows: Rows, values: Rows) -> Rows:
     return spread_out
 
 
-def _runs_of_rows(partners: NDArray[Any], allowed_rows: int) -> Iterator[slice]:
+def runs_of_rows(partners: NDArray[Any], allowed_rows: int) -> Iterator[slice]:
     """Runs of rows that have about so many partners together. There is at least one."""
     cuts = np.flatnonzero(np.diff(np.cumsum(partners, dtype=np.int64) // allowed_rows)) + 1
     return itertools.starmap(slice, itertools.pairwise([0, *cuts.tolist(), len(partners)]))
@@ -250,9 +255,9 @@ class BroadcastJoin:
     rows: Broadcast
 
     def key_tests(self, context: Context, schema: pl.Schema) -> tuple[pl.Expr | None, pl.Expr | None]:
-        return self._indexed(context).key_tests(schema)
+        return self.indexed(context).key_tests(schema)
 
-    def _indexed(self, context: Context) -> IndexedSide:
+    def indexed(self, context: Context) -> IndexedSide:
         if (key := f"join {id(self)}") not in context.cache:
             context.cache[key] = IndexedSide(context, self.spec, self.side, self.rows.frame(context))
         return cast(IndexedSide, context.cache[key])
@@ -263,7 +268,7 @@ class BroadcastJoin:
     def _join(self, context: Context, frame: pl.DataFrame) -> Frames:
         schema, has_rows = frame.schema, frame.height > 0
         try:
-            results = self._indexed(context).join(frame)
+            results = self.indexed(context).join(frame)
             del frame
             yield from results
         except pl.exceptions.PolarsError:
@@ -286,7 +291,7 @@ class ShuffleJoin:
         shares = [side.share(context, wanted) for side, wanted in zip(self.sides, ranges, strict=True)]
         for pair in subdivide(shares, self.spec.keys, either_fits):
             if (side := self._side_to_hold(pair)) is not None:
-                hold = _Held if context.version.is_old else partial(IndexedSide, context)
+                hold = HeldSide if context.version.is_old else partial(IndexedSide, context)
                 held = hold(self.spec, side, pair[side].whole())
                 yield from flat_map(held.join, pair[1 - side].frames())
                 del held
@@ -306,7 +311,7 @@ class ShuffleJoin:
         if not all(share.fits for share in pair):
             return None
         left, right = (share.whole() for share in pair)
-        is_small = len(list(_Held(self.spec, RIGHT, right).pieces(left))) <= 1
+        is_small = len(list(HeldSide(self.spec, RIGHT, right).pieces(left))) <= 1
         return self.spec.run(LEFT, left, right) if is_small else None
 
     def _stand_in(self, pair: Sequence[ReducerInput]) -> pl.DataFrame | None:
@@ -354,7 +359,7 @@ class ShuffleJoin:
 
     def _join_matched(self, left: pl.DataFrame, right: pl.DataFrame) -> Frames:
         """Every row has a partner, and each piece meets only its partners, so the kind adds no rows."""
-        pieces = list(_Held(self.spec, RIGHT, right).pieces(left))
+        pieces = list(HeldSide(self.spec, RIGHT, right).pieces(left))
         for piece in pieces:
             partners = right if len(pieces) == 1 else self.spec.with_partners(RIGHT, right, piece)
             yield self.spec.run(LEFT, piece, partners)

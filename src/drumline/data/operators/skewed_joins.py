@@ -1,7 +1,4 @@
-"""The tasks that share the buckets of a join's hot keys, and those that find out how hot the keys are.
-
-A side's key counts are a shuffle of its distinct keys, into the buckets that their rows are in.
-"""
+"""Finds how many pairs a join's hot keys make, and shares them among tasks."""
 
 from dataclasses import dataclass
 from functools import partial
@@ -9,18 +6,32 @@ from functools import partial
 import numpy as np
 import polars as pl
 
+from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
 from drumline.data.operators.batching import flat_map, transform
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.exchange import BucketRange, ReducerInput, Shuffled, subdivide
-from drumline.data.operators.joins import LEFT, RIGHT, IndexedSide, JoinSpec, either_fits
+from drumline.data.operators.joins import (
+    LEFT,
+    RIGHT,
+    BroadcastJoin,
+    IndexedSide,
+    JoinSpec,
+    either_fits,
+    runs_of_rows,
+)
 from drumline.data.operators.keys import hash_keys, scramble, spread
 from drumline.data.operators.work import Part
+from drumline.data.planner import sizes
 
 COUNT = "__drumline_count"
-SAMPLED_ROWS = 4096
+SAMPLED_ROWS = 8192
+CHANCE_DRAWS = 7  # A sample may have so many rows of a key that is not hot.
 
 Ranges = tuple[BucketRange, BucketRange]
+
+
+# Broadcast joins.
 
 
 @dataclass(frozen=True)
@@ -44,7 +55,44 @@ class NoteRepeats:
         sample = keys[starts + spread(scramble(starts), one_in)]
         sample = sample if self.nulls_equal else sample.drop_nulls()
         most = int(np.unique(hash_keys(sample, self.keys), return_counts=True)[1].max(initial=0))
-        return max(most - 3, 0) * one_in  # A rare key may be drawn a few times by chance.
+        return max(most - CHANCE_DRAWS, 0) * one_in
+
+
+@dataclass(frozen=True)
+class DropUnmatched:
+    join: BroadcastJoin
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        return transform(partial(self._drop, context), frames)
+
+    def _drop(self, context: Context, frame: pl.DataFrame) -> pl.DataFrame:
+        if frame.is_empty():  # A function's may lack the keys.
+            return frame
+        with plan_errors("join"):
+            return frame.filter(self.join.indexed(context).held.count_partners(frame) > 0)
+
+
+@dataclass(frozen=True)
+class NoteCuts:
+    """Passes nothing on. For each frame, it records the lengths of runs of rows that make so many bytes."""
+
+    join: BroadcastJoin
+    pair_bytes: int
+
+    def __call__(self, context: Context, frames: Frames) -> Frames:
+        held = self.join.indexed(context).held
+        for frame in filter(len, frames):
+            with plan_errors("join"):
+                partners = held.count_partners(frame)
+            allowed_rows = int(self.pair_bytes / held.pair_bytes(frame))
+            runs = runs_of_rows(partners, max(allowed_rows, int(partners.sum()) // sizes.MAX_PAIR_TASKS, 1))
+            context.parts.append(
+                Part(0, 0, "", b"", layout=b" ".join(b"%d" % (run.stop - run.start) for run in runs))
+            )
+        return iter(())
+
+
+# Shuffled joins. A side's key counts are shuffled into the buckets that the keys' rows are in.
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 """Plans a join: as a bitmap of keys, by broadcasting one side, or by shuffling both."""
 
+import itertools
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
 
@@ -8,8 +9,7 @@ import polars as pl
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.lowered import Project, Read, operation
 from drumline.data.logical.plan import Plan, walk
-from drumline.data.operators import exchange, groups, joins, key_sets, skewed_joins, steps
-from drumline.data.operators.blocks import Broadcast
+from drumline.data.operators import blocks, exchange, groups, joins, key_sets, skewed_joins, steps
 from drumline.data.operators.joins import LEFT, RIGHT
 from drumline.data.planner import join_sides, sizes
 from drumline.data.planner.flow import Flow, StoredBlocks
@@ -20,7 +20,7 @@ from drumline.data.scheduler.stage import Stage
 STAGE_BROADCAST_BYTES = 40 * sizes.MIB  # One side of the largest size, and any small ones.
 STAGE_LESSER_BYTES = 16 * sizes.MIB  # Of the sides but the largest, since each has an index too.
 STAGE_BROADCASTS = 8  # However small its side, a join may hold a frame while later steps work.
-HOT_REPEATS = 64  # A side with so many rows of one key may be shuffled, however small it is.
+HOT_REPEATS = 64  # With fewer rows for each key, a broadcast side never has the other's pairs counted.
 
 
 @dataclass(frozen=True)
@@ -55,20 +55,20 @@ class JoinPlanner:
             stored = await planner.store_input(side, flows[side])
             flows[side] = planner.reread(stored, f"input {side}")
             if planner.choose(f"broadcasts {side}", stored.size <= sizes.BROADCAST_BYTES):
-                return await self._join_small_side(side, stored, flows)
+                return await self._broadcast_join(side, stored, flows[1 - side])
         return await self._shuffle_join(flows)
 
-    async def _broadcast(self, stored: StoredBlocks, side: int) -> tuple[Broadcast, Stage | None]:
+    async def _broadcast(self, stored: StoredBlocks, side: int) -> tuple[blocks.Broadcast, Stage | None]:
         require_schema(stored.schema)
         note = skewed_joins.NoteRepeats(self.spec.keys[side], self.spec.nulls_equal)
         return await self.planner.broadcast(stored.as_one().then(None, note), f"broadcast {side}")
 
-    async def _shuffle_join(self, flows: list[Flow], repeats_keys: bool = False) -> Flow:
+    async def _shuffle_join(self, flows: list[Flow]) -> Flow:
         flows = [_for_shuffle(self.spec, side, flow) for side, flow in enumerate(flows)]
-        if repeats_keys or self.node.how == "full":
+        if self.node.how == "full":
             # Small sides then get many buckets too, among which a hot key's stands out.
             flows = [replace(flow, may_grow=True) for flow in flows]
-        return await shuffle_join(self.planner, self.spec, flows, repeats_keys)
+        return await shuffle_join(self.planner, self.spec, flows)
 
     async def _key_set_join(self, left: Flow, stored: StoredBlocks) -> Flow:
         merged = stored.as_one().then(None, key_sets.merge_words)
@@ -77,19 +77,34 @@ class JoinPlanner:
         left = await self._with_room_for(stored.size, left)
         return left.then(self.node.operator, in_set, needs, unchanged=left.schema or ())
 
-    async def _join_small_side(self, side: int, stored: StoredBlocks, flows: list[Flow]) -> Flow:
-        node, spec, passing = self.node, self.spec, flows[1 - side]
+    async def _broadcast_join(self, side: int, stored: StoredBlocks, passing: Flow) -> Flow:
+        node, spec = self.node, self.spec
         rows, needs = await self._broadcast(stored, side)
-        if self.planner.choose("multiplies", spec.makes_pairs and _may_multiply(needs, stored, passing)):
-            return await self._shuffle_join(flows, repeats_keys=True)
         step = joins.BroadcastJoin(spec, side, rows)
         passing = await self._with_room_for(stored.size, passing)
         # A whole table is likely to have a partner for every row.
         if not (node.how in joins.KEEPS_UNMATCHED[1 - side] or keeps_all_rows(node.inputs[side])):
             passing = join_sides.tested_in_scans(passing, step, spec.keys[1 - side])
+        if self.planner.choose("multiplies", spec.makes_pairs and _may_multiply(needs, stored, passing)):
+            passing = await self._cut_by_pairs(passing, step, needs)
+            # Keys of the wrong type would all have been dropped, and never reach the join.
+            self.planner.check(*(stored.schema if at == side else passing.schema for at in joins.SIDES))
         # Where both sides have a name, it stays with the left one's column.
         unchanged = set(passing.schema or ()).difference(stored.schema or () if side == LEFT else ())
         return passing.then(node.operator, step, needs, unchanged, may_grow=True)
+
+    async def _cut_by_pairs(self, passing: Flow, join: joins.BroadcastJoin, needs: Stage | None) -> Flow:
+        """The same rows in the same order, in partitions that each make a task's worth of pairs at most."""
+        planner = self.planner
+        if self.node.how not in joins.KEEPS_UNMATCHED[1 - join.side]:
+            passing = passing.then(None, skewed_joins.DropUnmatched(join), needs)
+        stored = await planner.store("to cut", passing)
+        note = skewed_joins.NoteCuts(join, planner.choose("pair bytes", sizes.PAIR_BYTES))
+        counting = planner.reread(stored, "to cut").then(None, note, needs)
+        stage = await planner.run("cuts", counting, blocks.count_rows, "count pairs")
+        notes = (part.layout for output in stage.outputs if output for part in output.parts)
+        ends = itertools.accumulate((int(rows) for note in notes for rows in note.split()), initial=0)
+        return stored.between(list(itertools.pairwise(ends)))
 
     async def _with_room_for(self, side_bytes: int, flow: Flow) -> Flow:
         """Ends the flow's stage if its executors could not hold another broadcast side."""
@@ -119,13 +134,10 @@ def _for_shuffle(spec: joins.JoinSpec, side: int, flow: Flow) -> Flow:
 
 
 def _may_multiply(broadcast: Stage | None, held: StoredBlocks, passing: Flow) -> bool:
-    """Whether a broadcast could leave a few tasks with a great many pairs to make."""
+    """Whether one partition could make so many pairs that they outweigh storing all of the passing side."""
     output = broadcast.outputs[0] if broadcast else None
     repeats = int(output.parts[0].layout) if output else 0
-    has_few_tasks = (
-        passing.partitions < sizes.COARSE_PARTS and passing.estimated_bytes <= 4 * sizes.BROADCAST_BYTES
-    )
-    if repeats < HOT_REPEATS or not has_few_tasks:
+    if repeats < max(HOT_REPEATS, passing.partitions):
         return False
     rows = passing.estimated_rows or passing.estimated_bytes // (8 * len(passing.schema or ()) or 8)
     return repeats * (passing.estimated_bytes + rows * held.size // held.rows) > 2 * sizes.PAIR_BYTES

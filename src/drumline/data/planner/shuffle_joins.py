@@ -4,8 +4,9 @@ A task joins a run of buckets. Where the buckets' sizes suggest a hot key, the r
 is too much for one task, some tasks make its pairs, and others give its rows that have no partner.
 """
 
+import math
 import statistics
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import polars as pl
@@ -22,12 +23,10 @@ from drumline.data.scheduler.stage import Stage
 from drumline.errors import PlanError
 
 SUSPECT_GROWTH = 8  # A bucket's keys are counted if it may give this many rows for each that it has.
+NOISE_DEVIATIONS = 5  # Median absolute ones, which make a little over three standard deviations.
 
 
-async def shuffle_join(
-    planner: NodePlanner, spec: joins.JoinSpec, flows: list[Flow], repeats_keys: bool = False
-) -> Flow:
-    """With `repeats_keys`, any bucket may make many pairs, and not only those that are larger than others."""
+async def shuffle_join(planner: NodePlanner, spec: joins.JoinSpec, flows: list[Flow]) -> Flow:
     routes = [exchange.ByHash("join", keys) for keys in spec.keys]
     shuffles = await planner.shuffles.by_hash({f"side {at}": (flows[at], routes[at]) for at in SIDES})
     left, right = (
@@ -35,7 +34,7 @@ async def shuffle_join(
         for shuffle, flow, keys in zip(shuffles, flows, spec.keys, strict=True)
     )
     planner.check(left.schema, right.schema)
-    return await _Reducers(planner, spec, shuffles, (left, right)).flow(repeats_keys)
+    return await _Reducers(planner, spec, shuffles, (left, right)).flow()
 
 
 @dataclass(frozen=True)
@@ -45,12 +44,12 @@ class _Reducers:
     shuffles: list[Shuffle]
     sides: tuple[Shuffled, Shuffled]
 
-    async def flow(self, repeats_keys: bool) -> Flow:
+    async def flow(self) -> Flow:
         totals = total_sizes(self.shuffles)
         runs = list(sizes.runs(totals, self.planner.partition_bytes("shuffle", sum(totals))))
         skewed: dict[range, int] = {}
         branches: list[Branch] = []
-        if not self.planner.query.version.is_old and (suspects := self._suspects(runs, repeats_keys)):
+        if not self.planner.query.version.is_old and (suspects := self._suspects(runs)):
             counts = await together([self._count_keys(side, suspects) for side in SIDES])
             pair_bytes = await self._pair_bytes(suspects, counts)
             task_bytes = self.planner.choose(
@@ -90,22 +89,28 @@ class _Reducers:
 
     # Finding hot keys.
 
-    def _suspects(self, runs: list[range], repeats_keys: bool) -> list[range]:
+    def _suspects(self, runs: list[range]) -> list[range]:
         """A key with thousands of rows on both sides makes millions, but hardly shows in a bucket's size."""
-        usual = [0 if repeats_keys else _usual_limit(shuffle.bucket_sizes) for shuffle in self.shuffles]
+        buckets = [shuffle.bucket_sizes for shuffle in self.shuffles]
         row_bytes = [shuffle.row_bytes for shuffle in self.shuffles]
+        middles, deviations = zip(*map(_median_and_deviation, buckets), strict=True)
 
-        def may_multiply(bucket: int) -> bool:
-            found = [shuffle.bucket_sizes[bucket] for shuffle in self.shuffles]
-            left, right = (max(found[side] - usual[side], 0) / row_bytes[side] for side in SIDES)
-            return left * right * sum(row_bytes) > max(
-                SUSPECT_GROWTH * sum(found), sizes.PAIR_BYTES // len(runs)
-            )
+        def multiplies(key_bytes: Sequence[int], bucket_bytes: int) -> bool:
+            pairs = math.prod(max(key_bytes[side], 0) / row_bytes[side] for side in SIDES)
+            least = max(SUSPECT_GROWTH * bucket_bytes, sizes.PAIR_BYTES // len(buckets[LEFT]))
+            return self.spec.makes_pairs and pairs * sum(row_bytes) > least
 
+        def stands_out(bucket: int) -> bool:
+            found = [buckets[side][bucket] for side in SIDES]
+            excess = [found[side] - middles[side] - NOISE_DEVIATIONS * deviations[side] for side in SIDES]
+            return multiplies(excess, sum(found))
+
+        # With so many hot keys that no bucket stands out, the buckets differ by about a key's size.
+        has_many = multiplies(deviations, sum(middles))
         chosen = [
             at
             for at, run in enumerate(runs)
-            if self._is_lopsided(run) or (self.spec.makes_pairs and any(map(may_multiply, run)))
+            if has_many or self._is_lopsided(run) or any(map(stands_out, run))
         ]
         return [runs[at] for at in self.planner.choose("counted runs", chosen)]
 
@@ -182,10 +187,10 @@ class _Reducers:
             yield Branch(reader, inputs, whole=_stages([shuffle, others]))
 
 
-def _usual_limit(bucket_sizes: list[int]) -> int:
-    """About three standard deviations above the middle, as they would be without the outliers."""
-    middle = statistics.median_low(bucket_sizes)
-    return middle + 5 * statistics.median_low(abs(size - middle) for size in bucket_sizes)
+def _median_and_deviation(values: list[int]) -> tuple[int, int]:
+    """The median absolute deviation, which a few outliers do not sway."""
+    middle = statistics.median_low(values)
+    return middle, statistics.median_low(abs(value - middle) for value in values)
 
 
 def _ranges(shuffles: list[Shuffle], run: range) -> skewed_joins.Ranges:
