@@ -94,7 +94,11 @@ by a name, date, path or count, or by an item that the source spells out. Where 
 That refuses this example, which used to go by order and be right. It cannot be told from a loop over pairs of a name and
 a rate that skips its first pair.
 
-**What is left.** With no loop in the user's code, calls that differ only in what Python does not open still go by order.
+Fourteen further programs found five that the first version still got wrong: loops through `map`, a thread pool or recursion,
+and a fixed `range` with a `break`. The arguments of the functions on the stack now count for a run that has ended. They do not
+for an unfinished one, since a `main` that is given a temporary folder would lose its checkpoint.
+
+**What is left.** With no loop and no such argument, calls that differ only in what Python does not open still go by order.
 So do in-place writes. A loop over names or whole numbers that are computed from the folder that it rewrites is taken at its word.
 
 ## The fingerprint

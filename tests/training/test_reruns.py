@@ -328,7 +328,9 @@ SKIPPING_LOOPS = {
     "count": "for _ in range(len(pending())):\n    day = pending()[0]; stage(day), record(trained())",
     "no variable": "while stage_next(): record(trained())",
     "unrolled": "\n".join(f"if not is_done({day}): stage({day}), record(trained())" for day in (1, 2, 3)),
-    "library": "list(map(lambda day: (stage(day), record(trained(by_python))), pending()))",
+    "retries": "for _ in range(3):\n    if stage_next(): record(trained())",
+    "library": "list(map(lambda day: (stage(day), record(trained())), pending()))",
+    "opened": "list(iter(lambda: bool(stage_next() and not record(trained(by_python))), False))",
     "dataset": "for day in pending():\n    stage(day)\n"
     "    record(int(trained(summing(), dl.read_csv(top / 'day.csv'))[1]))",
     "write": "for day in pending():\n    stage(day)\n"
@@ -410,3 +412,18 @@ for day in pending():
 answer(*dl.read_parquet(data).collect()["id"])
 """
     assert answer_of(cluster, SETTINGS + program) == [0, 24]
+
+
+def test_a_write_in_place_for_another_item_of_a_librarys_loop_is_not_passed_over(cluster):
+    program = """
+def double(day):
+    dl.read_parquet(data).select(c("id") * 2).write_parquet(data, overwrite=True), finish(day)
+
+dl.range(2).write_parquet(data := top / "data", overwrite=True)
+try:
+    answer(*map(double, pending()))
+except dl.ResumeError as error:
+    answer(str(error), pl.read_parquet(data)["id"].sum())
+"""
+    refusal, total = answer_of(cluster, SETTINGS + program)
+    assert "Nothing was written" in refusal and total == 4

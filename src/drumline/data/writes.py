@@ -120,8 +120,10 @@ def _candidates(
     log: CallLog, folder: publish.Folder, note: WriteNote, overwrite: bool, last_overwriter: int
 ) -> Iterator[tuple[LoggedCall, WriteNote]]:
     """The earlier calls that this one may be, surest first."""
-    placed = _writes_from_here(log, folder, note)
-    in_round = [(call, old) for call, old in placed if note.round.has_key_of(old.round)]
+    placed, now = _writes_from_here(log, folder, note), note.round
+    in_round = [
+        (call, old) for call, old in placed if now.has_key_of(old.round) and now.has_items_of(old.round)
+    ]
     fed_alike = [(call, old) for call, old in in_round if note.inputs.items() <= old.inputs.items()]
     similar = [(call, old) for call, old in fed_alike if old.outline == note.outline]
     # An open run needs its input files kept. So if this line made only one write, a looser match will do.
@@ -136,7 +138,7 @@ def _candidates(
     yield from (each for each in fed_alike + in_round if each in unrepeatable)
     if not overwrite:  # No other call could write here.
         yield from fed_alike + in_round + placed
-    if any(note.round.has_labels_of(old.round) for _, old in unrepeatable):
+    if any(now.has_labels_of(old.round) for _, old in unrepeatable):
         raise ResumeError(
             f"the program was started again, and its write to {folder.name} at line {note.stack[0][1]} "
             "may be one that has already replaced its own input, or a later round: the loop's variables "

@@ -6,6 +6,7 @@ Two rounds may make equal calls, and differ only in a file or a table that Druml
 import ast
 import contextlib
 import datetime as dt
+import inspect
 import numbers
 import os
 import sys
@@ -37,6 +38,8 @@ class Round(Struct, frozen=True):
     key: Values = Values()  # The loops' counters, and their other variables where a counter says too little.
     labels: Values = Values()  # The part of the key that names a round, and is no measure of the data.
     details: Values = Values()  # The loops' other variables, apart from floats, which may be timings.
+    arguments: Values = Values()  # Of the user's functions on the stack.
+    items: Values = Values()  # Those of the functions that a library called, which may be its loop's items.
     is_blind: bool = False  # A loop has no variable that tells its rounds apart.
     interval: clock.Interval = clock.Interval(0, 0)
 
@@ -46,8 +49,12 @@ class Round(Struct, frozen=True):
     def has_labels_of(self, old: "Round") -> bool:
         return self._match(self.labels, old.labels, old)
 
+    def has_items_of(self, old: "Round") -> bool:
+        return self._match(self.items, old.items, old)
+
     def is_surely(self, old: "Round") -> bool:
-        return not self.is_blind and self.has_key_of(old) and self._match(self.details, old.details, old)
+        pairs = (self.key, old.key), (self.details, old.details), (self.arguments, old.arguments)
+        return not self.is_blind and all(self._match(*pair, old) for pair in pairs)
 
     def _match(self, new: Values, old: Values, before: "Round", may_be_rounded: bool = False) -> bool:
         return new.digest == old.digest and clock.all_follow_clock(
@@ -62,14 +69,16 @@ def user_stack() -> list[tuple[str, int]]:
 
 def current_round() -> Round:
     loops: dict[ast.AST, _Loop] = {}  # Before Python 3.12, a comprehension is spread over two frames.
-    for frame in _user_frames():
+    for frame in (frames := _user_frames()):
         for node, end in _loops_around(frame):
             loops.setdefault(node, _Loop(node, end)).read(frame)
     return Round(
         _values([loop.counters, loop.clues()] for loop in loops.values()),
         _values(loop.labels() for loop in loops.values()),
         _values(loop.details() for loop in loops.values()),
-        any(not (loop.is_told_by_counters() or loop.is_fixed or loop.clues()) for loop in loops.values()),
+        _values(filter(None, map(_arguments, frames))),
+        _values(filter(None, map(_arguments, filter(_is_called_by_library, frames)))),
+        any(loop.is_blind() for loop in loops.values()),
         clock.Interval.until_now(),
     )
 
@@ -102,7 +111,11 @@ class _Loop:
         self._others = (assigned & self._used) - targets - self._counters
         self._only_counts = all(_is_call_of("range", head.iter) for head in heads)
         sources = {name for head in heads for name in names_in(head.iter, ast.Load)}
-        self.is_fixed = bool(heads) and sources <= {"range", "enumerate", "zip"}  # Its items are spelled out.
+        self._is_fixed = bool(heads) and sources <= {
+            "range",
+            "enumerate",
+            "zip",
+        }  # Its items are spelled out.
 
     def read(self, frame: FrameType) -> None:
         scope = {**frame.f_globals, **frame.f_locals}
@@ -117,6 +130,13 @@ class _Loop:
         """A count that the body ignores may start again, as in `for _ in range(len(pending))`."""
         return any(name in self._used or not (self._only_counts or name == "_") for name in self.counters)
 
+    def is_blind(self) -> bool:
+        """A loop over spelled-out items, such as one of retries, can skip none without an `if`."""
+        may_skip = any(
+            isinstance(each, ast.If) and each.lineno <= self.end[0] for each in ast.walk(self.node)
+        )
+        return (may_skip or not self._is_fixed) and not self.is_told_by_counters() and not self.clues()
+
     def clues(self) -> dict[str, Any]:
         if self.is_told_by_counters():
             return {}
@@ -128,7 +148,7 @@ class _Loop:
     def labels(self) -> list[Any]:
         """A number beside a name may be a statistic, as in `for column, nulls in counts.items()`."""
         parts = [part for value in self.counters.values() for part in islice(_parts(value), _PARTS_SEEN)]
-        if self.is_fixed or all(isinstance(part, numbers.Integral) for part in parts):
+        if self._is_fixed or all(isinstance(part, numbers.Integral) for part in parts):
             return parts
         return [part for part in parts if isinstance(part, _LABELS)]
 
@@ -147,6 +167,19 @@ def _values(values: Iterable[Any]) -> Values:
 def _user_frames() -> list[FrameType]:
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
     return [frame for frame in frames if not is_library(frame.f_globals.get("__name__"))]
+
+
+def _arguments(frame: FrameType) -> list[Any]:
+    """Without `self`, whose attributes change as the program runs."""
+    names, rest, keywords, scope = inspect.getargvalues(frame)
+    values = (scope[name] for name in (*names, rest, keywords) if name in scope and name != "self")
+    return list(filter(_is_plain, values))
+
+
+def _is_called_by_library(frame: FrameType) -> bool:
+    if not (caller := frame.f_back) or is_library(caller.f_globals.get("__name__")):
+        return True
+    return any(_is_call_of("map", part) for node in nodes_around(caller)[0][-1:] for part in ast.walk(node))
 
 
 def _loops_around(frame: FrameType) -> Iterator[tuple[ast.AST, tuple[int, int]]]:
