@@ -132,3 +132,47 @@ These six pairs of `machines` came earlier, on the same machines, and are second
 
 The probes that set the target of 1.75 had found 0.2.0 at 177 s on machines that differed threefold, so placement had much to gain there. These
 machines were more alike, 0.2.0 began at 121 to 132 s, and placement gained a sixth. With four machines made busy, it gave 4.9 ms a step against 21.1.
+
+## A second look at the floor
+
+We suspected that eight members on a machine cost 2 ms in wake-ups, since the sum had taken 2.3 to 2.7 ms on 32 machines of 4 cores and 4.6 on
+machines of 8. So we ran the real collectives and the nightly model, with no rows and no runtime, in chosen layouts on 48 fresh machines of 8 cores.
+Their least round trips were 1.4 to 2.6 ms, and 4.3 for one. Ways of waiting took turns every 24 steps. Each cell is one run's mean, in ms.
+
+| Machines × members | Rows each | Step | With all polling | Mean arithmetic | The slowest's | The sum alone |
+|---|---|---|---|---|---|---|
+| 32 × 8 | 2,048 | 12.3, 12.0, 11.7 | 13.3 | 3.0 | 5.7 to 5.9 | 6.8 |
+| 32 × 7 | 2,340 | 13.2 | 12.2 | 3.5 | 6.9 | |
+| 32 × 6 | 2,730 | 13.1 | 12.3 | 4.0 | 6.7 | |
+| 48 × 4 | 2,730 | 14.0 | 13.5 | 4.1 | 8.0 | 7.5 |
+| 32 × 4 | 4,096 | 17.5 | 15.6 | 5.9 | 11.7 | 6.1 |
+| 16 × 4 | 8,192 | 22.2 | 21.1 | 11.6 | 18.5 | |
+| **32 × 1, an eighth of the step's rows** | 2,048 | **9.5** | **8.9, 8.6** | 2.8 to 3.0 | 4.3 to 4.8 | 5.2 |
+
+**The guess was wrong, or at least too large.** One member on each machine, with seven idle cores beside it, an eighth of the work and no rows to fetch,
+still misses 8.4 ms. A sum of 4 bytes among those 32 took 4.9 ms. So the network's slowest message sets the sum, and not our wake-ups or bytes.
+A member's arithmetic also took the same for each row with one, four or eight members on a machine, so spreading a gang gains nothing here.
+
+| Tried | Result |
+|---|---|
+| A thread at `SCHED_IDLE` spins on each core, so that no virtual core halts | Much worse: 19 to 21 ms against 12, and 12.9 against 6.8 for the sum alone. Perhaps the host's network thread needs those cores |
+| Keep the 32 machines that were least often late in a gang on all 48 | 15.7 against 12.0. Seconds later, the host took an eighth of one chosen machine's time. The best 24 gave 11.6. Lateness does not last long enough to move for |
+| Six of a machine's eight members poll, and two sleep | 11.4 against 11.7 with no rows |
+| Members poll wherever a machine has a core to spare | It won all nine comparisons with no rows, by 4 to 20% |
+| **The same two, with real rows,** on 12 machines | **They lost.** With 96 workers of 2,048 rows, the median was 12.1 to 12.8 against 11.3 when four, six or seven polled. With 32 workers of 8,192 rows, it was 27.0 against 26.0, and 16.5 against 15.3 with the faster BLAS below. So the rule stays |
+
+On those 12 machines, the median step was 8.8 ms in the first epoch, 8.9 in the next two, and 8.9 in a loop after them that took no rows. The loader has nothing left to give.
+
+### The arithmetic ran on the wrong kernel
+
+The mean arithmetic was over twice what these processors can do. The machines' image sets `OPENBLAS_CORETYPE=Haswell`, as a guard for older builds
+of OpenBLAS, so every figure above used AVX2 on processors that have AVX-512. We had tuned around it for a whole release without asking the library which kernel it ran.
+With the variable unset, NumPy chooses its SkylakeX kernel, and the matrix products take half as long.
+
+| On 12 machines, with real rows | Mean arithmetic, as the image is | Unset | Median step, as the image is | Unset |
+|---|---|---|---|---|
+| 32 workers of 8,192 rows | 15.0 | 9.1 | 26.0 | 15.3 |
+| 96 workers of 2,048 rows | 3.1 | 2.2 | 11.3 | 10.7, and 8.9 a minute later |
+
+This is the machines' setting and no gain of ours: 0.2.0 profits too. Drumline does not override it, since an operator may have set it to get equal bits
+from unequal processors. Comparisons between releases keep the image as it is. Aligning arrays to cache lines made no clear difference with either kernel.
