@@ -79,6 +79,23 @@ def test_every_checkpoint_makes_its_steps_durable_in_a_bounded_log():
     assert steps_of(bench, run) == list(range(1, 150))
 
 
+def test_summaries_last_as_long_as_their_checkpoint():
+    bench = Bench()
+    program, run = training(bench)
+    artifacts = []
+    for step in (1, 2):
+        program.commit(run, step).result()
+        assert bench.send(messages.GetSummaries(run.id)).result() == b""
+        artifacts.append(bench.send(messages.GetRun(run.id)).result().saved.artifact)
+        for each in reversed(artifacts):  # Those of the earlier checkpoint come too late.
+            program.call(messages.StoreSummaries(program.caller, run.id, each, b"%d" % each.step))
+    program.call(messages.CloseJob(program.caller, "failed"))
+    bench.restart_controller()
+    assert bench.send(messages.GetSummaries(run.id)).result() == b"2"
+    bench.send(messages.DeleteCheckpoint(run.id)).result()
+    assert not [key for key in bench.records if key.startswith("summaries/")]
+
+
 def test_the_largest_history_fits_into_one_write():
     bench = Bench()
     program, run = training(bench)

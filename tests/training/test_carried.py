@@ -86,6 +86,80 @@ def test_state_that_cannot_be_seen_stops_the_run_and_keeps_the_checkpoint(connec
     assert dl.load_checkpoint(what).step == 4
 
 
+def failing_with_hidden_state(folder, rate=1):
+    def fit(gang):
+        weights = np.zeros(2)
+        gang.track(weights=weights)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                if not (folder / "mended").exists():
+                    crash_once_saved(gang, folder.name, 4, at=7)
+                os.environ["CALLS"] = os.environ.get("CALLS", "") + "."
+                weights += gang.all_reduce(np.ones(2) * rate * len(os.environ["CALLS"]))
+
+    return fit
+
+
+def stop_with_hidden_state(folder):
+    with pytest.raises(dl.GangFailedError, match="restart"):
+        train(failing_with_hidden_state(folder), folder.name, max_restarts=0)
+    (folder / "mended").touch()
+
+
+def test_a_resume_of_the_same_code_is_checked_each_time(connected, tmp_path):
+    stop_with_hidden_state(tmp_path)
+    for _ in range(2):
+        with pytest.raises(dl.GangFailedError, match=r"step 4 ran again.*tracked 'weights'"):
+            train(failing_with_hidden_state(tmp_path), tmp_path.name, resume=True)
+    assert dl.load_checkpoint(tmp_path.name).step == 4
+
+
+@pytest.mark.parametrize(
+    ("rate", "options", "is_told"),
+    [(2, {}, True), (1, {"workers": 1}, False), (1, {"deterministic": False}, False)],
+)
+def test_other_code_or_another_size_may_give_other_steps(connected, tmp_path, capsys, rate, options, is_told):
+    stop_with_hidden_state(tmp_path)
+    assert train(failing_with_hidden_state(tmp_path, rate), tmp_path.name, resume=True, **options).steps >= 10
+    assert ("than before it was resumed" in capsys.readouterr().err) == is_told
+
+
+def test_a_program_that_starts_again_is_checked(cluster):
+    program = """
+import os, signal, threading, time
+import numpy as np
+import drumline as dl
+from drumline.protocol.control_messages import GetSummaries
+from drumline.runtime.connecting import session_for_run
+
+def fit(gang):
+    weights = np.zeros(1)
+    gang.track(weights=weights)
+    for epoch in gang.epochs(1):
+        for _ in epoch.batches(5):
+            if (gang.generation, gang.step) == (0, 7):
+                time.sleep(600)
+            os.environ["CALLS"] = os.environ.get("CALLS", "") + "."
+            weights += len(os.environ["CALLS"])
+
+def lose_machine_once_stored():
+    with session_for_run("hidden", is_new=False) as session:
+        while not session.run(session.leader.call(GetSummaries("r1"))):
+            time.sleep(0.02)
+    os.killpg(0, signal.SIGKILL)
+
+dl.connect()
+if os.environ["DRUMLINE_ATTEMPT"] == "0":
+    threading.Thread(target=lose_machine_once_stored).start()
+try:
+    dl.train(fit, dl.range(100), workers=1, name="hidden", checkpoint_every=4)
+except dl.GangFailedError as error:
+    print(error)
+"""
+    assert "step 4 ran again" in cluster.cli("submit", cluster.write(program)).stdout
+    assert [job["attempt"] for job in cluster.status()["jobs"]] == [1]
+
+
 def test_the_check_can_be_turned_off(connected):
     assert train(with_hidden_state("unchecked", True), "unchecked", deterministic=False).generations == 2
 

@@ -19,6 +19,7 @@ CHANGES_PER_LOG = 60  # Then the log is written anew, as one record.
 POINTS_OF_ENDED_RUNS = 500_000
 STAGES_KEPT, MAX_STAGE_NAME_LENGTH = 200, 200
 MEMBERS_KEPT = 2048
+MAX_SUMMARIES_BYTES = 512 * 2**10  # More than a driver sends, and less than one write takes.
 
 
 @dataclass(slots=True)
@@ -31,8 +32,15 @@ class _ArchivedRun:
     has_ended: bool = False
 
 
+class SummariesRecord(schema.Record):
+    """Of the steps after the checkpoint that the run with this id saved."""
+
+    folder = "summaries"
+    summaries: bytes
+
+
 class Archive:
-    """Owns each run's metrics and last progress, and each job's stages.
+    """Owns each run's metrics, last progress and summaries of steps, and each job's stages.
 
     A run's are stored with each of its checkpoints and at its end, so a resumed run has no gap. What goes on
     is also stored every `STORE_INTERVAL_S`. The oldest ended runs lose their metrics first.
@@ -48,6 +56,7 @@ class Archive:
             run.log.append(record.id)
         self._stages = {record.id: record.stages for record in schema.load(stored, StagesRecord)}
         self._unstored_stages: dict[str, float] = {}  # Since when, by job.
+        self._summaries = {record.id: record.summaries for record in schema.load(stored, SummariesRecord)}
 
     def progress(self, run: str) -> GangProgress:
         return self._runs[run].progress if run in self._runs else GangProgress(run)
@@ -57,6 +66,16 @@ class Archive:
 
     def stages(self, job: str) -> list[StageProgress]:
         return self._stages.get(job, [])
+
+    def summaries(self, run: str) -> bytes:
+        return self._summaries.get(run, b"")
+
+    def store_summaries(self, run: str, summaries: bytes) -> None:
+        if 0 < len(summaries) <= MAX_SUMMARIES_BYTES:
+            self._summaries[run] = summaries
+            self._outbox.save(SummariesRecord(run, summaries))
+        elif self._summaries.pop(run, None):
+            self._outbox.delete(SummariesRecord, run)
 
     def note_progress(self, progress: GangProgress, has_ended: bool) -> None:
         run = self._run(progress.run)
@@ -103,6 +122,7 @@ class Archive:
             self._outbox.save(StagesRecord(job, kept))
 
     def forget_run(self, id: str) -> None:
+        self.store_summaries(id, b"")
         if run := self._runs.pop(id, None):
             self._delete_log(run)
             self._outbox.delete(ProgressRecord, id)

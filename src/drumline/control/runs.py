@@ -14,12 +14,7 @@ from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.schema import JobRecord, RunRecord, number_of
 from drumline.errors import ClusterUnavailableError, Error, GangRefusedError
-from drumline.protocol.control_messages import (
-    Commit,
-    FindCheckpoint,
-    OpenRun,
-    Run,
-)
+from drumline.protocol.control_messages import Commit, FindCheckpoint, OpenRun, Run, StoreSummaries
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import FencedError
 
@@ -119,6 +114,13 @@ class Runs:
                 self._record_commit(gang, request)
         self._outbox.when_durable(lambda: self._copies.reply_when_saved(record.id, call))
 
+    def store_summaries(self, request: StoreSummaries) -> None:
+        if self.checked(request.caller, request.run).record.saved == request.artifact:
+            self._archive.store_summaries(request.artifact.owner, request.summaries)
+
+    def summaries(self, owner: str) -> bytes:
+        return self._archive.summaries(owner)
+
     def fail(self, gang: GangRun, error: str, cancelled: bool = False) -> None:
         if gang.record.state == "open":
             gang.record.state, gang.record.error = "failed", shortened(error)
@@ -145,6 +147,7 @@ class Runs:
             self._outbox.save(user.record)
             if user.record.job not in self._jobs.all:
                 self._forget(user)
+        self._archive.store_summaries(run, b"")
         self._events.add("checkpoint deleted", run, gang.record.name or "")
         self._outbox.when_durable(lambda: self._copies.drop(run))
 
@@ -188,6 +191,7 @@ class Runs:
                 f"the checkpoint of step {artifact.step} is on too few live machines"
             )
         self._archive.store_run(record.id, has_ended=False)
+        self._archive.store_summaries(record.id, request.summaries)
         record.saved = artifact
         if artifact.final:  # One write both saves the result and ends the run.
             record.state, record.live = "finished", False

@@ -308,6 +308,22 @@ class Commit(Request[None], id=119):
     caller: Caller
     artifact: Artifact
     holders: list[str]
+    summaries: bytes = b""  # As in `StoreSummaries`. They replace those of the last checkpoint.
+
+
+class StoreSummaries(Request[None], id=130):
+    """Of the steps after a run's saved checkpoint. The controller keeps them with it, unread."""
+
+    caller: Caller
+    run: str
+    artifact: Artifact
+    summaries: bytes
+
+
+class GetSummaries(Request[bytes], id=131):
+    """Those that are kept with the checkpoint that this run saved. Empty if there are none."""
+
+    owner: str
 
 
 class FailRun(Request[None], id=120):

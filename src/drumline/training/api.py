@@ -21,6 +21,7 @@ from drumline.training.checkpoints.reader import CheckpointReader, read_with_ret
 from drumline.training.driver.calls import identified, runs_ahead
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, TrainCall, TrainSpec
 from drumline.training.driver.old_runs import naming_misread_file
+from drumline.training.driver.replay_check import code_digest
 from drumline.training.member.actor import Member
 from drumline.training.member.handle import Epoch, Gang, Pending
 from drumline.training.messages import InitialState
@@ -90,7 +91,7 @@ def train(
     with as many as do. `init_from` names a run whose tracked state this one starts from, at step 0.
     Each member has `slots_per_worker` slots, and as many threads in BLAS and PyTorch.
     A rank that holds up a step or the other ranks for `step_timeout` counts as lost.
-    Steps that run again after a restart must give the same numbers, or the run stops;
+    Steps that run again after a restart or resume must give the same numbers, or the run stops;
     `deterministic=False` turns that check off.
 
     Raises `TaskError` if `fn` raises; `GangRefusedError` if the gang can never fit, or has not got its
@@ -114,6 +115,7 @@ def train(
     spec = TrainSpec(
         member_class=Member,
         function=dumps(fn, "the training function"),
+        code=code_digest(fn) if name and deterministic else None,
         # Settled once, so that every generation's members begin alike.
         libraries=tuple(name for names in PRELOADED if names[0] in sys.modules for name in names),
         plans=_plans(data=data, validation=validation),

@@ -32,13 +32,19 @@ def load(seed, fault):
     return namespace["fit"]
 
 
+def note_of_kill(name):
+    """It says when to kill which driver. In a file, so that the resumed function counts as the same."""
+    return Path(os.environ["DRUMLINE_DIR"], f"{name}.kill")
+
+
 def train(seed, name, kills=(), driver_step=None, resume=False):
     """Generation g's member is killed at `kills[g]`. Returns the results and the last generation's start."""
-    driver, fit = os.getpid(), load(seed, lambda gang: fault(gang))
+    note, fit = note_of_kill(name), load(seed, lambda gang: fault(gang))
+    note.write_text(json.dumps([os.getpid(), driver_step]))
 
     def fault(gang):
-        if driver_step is not None and (gang.rank, gang.step) == (0, driver_step):
-            os.kill(driver, signal.SIGKILL)
+        if gang.rank == 0 and (kill := json.loads(note.read_text()))[1] == gang.step:
+            os.kill(kill[0], signal.SIGKILL)
             time.sleep(600)
         if gang.generation < len(kills) and (gang.step, gang.rank) == kills[gang.generation]:
             os.kill(os.getpid(), signal.SIGKILL)

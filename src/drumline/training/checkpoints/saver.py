@@ -18,7 +18,6 @@ from drumline.training.checkpoints.assembler import CheckpointAssembler, StagedC
 from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.failures import GenerationLostError
 from drumline.training.messages import SnapshotTaken
-from drumline.training.replays import Replays
 
 COMMIT_STALL_S = 1.0
 FINAL_SAVE_TIMEOUT_S = 120.0
@@ -29,10 +28,10 @@ class SavingRun(Protocol):
     """The run, which outlives each generation's saver."""
 
     pace: CheckpointPace
-    replays: Replays
     files_read: set[str] | None
 
     def records(self) -> Mapping[str, Sequence[bytes]]: ...
+    def summaries_after(self, artifact: Artifact) -> bytes: ...
     def on_saved(self, artifact: Artifact) -> None: ...
     def warn_once(self, topic: str, text: str) -> None: ...
 
@@ -128,9 +127,10 @@ class Saver:
         self._holders = await store_artifact(
             session.pool, nodes, session.caller, artifact, parts, self._holders, set(self._member_nodes)
         )
+        commit = Commit(session.caller, artifact, self._holders, self._owner.summaries_after(artifact))
         timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)
         try:
-            await session.leader.call(Commit(session.caller, artifact, self._holders))
+            await session.leader.call(commit)
         finally:
             timer.cancel()
             self._stalled = False

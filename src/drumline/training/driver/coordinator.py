@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Awaitable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -35,6 +34,7 @@ from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.moves.mover import Mover
 from drumline.training.driver.old_runs import check_rows, old_terms
 from drumline.training.driver.recorder import Recorder
+from drumline.training.driver.replay_check import ReplayCheck
 from drumline.training.failures import (
     AlreadyFinishedError,
     GenerationLostError,
@@ -44,7 +44,6 @@ from drumline.training.failures import (
 )
 from drumline.training.loader.plan import Rules
 from drumline.training.messages import InitialState, MemberSpec
-from drumline.training.replays import Replays
 
 T = TypeVar("T")
 
@@ -57,6 +56,7 @@ class TrainSpec:
 
     member_class: type  # The actor that runs `function`.
     function: bytes
+    code: str | None  # Its digest, by which a resume knows whether the steps must repeat.
     libraries: tuple[str, ...]
     plans: dict[str, Plan]
     workers: int
@@ -105,7 +105,8 @@ class Coordinator:
 
     def __init__(self, session: Session, call: TrainCall, spec: TrainSpec) -> None:
         self.pace = CheckpointPace(spec.checkpoint_s)
-        self.replays, self.files_read = Replays(), call.files_read
+        self.files_read = call.files_read
+        self._check = ReplayCheck(session, self.warn_once)
         self._session, self._spec = session, spec
         self._restarts = Restarts(spec.max_restarts)
         self._progress = GangProgress("", spec.name)
@@ -135,10 +136,13 @@ class Coordinator:
     def records(self) -> Mapping[str, Sequence[bytes]]:
         return self._inputs.records()
 
+    def summaries_after(self, artifact: Artifact) -> bytes:
+        return self._check.to_store_with(artifact)
+
     def on_saved(self, artifact: Artifact) -> None:
         self._restarts.on_saved()
         self._required_workers = None
-        self.replays.forget_up_to(artifact.step)
+        self._check.on_saved(artifact)
         self._progress.saved_step = artifact.step
         self._progress.step = max(self._progress.step, artifact.step)  # The members' reports may lag.
 
@@ -182,12 +186,13 @@ class Coordinator:
     async def _train_or_fail(self, run: Run) -> None:
         session = self._session
         session.progress.gangs.append(self._progress)
-        session.on_new_leader.append(self._recorder.tell_leader)
+        session.on_new_leader.append(self._tell_new_leader)
         try:
             await self._train(run)
         except AlreadyFinishedError:
             await session.leader.call(FinishUnchanged(session.caller, run.id))
         except BaseException as error:
+            self._check.send()
             cause = error if isinstance(error, Error) else GangFailedError(f"train was ended by {error!r}")
             with contextlib.suppress(Error, TimeoutError):
                 cancelled = isinstance(error, asyncio.CancelledError)
@@ -199,11 +204,17 @@ class Coordinator:
         finally:
             session.leader.notify(ReportProgress(session.caller, session.progress))
             session.progress.gangs.remove(self._progress)
-            session.on_new_leader.remove(self._recorder.tell_leader)
+            session.on_new_leader.remove(self._tell_new_leader)
+
+    def _tell_new_leader(self) -> None:
+        self._recorder.tell_leader()
+        self._check.tell_again()
 
     async def _train(self, run: Run) -> None:
         self._session.workers.warm_up(self._spec.libraries, self._spec.slots_per_worker)
         await self._unless_input_fails(self._prepare(run))
+        code = self._spec.code
+        await self._check.load(run, code and code + self._inputs.validation_fingerprint)
         number, loss = run.generations - 1, None
         while True:
             placement = await self._unless_input_fails(
@@ -294,7 +305,7 @@ class Coordinator:
         is_resized, self._workers = workers != self._workers, workers
         self._show_position(position, is_saved=start is not None)
         self._recorder.rewind(self._progress.saved_step)
-        self.replays.forget_up_to(position.step if start and not is_resized else math.inf)
+        self._check.begin_generation(start.saved.artifact if start else None, workers)
         self._inputs.resize(workers, position)
         if loss or is_resized:
             self._inputs.rewind(position)
@@ -340,6 +351,7 @@ class Coordinator:
             self._session,
             self,
             self._recorder,
+            self._check,
             placement,
             start,
             member_spec,

@@ -19,6 +19,7 @@ from drumline.training.checkpoints.saver import Saver, SavingRun
 from drumline.training.collectives.group import Peer
 from drumline.training.driver import generation_state as state
 from drumline.training.driver.recorder import Recorder
+from drumline.training.driver.replay_check import ReplayCheck
 from drumline.training.driver.stalls import TICK_S
 from drumline.training.failures import GenerationLostError
 from drumline.training.messages import (
@@ -52,6 +53,7 @@ class Generation:
         session: Session,
         owner: SavingRun,
         recorder: Recorder,
+        check: ReplayCheck,
         placement: Placement,
         start: CheckpointReader | None,
         spec: MemberSpec,
@@ -72,7 +74,7 @@ class Generation:
         self._members: list[ActorHandle] = []
         self._tasks = BackgroundTasks(lambda error: self._handle(state.DriverFailed(error)))
         self._stall_shown = contextlib.ExitStack()
-        self._recorder = recorder
+        self._recorder, self._check = recorder, check
         self._trial_metrics: list[tuple[int, Mapping[str, bytes]]] = []
 
     async def run(self, on_move_message: Callable[[MoveMessage], object], trial_steps: int) -> Artifact:
@@ -230,8 +232,8 @@ class Generation:
 
     def _on_summary(self, summary: StepSummary) -> None:
         if not self._is_on_trial:
-            difference = self._owner.replays.difference(summary)
-        elif difference := self._owner.replays.inexact(summary):
+            difference = self._check.difference(summary)
+        elif difference := self._check.replays.inexact(summary):
             difference = f"new members got other values for {difference}"
         if difference:
             self._handle(state.DriverFailed(GangFailedError(difference)))

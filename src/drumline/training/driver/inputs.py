@@ -43,6 +43,10 @@ class Inputs:
         return {FINGERPRINT_TERM: str(fingerprint.VERSION), DATA_TERM: plan_alone, FILES_TERM: with_files}
 
     @property
+    def validation_fingerprint(self) -> str:
+        return self._services["validation"].fingerprint if "validation" in self._services else ""
+
+    @property
     def training_plan(self) -> Plan | None:
         return self._plans.get("data")
 

@@ -13,8 +13,8 @@ from drumline.training.checkpoints.format import Position
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import StepSummary, ValueSample
+from drumline.training.replays import SUMMARISED_STEPS
 
-SUMMARISED_STEPS = 3
 SAMPLES = 64
 # Another processor may round differently: in the last bits of a value, and more in a step's long sums.
 LAST_BITS = 4
