@@ -4,6 +4,7 @@ import contextlib
 import re
 from collections.abc import Iterable
 from fnmatch import translate
+from posixpath import basename
 
 from drumline.data.io.storage import Contents, DeniedError, File, Storage
 from drumline.errors import InputError
@@ -44,8 +45,8 @@ class FolderSearch:
         files, pending = [], [folder]
         while pending:
             found = self._list(pending.pop(), is_tree_wanted=True)
-            files += [file for file in found.files if not is_leftover(_name(file.path))]
-            pending += [path for path in found.folders if not is_leftover(_name(path))]
+            files += [file for file in found.files if not is_leftover(basename(file.path))]
+            pending += [path for path in found.folders if not is_leftover(basename(path))]
         return files
 
     def matching(self, folder: str, pattern: list[str]) -> list[File]:
@@ -58,7 +59,7 @@ class FolderSearch:
         fits, wants_leftovers = re.compile(translate(part)).match, is_leftover(part)
 
         def matches(path: str) -> bool:
-            return fits(name := _name(path)) is not None and (wants_leftovers or not is_leftover(name))
+            return fits(name := basename(path)) is not None and (wants_leftovers or not is_leftover(name))
 
         files, folders = self._list(folder, is_tree_wanted=part == "**")
         if part == "**":
@@ -71,7 +72,7 @@ class FolderSearch:
         """A table's folder keeps replaced and uncommitted files, which only its log tells from live ones."""
         checked: set[str] = set()
         for folder in sorted({_parent(file.path) for file in files}):
-            while folder not in checked and not is_leftover(name := _name(folder)):
+            while folder not in checked and not is_leftover(name := basename(folder)):
                 checked.add(folder)
                 self._refuse_table(folder)
                 # The search may have begun inside the table: in a partition, or in Iceberg's `data`.
@@ -82,7 +83,7 @@ class FolderSearch:
 
     def _refuse_table(self, folder: str) -> None:
         for log in self._list_if_allowed(folder).folders:
-            if (name := _name(log)) not in _TABLES:
+            if (name := basename(log)) not in _TABLES:
                 continue
             if name != "metadata" or any(
                 ".metadata.json" in f.path for f in self._list_if_allowed(log).files
@@ -103,10 +104,6 @@ class FolderSearch:
         if folder not in self._listed:
             self._listed |= self._storage.list(folder, is_tree_wanted)
         return self._listed[folder]
-
-
-def _name(path: str) -> str:
-    return path.rpartition("/")[2]
 
 
 def _parent(path: str) -> str:

@@ -8,6 +8,7 @@ import lzma
 import re
 import zipfile
 import zlib
+from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -256,16 +257,16 @@ def sample(text: Text, syntax: Lines, file: File, rows: SampledRows) -> Iterator
 
 def first_failure(data: bytes, ends: Sequence[int], parse: Callable[[bytes], object]) -> tuple[int, str]:
     """The index of the first record that Polars cannot parse, and its complaint. All of `data` fails."""
-    good, bad, complaint = 0, len(ends), ""
-    count = bad
-    while good < bad:
+
+    def complaint(end: int) -> str | None:
         try:
-            parse(data[: ends[count - 1]])
-            good = count
+            parse(data[:end])
         except pl.exceptions.PolarsError as error:
-            bad, complaint = count - 1, str(error)
-        count = (good + bad + 1) // 2
-    return min(good, len(ends) - 1), complaint.split("\n\n")[0][:400]
+            return str(error).split("\n\n")[0][:400]
+        return None
+
+    index = bisect_left(ends, True, hi=len(ends) - 1, key=lambda end: complaint(end) is not None)
+    return index, complaint(ends[index]) or ""
 
 
 def may_contain(data: bytes, pattern: str) -> bool:
@@ -290,29 +291,6 @@ class _Utf8:
 
     def read(self, size: int) -> bytes:
         return self._text.read(size).encode()
-
-
-class _Inflated(io.RawIOBase):
-    """zlib streams, as Hadoop's default codec writes them."""
-
-    def __init__(self, raw: io.BufferedReader) -> None:
-        self._raw, self._zlib = raw, zlib.decompressobj()
-
-    def readable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: Any) -> int:
-        while True:
-            packed = self._zlib.unused_data or self._zlib.unconsumed_tail or self._raw.read(BUFFER_BYTES)
-            if self._zlib.eof:
-                if not packed:
-                    return 0
-                self._zlib = zlib.decompressobj()
-            if data := self._zlib.decompress(packed, len(buffer)):
-                buffer[: len(data)] = data
-                return len(data)
-            if not packed and not self._zlib.eof:
-                raise EOFError("the compressed data end early")
 
 
 def _ends_lines_with_cr(head: bytes) -> bool:
@@ -341,13 +319,12 @@ def _decompressed(raw: io.BufferedReader, file: File, stack: ExitStack) -> Any:
     head = raw.peek(10)[:10]
     if head.startswith(b"\x1f\x8b"):
         return stack.enter_context(gzip.open(raw))
-    if head.startswith(b"\x28\xb5\x2f\xfd"):
+    # Hadoop's default codec writes zlib streams. `x^` may also begin a text, so there the name must agree.
+    is_zlib = head.startswith(_ZLIB) or (head.startswith(b"x^") and file.path.endswith((".deflate", ".zz")))
+    if is_zlib or head.startswith(b"\x28\xb5\x2f\xfd"):
         import pyarrow
 
-        return stack.enter_context(pyarrow.CompressedInputStream(raw, "zstd"))
-    # `x^` may also begin a text, so there the name must agree.
-    if head.startswith(_ZLIB) or (head.startswith(b"x^") and file.path.endswith((".deflate", ".zz"))):
-        return io.BufferedReader(_Inflated(raw), BUFFER_BYTES)
+        return stack.enter_context(pyarrow.CompressedInputStream(raw, "gzip" if is_zlib else "zstd"))
     if _BZIP2.match(head):
         return stack.enter_context(bz2.open(raw))
     if head.startswith(b"\xfd7zXZ\x00"):
