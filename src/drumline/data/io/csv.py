@@ -21,7 +21,7 @@ from drumline.data.io.csv_values import CsvColumnRules, Example, Kind
 from drumline.data.io.drift import folded
 from drumline.data.io.files import ReadRequest
 from drumline.data.io.listing import Listing, Piece
-from drumline.data.io.numbers import may_be_rounded
+from drumline.data.io.numbers import is_text, may_be_rounded
 from drumline.data.io.source import Tally
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.text import (
@@ -36,6 +36,7 @@ from drumline.data.io.text import (
     errors_from,
     first_failure,
     may_contain,
+    on_changed_value,
     sample,
 )
 
@@ -203,14 +204,8 @@ class CsvFormat:
             names = [name for name in layout.names if name not in padding]
             if complaint := self.rules.complaint(names, request.schema):
                 raise RecordError(offset, advice.on_other_columns(names, request.schema, syntax) or complaint)
-            stop = None
-            if text.is_plain and syntax.comment is None:
-                body, stop = text.offset, piece.stop
-                if stop < piece.file.size:
-                    stop = syntax.boundary(text, body, stop, width)
-                text.seek(syntax.boundary(text, body, piece.start, width))
-            elif piece.start:
-                return  # Such a file is read whole, with its first piece.
+            boundary = partial(syntax.boundary, text, text.offset, width=width)
+            stop = text.enter(piece, None if syntax.comment else boundary)
             chunks = text.chunks(syntax, stop)
             if self._doubts_empty_rows(layout):
                 chunks = ends.chunks(text, layout, stop, piece.file.path)
@@ -247,7 +242,7 @@ class CsvFormat:
             if frame is not None and _is_whole(frame, data, layout):
                 return frame
         # A single column of texts may hold its own name.
-        drops_header = len(names) > 1 or not values.is_text(request.schema.get(names[0], pl.String()))
+        drops_header = len(names) > 1 or not is_text(request.schema.get(names[0], pl.String()))
         rows = self._rows(data, layout, request.tally, drops_header)
         if not rows.data:
             return pl.DataFrame(schema=types)
@@ -269,7 +264,7 @@ class CsvFormat:
                 is_lost = (texts.str.strip_chars() != "").fill_null(False)
             if name in guessed and (changed := values.changed_by_guess(texts, dtype)).any():
                 row = changed.arg_true()[0]
-                problems.append((row, advice.on_changed_value(texts[row], name, dtype)))
+                problems.append((row, on_changed_value(texts[row], name, dtype)))
             if is_lost.any() and not self.ignore_errors:
                 text = texts[row := is_lost.arg_true()[0]]
                 cause = advice.on_value(text, name, dtype, name in request.guessed)

@@ -88,14 +88,6 @@ def on_value(text: str, name: str, dtype: Any, is_guessed: bool) -> str:
     )
 
 
-def on_changed_value(text: str, name: str, dtype: Any) -> str:
-    harm = "lose its leading zeros" if text.strip().startswith("0") else "be rounded"
-    return (
-        f"`{text[:80]}` in the column {name!r} would {harm} as {dtype}, the type that was guessed. "
-        "Choose the column's type with schema_overrides=, where pl.String keeps every digit."
-    )
-
-
 def on_unnamed_value(text: str) -> str:
     return (
         f"{text[:80]!r} stands in a column that has no name, and was empty where the columns were guessed. "

@@ -183,8 +183,6 @@ class CsvSyntax(Lines):
         only one makes sense. If not, quotes are counted from the top. The reader of the split before this
         one stops at the same place, knowing the truth, and fails if it is not between two records.
         """
-        if offset <= body:
-            return body
         start = text.next_line(offset - 1, self.eol)
         if self.quote is None or not (ahead := text.read_at(start, LOOKAHEAD_BYTES)):
             return start

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import polars as pl
 
 from drumline.data.io.drift import ColumnRules, widen
-from drumline.data.io.numbers import MISSING, is_rounded, zero_padded
+from drumline.data.io.numbers import MISSING, is_rounded, is_text, zero_padded
 
 _TYPOGRAPHY = {"\u2212": "-"} | {chr(ord(sign) + 0xFEE0): sign for sign in "0123456789+-."}  # Full width.
 _GLANCED_ROWS = 64
@@ -169,10 +169,6 @@ def type_of(name: str, evidence: Collection[Any]) -> Any:
 def is_word(text: str) -> bool:
     """Whether it is sure to be no number."""
     return text[:1].isalpha() and not re.fullmatch(Kind.FLOAT_WORD.value, text)
-
-
-def is_text(dtype: Any) -> bool:
-    return dtype.base_type() in (pl.String, pl.Categorical, pl.Enum, pl.Binary)
 
 
 def parse(texts: pl.Series, dtype: Any, notation: Notation) -> tuple[pl.Series, pl.Series]:

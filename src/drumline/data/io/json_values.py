@@ -9,7 +9,7 @@ import msgspec
 import polars as pl
 
 from drumline.data.io.drift import OnlyNulls, folded, widen
-from drumline.data.io.numbers import MISSING, is_rounded
+from drumline.data.io.numbers import MISSING, is_rounded, is_text
 from drumline.data.io.text import may_contain
 
 _MARKS = "|".join(re.escape(msgspec.json.encode(mark).decode()) for mark in MISSING)
@@ -108,8 +108,7 @@ def _mended(value: Any, dtype: Any) -> Any:
         value = Decimal(value)
     if isinstance(value, Decimal) and dtype.is_integer() and abs(value) <= 2**53 and value == int(value):
         return int(value)
-    is_text = dtype.base_type() in (pl.String, pl.Categorical, pl.Enum, pl.Binary, pl.Null)
-    return None if value in MISSING and not is_text else value
+    return None if value in MISSING and not (is_text(dtype) or dtype == pl.Null) else value
 
 
 def rounded(value: Any, dtype: Any) -> int | None:

@@ -28,6 +28,7 @@ from drumline.data.io.text import (
     check_utf8,
     errors_from,
     first_failure,
+    on_changed_value,
     sample,
 )
 
@@ -91,17 +92,11 @@ class NdjsonFormat:
 
     def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Spellings]]:
         with self.decoder.open(request.storage, piece.file) as text:
-            lines, stop = Lines(text.eol), None
+            lines = Lines(text.eol)
             first = text.record(lines)
             text.unread(first)
             spellings = tuple(_spellings([first], request.schema).items())
-            if text.is_plain:
-                body, stop = text.offset, piece.stop
-                if stop < piece.file.size:
-                    stop = text.next_line(stop - 1, lines.eol)
-                text.seek(text.next_line(piece.start - 1, lines.eol) if piece.start else body)
-            elif piece.start:
-                return  # Such a file is read whole, with its first piece.
+            stop = text.enter(piece, lambda offset: text.next_line(offset - 1, lines.eol))
             # Parsing JSON takes several times its size in memory.
             for start, data in text.chunks(lines, stop, FRAME_BYTES // 2):
                 data = data if lines.eol == b"\n" else data.replace(lines.eol, b"\n")
@@ -241,16 +236,19 @@ def _spellings(lines: list[bytes], schema: Mapping[str, Any]) -> dict[str, str]:
     return {key: name for key, name in sorted(pairs) if key != name and len(name) > 1}
 
 
-def _refuse_rounding(data: bytes, key: str, dtype: Any) -> None:
+def _decoded(data: bytes) -> Iterator[tuple[int, Any]]:
+    """Each object, with the offset of its line."""
     offset = 0
     for line in _lines(data):
-        if line.strip() and (integer := rounded(msgspec.json.decode(line).get(key), dtype)):
-            raise RecordError(
-                offset,
-                f"{integer} in the column {key!r} would be rounded as {dtype}, the type that was guessed. "
-                "Choose the column's type with schema_overrides=, where pl.String keeps every digit.",
-            )
+        if line.strip():
+            yield offset, msgspec.json.decode(line)
         offset += len(line)
+
+
+def _refuse_rounding(data: bytes, key: str, dtype: Any) -> None:
+    for offset, row in _decoded(data):
+        if integer := rounded(row.get(key), dtype):
+            raise RecordError(offset, on_changed_value(str(integer), key, dtype))
 
 
 def _culprit(line: bytes, schema: Mapping[str, Any]) -> str:
@@ -279,16 +277,14 @@ def _count_values(column: pl.Series, with_items: bool = False, is_item: bool = F
 
 
 def _refuse_new_keys(data: bytes, row_type: pl.Struct) -> None:
-    offset = 0
-    for line in _lines(data):
-        if line.strip() and (key := _new_key(msgspec.json.decode(line), row_type)) is not None:
+    for offset, row in _decoded(data):
+        if (key := _new_key(row, row_type)) is not None:
             raise RecordError(
                 offset,
                 f"the key {key!r} was not in the rows that the columns were guessed from. Add it with "
                 "schema_overrides=, guess from more with infer_schema_length=None and infer_schema_files=, "
                 "or name the columns that you want in schema=.",
             )
-        offset += len(line)
 
 
 def _new_key(value: Any, dtype: Any) -> str | None:

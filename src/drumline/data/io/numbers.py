@@ -2,6 +2,7 @@
 
 import re
 from decimal import Decimal
+from typing import Any
 
 import polars as pl
 
@@ -14,6 +15,10 @@ _CALENDAR_PART = re.compile(r"(?i)(.*[ _])?(year|month|week|day|hour|minute|seco
 def zero_padded(column: str) -> str:
     """The pattern of an id that would lose its zeros as a number. As a month or an hour, `07` is 7."""
     return "^0[0-9]{2,}$" if _CALENDAR_PART.fullmatch(column) else "^0[0-9]+$"
+
+
+def is_text(dtype: Any) -> bool:
+    return dtype.base_type() in (pl.String, pl.Categorical, pl.Enum, pl.Binary)
 
 
 def is_rounded(integer: int | str) -> bool:

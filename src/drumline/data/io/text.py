@@ -17,6 +17,7 @@ from typing import Any, Generic, Literal, NamedTuple, TypeVar
 
 import polars as pl
 
+from drumline.data.io.listing import Piece
 from drumline.data.io.source import FRAME_BYTES
 from drumline.data.io.storage import BUFFER_BYTES, File, Storage, is_hidden
 from drumline.errors import InputError, PlanError
@@ -46,6 +47,14 @@ def errors_from(start: int) -> Iterator[None]:
         yield
     except RecordError as error:
         raise RecordError(start + error.offset, error.cause) from None
+
+
+def on_changed_value(text: str, name: str, dtype: Any) -> str:
+    harm = "lose its leading zeros" if text.strip().startswith("0") else "be rounded"
+    return (
+        f"`{text[:80]}` in the column {name!r} would {harm} as {dtype}, the type that was guessed. "
+        "Choose the column's type with schema_overrides=, where pl.String keeps every digit."
+    )
 
 
 def another_type(is_guessed: bool) -> str:
@@ -99,6 +108,19 @@ class Text:
         if offset != self.offset:
             self._stream.seek(offset)
             self._buffer, self._used, self.offset = b"", 0, offset
+
+    def enter(self, piece: Piece, boundary: Callable[[int], int] | None) -> int | None:
+        """Moves on to the piece's first record, and returns the `stop` for its chunks.
+
+        `boundary` finds the first record at or after an offset. A file that cannot be cut is read whole,
+        with its first piece.
+        """
+        if boundary is None or not self.is_plain:
+            return self.offset if piece.start else None
+        body = self.offset
+        stop = boundary(piece.stop) if body < piece.stop < piece.file.size else max(body, piece.stop)
+        self.seek(boundary(piece.start) if piece.start > body else body)
+        return stop
 
     def read_at(self, offset: int, size: int) -> bytes:
         """Reading in order goes on only after a `seek`."""
