@@ -90,6 +90,16 @@ def test_a_clean_table_is_not_taken_for_another_layout(tmp_path, seed):
     assert_frame_equal(read(dl.read_csv(path), rng.choice([50, 1 << 20])), rows)
 
 
+def test_a_row_of_totals_below_texts_is_refused_unless_the_sum_is_wrong(tmp_path):
+    rows = "name;km\nQuay;1,5\nMill;2,25\n"
+    path = write(tmp_path / "a.csv", rows + "Total;3,75\n")
+    with pytest.raises(dl.InputError, match=r"line 4: .*comment_prefix='Total'.*schema_overrides"):
+        dl.read_csv(path)
+    assert read(dl.read_csv(path, comment_prefix="Total")).height == 2
+    assert read(dl.read_csv(path, schema_overrides={"name": pl.String})).height == 3
+    assert read(dl.read_csv(write(tmp_path / "b.csv", rows + "Total;7,5\n"))).height == 3
+
+
 def test_a_single_column_of_lists_keeps_its_header(tmp_path):
     path = write(tmp_path / "a.csv", "tags\n\na|b\nc|d\na|b\n")
     assert read(dl.read_csv(path)).to_dict(as_series=False) == {"tags": [None, "a|b", "c|d", "a|b"]}

@@ -147,6 +147,8 @@ class CsvFormat:
         found = values.survey(texts, layout.notation)
         if self.sampled_rows != 0 and is_first and texts.height > 2:
             self._check_first_row(texts, found, layout, int(rows.starts[0]))
+        if self.sampled_rows != 0 and (doubt := advice.on_last_row(texts, layout.notation, self.stated)):
+            raise RecordError(int(rows.starts[-1]), doubt)
         worded = [name for name, kinds in found.items() if Kind.WORD in kinds] if self.try_parse_dates else []
         for name, dtype in values.time_types(texts[worded]).items() if worded else ():
             if f"type of {folded(name)}" not in self.stated:

@@ -3,6 +3,7 @@
 Nothing here changes how a file is read. A doubt is raised only about an option that the user left alone.
 """
 
+import math
 import re
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
@@ -11,12 +12,13 @@ import polars as pl
 
 from drumline.data.io.csv_layout import Layout, is_number, is_sparse
 from drumline.data.io.csv_syntax import SEPARATORS, CsvSyntax
-from drumline.data.io.csv_values import Example, Kind, type_of
+from drumline.data.io.csv_values import Example, Kind, Notation, parse, type_of
 from drumline.data.io.drift import folded
 from drumline.data.io.numbers import DAY_OR_MONTH
 from drumline.data.io.text import another_type
 
 _TITLE = "If there is a title above the header, pass skip_rows= with the number of lines to skip."
+_TOTAL = re.compile(r"(?i)(grand )?(totals?|sum):?")
 _AS_TEXT = "To keep the column as text, say so in schema_overrides=."
 
 
@@ -107,6 +109,22 @@ def on_first_row(
         f"this row has words in the columns {worded[:6]}, above numbers. If it holds units or more of the "
         f"header, pass skip_rows_after_header=1. {_AS_TEXT}"
     )
+
+
+def on_last_row(texts: pl.DataFrame, notation: Notation, stated: Collection[str]) -> str | None:
+    """A row that is labelled as a total and holds the sum of a column. A firm called Total does not."""
+    label = texts.item(-1, 0) or ""
+    if f"type of {folded(texts.columns[0])}" in stated or not _TOTAL.fullmatch(label):
+        return None
+    for column in texts.get_columns()[1:]:
+        numbers = parse(column, pl.Float64, notation)[0]
+        if numbers[-1] and math.isclose(numbers[:-1].sum(), numbers[-1], rel_tol=1e-3):
+            return (
+                f"{label!r} begins a row that holds the sum of {column.name!r}. Leave it out with "
+                f"comment_prefix={label!r}. To keep it, give {texts.columns[0]!r} the type pl.String in "
+                "schema_overrides=."
+            )
+    return None
 
 
 def on_kinds(
