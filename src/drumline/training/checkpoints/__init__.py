@@ -1,5 +1,5 @@
 """Saving and reading checkpoints.
 
-A snapshot is the ranks' state in memory. The driver joins it into an artifact, which two nodes store.
-That is a saved checkpoint once the controller has committed it.
+A snapshot is one rank's state in memory. The ranks' snapshots of one step are a `StagedCheckpoint`. Two nodes
+store that as an artifact, and it is a `SavedCheckpoint` once the controller has committed it.
 """

@@ -19,7 +19,7 @@ from drumline.training.messages import SnapshotTaken
 
 @dataclass(frozen=True)
 class StagedCheckpoint:
-    """Every rank's state at one step boundary."""
+    """Every rank's snapshot of one step, still in the members' stores."""
 
     ranks: list[SnapshotTaken]
 
@@ -86,7 +86,7 @@ class CheckpointAssembler:
         self._partial: dict[int, dict[int, SnapshotTaken]] = {}
 
     def add(self, taken: SnapshotTaken) -> StagedCheckpoint | None:
-        """Return the snapshot that this completes, if any."""
+        """Return the checkpoint that this completes, if any."""
         ranks = self._partial.setdefault(taken.serial, {})
         other = next(iter(ranks.values()), taken)
         if (other.position, other.state.value is None) != (taken.position, taken.state.value is None):

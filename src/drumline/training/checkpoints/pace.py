@@ -8,7 +8,7 @@ DEFAULT_INTERVAL_S = 0.5
 # Checkpoints may cost 1% of the time. Snapshots get this much, and the nodes' copying gets the rest.
 SNAPSHOT_SHARE = 0.006
 MAX_SAVING_SHARE = 0.25  # Leaves the holders' disks and links mostly to the rows.
-# Storing a megabyte holds up a gang that has every core for 1 to 2 ms, and its own clock does not show that.
+# Storing a megabyte costs a gang that uses every core 1 to 2 ms, which the snapshot's own time leaves out.
 STORED_BYTES_PER_S = 8e6
 # The first snapshot also pays for cold pages and connections, and in a large gang for the others' start.
 COLD_FACTOR, LONGEST_AFTER_FIRST_S = 3, 10.0
@@ -25,7 +25,7 @@ class CheckpointPace:
         self.last_s = 0.0  # To take and save the last checkpoint.
 
     def on_saved(self, snapshot: StagedCheckpoint, saving_s: float) -> None:
-        # The shortest wait is the network's. The rest of a wait is for a slower rank, as in any step.
+        # Count only the shortest wait. The other ranks also waited for a slower rank, as in any step.
         cost_s = max(rank.cost_s for rank in snapshot.ranks) + min(rank.waited_s for rank in snapshot.ranks)
         self.last_s = cost_s + saving_s
         needed_s = max(cost_s / SNAPSHOT_SHARE, saving_s / MAX_SAVING_SHARE)

@@ -3,23 +3,22 @@
 Events enter through `GenerationState.handle`, which returns instructions for `generation.py` to perform.
 """
 
-from dataclasses import dataclass
 from enum import Enum, auto
+from typing import Any
+
+from msgspec import Struct
 
 from drumline.protocol.control_messages import GenerationAborted
 from drumline.protocol.types import Artifact
 from drumline.runtime.api import ActorExit
+from drumline.training import messages
 from drumline.training.collectives.group import Peer
 from drumline.training.driver.stalls import StallDetector
 from drumline.training.failures import AlreadyFinishedError, GenerationLostError, rebuild_error
 from drumline.training.messages import (
-    CheckpointUnreadable,
+    FromMember,
     MemberCutOff,
     MemberFailed,
-    MemberHeartbeat,
-    MemberPresent,
-    MemberProgress,
-    NoEpochsLeft,
 )
 
 # A member's node reports its end in more detail than the controller, so wait this long for the node.
@@ -37,114 +36,82 @@ class Phase(Enum):
     ENDED = auto()
 
 
-# Events, besides the members' and the controller's messages.
+class DriverEvent(Struct):
+    """Arises in the driver. The other events are the members' and the controller's messages."""
 
 
-@dataclass(frozen=True)
-class MemberStarted:
+Event = DriverEvent | FromMember[Any] | GenerationAborted
+
+
+class MemberStarted(DriverEvent):
     rank: int
     peer: Peer
 
 
-@dataclass(frozen=True)
-class MemberExited:
+class MemberExited(DriverEvent):
     rank: int
     exit: ActorExit
 
 
-@dataclass(frozen=True)
-class FinalSnapshotTaken:
+class FinalSnapshotTaken(DriverEvent):
     pass
 
 
-@dataclass(frozen=True)
-class FinalCheckpointSaved:
+class FinalCheckpointSaved(DriverEvent):
     artifact: Artifact
 
 
-@dataclass(frozen=True)
-class DriverFailed:
+class DriverFailed(DriverEvent):
     """The saver gave up, or other work of the driver's raised."""
 
     error: BaseException
 
 
-@dataclass(frozen=True)
-class NoBetterCause:
+class NoBetterCause(DriverEvent):
     reason: str
 
 
-@dataclass(frozen=True)
-class RollCallOver:
+class RollCallOver(DriverEvent):
     pass
 
 
-@dataclass(frozen=True)
-class Ticked:
+class Ticked(DriverEvent):
     """`stalls.TICK_S` has passed."""
 
 
-Event = (
-    MemberStarted
-    | MemberExited
-    | FinalSnapshotTaken
-    | FinalCheckpointSaved
-    | DriverFailed
-    | NoBetterCause
-    | RollCallOver
-    | Ticked
-    | CheckpointUnreadable
-    | GenerationAborted
-    | MemberCutOff
-    | MemberFailed
-    | MemberHeartbeat
-    | MemberPresent
-    | MemberProgress
-    | NoEpochsLeft
-)
+class Instruction(Struct):
+    """What `generation.py` is to do."""
 
 
-# Instructions.
-
-
-@dataclass(frozen=True)
-class LaunchMembers:
+class LaunchMembers(Instruction):
     peers: list[Peer]
 
 
-@dataclass(frozen=True)
-class CallRoll:
+class CallRoll(Instruction):
     """Answer every member's `AwaitRollCall`, now or when it comes."""
 
 
-@dataclass(frozen=True)
-class SetTimer:
+class SetTimer(Instruction):
     after_s: float
     event: Event
 
 
-@dataclass(frozen=True)
-class ShowStall:
+class ShowStall(Instruction):
     description: str | None  # None once the stall is over.
 
 
-@dataclass(frozen=True)
-class AbortAtController:
+class AbortAtController(Instruction):
     reason: str
 
 
-@dataclass(frozen=True)
-class End:
+class End(Instruction):
     """Stop the members. With a `GenerationLostError`, the gang may start again."""
 
     outcome: Artifact | BaseException
 
 
-Instruction = LaunchMembers | CallRoll | SetTimer | ShowStall | AbortAtController | End
-
-
 class GenerationState:
-    """Members launch only once all have started. The last instruction is one `End`, with the first cause.
+    """Owns a generation's phase. Members launch once all have started, and one `End` names the first cause.
 
     A library with connections of its own raises when a peer is lost, often before Drumline hears of the loss.
     So a member's failure is the cause only if every other member outlives it, which a roll call shows.
@@ -166,9 +133,9 @@ class GenerationState:
         match event:
             case MemberStarted(rank, peer):
                 return self._on_started(rank, peer)
-            case MemberProgress():
+            case messages.MemberProgress():
                 self._stalls.on_step(event.sender.rank, event.step)
-            case MemberHeartbeat():
+            case messages.MemberHeartbeat():
                 self._stalls.on_heartbeat(event.sender.rank, event.activity, event.line, event.has_advanced)
             case Ticked() if self.phase is Phase.RUNNING and not self._failure:
                 return self._on_tick()
@@ -180,13 +147,13 @@ class GenerationState:
                 return self._end(error)
             case MemberFailed():
                 return self._on_failed(event)
-            case MemberPresent():
+            case messages.MemberPresent():
                 return self._on_present(event.sender.rank)
             case RollCallOver():
                 return self._end_with_failure()
-            case NoEpochsLeft():
+            case messages.NoEpochsLeft():
                 return self._end(AlreadyFinishedError())
-            case CheckpointUnreadable():
+            case messages.CheckpointUnreadable():
                 return self._end(GenerationLostError(event.detail, checkpoint_unreadable=True))
             case MemberExited():
                 return self._on_exit(event.exit)

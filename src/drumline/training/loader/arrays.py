@@ -57,9 +57,8 @@ class Picker:
 
     def __init__(self, layout: BlockLayout, rows: int) -> None:
         self._size, self._columns, fields = 0, [], []
-        for column, (field, offset, *_) in zip(
-            layout.columns, (layout.record.fields or {}).values(), strict=False
-        ):
+        places = (layout.record.fields or {}).values()
+        for column, (field, offset, *_) in zip(layout.columns, places, strict=False):
             self._columns.append((column.name, (rows, *column.shape), field.base, self._size))
             fields.append((offset, field.itemsize, self._size))
             self._size += -(-rows * field.itemsize // _ALIGNMENT) * _ALIGNMENT

@@ -44,7 +44,7 @@ def assign(plan: EpochPlan, index: int) -> "WindowAssignment":
 
 
 class WindowAssignment(ABC):
-    """Gives each row of a window to one rank. All ranks' buffers end at the same steps, as a rule."""
+    """Gives each row of a window to one rank. All ranks' buffers usually end at the same steps."""
 
     def __init__(self, plan: EpochPlan, index: int, buffer_bytes: int) -> None:
         self._rules = rules = plan.rules
@@ -176,18 +176,15 @@ class ChunkAssignment(WindowAssignment):
         block = np.repeat(np.arange(len(blocks)), counts)
         chunk = np.arange(len(block)) - (counts.cumsum() - counts)[block]
         starts = (rows.cumsum() - rows)[block] + chunk * chunk_rows[block]
-        return (
-            starts,
-            np.diff(starts, append=rows.sum()),
-            self._home(partitions[block], indexes[block], chunk),
-        )
+        homes = self._home(partitions[block], indexes[block], chunk)
+        return starts, np.diff(starts, append=rows.sum()), homes
 
     def _ranges(self, rank: int, cuts: Numbers) -> tuple[ByBuffer, ByBuffer]:
         own = slice(*self._first_staying[rank : rank + 2])
         (starts, lengths), (traded_starts, traded_ends) = self._staying, self._traded
         lengths = np.append(lengths[own], traded_ends[rank] - traded_starts[rank])
         starts = np.append(starts[own], traded_starts[rank])
-        # Each row is an arc. At any time, the ranks read places in it that are evenly apart.
+        # Each row of `bits` orders one arc. Ranks start at evenly spaced places in that order.
         bits = self._rules.draw((-(-len(starts) // self._rounds), self._rounds), RANGES, *self._stream)
         turn = rank * self._rounds // self._rules.workers
         rounds = np.roll(np.argsort(bits, kind="stable"), turn, axis=1).reshape(-1)[: len(starts)]

@@ -21,7 +21,10 @@ READ_AHEAD_SHARE = 1 / 4  # The most of a store that its members' reading ahead 
 
 
 class Batches:
-    """One pass over the rest of an epoch. `rows` is the length of the batch that it yielded last."""
+    """One pass over the rest of an epoch, in the same batches wherever it starts.
+
+    `rows` is the length of the batch that it yielded last.
+    """
 
     def __init__(
         self, reader: RowReader, rules: Rules, rank: int, size: int, start_step: int, most_ahead_bytes: int
@@ -59,7 +62,7 @@ class Batches:
     def _make(self, step: int, start_step: int) -> Iterator[RowBatch | None]:
         """Yields None where it would have to wait and may not. Batches before `start_step` are dropped."""
         rules, size, reader = self._rules, self._size, self._reader
-        # A batch is held back until enough rows are known to follow that it cannot be in a shared tail.
+        # An epoch's last batches may be cut again to equal lengths. Hold a batch until it cannot be one.
         following = (rules.tail_steps(size) - 1) * size + rules.fewest_batch_rows
         held: deque[RowBatch] = deque()
         for cut in self._cut():
@@ -123,6 +126,8 @@ def _recut(held: deque[RowBatch], lengths: list[int], columns: Columns) -> Itera
 
 
 class Loader:
+    """Owns one rank's reader for one dataset, and keeps it across epochs so that it can read ahead."""
+
     def __init__(self, ticket: RowTicket, rank: int) -> None:
         worker = current_worker()
         self._recipient = Recipient(ticket, rank, worker.key, worker.store)
@@ -154,7 +159,7 @@ class Loader:
         return self._batches
 
     def prepare(self) -> None:
-        """Only the newest pass may read on: an abandoned one can share its reader."""
+        """Prepare the newest pass's next batch. An abandoned pass shares its reader, so it must not."""
         if self._batches is not None:
             self._batches.prepare()
 

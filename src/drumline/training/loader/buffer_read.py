@@ -29,7 +29,7 @@ class Scratch:
 
 
 class BufferRead:
-    """One buffer on its way here: first its records, then the heap ranges that they name."""
+    """Owns the reads of one buffer: first its records, then the heap ranges that they name."""
 
     def __init__(self, buffer: LocatedBuffer, answer: NextRows, scratch: Scratch, is_reread: bool) -> None:
         self.buffer = buffer

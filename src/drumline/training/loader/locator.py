@@ -17,6 +17,11 @@ ASSIGNMENTS_KEPT = 4
 
 
 class Locator:
+    """Owns one epoch's recent window assignments and its column types.
+
+    An answer's rows and types depend only on the plan and the position, so a restarted rank gets the same.
+    """
+
     def __init__(self, plan: EpochPlan, blocks_of: Callable[[int], list[Block]]) -> None:
         self._plan = plan
         self._blocks_of = blocks_of
@@ -55,7 +60,7 @@ class Locator:
     def _parts(
         self, index: int, rank: int, row: int, resizes: resizing.Resizes, workers: int
     ) -> Iterator[LocatedBuffer]:
-        """A part is the same wherever in it `row` lies, so that a restart cuts and aligns batches alike."""
+        """After a resize. A part's bounds do not depend on `row`, so a restart gets the same batches."""
         window = self._plan.windows[index]
         share = resizing.share_in(window, resizes, workers, rank)
         at = share.start

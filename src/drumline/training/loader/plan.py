@@ -61,7 +61,7 @@ class Rules(Struct, frozen=True):
     chunk_bytes: int = MB // 8  # The unit in which large windows are assigned, or 0 if they never are.
     fewest_chunks: int = 16  # For each rank, in such a window.
     large_gang: int = 32
-    traded_one_in: int = 16  # Chunks that go to any rank, whatever their home.
+    traded_one_in: int = 16  # In each epoch, one in so many chunks goes to a random rank.
 
     @property
     def chunk_limit(self) -> int:
@@ -77,9 +77,9 @@ class Rules(Struct, frozen=True):
         """The fewest partitions in a window."""
         if not self.shuffle:
             return 1
-        if epoch:  # The rows were all kept, so width costs no memory.
+        if epoch:  # All rows are in the stores by now, so a wide window costs no more memory.
             return self.wide
-        # Rows of ten times the stores must pass without spilling. A large gang needs many sources.
+        # Narrow enough to stream ten times what the stores hold, but a large gang needs many sources.
         return max(self.narrowest, min(partitions // self.first_epoch_windows, self.wide), self.workers // 2)
 
     def is_full(self, window: "ShuffleWindow", epoch: int, partitions: int) -> bool:
@@ -87,14 +87,10 @@ class Rules(Struct, frozen=True):
         large = window.size >= max(self.window_bytes, 2 * self.workers * self.buffer_bytes)
         if large and window.size * partitions > self.small_dataset_bytes * count:
             return True
-        # Few bytes may still be slow to make. So the first epoch begins early, and its windows double.
+        # Small data may still be slow to make, so the first epoch starts with a small window and doubles it.
         streams = epoch == 0 or not self.shuffle
-        return (
-            streams
-            and max(window.start, min(partitions // 3, self.first_window))
-            <= count
-            <= partitions - window.stop
-        )
+        fewest = max(window.start, min(partitions // 3, self.first_window))
+        return streams and fewest <= count <= partitions - window.stop
 
     def rows_below(self, row_index: int, rank: int) -> int:
         """How many of a rank's rows come before this global row index."""

@@ -19,8 +19,11 @@ class EpochRow(NamedTuple):
 
 
 class PrefetchPolicy:
-    """Rows that another pass will read are made as fast as possible, and spill if they must. Rows that
-    are read once are made only a budget of bytes ahead of the slowest rank, and released behind it."""
+    """Owns the ranks' positions and the epochs' plans. It always demands the rows that a rank waits for.
+
+    Rows that another pass will read are made as fast as possible, and spill if they must. Rows that are read
+    once are made only a budget of bytes ahead of the slowest rank, and released behind it.
+    """
 
     def __init__(
         self,
@@ -130,13 +133,10 @@ class PrefetchPolicy:
 
     def _demand(self, plan: EpochPlan, start: int, stop: int, needed: int) -> list[int] | None:
         epoch, last_start, last_stop = self._demanded
-        # A demand costs its length, so a long one is not repeated for each partition that is made.
+        # Sending a demand takes time in proportion to its length, so small changes to it are held back.
         slack = max(0, last_stop - plan.forming.stop) // 4
-        if (
-            (epoch, last_start) == (plan.epoch, start)
-            and needed <= last_stop
-            and abs(stop - last_stop) <= slack
-        ):
+        has_moved = (epoch, last_start) != (plan.epoch, start)
+        if not has_moved and needed <= last_stop and abs(stop - last_stop) <= slack:
             return None
         self._demanded = plan.epoch, start, stop
         demand = plan.order[start:stop]
@@ -145,7 +145,7 @@ class PrefetchPolicy:
         return list(dict.fromkeys(demand))
 
     def _release(self, plan: EpochPlan, start: int, budget_bytes: int) -> list[int]:
-        # A restart goes back a little, and would have to remake them, so rows that all fit stay.
+        # If the whole dataset fits, keep it. A restart then need not make any rows again.
         if _partition_bytes(plan) * len(plan.order) <= budget_bytes:
             return []
         released, self._released = self._released, start

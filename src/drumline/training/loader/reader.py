@@ -24,7 +24,7 @@ from drumline.training.loader.messages import AskForRows, RowsAwaited, RowsReach
 from drumline.training.loader.resizing import Resizes
 
 BUFFERS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
-UNHURRIED_FROM = 2  # Buffers this far down the queue are read only as fast as buffers are used.
+UNHURRIED_FROM = 2  # From this place in the queue, the node paces its reads to the rate of training.
 PAIRED_FROM = 4  # Those this far down are read two at a time, which halves the requests.
 MOST_GATHERS = 16  # Each has a connection to the node.
 # All ranks decompress in the same steps, since a step lasts as long as its slowest rank's.
@@ -149,9 +149,8 @@ class RowReader:
         if plain := read.plain_records():
             self._pieces = self._pick(*plain, order, buffer.first_row)
         else:
-            self._pieces = iter(
-                [self._unread(arrange(read.decode(), read.columns, order), buffer.first_row, buffer.rows)]
-            )
+            arrays = arrange(read.decode(), read.columns, order)
+            self._pieces = iter([self._unread(arrays, buffer.first_row, buffer.rows)])
         read.gathering = None  # The buffer is unpinned once its last piece is copied.
         if read.ends_answer:
             self._report(channel, self.epoch, buffer.first_row + buffer.rows)
@@ -173,7 +172,7 @@ class RowReader:
     def _work_ahead(self, share: float) -> None:
         """Decompress this share of what is left of the next buffer."""
         assert self._channel is not None
-        # An answer may hold a single buffer, so a short queue would never grow if asked for once a buffer.
+        # An answer may hold only one buffer. To lengthen a short queue, ask more than once for each buffer.
         if len(self._coming) < BUFFERS_KNOWN_AHEAD // 2 and is_readable(self._channel.sock):
             self._read_ahead(self._channel)
         for read in islice((read for read in self._coming if isinstance(read, BufferRead)), 1):

@@ -81,7 +81,7 @@ class RowService:
         self._readers: dict[int, Connection] = {}  # By rank.
         self._starved = False
         self._stopped_by: BaseException | None = None
-        self._review: asyncio.Handle | None = None
+        self._pending_update: asyncio.Handle | None = None
         self._measure_stores()
 
         stream.failed.add_done_callback(lambda done: None if done.cancelled() else self._fail(done.result()))
@@ -90,7 +90,7 @@ class RowService:
         self._serve(rules, {})
 
     def _serve(self, rules: Rules, began_with: dict[int, int]) -> None:
-        """Each size of gang has its own topic, so that a member of an earlier one is not heard."""
+        """Each size of gang has its own topic, so that requests from an earlier gang are refused."""
         self._rules, read_note = rules, BLOCK_FORMATS[rules.version].read_note
         self.ticket = RowTicket(self._session.address, f"the training call {secrets.token_hex(8)}", rules)
         self._prefetch = PrefetchPolicy(
@@ -137,7 +137,7 @@ class RowService:
         for rank in list(self._asked):
             self._dismiss(rank)
         self._waiting.add(_RowRequest(ready := self._loop.create_future(), None), position)
-        self._review_soon()
+        self._update_soon()
         await ready
 
     async def close(self) -> None:
@@ -149,7 +149,7 @@ class RowService:
         self._stream.close()
 
     def handle(self, connection: Connection, request: Any) -> asyncio.Future[Any] | None:
-        self._review_soon()
+        self._update_soon()
         match request:
             case AskForRows(rank=rank):
                 self._readers[rank] = connection
@@ -181,7 +181,7 @@ class RowService:
         return question.answer
 
     def _dismiss(self, rank: int) -> None:
-        """If the asker still lives, it will ask again."""
+        """Cancel a rank's open request. If the member is still alive, it asks again."""
         _, question = self._asked.pop(rank)
         self._waiting.discard(question)
         question.answer.cancel()
@@ -191,7 +191,7 @@ class RowService:
             self._located.pop(partition, None)
             if not self._stream.ready(partition):
                 self._waiting.look_again()
-        self._review_soon()
+        self._update_soon()
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         # Disconnect the readers, so that they ask again and do not wait for a dead node's reads to time out.
@@ -199,28 +199,28 @@ class RowService:
             self._readers.popitem()[1].close()
         self._measure_stores()
         if self._starting is not None:
-            self._review_soon()
+            self._update_soon()
 
     def _measure_stores(self) -> None:
         capacities = {id: node.store_capacity for id, node in self._session.nodes.items()}
         self._budget_bytes = int(sum(capacities.values()) * BUDGET_SHARE)
         self._node_limits = {id: int(capacity * NODE_SHARE) for id, capacity in capacities.items()}
 
-    def _review_soon(self) -> None:
+    def _update_soon(self) -> None:
         if self._starting is None and self._stopped_by is None:
             self._starting = asyncio.create_task(self._start())
-        if self._review is None:
-            self._review = self._loop.call_soon(self._review_now)
+        if self._pending_update is None:
+            self._pending_update = self._loop.call_soon(self._update)
 
     async def _start(self) -> None:
         try:
             self._prefetch.partitions = await self._stream.start()
         except Exception as error:
             self._fail(error)
-        self._review_soon()
+        self._update_soon()
 
-    def _review_now(self) -> None:
-        self._review = None
+    def _update(self) -> None:
+        self._pending_update = None
         if self._stopped_by is not None:
             self._stop(self._stopped_by)
             return
@@ -231,9 +231,8 @@ class RowService:
         except Exception as error:
             self._fail(error)
         once = self._prefetch.is_read_once  # Until that is known, the gang waits for its first rows.
-        self._stream.confine(
-            {} if once is False else self._node_limits, self._prefetch.starved or once is None
-        )
+        limits = {} if once is False else self._node_limits
+        self._stream.confine(limits, self._prefetch.starved or once is None)
         self._stream.even_out(not (once or self._prefetch.starved))
         if self._prefetch.starved != self._starved:
             self._starved = self._prefetch.starved

@@ -1,4 +1,4 @@
-"""Who waits for which window to be ready. It does no I/O."""
+"""The requests that wait for a window's rows to be made. No I/O."""
 
 from collections.abc import Callable, Iterator
 from typing import Generic, NamedTuple, TypeVar

@@ -21,7 +21,7 @@ def diagnose(nodes: Sequence[str], probes: Sequence[Probed], slowdown: Slowdown)
 
 
 def _worst(by_node: dict[str, float]) -> dict[str, float]:
-    """Machines differ anyway, and each node that is blamed leaves the gang less room to move into."""
+    """Keep those at least half as bad as the worst. Each blamed node leaves the gang less room."""
     half = max(by_node.values(), default=0) / 2
     return {node: value for node, value in by_node.items() if value >= half}
 
@@ -60,5 +60,5 @@ def _far_nodes(nodes: Sequence[str], probes: Sequence[Probed], lost_per_step_s: 
         worst = max(counts, key=lambda node: (counts[node] + to_others[node]) / measured[node])
         delays_s[worst] = median(trip_s for ends, trip_s in slow if worst in ends) - usual_s
         slow = [(ends, trip_s) for ends, trip_s in slow if worst not in ends]
-    # A new delay costs a pair's exchange half its round trip. One that costs far less is not new.
+    # A new delay adds at least half its round trip to a step. If far less was lost, it was always there.
     return {node: delay_s for node, delay_s in delays_s.items() if lost_per_step_s >= delay_s / 3}

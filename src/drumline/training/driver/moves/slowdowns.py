@@ -47,7 +47,7 @@ class _Times:
 
 
 class SlowdownDetector:
-    """Serves one generation. Steps are slow against its own earlier ones, or if one rank lags the others.
+    """Owns one generation's step times. Steps are slow if earlier ones were faster, or one rank lags.
 
     Time is what rank 0 reports, so a pause of the driver changes nothing.
     """
