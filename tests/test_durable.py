@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from drumline.control.records import ControllerPeer, open_records
+from drumline.control.records import open_records
+from drumline.control.records.interface import ControllerPeer
 from drumline.data.publish import Folder, _Attempt
 from drumline.launch import ports
 from drumline.launch.folder import ClusterFolder

@@ -3,6 +3,14 @@
 import os
 from pathlib import Path
 
+from msgspec import Struct
+
+
+class Versioned(Struct):
+    """Decode a stored record as this first, since another version may have other fields."""
+
+    version: int
+
 
 def sync(path: Path | str) -> None:
     """Make a file's bytes, or a folder's names, durable."""

@@ -8,17 +8,17 @@ import time
 import pytest
 import requests
 
-from drumline.control.records import (
+from drumline.control.records import open_records
+from drumline.control.records.etcd.client import EtcdClient, EtcdError
+from drumline.control.records.etcd.term import QUORUM_TIMEOUT_S
+from drumline.control.records.etcd.wal import read_log_end
+from drumline.control.records.interface import (
     MAX_BYTES_PER_WRITE,
     MAX_KEYS_PER_WRITE,
     ControllerPeer,
     RecordsError,
     TermLostError,
-    open_records,
 )
-from drumline.control.records.etcd.client import EtcdClient, EtcdError
-from drumline.control.records.etcd.term import QUORUM_TIMEOUT_S
-from drumline.control.records.etcd.wal import read_log_end
 from drumline.launch import ports
 
 both_stores = pytest.mark.parametrize("controllers", [1, 3], ids=["sqlite", "etcd"])

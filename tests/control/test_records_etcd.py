@@ -13,9 +13,9 @@ from pathlib import Path
 import pytest
 import requests
 
-from drumline.control.records import ControllerPeer
 from drumline.control.records.etcd.client import EtcdClient
 from drumline.control.records.etcd.rejoin import ABSENCE_PATIENCE_S
+from drumline.control.records.interface import ControllerPeer
 from drumline.rpc.certificates import write_credentials
 from tests.support.records_trio import IDS, TOKEN, Trio
 from tests.support.waiting import wait_for

@@ -14,7 +14,7 @@ from drumline.control.records.etcd.rejoin import (
     Standing,
     StartEmpty,
     StayDown,
-    choose_move,
+    choose_action,
 )
 from drumline.control.records.etcd.wal import LogEnd
 
@@ -33,7 +33,7 @@ def running(standing, seats=SEATS):
 def settle(heard, order):
     """Let each move in turn, with no leader ever elected, and return who ends up running."""
     for id in order * 3:
-        if not heard[id].running and not isinstance(choose_move(id, IDS, heard, 0), StayDown):
+        if not heard[id].running and not isinstance(choose_action(id, IDS, heard, 0), StayDown):
             heard[id] = running(heard[id])
     return [id for id in IDS if heard[id].running]
 
@@ -52,15 +52,15 @@ def test_without_a_quorum_exactly_two_start_and_one_has_the_longest_log():
 
 def test_a_member_is_replaced_while_the_others_serve_however_good_its_disk_looks():
     heard = {"c0": stopped("c0", (9, 99), sealed=True), "c2": Standing(running=True, serving=True)}
-    assert choose_move("c0", IDS, heard, 0) == Replace("c2")
+    assert choose_action("c0", IDS, heard, 0) == Replace("c2")
 
 
 def test_a_cluster_is_founded_only_when_all_three_say_that_they_have_nothing():
     blank = dict.fromkeys(IDS, Standing())
-    assert choose_move("c0", IDS, blank, 0) == Bootstrap()
-    assert isinstance(choose_move("c0", IDS, {"c0": Standing(), "c1": Standing()}, 1e9), StayDown)
-    assert choose_move("c0", IDS, blank | {"c2": Standing(damaged=True)}, 0) != Bootstrap()
-    assert isinstance(choose_move("c0", IDS, blank | {"c2": stopped("c2", (2, 5))}, 0), StayDown)
+    assert choose_action("c0", IDS, blank, 0) == Bootstrap()
+    assert isinstance(choose_action("c0", IDS, {"c0": Standing(), "c1": Standing()}, 1e9), StayDown)
+    assert choose_action("c0", IDS, blank | {"c2": Standing(damaged=True)}, 0) != Bootstrap()
+    assert isinstance(choose_action("c0", IDS, blank | {"c2": stopped("c2", (2, 5))}, 0), StayDown)
 
 
 @pytest.mark.parametrize(
@@ -75,11 +75,11 @@ def test_a_cluster_is_founded_only_when_all_three_say_that_they_have_nothing():
 )
 def test_two_go_on_without_the_third_only_late_and_on_their_own_disks(other, absent_s, goes_on):
     heard = {"c0": stopped("c0", (2, 9), sealed=True), "c1": other}
-    assert (choose_move("c0", IDS, heard, absent_s) == Resume()) == goes_on
+    assert (choose_action("c0", IDS, heard, absent_s) == Resume()) == goes_on
 
 
 def test_an_empty_voter_seconds_the_longest_log_when_the_third_is_only_a_learner():
     seats = SEATS | {"c2": ListedMember(3, False)}
     heard = {"c0": running(stopped("c0", (2, 9)), seats), "c1": Standing(), "c2": stopped("c2", (2, 8))}
-    assert choose_move("c1", IDS, heard, 0) == StartEmpty("c0", 2)
-    assert isinstance(choose_move("c2", IDS, heard, 0), StayDown)
+    assert choose_action("c1", IDS, heard, 0) == StartEmpty("c0", 2)
+    assert isinstance(choose_action("c2", IDS, heard, 0), StayDown)

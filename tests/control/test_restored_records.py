@@ -7,7 +7,8 @@ import sqlite3
 
 import pytest
 
-from drumline.control.records import RESTORED_KEY, open_records
+from drumline.control.records import open_records
+from drumline.control.records.interface import RESTORED_KEY
 
 TRAIN = """
     import sys

@@ -14,8 +14,8 @@ from pathlib import Path
 import msgspec
 
 import drumline as dl
-from drumline.control.records import ControllerPeer
 from drumline.control.records.etcd.client import EtcdClient
+from drumline.control.records.interface import ControllerPeer
 from drumline.rpc.certificates import write_credentials
 from tests.support.cluster import Cluster
 

@@ -8,8 +8,8 @@ import sys
 import pytest
 
 from drumline import cgroups, linux
-from drumline.control.records import RecordsError
 from drumline.control.records.etcd.process import settings_for
+from drumline.control.records.interface import RecordsError
 from drumline.launch import hosts, sizes
 from drumline.launch.failures import LaunchError
 

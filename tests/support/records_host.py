@@ -9,7 +9,8 @@ import logging
 import os
 import sys
 
-from drumline.control.records import ControllerPeer, TermLostError, open_records
+from drumline.control.records import open_records
+from drumline.control.records.interface import ControllerPeer, TermLostError
 
 
 def say(**event):
@@ -19,7 +20,7 @@ def say(**event):
 async def tell_who_is_present(records):
     last = None
     while True:
-        if (present := sorted(await records.announcements())) != last:
+        if (present := sorted(records.announcements())) != last:
             say(event="present", ids=(last := present))
         await asyncio.sleep(0.05)
 
@@ -27,7 +28,7 @@ async def tell_who_is_present(records):
 async def main(id, dir, addresses):
     peers = [ControllerPeer(f"c{index}", address) for index, address in enumerate(addresses.split(","))]
     records = await open_records(id, dir, peers, "127.0.0.1", os.environ["DRUMLINE_TOKEN"])
-    await records.announce(id, b"")
+    records.announced[id] = b""
     _teller = asyncio.create_task(tell_who_is_present(records))  # noqa: RUF006
     while True:
         term = await records.campaign()

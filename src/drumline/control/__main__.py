@@ -1,11 +1,78 @@
-"""`python -m drumline.control CONFIG.json`"""
+"""The controller's process: `python -m drumline.control CONFIG.json`."""
 
+import asyncio
+import contextlib
+import logging
+import os
+import signal
 import sys
 from pathlib import Path
 
 import msgspec
+import uvloop
 
 from drumline.control.config import ControllerConfig
-from drumline.control.main import run
+from drumline.control.records import open_records
+from drumline.control.server import ControllerServer
+from drumline.daemons import allow_many_files, keep_log_short, start_logging
+from drumline.errors import Error
+from drumline.protocol.leader_link import LeaderLink
+from drumline.rpc.auth import Gate, WrongKeyError
+from drumline.rpc.connection import Server
+from drumline.rpc.sockets import split_address
+
+log = logging.getLogger("drumline.control")
+
+
+def run(config: ControllerConfig) -> None:
+    """Serve until SIGTERM, SIGINT or the end of the lifeline. The token comes from $DRUMLINE_TOKEN."""
+    start_logging(config.id)
+    allow_many_files()
+    try:
+        uvloop.run(_serve(config, os.environ["DRUMLINE_TOKEN"]))
+    except (Error, OSError) as error:
+        log.error("%s", error)
+        raise SystemExit(1) from None
+    finally:
+        if os.getpgrp() == os.getpid():  # Its etcd member must not outlive it.
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            os.killpg(0, signal.SIGTERM)
+
+
+async def _serve(config: ControllerConfig, token: str) -> None:
+    loop, work = asyncio.get_running_loop(), asyncio.create_task(_control(config, token))
+
+    def lifeline_ended(fd: int) -> None:
+        loop.remove_reader(fd)
+        work.cancel()
+
+    for signal_number in signal.SIGTERM, signal.SIGINT:
+        loop.add_signal_handler(signal_number, work.cancel)
+    if config.lifeline_fd is not None:
+        loop.add_reader(config.lifeline_fd, lifeline_ended, config.lifeline_fd)
+    keep_log_short(config.log_file)
+    await asyncio.wait([work])
+    if not work.cancelled():
+        work.result()
+
+
+async def _control(config: ControllerConfig, token: str) -> None:
+    advertise, port = split_address(config.address)
+    records = await open_records(config.id, config.dir, config.peers, config.host, token)
+    try:
+        server = ControllerServer(config, records)
+        Server(Gate(token.encode(), config.host, port, advertise), server.accept)
+        await asyncio.gather(server.run(), _meet_leader(config, token))
+    finally:
+        await records.close()
+
+
+async def _meet_leader(config: ControllerConfig, token: str) -> None:
+    """Raises if it runs other code. A standby that went unnoticed would refuse every node once it led."""
+    if config.peers:
+        link = LeaderLink([peer.address for peer in config.peers], token.encode())
+        with contextlib.closing(link), contextlib.suppress(WrongKeyError):
+            await link.wait(timeout_s=None)
+
 
 run(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=ControllerConfig))

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from drumline.control.records import ControllerPeer
+from drumline.control.records.interface import ControllerPeer
 
 
 class ControllerConfig(Struct):

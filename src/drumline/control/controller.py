@@ -7,7 +7,7 @@ from drumline.control.effects import Effect, Input, NotYet, Received, Reply, Req
 from drumline.control.moves import Moves
 from drumline.control.node_service import NodeService
 from drumline.control.outbox import Outbox
-from drumline.control.records import RESTORED_KEY
+from drumline.control.records.interface import RESTORED_KEY
 from drumline.control.schema import ClusterRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
 from drumline.control.state import ClusterState

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from drumline.control.effects import Effect, Notify, Refuse, Reply, RequestId, Write
-from drumline.control.records import MAX_BYTES_PER_WRITE, MAX_KEYS_PER_WRITE
+from drumline.control.records.interface import MAX_BYTES_PER_WRITE, MAX_KEYS_PER_WRITE
 from drumline.control.schema import FORMAT_VERSION, ClusterRecord, Record
 from drumline.errors import Error
 from drumline.rpc.frames import Request

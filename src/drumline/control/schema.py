@@ -6,7 +6,7 @@ from typing import ClassVar, Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
-from drumline.control.records import RecordsError
+from drumline.control.records.interface import RecordsError
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, StageProgress
 from drumline.protocol.types import Artifact, Caller, NodeInfo, Program

@@ -12,25 +12,13 @@ from functools import partial
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
+from drumline.control import effects
 from drumline.control.config import ControllerConfig
 from drumline.control.controller import TICK_S, Controller
-from drumline.control.effects import (
-    Answered,
-    Disconnected,
-    HangUp,
-    Input,
-    Notify,
-    Order,
-    Received,
-    Refuse,
-    Reply,
-    RequestId,
-    TimePassed,
-    Write,
-    Written,
-)
-from drumline.control.records import Records, Term, TermLostError
+from drumline.control.effects import Input, Refuse, Reply, Write
+from drumline.control.records.interface import Records, Term, TermLostError
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import call_messages, control_messages, move_messages, node_messages, status_messages
 from drumline.protocol.build import BUILD, build_mismatch
@@ -40,11 +28,9 @@ from drumline.rpc import frames
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection
 from drumline.rpc.frames import Header, Request
-from drumline.rpc.retry import every
 
 log = logging.getLogger(__name__)
 
-ROSTER_INTERVAL_S = 1.0
 MAX_UNSENT_BYTES = 256 * 2**20
 
 _REQUEST_TYPES = {
@@ -98,7 +84,7 @@ class ControllerServer:
     async def run(self) -> None:
         """Lead whenever elected. Raises if the records fail, or if the state machine does."""
         own = ControllerStatus(self._config.id, self._config.address, os.getpid(), self._config.dir, False)
-        await self._records.announce(own.id, msgspec.json.encode(own))
+        self._records.announced[own.id] = msgspec.json.encode(own)
         while True:
             term = await self._records.campaign()
             log.info("leading in term %d", term.number)
@@ -114,15 +100,15 @@ class ControllerServer:
         if link.peer not in self._links:
             self._links[link.peer] = link
             link.on_close(partial(self._closed, link.peer))
-        self._feed(Received(RequestId(link.peer, call_id), request))
+        self._feed(effects.Received(effects.RequestId(link.peer, call_id), request))
 
     async def _lead(self, term: Term) -> None:
         stored, lone = await term.load(), not self._config.peers
         nonce = secrets.token_hex(8)
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
-        await self._read_roster(machine)
+        machine.board.controllers = self._controllers
         self._machine, self._writes = machine, asyncio.Queue()
-        duties = [self._tick(machine), self._write(term), self._follow_roster(machine), term.lost.wait()]
+        duties = [self._tick(machine), self._write(term), term.lost.wait()]
         tasks = BackgroundTasks()
         running: list[asyncio.Future[Any]] = [tasks.spawn(duty, is_awaited=True) for duty in duties]
         try:
@@ -138,7 +124,7 @@ class ControllerServer:
         last = time.monotonic()
         while not (machine.stale and machine.is_settled):
             now = time.monotonic()
-            self._feed(TimePassed(now - last))
+            self._feed(effects.TimePassed(now - last))
             last = now
             await asyncio.sleep(TICK_S)
         log.error("%s", machine.stale)
@@ -146,56 +132,50 @@ class ControllerServer:
 
     async def _write(self, term: Term) -> None:
         while True:
-            self._feed(Written(await term.write((await self._writes.get()).changes)))
+            self._feed(effects.Written(await term.write((await self._writes.get()).changes)))
 
-    async def _follow_roster(self, machine: Controller) -> None:
-        async for _ in every(ROSTER_INTERVAL_S):
-            await self._read_roster(machine)
-
-    async def _read_roster(self, machine: Controller) -> None:
-        announced = sorted((await self._records.announcements()).items())
-        machine.board.controllers = [
-            msgspec.json.decode(value, type=ControllerStatus) for _, value in announced
+    def _controllers(self) -> list[ControllerStatus]:
+        return [
+            replace(msgspec.json.decode(value, type=ControllerStatus), leader=id == self._config.id)
+            for id, value in sorted(self._records.announcements().items())
         ]
-        for controller in machine.board.controllers:
-            controller.leader = controller.id == self._config.id
 
     def _closed(self, peer: int) -> None:
         if self._links.pop(peer, None):
-            self._feed(Disconnected(peer))
+            self._feed(effects.Disconnected(peer))
 
     def _answered(self, peer: int, order: Request[Any], outcome: asyncio.Future[Any]) -> None:
         error = outcome.exception()
         if peer in self._links and not self._links[peer].closed:
             if error:
                 log.warning("%s failed: %s", type(order).__name__, error)
-            self._feed(Answered(peer, order, succeeded=error is None))
+            self._feed(effects.Answered(peer, order, succeeded=error is None))
 
     def _feed(self, event: Input) -> None:
         if not self._machine:
             return
         try:
-            effects = self._machine.handle(event)
+            decided = self._machine.handle(event)
         except Exception as error:  # Its state can no longer be trusted; the records can.
             self._machine = None
             return self._broken.set_exception(error)
-        for effect in effects:
+        for effect in decided:
             if isinstance(effect, Write):
                 self._writes.put_nowait(effect)
-            elif link := self._links.get(
-                effect.call.peer if isinstance(effect, Reply | Refuse) else effect.peer
-            ):
+                continue
+            peer = effect.call.peer if isinstance(effect, Reply | Refuse) else effect.peer
+            if link := self._links.get(peer):
                 self._send(link, effect)
 
-    def _send(self, link: PeerConnection, effect: Reply | Refuse | Notify | Order | HangUp) -> None:
+    def _send(self, link: PeerConnection, effect: effects.Effect) -> None:
         match effect:
             case Reply(call, value):
                 link.answer(call.id, value)
             case Refuse(call, error):
                 link.refuse(call.id, error)
-            case Notify(_, request) if link.closed or link.unsent_bytes < MAX_UNSENT_BYTES:
+            case effects.Notify(_, request) if link.closed or link.unsent_bytes < MAX_UNSENT_BYTES:
                 link.notify(request)
-            case Order(peer, request):
+            case effects.Order(peer, request):
                 link.call(request).add_done_callback(partial(self._answered, peer, request))
             case _:
                 link.abort()

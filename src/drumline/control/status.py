@@ -1,5 +1,6 @@
 """The status that the command line and the dashboard show."""
 
+from collections.abc import Callable
 from statistics import median_high, median_low
 
 from drumline.control.generations import GangRun
@@ -37,7 +38,7 @@ class StatusBoard:
     def __init__(self, state: ClusterState) -> None:
         self._membership, self._allocator, self._copies = state.membership, state.allocator, state.copies
         self._jobs, self._runs, self._archive = state.jobs, state.runs, state.archive
-        self.controllers: list[ControllerStatus] = []
+        self.controllers: Callable[[], list[ControllerStatus]] = list
 
     def report(self, request: ReportProgress) -> None:
         self._jobs.current(request.caller).waiting_for = request.progress.waiting_for
@@ -70,7 +71,7 @@ class StatusBoard:
         measured = {node.id: node for node in self._membership.candidates(whole, 1)}
         known = [record for record in self._membership.records.values() if record.state != "removed"]
         return Status(
-            self.controllers,
+            self.controllers(),
             [self._node(record, measured.get(record.id)) for record in known],
             [self._job(job, all_wait_for or lacking.get(id)) for id, job in self._jobs.all.items()],
             [self._gang(gang) for gang in self._runs.all.values()],

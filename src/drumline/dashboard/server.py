@@ -40,9 +40,8 @@ def make_app(
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         bearer = request.headers.get("Authorization", "").removeprefix("Bearer ")
-        offered = (request.query.get("token") or bearer or request.cookies.get(cookie, "")).encode(
-            errors="replace"
-        )
+        text = request.query.get("token") or bearer or request.cookies.get(cookie, "")
+        offered = text.encode(errors="replace")
         if not any(hmac.compare_digest(offered, known.encode()) for known in (viewing, token)):
             return web.Response(status=401, text="Open the link that `drumline dashboard` printed.\n")
         try:

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from drumline.durable import make_folder, replace_file
+from drumline.durable import Versioned, make_folder, replace_file
 from drumline.launch.failures import LaunchError
 
 FORMAT_VERSION = 1
@@ -31,10 +31,6 @@ class Shape(Struct, frozen=True):
     @property
     def node_ids(self) -> list[str]:
         return [f"n{index}" for index in range(self.nodes)]
-
-
-class _Versioned(Struct):
-    version: int
 
 
 class ClusterFolder:
@@ -85,7 +81,7 @@ class ClusterFolder:
             return None
         data = self.shape_file.read_bytes()
         try:
-            if (version := msgspec.json.decode(data, type=_Versioned).version) != FORMAT_VERSION:
+            if (version := msgspec.json.decode(data, type=Versioned).version) != FORMAT_VERSION:
                 raise LaunchError(
                     f"{self.shape_file} has format {version}, and this Drumline reads {FORMAT_VERSION}"
                 )

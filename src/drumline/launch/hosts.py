@@ -8,8 +8,7 @@ from typing import NoReturn
 import msgspec
 
 from drumline.control.config import ControllerConfig
-from drumline.control.records import ControllerPeer
-from drumline.control.records.interface import find_etcd
+from drumline.control.records.interface import ControllerPeer, find_etcd
 from drumline.durable import replace_file
 from drumline.launch import sizes
 from drumline.launch.discovery import given_token, parse_addresses

@@ -7,10 +7,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import msgspec
+from msgspec.structs import replace
 
 from drumline.control.config import ControllerConfig
-from drumline.control.records import ControllerPeer
-from drumline.control.records.interface import find_etcd
+from drumline.control.records.interface import ControllerPeer, find_etcd
 from drumline.launch import ports, processes, sizes
 from drumline.launch.discovery import Endpoint
 from drumline.launch.failures import LaunchError
@@ -109,9 +109,7 @@ class LocalCluster:
             addresses = ports.choose_addresses(1)  # No process remembers the old one.
         capacity = sizes.parse_memory(sizing.memory) if sizing.memory else before.store_capacity
         shape = Shape(addresses, sizing.nodes or before.nodes, sizing.slots or before.slots, capacity)
-        only_grows = shape.nodes >= before.nodes and shape == msgspec.structs.replace(
-            before, nodes=shape.nodes
-        )
+        only_grows = shape.nodes >= before.nodes and shape == replace(before, nodes=shape.nodes)
         if running and not only_grows:
             raise LaunchError(
                 f"the cluster in {self.folder.path} is running with {before.nodes} nodes of {before.slots} "
@@ -196,6 +194,5 @@ def daemon_command(config: ControllerConfig | NodeConfig, config_file: str) -> l
 
 def daemon_environment(token: str) -> dict[str, str]:
     dropped = {f"DRUMLINE_{name}" for name in PROGRAM_VARIABLES}
-    return {name: value for name, value in os.environ.items() if name not in dropped} | {
-        "DRUMLINE_TOKEN": token
-    }
+    kept = {name: value for name, value in os.environ.items() if name not in dropped}
+    return kept | {"DRUMLINE_TOKEN": token}

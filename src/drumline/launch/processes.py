@@ -45,7 +45,7 @@ def _boot_id() -> str:
 
 
 class Daemon(Struct, frozen=True):
-    """Names one process for good: a reused pid has another start, counted from boot, not by the clock."""
+    """Identifies a process even if its pid is reused. Its start counts from boot, since clocks get set."""
 
     pid: int
     started_ticks: int

@@ -1,30 +1,10 @@
 """The controllers' durable records: SQLite for a lone controller, etcd for three."""
 
+import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
-from drumline.control.records.interface import (
-    MAX_BYTES_PER_WRITE,
-    MAX_KEYS_PER_WRITE,
-    RESTORED_KEY,
-    ControllerPeer,
-    Records,
-    RecordsError,
-    Term,
-    TermLostError,
-)
-
-__all__ = [
-    "MAX_BYTES_PER_WRITE",
-    "MAX_KEYS_PER_WRITE",
-    "RESTORED_KEY",
-    "ControllerPeer",
-    "Records",
-    "RecordsError",
-    "Term",
-    "TermLostError",
-    "open_records",
-]
+from drumline.control.records.interface import ControllerPeer, Records, RecordsError
 
 
 async def open_records(
@@ -41,4 +21,4 @@ async def open_records(
 
     from drumline.control.records.sqlite import SqliteRecords
 
-    return await SqliteRecords.open(Path(dir))
+    return await asyncio.to_thread(SqliteRecords, Path(dir))

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from typing import Protocol
 
@@ -48,11 +49,11 @@ class RecordsError(Error):
 
 
 class Term(Protocol):
-    """One spell of leadership."""
+    """One period in which this controller leads."""
 
     number: int
     revision: int  # Rises with every write, across terms.
-    # Each time that a quorum was formed anew from disks, which may have been old, has an id.
+    # An id for each time that a quorum was formed again from disks, which may have been old.
     restarts: frozenset[str]
     lost: asyncio.Event
 
@@ -66,17 +67,25 @@ class Term(Protocol):
         """
 
 
-class Records(Protocol):
+class Records(ABC):
+    def __init__(self) -> None:
+        self.announced: dict[str, bytes] = {}  # Small values for the other controllers, which need no term.
+        self._term: Term | None = None
+
+    @abstractmethod
     async def campaign(self) -> Term:
         """Wait until this controller leads. Ends its last term, if that still runs."""
 
-    async def announce(self, key: str, value: bytes) -> None:
-        """Publish a small value that needs no term. It reaches the others as soon as it can."""
-
-    async def announcements(self) -> dict[str, bytes]:
-        """Return what the running controllers have announced, as last seen. Never waits for them."""
-
+    @abstractmethod
     async def close(self) -> None: ...
+
+    def announcements(self) -> dict[str, bytes]:
+        """What the running controllers have announced, as last seen."""
+        return self.announced
+
+    def _end_term(self) -> None:
+        if self._term:
+            self._term.lost.set()
 
 
 def check_size(changes: Mapping[str, bytes | None]) -> None:

@@ -6,9 +6,9 @@ import sqlite3
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import TypeVar
 
-from drumline.control.records.interface import RecordsError, TermLostError, check_size
+from drumline.control.records.interface import Records, RecordsError, TermLostError, check_size
 from drumline.control.records.restores import flag_if_restored, note_revision
 from drumline.durable import make_folder
 
@@ -44,33 +44,21 @@ def _connect(path: Path) -> sqlite3.Connection:
     return database
 
 
-class SqliteRecords:
-    def __init__(self, database: sqlite3.Connection, dir: Path) -> None:
-        self._database, self._dir = database, dir
+class SqliteRecords(Records):
+    def __init__(self, dir: Path) -> None:
+        super().__init__()
+        self._database, self._dir = _connect(dir / "records.sqlite"), dir
         self._thread = ThreadPoolExecutor(1, "records")  # One thread keeps the writes in order.
-        self._announcements: dict[str, bytes] = {}
-        self._term: SqliteTerm | None = None
-
-    @classmethod
-    async def open(cls, dir: Path) -> Self:
-        return cls(await asyncio.to_thread(_connect, dir / "records.sqlite"), dir)
 
     async def campaign(self) -> "SqliteTerm":
         self._end_term()
         while True:
             try:
-                self._term = SqliteTerm(self, *await self.transact(_begin_term))
+                self._term = term = SqliteTerm(self, *await self.transact(_begin_term))
+                return term
             except sqlite3.OperationalError as error:
                 log.error("cannot write the records: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
-            else:
-                return self._term
-
-    async def announce(self, key: str, value: bytes) -> None:
-        self._announcements[key] = value
-
-    async def announcements(self) -> dict[str, bytes]:
-        return dict(self._announcements)
 
     async def close(self) -> None:
         self._end_term()
@@ -86,10 +74,6 @@ class SqliteRecords:
             return result
 
         return asyncio.shield(asyncio.wrap_future(self._thread.submit(run)))
-
-    def _end_term(self) -> None:
-        if self._term:
-            self._term.lost.set()
 
 
 def _begin_term(database: sqlite3.Connection) -> tuple[int, int]:

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from drumline.durable import Versioned
 from drumline.errors import ResumeError
 from drumline.training.loader.resizing import Resize, Resizes
 
@@ -107,16 +108,12 @@ class Manifest(Struct, frozen=True):
     parts: list[str]  # The pieces that are parts of the artifact, rather than inline.
 
 
-class _Versioned(Struct):
-    version: int
-
-
 def encode_manifest(manifest: Manifest) -> bytes:
     return msgspec.msgpack.encode(manifest)
 
 
 def decode_manifest(data: bytes) -> Manifest:
-    version = msgspec.msgpack.decode(data, type=_Versioned).version
+    version = msgspec.msgpack.decode(data, type=Versioned).version
     if not 1 <= version <= VERSION:
         raise ResumeError(f"the checkpoint has format {version}, and this Drumline reads 1 to {VERSION}")
     return msgspec.msgpack.decode(data, type=Manifest)

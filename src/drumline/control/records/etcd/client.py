@@ -30,7 +30,7 @@ class KeyValue(NamedTuple):
 
 
 class ListedMember(Struct, frozen=True):
-    """A line of a member list."""
+    """An entry of etcd's member list."""
 
     member_id: int
     votes: bool

@@ -17,7 +17,7 @@ class DiskWatch:
     def __init__(self, folder: Path) -> None:
         self._path = folder / "probe"
         self._stalled_s = 0.0
-        self.hangs = False  # From `HUNG_S` of waiting until all of that is worked off.
+        self.hangs = False  # Set after `HUNG_S` of waiting, and cleared once the disk is prompt again.
 
     @property
     def is_prompt(self) -> bool:

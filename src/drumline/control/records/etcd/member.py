@@ -1,4 +1,4 @@
-"""Keeps this controller's etcd member running, by the moves that `rejoin` allows."""
+"""Keeps this controller's etcd member running, by the actions that `rejoin` allows."""
 
 import asyncio
 import logging
@@ -18,7 +18,7 @@ from drumline.control.records.etcd.rejoin import (
     Standing,
     StartEmpty,
     StayDown,
-    choose_move,
+    choose_action,
 )
 from drumline.control.records.etcd.term import HEAD_KEY
 from drumline.control.records.etcd.wal import read_log_end
@@ -60,14 +60,14 @@ class EtcdMember:
     async def keep_running(self, contacts: Mapping[str, Contact], is_calm: Callable[[], bool]) -> None:
         try:
             while True:
-                move = await self._await_move(contacts)
+                action = await self._await_action(contacts)
                 try:
-                    await self._make(move)
+                    await self._perform(action)
                 except EtcdError as error:
                     log.warning("could not rejoin yet: %s", error)
                     continue
                 served = await self._watch(contacts, is_calm)
-                self._failed_starts = self._failed_starts + 1 if move == Resume() and not served else 0
+                self._failed_starts = self._failed_starts + 1 if action == Resume() and not served else 0
                 log.warning("etcd has ended")
         finally:
             self.standing, self.head, self.leads_raft = None, None, False
@@ -83,7 +83,7 @@ class EtcdMember:
             self.votes = self.has_served = False
             self._process.kill()
 
-    async def _await_move(self, contacts: Mapping[str, Contact]) -> Action:
+    async def _await_action(self, contacts: Mapping[str, Contact]) -> Action:
         self.head, self.leads_raft, self.votes = None, False, False
         self.standing = mine = await self._inspect()
         last: Action | None = None
@@ -94,18 +94,18 @@ class EtcdMember:
                 continue
             heard = {self._me.id: mine} | current_standings(contacts)
             absent_s = min((c.silent_s for id, c in contacts.items() if id not in heard), default=0)
-            move = choose_move(self._me.id, list(self._peers), heard, absent_s)
-            rounds, last = rounds + 1 if move == last else 1, move
-            if not isinstance(move, StayDown):
-                if rounds >= STEADY_ROUNDS or isinstance(move, Bootstrap | Replace):
-                    return move
+            action = choose_action(self._me.id, list(self._peers), heard, absent_s)
+            rounds, last = rounds + 1 if action == last else 1, action
+            if not isinstance(action, StayDown):
+                if rounds >= STEADY_ROUNDS or isinstance(action, Bootstrap | Replace):
+                    return action
             elif rounds == 2 * STEADY_ROUNDS:
                 problems = "".join(f"; {contact.problem}" for contact in contacts.values() if contact.problem)
-                log.warning("%s%s", move.reason, problems)
+                log.warning("%s%s", action.reason, problems)
 
-    async def _make(self, move: Action) -> None:
+    async def _perform(self, action: Action) -> None:
         members = list(self._peers.values())
-        match move:
+        match action:
             case Replace(sponsor):
                 log.info("rejoining as a learner, through %s", sponsor)
                 members = await self._replace_seat(self._clients[sponsor])
@@ -118,9 +118,9 @@ class EtcdMember:
                 self._process.drop_files()
             case Resume():
                 log.info("no quorum is running, so starting from this disk")
-        if isinstance(move, Resume | StartEmpty):
+        if isinstance(action, Resume | StartEmpty):
             self.restarts.add(secrets.token_hex(8))
-        self._process.start(members, founding=move == Bootstrap())
+        self._process.start(members, founding=action == Bootstrap())
 
     async def _replace_seat(self, sponsor: EtcdClient) -> list[ControllerPeer]:
         await sponsor.get(HEAD_KEY)  # Brings the sponsor's member list up to date.
@@ -140,9 +140,7 @@ class EtcdMember:
             try:
                 state = await self.client.state()
                 self.leads_raft = state.raft_leader_id == state.member_id
-                if (
-                    state.is_learner
-                ):  # Its port opens once it has applied its own arrival, so it has caught up.
+                if state.is_learner:  # A learner answers only once it has caught up.
                     await self._seek_promotion(state.member_id, contacts)
                 self.head = await self.client.get(HEAD_KEY)
             except EtcdError:

@@ -36,9 +36,7 @@ class GetReport(Request[PeerReport], id=2929193878):  # As every release has it.
 @dataclass
 class Contact:
     report: PeerReport | None = None  # The last one, until its sender is gone.
-    silent_s: float = (
-        0  # Counted in this process's own rounds, so that its own pause is not held against others.
-    )
+    silent_s: float = 0  # Counted in rounds, so that a pause of this process is not taken for the peer's.
     problem: str = ""
 
 

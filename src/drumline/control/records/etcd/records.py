@@ -1,7 +1,8 @@
-"""Which of the controllers leads. Safety rests on the head alone; what is decided here is only timing."""
+"""Decides when this controller tries to lead. That is only timing: `term.py` keeps two leaders apart."""
 
 import asyncio
 import logging
+from collections import ChainMap
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from drumline.control.records.etcd.disk_watch import DiskWatch
 from drumline.control.records.etcd.member import EtcdMember, current_standings
 from drumline.control.records.etcd.peer_status import INTERVAL_S, PeerReport, PeerStatus
 from drumline.control.records.etcd.term import QUORUM_TIMEOUT_S, EtcdTerm, Head, begin_term
-from drumline.control.records.interface import ControllerPeer
+from drumline.control.records.interface import ControllerPeer, Records
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.certificates import write_credentials
 from drumline.rpc.retry import every
@@ -20,21 +21,18 @@ log = logging.getLogger(__name__)
 VACANT_ROUNDS = 3  # Gives a new leader's report the time to arrive.
 
 
-class EtcdRecords:
+class EtcdRecords(Records):
     """Owns this controller's etcd member and term, and ends a term that is superseded or has no quorum."""
 
     def __init__(self, id: str, dir: Path, peers: Sequence[ControllerPeer], host: str, token: str) -> None:
+        super().__init__()
         (self._me,) = (peer for peer in peers if peer.id == id)
         credentials = write_credentials(dir / "tls", token, [split_address(self._me.address)[0], LOOPBACK])
         self._member = EtcdMember(self._me, peers, dir, host, credentials)
-        self._term: EtcdTerm | None = None
-        self._announcements: dict[str, bytes] = {}
         self._disk = DiskWatch(dir)
         self._peer_status = PeerStatus(self._me, peers, host, token.encode(), self._report)
-        self._tasks, keeping = (
-            BackgroundTasks(),
-            self._member.keep_running(self._peer_status.contacts, self._is_calm),
-        )
+        self._tasks = BackgroundTasks()
+        keeping = self._member.keep_running(self._peer_status.contacts, self._is_calm)
         self._keeper = self._tasks.spawn(keeping, is_awaited=True)
         self._tasks.spawn(self._disk.run())
         self._tasks.spawn(self._give_way_while_disk_hangs())
@@ -56,14 +54,8 @@ class EtcdRecords:
                     return term
                 vacant_rounds = 0
 
-    async def announce(self, key: str, value: bytes) -> None:
-        self._announcements[key] = value
-
-    async def announcements(self) -> dict[str, bytes]:
-        heard = {
-            key: value for report in self._reports().values() for key, value in report.announcements.items()
-        }
-        return heard | self._announcements
+    def announcements(self) -> dict[str, bytes]:
+        return dict(ChainMap(self.announced, *(report.announcements for report in self._reports().values())))
 
     async def close(self) -> None:
         self._end_term()
@@ -71,7 +63,7 @@ class EtcdRecords:
         await self._tasks.cancel_and_wait()
 
     def _is_calm(self) -> bool:
-        """Whether every member serves and the head's leader is in office, so that no decision is near."""
+        """Whether every member serves and the recorded leader leads, so that polling can slow down."""
         contacts, seen = self._peer_status.contacts, self._member.head
         serving = sum(standing.serving for standing in current_standings(contacts).values())
         terms = {report.term for report in [self._report(), *self._reports().values()]} - {None}
@@ -113,7 +105,7 @@ class EtcdRecords:
     def _report(self) -> PeerReport:
         term = self._term.number if self._term and not self._term.lost.is_set() else None
         # Until its member votes, a controller adds nothing to the cluster's safety, and is not listed.
-        announcements = self._announcements if self._member.has_served else {}
+        announcements = self.announced if self._member.has_served else {}
         member = self._member
         is_sound = member.votes and self._disk.is_prompt
         return PeerReport(member.standing, term, member.leads_raft, announcements, self._restarts(), is_sound)
@@ -121,7 +113,3 @@ class EtcdRecords:
     def _restarts(self) -> frozenset[str]:
         self._member.restarts.update(*(report.restarts for report in self._reports().values()))
         return frozenset(self._member.restarts)
-
-    def _end_term(self) -> None:
-        if self._term:
-            self._term.lost.set()

@@ -6,7 +6,6 @@ log first, so that Raft has no choice but to elect a member with every acknowled
 """
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 
 from msgspec import Struct
 
@@ -33,31 +32,26 @@ class Standing(Struct, frozen=True):
         return self.log is not None and not self.damaged, term, index
 
 
-@dataclass(frozen=True)
-class StayDown:
+class StayDown(Struct, frozen=True):
     reason: str
 
 
-@dataclass(frozen=True)
-class Bootstrap:
+class Bootstrap(Struct, frozen=True):
     """Start as one of a new cluster."""
 
 
-@dataclass(frozen=True)
-class Replace:
+class Replace(Struct, frozen=True):
     """Be removed, drop the disk, and join as a learner."""
 
     sponsor: str
 
 
-@dataclass(frozen=True)
-class Resume:
+class Resume(Struct, frozen=True):
     """Start from the disk."""
 
 
-@dataclass(frozen=True)
-class StartEmpty:
-    """Take the old seat with no log, because a quorum needs it and only the longest log can then win."""
+class StartEmpty(Struct, frozen=True):
+    """Start under the old member id with no log. A quorum needs its vote, which the longest log gets."""
 
     view_of: str
     member_id: int
@@ -66,7 +60,7 @@ class StartEmpty:
 Action = StayDown | Bootstrap | Replace | Resume | StartEmpty
 
 
-def choose_move(me: str, everyone: Sequence[str], heard: Mapping[str, Standing], absent_s: float) -> Action:
+def choose_action(me: str, everyone: Sequence[str], heard: Mapping[str, Standing], absent_s: float) -> Action:
     """`heard` has those that answer, `me` included. `absent_s` is how long any of the others has not."""
     if sponsors := [id for id in everyone if id != me and id in heard and heard[id].serving]:
         return Replace(sponsors[0])

@@ -66,7 +66,7 @@ class EtcdTerm:
             return records if (await self._client.get(HEAD_KEY)).revision == self.revision else None
 
         async with self._turn:
-            return await self._insist(read)
+            return await self._until_answered(read)
 
     async def write(self, changes: Mapping[str, bytes | None]) -> int:
         check_size(changes)
@@ -83,14 +83,14 @@ class EtcdTerm:
                 now = await self._client.change_if(HEAD_KEY, self.revision, changes)
                 return now.revision if now.value == changes[HEAD_KEY] else None
 
-            self.revision, self._head = await self._insist(attempt), head
+            self.revision, self._head = await self._until_answered(attempt), head
             return self.revision
 
-    async def _insist(self, attempt: Callable[[], Awaitable[T | None]]) -> T:
+    async def _until_answered(self, attempt: Callable[[], Awaitable[T | None]]) -> T:
         """Repeat an attempt until etcd answers. It returns None if the term has been superseded.
 
         Hanging up does not withdraw a proposal, so a slow attempt is never abandoned. But one that went to
-        a dead Raft leader gets no answer for 7 s, so another joins it, after longer and longer.
+        a dead Raft leader gets no answer for 7 s, so more are sent beside it, at growing intervals.
         """
         deadline, wait_s = time.monotonic() + QUORUM_TIMEOUT_S, CALL_TIMEOUT_S
         reason = "it was superseded, or had no quorum"

@@ -59,12 +59,8 @@ class Mover:
         tell: Callable[[str], None],
     ) -> None:
         self.newest_generation = -1
-        self._session, self._progress, self._make_generation, self._tell = (
-            session,
-            progress,
-            make_generation,
-            tell,
-        )
+        self._session, self._progress = session, progress
+        self._make_generation, self._tell = make_generation, tell
         self._state = state.MoveState()
         self._is_lent = self._has_explained_stay = False
         self._running: _Started | None = None
@@ -144,12 +140,8 @@ class Mover:
         """Replace the last instruction's work. An error in the new one ends the attempt, and not the run."""
 
         def on_done(task: asyncio.Task[None]) -> None:
-            if (
-                task is self._request
-                and self._running
-                and not task.cancelled()
-                and (error := task.exception())
-            ):
+            is_current = task is self._request and self._running
+            if is_current and not task.cancelled() and (error := task.exception()):
                 reason = error.reason if isinstance(error, GenerationLostError) else str(error)
                 self._handle(state.MoveFailed(reason.strip().rpartition("\n")[2] or repr(error)))
 

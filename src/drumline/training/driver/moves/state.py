@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from statistics import median
 
+from msgspec import Struct
+
 from drumline.protocol.move_messages import LONGEST_TRIAL_S, Diagnosis
 from drumline.training.checkpoints.format import Position
 from drumline.training.driver.moves.diagnosis import diagnose
@@ -39,26 +41,22 @@ class MovePhase(Enum):
 # Events, besides the members' messages.
 
 
-@dataclass(frozen=True)
-class Planned:
+class Planned(Struct, frozen=True):
     """A better placement is free."""
 
 
-@dataclass(frozen=True)
-class TrialBegan:
+class TrialBegan(Struct, frozen=True):
     generation: int
     nodes: list[str]
 
 
-@dataclass(frozen=True)
-class MoveFailed:
-    """The last instruction came to nothing, or the generation on trial has ended."""
+class MoveFailed(Struct, frozen=True):
+    """The last instruction failed, or the generation on trial has ended."""
 
     reason: str
 
 
-@dataclass(frozen=True)
-class Switched:
+class Switched(Struct, frozen=True):
     pass
 
 
@@ -68,23 +66,19 @@ Event = MemberProgress | Probed | Paused | Planned | TrialBegan | MoveFailed | S
 # Instructions.
 
 
-@dataclass(frozen=True)
-class ProbeMachines:
+class ProbeMachines(Struct, frozen=True):
     times_arithmetic: bool
 
 
-@dataclass(frozen=True)
-class CheckForRoom:
+class CheckForRoom(Struct, frozen=True):
     diagnosis: Diagnosis
 
 
-@dataclass(frozen=True)
-class CompareSteps:
+class CompareSteps(Struct, frozen=True):
     steps: int
 
 
-@dataclass(frozen=True)
-class StartTrial:
+class StartTrial(Struct, frozen=True):
     diagnosis: Diagnosis
     start: Position
     steps: int
@@ -92,23 +86,19 @@ class StartTrial:
     reason: str
 
 
-@dataclass(frozen=True)
-class EndTrial:
+class EndTrial(Struct, frozen=True):
     reason: str
 
 
-@dataclass(frozen=True)
-class Switch:
+class Switch(Struct, frozen=True):
     reason: str
 
 
-@dataclass(frozen=True)
-class GoOn:
+class GoOn(Struct, frozen=True):
     """Let the running generation's members go on, if they have paused."""
 
 
-@dataclass(frozen=True)
-class Stay:
+class Stay(Struct, frozen=True):
     reason: str
 
 
@@ -192,17 +182,12 @@ class MoveState:
             self._now_s += report.data_s + report.compute_s + report.all_reduce_s
             self._steps_per_epoch = max(self._steps_per_epoch, report.step / (report.epoch + 1))
         slowdown = self._detector.on_report(report)
-        if (
-            not slowdown
-            or self.phase is not MovePhase.WATCHING
-            or self._now_s < self._attempted_at_s + self._wait_s
-        ):
+        is_resting = self._now_s < self._attempted_at_s + self._wait_s
+        if not slowdown or self.phase is not MovePhase.WATCHING or is_resting:
             return []
         compared_s = COMPARED_S + COMPARED_PER_MEMBER_S * self._further_members
-        steps = min(
-            max(round(compared_s / slowdown.sound_step_s), FEWEST_COMPARED_STEPS), MOST_COMPARED_STEPS
-        )
-        attempt = _Move(slowdown, steps)
+        steps = max(round(compared_s / slowdown.sound_step_s), FEWEST_COMPARED_STEPS)
+        attempt = _Move(slowdown, min(steps, MOST_COMPARED_STEPS))
         price_s = PROBE_S + self._trial_s(attempt)
         # The price doubles if a second trial is needed, and the rest of the run must pay for that too.
         if slowdown.lost_s < price_s or self._still_to_lose_s(report, slowdown) < 2 * price_s:
@@ -275,7 +260,7 @@ class MoveState:
         if differing := sorted(_differences(attempt.old, attempt.new) - self._volatile):
             if attempt.first_try:
                 return self._stay(attempt, f"new members got other values for {_some_of(differing)}")
-            # A clock reading differs between two trials too. State that was not saved is lost alike in both.
+            # Try again. Clock readings will differ between the two trials, and unsaved state will not.
             attempt.first_try = attempt.new
             reason = f"a second trial will show whether {_some_of(differing)} differ every time"
             return [EndTrial(reason), self._start_trial(attempt)]
@@ -284,9 +269,7 @@ class MoveState:
         return [Switch(f"at step {step}, because {attempt.cause}. It now takes {_ms(new_s)}")]
 
     def _stay(self, attempt: _Move, reason: str) -> list[Instruction]:
-        ending: list[Instruction] = (
-            [EndTrial(reason)] if self.phase in (MovePhase.TRYING, MovePhase.SWITCHING) else []
-        )
+        ending = [EndTrial(reason)] if self.phase in (MovePhase.TRYING, MovePhase.SWITCHING) else []
         self.phase, self._attempt = MovePhase.WATCHING, None
         self._wait_longer()
         return [*ending, GoOn(), Stay(f"although {attempt.cause}: {reason}")]
