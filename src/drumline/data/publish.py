@@ -11,6 +11,7 @@ import os
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
 import polars as pl
@@ -18,7 +19,7 @@ import polars as pl
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.operators.destination import Destination
 from drumline.data.operators.parquet import WriteParquet, write_file
-from drumline.data.operators.partitions import CountKeys
+from drumline.data.operators.partitions import count_keys
 from drumline.data.planner.flow import Flow, schema_of
 from drumline.data.planner.planner import plan_last_stage, sorted_by
 from drumline.data.planner.query import Query
@@ -100,7 +101,7 @@ async def _with_few_keys(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flo
     """The same rows, with few keys in each partition. The first partition stands for all."""
     if flow.partitions <= 1:
         return flow
-    stage = await query.add_stage("keys", first_partitions(flow, 1), CountKeys(keys), "count keys")
+    stage = await query.add_stage("keys", first_partitions(flow, 1), partial(count_keys, keys), "count keys")
     await query.measure(stage, is_last_read=False)
     return flow if 0 < stage.rows <= FEW_KEYS else await sorted_by(query, flow, keys)
 

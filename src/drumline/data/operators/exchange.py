@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 import polars as pl
@@ -25,8 +25,8 @@ from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
 Keys = tuple[str, ...] | None
-# Gives the rows to write, and for each a bucket below the count.
-Route = Callable[[Context, pl.DataFrame, int], tuple[pl.DataFrame, NDArray[Any]]]
+Routed = tuple[pl.DataFrame, NDArray[Any]]  # The rows to write, and for each a bucket below the count.
+Route = Callable[[Context, pl.DataFrame, int], Routed]
 
 STACKED_COLUMNS = 64  # From this width on, a piece has a header for each type instead of each column.
 FINE_BUCKET = "__drumline_bucket"
@@ -75,9 +75,7 @@ class ByHash:
     keys: Keys
     partitions: int | None = None  # If given, each of this many partitions lies within one bucket.
 
-    def __call__(
-        self, context: Context, frame: pl.DataFrame, count: int
-    ) -> tuple[pl.DataFrame, NDArray[Any]]:
+    def __call__(self, context: Context, frame: pl.DataFrame, count: int) -> Routed:
         with plan_errors(self.operator):
             hashes = hash_keys(frame, self.keys)
         if SALT in frame and (salt := frame[SALT].to_numpy()).any():
@@ -106,23 +104,16 @@ class SaltNullKeys:
         return frame.hstack([pl.Series(SALT, salt)])
 
 
-@dataclass(frozen=True)
-class Coarsely:
+def coarsely(
+    route: Route, fine_count: int, factor: int, context: Context, frame: pl.DataFrame, count: int
+) -> Routed:
     """For the first of two passes. Each bucket stands for `factor` of the route's, which its rows carry."""
-
-    route: Route
-    fine_count: int
-    factor: int
-
-    def __call__(
-        self, context: Context, frame: pl.DataFrame, count: int
-    ) -> tuple[pl.DataFrame, NDArray[Any]]:
-        frame, fine = self.route(context, frame, self.fine_count)
-        return frame.hstack([pl.Series(FINE_BUCKET, fine.astype(np.uint32))]), fine // self.factor
+    frame, fine = route(context, frame, fine_count)
+    return frame.hstack([pl.Series(FINE_BUCKET, fine.astype(np.uint32))]), fine // factor
 
 
-def by_fine_bucket(context: Context, frame: pl.DataFrame, count: int) -> tuple[pl.DataFrame, NDArray[Any]]:
-    """For the pass after `Coarsely`."""
+def by_fine_bucket(context: Context, frame: pl.DataFrame, count: int) -> Routed:
+    """For the pass after `coarsely`."""
     return frame.drop(FINE_BUCKET), frame[FINE_BUCKET].to_numpy()
 
 
@@ -154,6 +145,15 @@ class ReducerInput:
     @property
     def fits(self) -> bool:
         return self.size <= sizes.FRAME_BYTES
+
+    def narrowed(self, run: range, bucket_sizes: NDArray[np.int64]) -> Self:
+        return replace(
+            self, start=run.start, stop=run.stop, size=int(bucket_sizes[run.start : run.stop].sum())
+        )
+
+    def by_keys(self, keys: Keys) -> "Iterator[ReducerInput]":
+        """Parts that each fit in a frame, or have a single hash of the keys."""
+        return (part for [part] in subdivide([self], [keys], lambda sides: sides[0].fits))
 
     def whole(self) -> pl.DataFrame:
         return codec.merge(list(self.frames()))
@@ -218,21 +218,10 @@ def subdivide(
             rewrite(side, side_keys, route, count + 1, cleanup)
             for side, side_keys in zip(sides, keys, strict=True)
         ]
-        totals = sum(by_bucket for _, by_bucket in split)
-        for run in [
-            *sizes.runs(np.asarray(totals)[:count].tolist(), sizes.BLOCK_BYTES),
-            range(count, count + 1),
-        ]:
-            parts = [
-                replace(
-                    share,
-                    start=run.start,
-                    stop=run.stop,
-                    size=int(by_bucket[run.start : run.stop].sum()),
-                    one_key=run.start == count,
-                )
-                for share, by_bucket in split
-            ]
+        totals = np.sum([by_bucket for _, by_bucket in split], axis=0)
+        for run in [*sizes.runs(totals[:count].tolist(), sizes.BLOCK_BYTES), range(count, count + 1)]:
+            is_hot = run.start == count
+            parts = [replace(share.narrowed(run, by_bucket), one_key=is_hot) for share, by_bucket in split]
             if any(part.size for part in parts):
                 yield from subdivide(parts, keys, small_enough, depth + 1)
 
@@ -244,6 +233,7 @@ def rewrite(
     count: int,
     cleanup: ExitStack,
 ) -> tuple[ReducerInput, NDArray[np.int64]]:
+    """Buckets the rows anew in the node's store, until `cleanup` ends. Also gives each bucket's size."""
     store, group = side.context.store, side.context.task.group
     outputs: list[MapOutput] = []
     by_bucket = np.zeros(count, np.int64)
@@ -267,13 +257,13 @@ class ReadKeys:
     """Yields frames that each hold all rows of their keys."""
 
     shuffled: Shuffled
-    key_limit_bytes: int | None = None
+    key_limit_bytes: int
     partitions: int | None = None  # Cut the frames where these partitions of the hashes meet.
 
     def __call__(self, context: Context, wanted: BucketRange) -> Frames:
         keys = self.shuffled.keys
-        for [share] in subdivide([self.shuffled.share(context, wanted)], [keys], lambda sides: sides[0].fits):
-            if self.key_limit_bytes is not None and share.size > self.key_limit_bytes:
+        for share in self.shuffled.share(context, wanted).by_keys(keys):
+            if share.size > self.key_limit_bytes:
                 key = next(share.frames()).select(keys).row(0, named=True)
                 raise OutOfSpaceError(
                     f"repartition: the key {key} has {share.size / sizes.MIB:,.0f} MiB of rows, and one "

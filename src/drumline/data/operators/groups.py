@@ -1,6 +1,6 @@
 """`group_by` and `unique` on each side of their shuffle."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,7 +10,7 @@ from drumline.data.logical.expressions import check_aggregates
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, flat_map, handed_over
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.exchange import BucketRange, Keys, ReducerInput, Shuffled, subdivide
+from drumline.data.operators.exchange import BucketRange, Keys, Shuffled
 from drumline.data.operators.hot_keys import HotKey
 from drumline.data.operators.keys import hash_keys
 from drumline.data.operators.steps import Fused, aggregate, collect
@@ -63,18 +63,13 @@ class Recombine:
         return self.combine.results(codec.merge(list(handed_over(batch))))
 
 
-@dataclass(frozen=True)
-class CheckTypes:
+def check_types(aggregates: tuple[pl.Expr, ...], context: Context, frames: Frames) -> Frames:
     """Checks the aggregates against the first rows, whose types were not known when the plan was built."""
-
-    aggregates: tuple[pl.Expr, ...]
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        checked = None
-        for frame in frames:
-            if frame.height and frame.schema != checked:
-                check_aggregates("group_by", self.aggregates, checked := frame.schema)
-            yield frame
+    checked = None
+    for frame in frames:
+        if frame.height and frame.schema != checked:
+            check_aggregates("group_by", aggregates, checked := frame.schema)
+        yield frame
 
 
 def aggregate_each_row(
@@ -83,11 +78,6 @@ def aggregate_each_row(
     """What `aggregate` gives if no key repeats, without hashing any."""
     groups = rows.with_row_index("__drumline_group").group_by("__drumline_group", maintain_order=True)
     return groups.agg(pl.selectors.by_name(keys).first(), *expressions).drop("__drumline_group")
-
-
-def _parts(share: ReducerInput, keys: Keys) -> Iterator[ReducerInput]:
-    """Each fits in a frame, or has a single hash of the keys."""
-    return (part for [part] in subdivide([share], [keys], lambda sides: sides[0].fits))
 
 
 def _is_end(keys: Keys) -> pl.Expr:
@@ -108,7 +98,7 @@ class ReadCandidates:
 
     def __call__(self, context: Context, wanted: BucketRange) -> Frames:
         keys = self.shuffled.keys
-        for share in _parts(self.shuffled.share(context, wanted), keys):
+        for share in self.shuffled.share(context, wanted).by_keys(keys):
             if share.fits:
                 yield share.whole()
                 continue
@@ -124,7 +114,7 @@ class ReadAggregates:
 
     def __call__(self, context: Context, wanted: BucketRange) -> Frames:
         keys = self.shuffled.keys or ()
-        for share in _parts(self.shuffled.share(context, wanted), keys):
+        for share in self.shuffled.share(context, wanted).by_keys(keys):
             if share.fits:
                 yield collect(aggregate(keys, self.expressions, share.whole().rechunk().lazy()))
             else:

@@ -1,7 +1,6 @@
 """The `key=value` folders of a partitioned write."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
 from urllib.parse import quote
 
 import polars as pl
@@ -54,15 +53,10 @@ def _folder_name(key: str, value: str | None) -> str:
     return name
 
 
-@dataclass(frozen=True)
-class CountKeys:
+def count_keys(keys: tuple[str, ...], context: Context, frames: Frames) -> None:
     """A sink that stores nothing. Its part's rows are the most keys that one frame had."""
-
-    keys: tuple[str, ...]
-
-    def __call__(self, context: Context, frames: Frames) -> None:
-        most = 0
-        for frame in frames:
-            check_keys(self.keys, frame.schema)
-            most = max(most, frame.select(pl.selectors.by_name(self.keys)).n_unique())
-        context.note(most)
+    most = 0
+    for frame in frames:
+        check_keys(keys, frame.schema)
+        most = max(most, frame.select(pl.selectors.by_name(keys)).n_unique())
+    context.note(most)

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from drumline.data.operators import codec
 from drumline.data.operators.blocks import Broadcast
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.exchange import BucketRange, ReducerInput, Shuffled, rewrite
+from drumline.data.operators.exchange import BucketRange, ReducerInput, Routed, Shuffled, rewrite
 from drumline.data.operators.keys import scramble
 from drumline.data.operators.steps import collect
 from drumline.data.planner import sizes
@@ -90,40 +90,25 @@ def _search(ascending: NDArray[np.int64], values: NDArray[np.int64]) -> NDArray[
     return pl.Series(ascending).search_sorted(pl.Series(values), "left").to_numpy().astype(np.int64)
 
 
-@dataclass(frozen=True)
-class Sample:
-    order: SortOrder
-    one_in: int
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        for frame in frames:
-            draws = scramble(frame[ROW_NUMBER].to_numpy().astype(np.uint64))
-            yield self.order.keys(frame).filter(draws % np.uint64(self.one_in) == 0)
+def sample_keys(order: SortOrder, one_in: int, context: Context, frames: Frames) -> Frames:
+    for frame in frames:
+        draws = scramble(frame[ROW_NUMBER].to_numpy().astype(np.uint64))
+        yield order.keys(frame).filter(draws % np.uint64(one_in) == 0)
 
 
-@dataclass(frozen=True)
-class ChooseBounds:
-    order: SortOrder
-    buckets: int
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        yield self.order.bounds(codec.merge(list(frames)), self.buckets)
+def choose_bounds(order: SortOrder, buckets: int, context: Context, frames: Frames) -> Frames:
+    yield order.bounds(codec.merge(list(frames)), buckets)
 
 
-@dataclass(frozen=True)
-class ByRange:
-    order: SortOrder
-    bounds: Broadcast
-
-    def __call__(
-        self, context: Context, frame: pl.DataFrame, count: int
-    ) -> tuple[pl.DataFrame, NDArray[Any]]:
-        return frame.drop(ROW_NUMBER), self.order.buckets(frame, self.bounds.frame(context))
+def by_range(
+    order: SortOrder, bounds: Broadcast, context: Context, frame: pl.DataFrame, count: int
+) -> Routed:
+    return frame.drop(ROW_NUMBER), order.buckets(frame, bounds.frame(context))
 
 
 @dataclass(frozen=True)
 class ReadRange:
-    """Frames that need only be sorted one by one. A range is large if its rows are, or the whole input is."""
+    """Yields frames that need only be sorted one by one. A range too large for one is split by samples."""
 
     shuffled: Shuffled
     order: SortOrder

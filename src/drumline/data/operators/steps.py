@@ -157,16 +157,11 @@ class DropNullKeys:
         return frame.drop_nulls(pl.selectors.by_name(nullable)) if nullable else frame
 
 
-@dataclass(frozen=True)
-class Limit:
-    rows: int
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        left = self.rows
-        for frame in frames:
-            yield frame.head(left)
-            if (left := left - frame.height) <= 0:
-                return
+def limit(rows: int, context: Context, frames: Frames) -> Frames:
+    for frame in frames:
+        yield frame.head(rows)
+        if (rows := rows - frame.height) <= 0:
+            return
 
 
 def weigh_rows(context: Context, frames: Frames) -> None:
@@ -198,39 +193,25 @@ class AddRowIndex:
             start += frame.height
 
 
-@dataclass(frozen=True)
-class NoteOrder:
-    """Records a part without rows, whose digest tells the order of the partition's."""
-
-    label: bytes
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        state = xxhash.xxh3_64()
-        for frame in frames:
-            # Floats may differ by rounding or added noise, which moves no row.
-            exact = [
-                name for name, dtype in frame.schema.items() if not (dtype.is_float() or dtype.is_nested())
-            ]
-            if frame.height:
-                state.update(hash_keys(frame, exact or None).data)
-            yield frame
-        context.parts.append(Part(0, 0, state.hexdigest(), b"", layout=self.label + b"%d" % context.position))
+def note_order(label: bytes, context: Context, frames: Frames) -> Frames:
+    """Records a part without rows, whose digest changes with the order of the partition's rows."""
+    state = xxhash.xxh3_64()
+    for frame in frames:
+        # Floats may differ by rounding or added noise, which moves no row.
+        exact = [name for name, dtype in frame.schema.items() if not (dtype.is_float() or dtype.is_nested())]
+        if frame.height:
+            state.update(hash_keys(frame, exact or None).data)
+        yield frame
+    context.parts.append(Part(0, 0, state.hexdigest(), b"", layout=label + b"%d" % context.position))
 
 
-@dataclass(frozen=True)
-class AddDraw:
+def add_draw(name: str, seed: int, branch: int, context: Context, frames: Frames) -> Frames:
     """A number in [0, 1) for each row, from the seed and the row's place alone."""
-
-    name: str
-    seed: int
-    branch: int
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        stream = np.zeros(1, np.uint64)
-        for salt in (self.seed, self.branch, context.position):
-            stream = scramble(stream, salt)
-        start = 0
-        for frame in frames:
-            places = np.arange(start, start := start + frame.height, dtype=np.uint64)
-            draws = (scramble(scramble(places) ^ stream) >> np.uint64(11)) * 2.0**-53
-            yield frame.hstack([pl.Series(self.name, draws)])
+    stream = np.zeros(1, np.uint64)
+    for salt in (seed, branch, context.position):
+        stream = scramble(stream, salt)
+    start = 0
+    for frame in frames:
+        places = np.arange(start, start := start + frame.height, dtype=np.uint64)
+        draws = (scramble(scramble(places) ^ stream) >> np.uint64(11)) * 2.0**-53
+        yield frame.hstack([pl.Series(name, draws)])

@@ -18,7 +18,7 @@ from drumline.data.logical.window_nodes import PLACE, over
 from drumline.data.operators import codec
 from drumline.data.operators.blocks import BlockRef, Broadcast
 from drumline.data.operators.context import Context, Frames, Reader
-from drumline.data.operators.exchange import BucketRange, Shuffled
+from drumline.data.operators.exchange import BucketRange, Routed, Shuffled
 from drumline.data.operators.steps import collect
 
 Names = tuple[str, ...]
@@ -90,25 +90,24 @@ def first_and_last(context: Context, frames: Frames) -> Frames:
     yield codec.detached(whole(frames)[[0, -1]])
 
 
-@dataclass(frozen=True)
-class ReadWithOverlap:
+def read_with_overlap(
+    blocks: Reader,
+    keys: Names,
+    expressions: tuple[pl.Expr, ...],
+    span: TimeSpan | None,
+    context: Context,
+    refs: Sequence[Sequence[BlockRef]],
+) -> Frames:
     """Evaluates the expressions on a partition and the rows around it, and keeps the partition's rows."""
-
-    blocks: Reader
-    keys: Names
-    expressions: tuple[pl.Expr, ...]
-    span: TimeSpan | None
-
-    def __call__(self, context: Context, refs: Sequence[Sequence[BlockRef]]) -> Frames:
-        before, rows, after = (whole(self.blocks(context, each)) for each in refs)
-        before = before.filter(_has_key_of(rows.head(1), self.keys))
-        after = after.filter(_has_key_of(rows.tail(1), self.keys))
-        if self.span is not None:
-            ticks = self.span.ticks.cast(pl.Int128)
-            first, last = (pl.lit(each, pl.Int128) for each in rows[[0, -1]].select(ticks).to_series())
-            before, after = before.filter(first - ticks <= self.span.length), after.filter(ticks == last)
-        frame = _evaluate(pl.concat([before, rows, after]), self.keys, self.expressions)
-        yield frame.slice(before.height, rows.height)
+    before, rows, after = (whole(blocks(context, each)) for each in refs)
+    before = before.filter(_has_key_of(rows.head(1), keys))
+    after = after.filter(_has_key_of(rows.tail(1), keys))
+    if span is not None:
+        ticks = span.ticks.cast(pl.Int128)
+        first, last = (pl.lit(each, pl.Int128) for each in rows[[0, -1]].select(ticks).to_series())
+        before, after = before.filter(first - ticks <= span.length), after.filter(ticks == last)
+    frame = _evaluate(pl.concat([before, rows, after]), keys, expressions)
+    yield frame.slice(before.height, rows.height)
 
 
 @dataclass(frozen=True)
@@ -148,41 +147,24 @@ class RunningCalls:
         return _evaluate(rows, self.keys, [call.of(pl.col(name)) for name, (call, _) in self.calls.items()])
 
 
-@dataclass(frozen=True)
-class AddConstants:
+def add_constants(values: Broadcast, names: Names, context: Context, frames: Frames) -> Frames:
     """Gives every row the values of a broadcast row."""
-
-    row: Broadcast
-    names: Names
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        row = self.row.frame(context)
-        for frame in frames:
-            yield frame.hstack([row[name].new_from_index(0, frame.height) for name in self.names])
+    row = values.frame(context)
+    for frame in frames:
+        yield frame.hstack([row[name].new_from_index(0, frame.height) for name in names])
 
 
-@dataclass(frozen=True)
-class ByPlace:
+def by_place(starts: NDArray[np.int64], context: Context, frame: pl.DataFrame, count: int) -> Routed:
     """Routes results to the partitions of the input that their rows came from."""
-
-    starts: NDArray[np.int64]
-
-    def __call__(
-        self, context: Context, frame: pl.DataFrame, count: int
-    ) -> tuple[pl.DataFrame, NDArray[Any]]:
-        return frame, np.searchsorted(self.starts, frame[PLACE].to_numpy(), "right") - 1
+    return frame, np.searchsorted(starts, frame[PLACE].to_numpy(), "right") - 1
 
 
-@dataclass(frozen=True)
-class ReadWithResults:
-    """A partition of the input, beside the results that `ByPlace` sent it."""
-
-    blocks: Reader
-    results: Shuffled
-
-    def __call__(self, context: Context, wanted: tuple[Sequence[BlockRef], BucketRange]) -> Frames:
-        rows, results = whole(self.blocks(context, wanted[0])), self.results.share(context, wanted[1]).whole()
-        assert results.height == rows.height
-        places, order = results[PLACE].to_numpy(), np.empty(rows.height, np.uint32)
-        order[places - places.min()] = np.arange(rows.height, dtype=np.uint32)
-        yield rows.hstack(results.drop(PLACE)[order])
+def read_with_results(
+    blocks: Reader, shuffled: Shuffled, context: Context, wanted: tuple[Sequence[BlockRef], BucketRange]
+) -> Frames:
+    """A partition of the input, beside the results that `by_place` sent it."""
+    rows, results = whole(blocks(context, wanted[0])), shuffled.share(context, wanted[1]).whole()
+    assert results.height == rows.height
+    places, order = results[PLACE].to_numpy(), np.empty(rows.height, np.uint32)
+    order[places - places.min()] = np.arange(rows.height, dtype=np.uint32)
+    yield rows.hstack(results.drop(PLACE)[order])

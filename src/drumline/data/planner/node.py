@@ -6,6 +6,7 @@ from typing import Self, TypeVar
 
 import polars as pl
 
+from drumline.data.logical.lowered import Read
 from drumline.data.logical.plan import Plan
 from drumline.data.operators import blocks
 from drumline.data.operators.context import Sink
@@ -54,10 +55,7 @@ class NodePlanner(ABC):
         return stored.flow(self.partition_bytes(role, stored.size))
 
     async def run(self, role: str, flow: Flow, sink: Sink, label: str) -> Stage:
-        key = f"{self.key}.{role}"
-        stage = self.query.stages.get(key) or await self.query.add_stage(key, flow, sink, label)
-        await self.query.measure(stage)
-        return stage
+        return await self.query.run(f"{self.key}.{role}", flow, sink, label)
 
     async def store(self, role: str, flow: Flow) -> StoredBlocks:
         if flow.stored is not None:
@@ -73,12 +71,22 @@ class NodePlanner(ABC):
 
     async def broadcast(self, flow: Flow, role: str = "broadcast") -> tuple[blocks.Broadcast, Stage | None]:
         stage = await self.run(role, flow, blocks.write_whole, "broadcast")
-        [output] = stage.outputs
-        assert output is not None
-        rows = blocks.Broadcast(stage.group if output.size else None, output.parts[-1].schema)
-        return rows, stage if output.size else None
+        [part, *_] = stage.parts
+        needs = stage if any(stage.objects()) else None
+        return blocks.Broadcast(stage.group if needs else None, part.schema), needs
+
+    def scan_again(self, flow: Flow, names: tuple[str, ...]) -> Flow | None:
+        """These columns of the input, if it is a columnar scan. Reading them twice beats storing all."""
+        read = self.node.inputs[0]
+        if not (isinstance(read, Read) and flow.schema):
+            return None
+        if not self.choose("reads twice", read.source.is_columnar and not flow.stored):
+            return None
+        names = names or (next(iter(flow.schema)),)
+        branch = replace(flow.branches[0], reader=blocks.ReadSplit(read.source, names, read.predicate))
+        return replace(flow, branches=(branch,), schema=pl.Schema({n: flow.schema[n] for n in names}))
 
     def check(self, *schemas: pl.Schema | None) -> pl.Schema | None:
-        """What could not be checked when the plan was built, because a function had not run."""
+        """Checks the node against schemas that were unknown until a function had run, and gives its own."""
         known = [schema for schema in schemas if schema is not None]
         return self.node.output_schema(*known) if len(known) == len(schemas) else None

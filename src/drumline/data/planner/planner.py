@@ -14,7 +14,7 @@ from drumline.data.io.files import FileSource
 from drumline.data.io.parquet import decoded_share
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import depends_on_types
-from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read, function_label, operation
+from drumline.data.logical.lowered import Draw, Materialized, Project, Read, function_label, operation
 from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import may_widen, order_depends_on_sizes, properties
@@ -23,7 +23,6 @@ from drumline.data.logical.window_nodes import AcrossRows
 from drumline.data.old_records import old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, sorting, steps
 from drumline.data.operators.context import Reader, Step
-from drumline.data.operators.exchange import Shuffled
 from drumline.data.operators.joins import RIGHT
 from drumline.data.planner import aggregates, random_split, sizes, subsets
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
@@ -62,7 +61,7 @@ async def plan_last_stage(
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
     known, limits = properties(plan, is_kept), {plan: limit}
     for node in reversed(list(walk(plan))):
-        if isinstance(node, Limit | nodes.Select | nodes.WithColumns | Project) and uses[node.inputs[0]] == 1:
+        if isinstance(node, Limit | nodes.ComputedColumns | Project) and uses[node.inputs[0]] == 1:
             limits[node.inputs[0]] = node.rows if isinstance(node, Limit) else limits.get(node)
     is_coarse = not query.version.is_old and not any(map(_needs_fine_cuts, walk(plan)))
 
@@ -74,15 +73,13 @@ async def plan_last_stage(
         schema = node.schema or planner.check(*(flow.schema for flow in inputs))
         flow = replace(await planner.build(inputs, schema), schema=schema, properties=known[node])
         if uses[node] > 1:
-            flow = replace(
-                planner.reread(await planner.store("shared", flow), "shared"), properties=known[node]
-            )
-        return flow
+            flow = planner.reread(await planner.store("shared", flow), "shared")
+        return replace(flow, properties=known[node])
 
     for node in walk(plan):
         flows[node] = asyncio.create_task(build(node))
     flow = (await together(list(flows.values())))[-1]
-    return flow if limit is None else flow.then(None, steps.Limit(limit))
+    return flow if limit is None else flow.then(None, partial(steps.limit, limit))
 
 
 async def sorted_by(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow:
@@ -92,7 +89,11 @@ async def sorted_by(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow:
 
 
 def _needs_fine_cuts(node: Plan) -> bool:
-    """A function may be slow. And a row's draw or number must not depend on whether one follows it."""
+    """A function may be slow, so its partitions are small.
+
+    Draws and row numbers can depend on the partitions. They get small ones too, so that adding a function
+    after them does not change them.
+    """
     if isinstance(node, nodes.WithRowIndex | ByPlace):
         return order_depends_on_sizes(node)
     return isinstance(node, nodes.MapBatches | nodes.Repartition | Draw)
@@ -127,14 +128,7 @@ class _Operators(NodePlanner):
                     may_grow=any(flow.may_grow for flow in inputs),
                 )
             case Draw():
-                [flow] = inputs
-                branches = list(flow.branches)
-                if notes := random_split.watch_order(self.query, node, self.key, len(branches)):
-                    branches = [branch.then(note) for branch, note in zip(branches, notes, strict=True)]
-                branches = [b.then(steps.AddDraw(DRAW, node.seed, at)) for at, b in enumerate(branches)]
-                return replace(
-                    flow, branches=tuple(branches), labels=(*flow.labels, node.operator), stored=None
-                )
+                return random_split.with_draws(self.query, node, self.key, *inputs)
             case nodes.WithRowIndex():
                 return await self._with_row_index(node, *inputs)
             case nodes.Repartition():
@@ -197,21 +191,15 @@ class _Operators(NodePlanner):
                 return expansion.Expand(operation(node), expansion.by_list_lengths, keys)
             if not self.query.version.is_old and may_widen(node):
                 return expansion.Expand(operation(node), expansion.by_any_sample, keys)
-            may_add_lists = self.query.version.cuts_large_frames and isinstance(
-                node, nodes.Select | nodes.WithColumns
-            )
+            may_add_lists = self.query.version.cuts_large_frames and isinstance(node, nodes.ComputedColumns)
             if expansion.adds_lists(before, after) if before and after else may_add_lists:
                 return expansion.Expand(operation(node), expansion.by_sample, keys)
         return steps.Fused((operation(node),))
 
     async def _counted(self, flow: Flow) -> tuple[Flow, list[int]]:
         """The same rows, and how many each partition has."""
-        read = self.node.inputs[0]
-        if isinstance(read, Read) and self.choose("reads twice", read.source.is_columnar and not flow.stored):
-            # Reading one column twice costs less than storing them all.
-            [branch], first = flow.branches, (next(iter(flow.schema or ())),)
-            narrow = replace(branch, reader=blocks.ReadSplit(read.source, first, read.predicate))
-            counting = replace(flow, branches=(narrow,)).then(None, steps.note_rows)
+        if narrow := self.scan_again(flow, ()):
+            counting = narrow.then(None, steps.note_rows)
             stage = await self.run("count", counting, blocks.count_rows, "count")
             rows = [part.rows for output in stage.outputs if output for part in output.parts[:-1]]
         else:
@@ -228,11 +216,7 @@ class _Operators(NodePlanner):
         return flow.then(node.operator, steps.AddRowIndex(node.name, offsets, pl.get_index_type()))
 
     async def _by_key(
-        self,
-        flow: Flow,
-        keys: exchange.Keys,
-        reader_of: Callable[[Shuffled], Reader],
-        combine: Step | None = None,
+        self, flow: Flow, keys: exchange.Keys, reader_of: Callable[..., Reader], combine: Step | None = None
     ) -> Flow:
         [shuffle] = await replace(self.shuffles, combine=combine).by_hash(
             {"shuffle": (flow, exchange.ByHash(self.node.operator, keys))}
@@ -241,21 +225,20 @@ class _Operators(NodePlanner):
         return shuffle.reduce(runs, keys, reader_of)
 
     async def _repartition(self, node: nodes.Repartition, flow: Flow) -> Flow:
+        read_keys = partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES)
         if not node.by:
             stored = await self.store_input(0, flow)
-            count = node.partitions or sizes.ceil_div(
-                stored.size, self.partition_bytes("input 0", stored.size)
+            size = stored.size
+            flow = stored.evenly(
+                node.partitions or sizes.ceil_div(size, self.partition_bytes("input 0", size))
             )
-            flow = stored.evenly(count)
         elif node.partitions is None:
-            flow = await self._by_key(
-                flow, node.by, partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES)
-            )
+            flow = await self._by_key(flow, node.by, read_keys)
         else:
             count = self.choose("buckets", min(node.partitions, MAX_KEYED_TASKS))
             route = exchange.ByHash(node.operator, node.by, node.partitions)
             finer = node.partitions if node.partitions > count else None
-            reader = partial(exchange.ReadKeys, key_limit_bytes=sizes.KEY_BYTES, partitions=finer)
+            reader = partial(read_keys, partitions=finer)
             shuffle = await self.shuffles.into(count, flow, route)
             flow = shuffle.reduce((range(at, at + 1) for at in range(count)), node.by, reader)
         return replace(flow, labels=(node.operator,))
@@ -272,20 +255,19 @@ class _Operators(NodePlanner):
         return flow.fuse(node.operator, operation(node))
 
     async def _aggregate(self, node: nodes.Aggregate, flow: Flow) -> Flow:
-        schema = flow.schema
-        combines_more = not self.query.version.is_old
-        split = partial(aggregates.split, node.keys, node.aggregates, combines_more=combines_more)
+        schema, is_new = flow.schema, not self.query.version.is_old
+        split = partial(aggregates.split, node.keys, node.aggregates, combines_more=is_new)
         halves = await _in_thread(split, schema)
         if halves is None and schema is None:
             stored = await self.store_input(0, flow)
             self.check(stored.schema)
             flow, halves = self.reread(stored), await _in_thread(split, stored.schema)
         elif schema is None and any(map(depends_on_types, node.aggregates)):
-            flow = flow.then(None, groups.CheckTypes(node.aggregates))
+            flow = flow.then(None, partial(groups.check_types, node.aggregates))
         again = None
         if halves is not None:
             partials = halves.partial
-            if not self.query.version.is_old and (recombining := aggregates.recombining(partials)):
+            if is_new and (recombining := aggregates.recombining(partials)):
                 partials, merges = recombining
                 shrink = _by_group(node, steps.aggregate, merges)
                 again = groups.Recombine(groups.Combine(node.keys, shrink, steps.Fused(())))
@@ -312,14 +294,14 @@ class _Operators(NodePlanner):
         offsets = list(itertools.accumulate(_rows_by_partition(flow := self.reread(stored)), initial=0))
         flow = flow.then(node.operator, steps.AddRowIndex(sorting.ROW_NUMBER, offsets, pl.Int64))
         step = self.choose("sample step", max(stored.rows // (count * sorting.SAMPLES_PER_BUCKET), 1))
-        sample = sorting.Sample(order, step)
+        sample = partial(sorting.sample_keys, order, step)
         samples = await self.store("samples", flow.then("sample", sample, schema=None))
         bounds, needs = await self.broadcast(
-            samples.as_one().then("sort", sorting.ChooseBounds(order, count))
+            samples.as_one().then("sort", partial(sorting.choose_bounds, order, count))
         )
         if needs is not None:
             flow = replace(flow, branches=tuple(replace(branch, whole=(needs,)) for branch in flow.branches))
-        shuffle = await self.shuffles.into(count, flow, sorting.ByRange(order, bounds))
+        shuffle = await self.shuffles.into(count, flow, partial(sorting.by_range, order, bounds))
         ranges = sizes.runs(shuffle.bucket_sizes, self.choose("range bytes", sizes.BLOCK_BYTES // 2))
         reader = partial(sorting.ReadRange, order=order)
         return shuffle.reduce(ranges, node.by, reader).fuse(node.operator, sort)

@@ -4,13 +4,16 @@ A row's side goes by its place, so a function that orders its rows differently i
 on both sides. Tasks therefore note the order that they saw, and the driver compares the queries' notes.
 """
 
+from dataclasses import replace
+from functools import partial
 from weakref import WeakKeyDictionary
 
 import xxhash
 
-from drumline.data.logical.lowered import Draw, Read
+from drumline.data.logical.lowered import DRAW, Draw, Read
 from drumline.data.logical.plan import MapBatches, Plan, walk
-from drumline.data.operators.steps import NoteOrder
+from drumline.data.operators.steps import add_draw, note_order
+from drumline.data.planner.flow import Flow
 from drumline.data.planner.query import Query
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import DataLostError
@@ -25,8 +28,17 @@ _OVERLAP = (
 _orders: "WeakKeyDictionary[Plan, dict[tuple[int, bytes], str]]" = WeakKeyDictionary()
 
 
-def watch_order(query: Query, draw: Draw, key: str, branches: int) -> list[NoteOrder] | None:
-    """A step for each branch, or None if no function comes before the split."""
+def with_draws(query: Query, draw: Draw, key: str, flow: Flow) -> Flow:
+    """Adds each row's random number."""
+    prefix, branches = _watch_order(query, draw, key), []
+    for at, branch in enumerate(flow.branches):
+        noted = branch.then(partial(note_order, prefix + b"%d." % at)) if prefix else branch
+        branches.append(noted.then(partial(add_draw, DRAW, draw.seed, at)))
+    return replace(flow, branches=tuple(branches), labels=(*flow.labels, draw.operator), stored=None)
+
+
+def _watch_order(query: Query, draw: Draw, key: str) -> bytes | None:
+    """The prefix of the notes that are compared, or None if no function comes before the split."""
     nodes = list(walk(draw))
     if not any(isinstance(node, MapBatches) for node in nodes):
         return None
@@ -42,4 +54,4 @@ def watch_order(query: Query, draw: Draw, key: str, branches: int) -> list[NoteO
                 query.fail(DataLostError(_OVERLAP))
 
     query.watchers.append(compare)
-    return [NoteOrder(prefix + b"%d." % branch) for branch in range(branches)]
+    return prefix

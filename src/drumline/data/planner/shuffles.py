@@ -8,6 +8,7 @@ import itertools
 import statistics
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 import polars as pl
@@ -56,10 +57,11 @@ class Shuffle:
 
 @dataclass(frozen=True)
 class ShufflePlanner:
+    """Runs the map stages of one node's shuffles. Their bucket counts go into the query's record."""
+
     query: Query
     key: str  # Of the node that shuffles.
     is_coarse: bool = False
-
     combine: Step | None = None  # For the maps of both passes.
 
     async def by_hash(self, sides: dict[str, tuple[Flow, exchange.ByHash]]) -> list[Shuffle]:
@@ -74,7 +76,7 @@ class ShufflePlanner:
         firsts = await together([self._first_pass(role, *side, count) for role, side in sides.items()])
         totals = total_sizes(firsts)
         usual_bytes = statistics.median_low(totals)  # Not the mean, since no pass splits a hot key.
-        factor = sizes.split_factor(usual_bytes, sum(totals)) if self._has_two_passes else 1
+        factor = 1 if self.query.version.is_old else sizes.split_factor(usual_bytes, sum(totals))
         if (factor := self._choose("split factor", factor)) == 1:
             return firsts
         passes = zip(sides.items(), firsts, strict=True)
@@ -87,7 +89,7 @@ class ShufflePlanner:
         first_count = self._first_pass_buckets(count, flow.partitions, flow.estimated_bytes)
         if (factor := self._choose("split factor", sizes.ceil_div(count, first_count))) == 1:
             return await self._first_pass("shuffle", flow, route, count)
-        coarsely = exchange.Coarsely(route, count, factor)
+        coarsely = partial(exchange.coarsely, route, count, factor)
         first = await self._first_pass("shuffle", flow, coarsely, sizes.ceil_div(count, factor))
         second = await self._second_pass("shuffle", first, exchange.by_fine_bucket, factor)
         return replace(second, bucket_sizes=second.bucket_sizes[:count])
@@ -96,15 +98,11 @@ class ShufflePlanner:
         """Shuffles a summary of a few of the buckets of `rows` into the same ones, and keeps the rows."""
         return await self._first_pass(role, flow, route, len(rows.bucket_sizes), is_last_read=False)
 
-    @property
-    def _has_two_passes(self) -> bool:
-        return not self.query.version.is_old
-
     def _choose(self, name: str, value: int) -> int:
         return self.query.choose(f"{self.key}.{name}", value)
 
     def _first_pass_buckets(self, count: int, maps: int, estimated_bytes: int) -> int:
-        return sizes.first_pass_buckets(count, maps, estimated_bytes) if self._has_two_passes else count
+        return count if self.query.version.is_old else sizes.first_pass_buckets(count, maps, estimated_bytes)
 
     async def _first_pass(
         self, role: str, flow: Flow, route: Route, count: int, is_last_read: bool = True

@@ -1,7 +1,8 @@
 """Plans `limit`, `sample` and the check of a join's keys."""
 
 import itertools
-from dataclasses import dataclass, replace
+from dataclasses import replace
+from functools import partial
 
 from drumline.data.logical.subsets import Limit, Sample, Validated
 from drumline.data.operators import steps
@@ -27,7 +28,7 @@ def first_partitions(flow: Flow, count: int) -> Flow:
 
 async def limit(planner: NodePlanner, node: Limit, flow: Flow) -> Flow:
     """Stores more and more of the first partitions, until they have enough rows."""
-    flow, count = flow.then(node.operator, steps.Limit(max(node.rows, 1))), 1
+    flow, count = flow.then(node.operator, partial(steps.limit, max(node.rows, 1))), 1
     while True:
         stored = await planner.store(f"first {count}", first_partitions(flow, count))
         if stored.rows >= node.rows or count >= flow.partitions:
@@ -52,19 +53,14 @@ def sample(node: Sample, flow: Flow, rows_by_partition: list[int]) -> Flow:
 
 
 async def validate(planner: NodePlanner, node: Validated, flow: Flow, repeated: Flow) -> Flow:
-    await planner.run("validate", repeated, _RefuseRepeats(node.side, node.validate), "validate")
+    await planner.run("validate", repeated, partial(_refuse_repeats, node.side, node.validate), "validate")
     return flow
 
 
-@dataclass(frozen=True)
-class _RefuseRepeats:
-    side: str
-    validate: str
-
-    def __call__(self, context: Context, frames: Frames) -> None:
-        for frame in frames:
-            *key, count = frame.row(0)
-            raise PlanError(
-                f"join: validate={self.validate!r} failed, because the {self.side} side has {count:,} rows "
-                f"with the key {', '.join(map(repr, key))}. Remove the repeats with unique(), or add a key."
-            )
+def _refuse_repeats(side: str, validate: str, context: Context, frames: Frames) -> None:
+    for frame in frames:
+        *key, count = frame.row(0)
+        raise PlanError(
+            f"join: validate={validate!r} failed, because the {side} side has {count:,} rows "
+            f"with the key {', '.join(map(repr, key))}. Remove the repeats with unique(), or add a key."
+        )

@@ -16,7 +16,7 @@ import polars as pl
 
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import column_names
-from drumline.data.logical.lowered import Materialized, Read, cut_loose, operation
+from drumline.data.logical.lowered import Materialized, cut_loose, operation
 from drumline.data.logical.plan import Plan, without_rows
 from drumline.data.logical.properties import Properties
 from drumline.data.logical.window_functions import Rows, Running, Span
@@ -76,8 +76,10 @@ class WindowPlanner:
             return flow
         if isinstance(node, Totals) and flow.schema is not None:
             return await self._totals(node, flow)
-        if isinstance(node, GroupWindow) and (again := self._scanned_again(node, flow)):
-            return await self._group_window(node, flow, again)
+        if isinstance(node, GroupWindow) and flow.schema is not None:
+            used = _read_by([*node.keys, *node.order_by, *node.expressions], flow)
+            if operands := self.planner.scan_again(flow, used):
+                return await self._group_window(node, flow, operands)
         stored = await self.planner.store("input 0", flow)
         if isinstance(node, JoinAsof):
             return await self._join_asof(node, stored, inputs[1])
@@ -126,7 +128,7 @@ class WindowPlanner:
     async def _with_results(self, rows: _Cut, results: Flow) -> Flow:
         """`results` has one row for each place, in any order."""
         [own] = rows.flow.branches
-        route = windows.ByPlace(np.array(rows.bounds[:-1]))
+        route = partial(windows.by_place, np.array(rows.bounds[:-1]))
         shuffle = await self.planner.shuffles.into(len(own.inputs), results, route)
         assert shuffle.schema is not None
         ranges = (shuffle.range_of(range(at, at + 1)) for at in range(len(own.inputs)))
@@ -134,7 +136,9 @@ class WindowPlanner:
             Input((each.value, wanted), each.size + wanted.size, each.tasks)
             for each, wanted in zip(own.inputs, ranges, strict=True)
         ]
-        reader = windows.ReadWithResults(own.reader, Shuffled(shuffle.stage.group, shuffle.schema, None))
+        reader = partial(
+            windows.read_with_results, own.reader, Shuffled(shuffle.stage.group, shuffle.schema, None)
+        )
         branch = Branch(reader, inputs, whole=(shuffle.stage,))
         return Flow((branch,), (self.node.operator,), rows.stored.size + shuffle.size)
 
@@ -146,18 +150,6 @@ class WindowPlanner:
         return await self.planner.broadcast(stored.as_one().then(None, of_all), role)
 
     # Aggregates.
-
-    def _scanned_again(self, node: GroupWindow, flow: Flow) -> Flow | None:
-        """Reading some columns of a columnar source twice costs less than storing them all."""
-        read = node.inputs[0]
-        if not isinstance(read, Read) or flow.schema is None:
-            return None
-        if not self.planner.choose("reads twice", read.source.is_columnar and not flow.stored):
-            return None
-        used = _read_by([*node.keys, *node.order_by, *node.expressions], flow)
-        names = used or (next(iter(flow.schema)),)
-        branch = replace(flow.branches[0], reader=blocks.ReadSplit(read.source, names, read.predicate))
-        return replace(flow, branches=(branch,), schema=pl.Schema({n: flow.schema[n] for n in names}))
 
     async def _aggregated(self, flow: Flow, expressions: tuple[pl.Expr, ...], window: Window | None) -> Flow:
         keys = (window and window.named_keys) or {steps.ALL_ROWS: pl.lit(True)}
@@ -181,7 +173,7 @@ class WindowPlanner:
         keys, is_small = tuple(node.named_keys), groups.size <= sizes.BROADCAST_BYTES
         if not keys:
             row, needs = await self.planner.broadcast(groups.as_one())
-            return flow.then(node.operator, windows.AddConstants(row, node.outputs), needs)
+            return flow.then(node.operator, partial(windows.add_constants, row, node.outputs), needs)
         if self.planner.choose("broadcasts", is_small):
             held, needs = await self.planner.broadcast(groups.as_one())
             keyed = _with_columns(flow, node.named_keys)
@@ -254,7 +246,7 @@ class WindowPlanner:
             _check_overlap(parts[0].size + parts[2].size)
             tasks = [task for part in parts for task in part.tasks]
             inputs.append(Input([part.value for part in parts], parts[1].size, tasks))
-        reader = windows.ReadWithOverlap(before.branches[0].reader, keys, tuple(calls), span)
+        reader = partial(windows.read_with_overlap, before.branches[0].reader, keys, tuple(calls), span)
         return Flow((Branch(reader, inputs),), (self.node.operator,), stored.size)
 
     # As-of joins.

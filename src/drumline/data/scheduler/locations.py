@@ -29,9 +29,7 @@ class ShuffleLocations:
     def __init__(self, stores: Stores, attempt: int) -> None:
         self._stores, self._attempt = stores, attempt
         self._tables: dict[Stage, _Published] = {}
-        self._told: dict[
-            Stage, list[str]
-        ] = {}  # The nodes that were sent to fetch a broadcast side, in order.
+        self._told: dict[Stage, list[str]] = {}  # The nodes that were sent for a broadcast side, in order.
         self._serials = itertools.count()
 
     def of_broadcast(self, side: Stage, reader: str) -> SharedObject:
@@ -39,9 +37,8 @@ class ShuffleLocations:
 
         A node's parent was told before it, and the order never changes, so no waits form a cycle.
         """
-        [output], [holder] = side.outputs, side.holders
-        assert output and holder
-        [(key, _)] = output.objects(0)
+        [(_, key, _)], [holder] = side.objects(), side.holders
+        assert holder
         nodes = [holder]
         if reader != holder:
             told = self._told.setdefault(side, [])
@@ -57,11 +54,7 @@ class ShuffleLocations:
     def of_table(self, stage: Stage, reader: ActorHandle, source: str) -> asyncio.Task[SharedObject | None]:
         """The first executor to need a version stores it on its own node. None means to ask again."""
         table = self._tables.get(stage)
-        if (
-            table is None
-            or table.version != stage.version
-            or (table.location.done() and not _is_stored(table))
-        ):
+        if table is None or table.version != stage.version or _has_failed(table.location):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
             location = SharedObject(name, (source,))
             storing = asyncio.create_task(self._publish(stage, stage.version, reader, location))
@@ -92,13 +85,12 @@ class ShuffleLocations:
         schemas: dict[bytes, int] = {}
         objects = [
             (key, sources.setdefault(holder, len(sources)), schemas.setdefault(part.schema, len(schemas)))
-            for task, (output, holder) in enumerate(zip(stage.outputs, stage.holders, strict=True))
-            if output and holder
-            for key, part in output.objects(task)
+            for task, key, part in stage.objects()
+            if (holder := stage.holders[task])
         ]
         addresses = list(map(self._stores.address, sources))
         return msgspec.msgpack.encode(Table(addresses, list(schemas), objects))
 
 
-def _is_stored(table: _Published) -> bool:
-    return not table.location.exception() and table.location.result() is not None
+def _has_failed(storing: asyncio.Task[SharedObject | None]) -> bool:
+    return storing.done() and (storing.exception() is not None or storing.result() is None)
