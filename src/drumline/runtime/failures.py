@@ -23,14 +23,14 @@ def task_error(error: BaseException, where: str) -> TaskError:
 def user_traceback(error: BaseException) -> str:
     report = traceback.TracebackException.from_exception(error)
     _hide_plumbing(report)
-    return _sendable("".join(report.format()).rstrip())
+    return sendable("".join(report.format()).rstrip())
 
 
 def in_one_line(error: BaseException) -> str:
     """For a table. Of a remote traceback, this keeps where it was raised and what."""
     lines = "".join(traceback.format_exception_only(error)).strip().splitlines()
     ends = [lines[0].removeprefix("drumline.errors."), *lines[1:][-1:]]
-    return _sendable(" ".join(ends))[:MAX_SUMMARY_CHARACTERS]
+    return sendable(" ".join(ends))[:MAX_SUMMARY_CHARACTERS]
 
 
 def passed_through_user_code(error: BaseException) -> bool:
@@ -38,7 +38,7 @@ def passed_through_user_code(error: BaseException) -> bool:
     return any(not frame.f_code.co_filename.startswith(_PLUMBING) for frame, _ in frames)
 
 
-def _sendable(text: str) -> str:
+def sendable(text: str) -> str:
     """A file name that is not valid text leaves characters that no message can carry."""
     return text.encode(errors="backslashreplace").decode()
 

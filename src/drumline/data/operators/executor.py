@@ -12,9 +12,9 @@ from drumline import linux
 from drumline.data.operators import allocators, codec
 from drumline.data.operators.batching import flat_map, handed_over
 from drumline.data.operators.context import Context, Frames, StageProgram
-from drumline.data.operators.work import MissingInputError, Output, Part, Receipt, Task
+from drumline.data.operators.work import Output, Part, Receipt, Task
 from drumline.errors import Error
-from drumline.protocol.store_messages import Keep, UnreadableError
+from drumline.protocol.store_messages import Keep
 from drumline.runtime.context import current_worker
 from drumline.runtime.failures import task_error
 from drumline.runtime.serialization import loads
@@ -37,6 +37,8 @@ for _module in (
 
 
 class Executor:
+    """Runs one task at a time, and keeps each open stage's program. A returned output is wholly stored."""
+
     def __init__(self) -> None:
         self._store = current_worker().store
         self._programs: dict[str, StageProgram] = {}
@@ -48,24 +50,11 @@ class Executor:
     def ready(self) -> None:
         """Answers once the actor is built."""
 
-    def store_table(self, name: str, table: bytes) -> Error | None:
-        try:
-            self._store.put(name, [table], Keep.VALUE)
-        except Error as error:
-            return error
-        return None
+    def store_table(self, name: str, table: bytes) -> None:
+        self._store.put(name, [table], Keep.VALUE)
 
-    def run(self, task: Task, program: bytes | None, forget: list[str], compresses: bool) -> Output | Error:
-        """`program` comes with the first task of each stage, and `forget` names stages that are over.
-
-        Drumline's own errors are returned, so that they reach the program as they are.
-        """
-        try:
-            return self._run(task, program, forget, compresses)
-        except Error as error:
-            return error
-
-    def _run(self, task: Task, program: bytes | None, forget: list[str], compresses: bool) -> Output:
+    def run(self, task: Task, program: bytes | None, forget: list[str], compresses: bool) -> Output:
+        """`program` comes with the first task of each stage, and `forget` names stages that are over."""
         for group in forget:
             self._programs.pop(group, None)
         if program is not None:
@@ -77,8 +66,6 @@ class Executor:
         context = Context(self._store, task, self._cache, loaded.version, compresses)
         try:
             loaded.sink(context, _frames_with_rows(context, loaded))
-        except UnreadableError as error:
-            raise MissingInputError(error.source) from None
         except Error:
             raise
         except (Exception, pl.exceptions.PanicException) as error:

@@ -5,8 +5,6 @@ from typing import Any, NamedTuple
 
 from msgspec import Struct
 
-from drumline.errors import Error
-
 
 class Chunking(NamedTuple):
     """Each `size` bytes of an object were compressed alone, and padded to `stride`."""
@@ -87,7 +85,3 @@ class Task(Struct, frozen=True, array_like=True):
     partitions: list[Partition]
     holders: dict[tuple[str, int], str]  # The store of each task whose blocks it reads.
     shared: dict[str, SharedObject]  # By group: location tables and broadcast sides.
-
-
-class MissingInputError(Error):
-    """An executor could not read from a store. The message is that store's address."""

@@ -71,9 +71,8 @@ class NodePlanner(ABC):
 
     async def broadcast(self, flow: Flow, role: str = "broadcast") -> tuple[blocks.Broadcast, Stage | None]:
         stage = await self.run(role, flow, blocks.write_whole, "broadcast")
-        [part, *_] = stage.parts
         needs = stage if any(stage.objects()) else None
-        return blocks.Broadcast(stage.group if needs else None, part.schema), needs
+        return blocks.Broadcast(stage.group if needs else None, stage.parts[-1].schema), needs
 
     def scan_again(self, flow: Flow, names: tuple[str, ...]) -> Flow | None:
         """These columns of the input, if it is a columnar scan. Reading them twice beats storing all."""

@@ -10,7 +10,7 @@ from typing import Protocol, cast
 from weakref import WeakKeyDictionary
 
 from drumline.data.operators.executor import Executor
-from drumline.data.operators.work import MissingInputError, Output, Partition, SharedObject, Task
+from drumline.data.operators.work import Output, Partition, SharedObject, Task
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.capacity import room_for_plain_rows, useful_slots
 from drumline.data.scheduler.locations import ShuffleLocations
@@ -18,6 +18,7 @@ from drumline.data.scheduler.stage import Stage
 from drumline.data.scheduler.stores import Stores, object_names
 from drumline.errors import ActorDiedError, ClusterUnavailableError, Error
 from drumline.protocol.status_messages import StageProgress
+from drumline.protocol.store_messages import UnreadableError
 from drumline.protocol.types import Lease, NodeInfo
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.api import ActorHandle, exit_of, lease_pool, remote
@@ -56,7 +57,7 @@ class _Worker:
     actor: ActorHandle
     lease: Lease
     node: NodeInfo
-    # Those that the executor has, by group. A query that is opened again has the same groups.
+    # The programs that the executor holds, by group. A reopened query has the same groups but new programs.
     programs: dict[str, bytes] = field(default_factory=dict)
 
 
@@ -87,7 +88,7 @@ class Engine:
         self._work: dict[str, Work] = {}
         self._stages: dict[str, Stage] = {}
         self._lineage_only: set[Stage] = set()
-        self._remade: set[Stage] = set()  # Those of them that a recovery has stored again.
+        self._remade: set[Stage] = set()  # Lineage-only stages whose outputs a recovery has stored again.
         self.stores = Stores(session, self.scheduler, self._stages, self.wake)
         self._loop = asyncio.get_running_loop()
         self._leases = lease_pool(self._on_grant, self._on_revoke)
@@ -110,22 +111,18 @@ class Engine:
     def close(self, stages: Sequence[Stage]) -> None:
         for stage in stages:
             self.scheduler.close(stage)
-            self._locations.forget_stage(stage)
             self._work.pop(stage.group).progress.ended = True
             del self._stages[stage.group]
-            self._lineage_only.discard(stage)
-            self._remade.discard(stage)
-        self._delete_groups(set().union(*(stage.visited for stage in stages)), stages)
-        self.wake()
+        self._lineage_only.difference_update(stages)
+        self._remade.difference_update(stages)
+        self._delete_objects(stages)
 
     def keep_only_lineage(self, stages: Collection[Stage]) -> None:
         """Deletes the stages' objects. Any that a recovery makes again go once the engine has no work."""
         self._lineage_only.update(stages)
         for stage in stages:
             self.scheduler.drop_outputs(stage)
-            self._locations.forget_stage(stage)
-        self._delete_groups(set().union(*(stage.visited for stage in stages)), stages)
-        self.wake()
+        self._delete_objects(stages)
 
     def wake(self) -> None:
         """Act on whatever the scheduler has been told."""
@@ -248,16 +245,14 @@ class Engine:
             forget = [group for group in worker.programs if group not in self._work]
             program = None if worker.programs.get(task.group) is work.program else work.program
             output = await worker.actor.run.remote(task, program, forget, self._should_compress())
-            if isinstance(output, Error):
-                raise output
             for group in forget:
                 del worker.programs[group]
             worker.programs[task.group] = work.program
         except ActorDiedError:
             pass  # `_start_executor` learns why it died, and tells the scheduler.
-        except MissingInputError as error:
-            self._locations.forget_source(str(error))
-            await self.stores.unreadable(str(error), node)
+        except UnreadableError as error:
+            self._locations.forget_source(error.source)
+            await self.stores.unreadable(error.source, node)
             self.scheduler.failed(executor, None, time.monotonic())
         except ConnectionLostError:  # A node is failing. Wait a little for the controller to report it.
             await asyncio.sleep(RETRY_S)
@@ -268,7 +263,7 @@ class Engine:
             self._count(work, task.index, output)
             self.scheduler.finished(executor, output, time.monotonic())
         if task.group not in self._work:
-            self._delete_groups({node}, [work.stage])
+            self.session.collector.delete(node, [], [task.group])
         self.wake()
 
     def _should_compress(self) -> bool:
@@ -286,6 +281,9 @@ class Engine:
             progress.redone_tasks += task in work.stage.missing  # A backup attempt that lost is no redo.
             progress.redone_input_bytes += work.input_bytes[task]
 
-    def _delete_groups(self, nodes: set[str], stages: Collection[Stage]) -> None:
-        for node in nodes:
+    def _delete_objects(self, stages: Collection[Stage]) -> None:
+        for stage in stages:
+            self._locations.forget_stage(stage)
+        for node in {node for stage in stages for node in stage.visited}:
             self.session.collector.delete(node, [], [stage.group for stage in stages])
+        self.wake()

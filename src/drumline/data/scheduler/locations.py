@@ -74,8 +74,7 @@ class ShuffleLocations:
         if stage.version != version or stage not in self._tables:  # If closed, nobody would delete it.
             return None
         try:
-            if error := await executor.store_table.remote(location.name, self._encode(stage)):
-                raise error
+            await executor.store_table.remote(location.name, self._encode(stage))
         except (ActorDiedError, ConnectionLostError):
             return None
         return location

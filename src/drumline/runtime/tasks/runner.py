@@ -82,7 +82,9 @@ class Runner:
         except (KeyboardInterrupt, SystemExit):
             raise
         except BaseException as error:
-            return Outcome(call.id, [Value(failure=values.failure_of(error, self._name(call)))]), []
+            is_own_actor = type(self._actor).__module__.startswith("drumline.")
+            failure = values.failure_of(error, self._name(call), is_own_actor)
+            return Outcome(call.id, [Value(failure=failure)]), []
 
     def _function(self, key: str) -> Callable[..., Any]:
         if key not in self._functions:

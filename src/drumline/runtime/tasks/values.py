@@ -17,7 +17,7 @@ from drumline.protocol.types import NodeInfo
 from drumline.rpc.failure import Failure
 from drumline.rpc.frames import MAX_BODY_BYTES
 from drumline.runtime.context import current_worker
-from drumline.runtime.failures import passed_through_user_code, task_error
+from drumline.runtime.failures import passed_through_user_code, sendable, task_error
 from drumline.runtime.serialization import dumps, loads, unpack
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.messages import Stored, Unreadable, Value, Wait
@@ -125,8 +125,13 @@ def _view(stored: Stored, _: NodeInfo, store: Store) -> memoryview:
     return store.get(stored.name, [stored.source])
 
 
-def failure_of(error: BaseException, where: str) -> Failure:
-    """Drumline's own errors, from reading a call's inputs or storing its results, stay what they are."""
+def failure_of(error: BaseException, where: str, is_own_actor: bool) -> Failure:
+    """Drumline's own errors, from reading a call's inputs or storing its results, stay what they are.
+
+    Its own actors have worded theirs for the user already, and their callers go by the exact class.
+    """
+    if isinstance(error, Error) and is_own_actor:
+        return Failure(type(error).__name__, sendable(str(error)))
     if isinstance(error, Error) and not isinstance(error, TaskError) and not passed_through_user_code(error):
         return Failure.public(error, f"in {where}: ")
     cause = getattr(error, "cause", None) if isinstance(error, TaskError) else error
