@@ -14,7 +14,7 @@ import pytest
 import requests
 
 from drumline.control.records.etcd.client import EtcdClient
-from drumline.control.records.etcd.rejoin import ABSENCE_PATIENCE_S
+from drumline.control.records.etcd.rejoin import LONGEST_ABSENCE_S
 from drumline.control.records.interface import ControllerPeer
 from drumline.rpc.certificates import write_credentials
 from tests.support.records_trio import IDS, TOKEN, Trio
@@ -132,7 +132,7 @@ def test_with_a_restored_disk_two_wait_for_the_third_however_long(trio):
     terms = len(trio.events("leads"))
     trio.start("c1", "c2")
     trio.hosts["c2"].wait_for_output("waiting for c0, which may hold newer records")
-    time.sleep(ABSENCE_PATIENCE_S + 5)
+    time.sleep(LONGEST_ABSENCE_S + 5)
     assert len(trio.events("leads")) == terms
     trio.start("c0")
     trio.wait_until_whole()

@@ -7,7 +7,7 @@ import pytest
 
 from drumline.control.records.etcd.client import ListedMember
 from drumline.control.records.etcd.rejoin import (
-    ABSENCE_PATIENCE_S,
+    LONGEST_ABSENCE_S,
     Bootstrap,
     Replace,
     Resume,
@@ -66,8 +66,8 @@ def test_a_cluster_is_founded_only_when_all_three_say_that_they_have_nothing():
 @pytest.mark.parametrize(
     ("other", "absent_s", "goes_on"),
     [
-        (stopped("c1", (2, 5), sealed=True), ABSENCE_PATIENCE_S, True),
-        (stopped("c1", (2, 5), sealed=True), ABSENCE_PATIENCE_S - 1, False),
+        (stopped("c1", (2, 5), sealed=True), LONGEST_ABSENCE_S, True),
+        (stopped("c1", (2, 5), sealed=True), LONGEST_ABSENCE_S - 1, False),
         (stopped("c1", (2, 5)), 1e9, False),
         (stopped("c1", (2, 5), sealed=True, damaged=True), 1e9, False),
         (Standing(), 1e9, False),

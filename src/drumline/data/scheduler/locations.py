@@ -10,6 +10,7 @@ from drumline.data.operators.work import SharedObject, Table
 from drumline.data.scheduler.stage import Stage
 from drumline.data.scheduler.stores import Stores
 from drumline.errors import ActorDiedError
+from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.api import ActorHandle
 
@@ -27,7 +28,7 @@ class ShuffleLocations:
     """Tells each task where to fetch these objects, and stores a new table whenever map outputs move."""
 
     def __init__(self, stores: Stores, attempt: int) -> None:
-        self._stores, self._attempt = stores, attempt
+        self._stores, self._attempt, self._tasks = stores, attempt, BackgroundTasks()
         self._tables: dict[Stage, _Published] = {}
         self._told: dict[Stage, list[str]] = {}  # The nodes that were sent for a broadcast side, in order.
         self._serials = itertools.count()
@@ -57,7 +58,9 @@ class ShuffleLocations:
         if table is None or table.version != stage.version or _has_failed(table.location):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
             location = SharedObject(name, (source,))
-            storing = asyncio.create_task(self._publish(stage, stage.version, reader, location))
+            storing = self._tasks.spawn(
+                self._publish(stage, stage.version, reader, location), is_awaited=True
+            )
             table = self._tables[stage] = _Published(stage.version, source, storing)
         return table.location
 

@@ -12,7 +12,7 @@ from msgspec import Struct
 from drumline.control.records.etcd.client import ListedMember
 from drumline.control.records.etcd.wal import LogEnd
 
-ABSENCE_PATIENCE_S = 10.0
+LONGEST_ABSENCE_S = 10.0
 FOUNDING_TERM = 1  # The first leader's is higher.
 
 
@@ -68,7 +68,7 @@ def choose_action(me: str, everyone: Sequence[str], heard: Mapping[str, Standing
     if absent := [id for id in everyone if id not in heard]:
         # The absent one may hold the only copy of a write that a present one has forgotten.
         trusted = sum(standing.sealed and not standing.damaged for standing in heard.values())
-        if trusted <= len(everyone) // 2 or absent_s < ABSENCE_PATIENCE_S:
+        if trusted <= len(everyone) // 2 or absent_s < LONGEST_ABSENCE_S:
             return StayDown(f"waiting for {' and '.join(absent)}, which may hold newer records")
     elif all(standing.rank[1] <= FOUNDING_TERM and not standing.damaged for standing in heard.values()):
         return Bootstrap()
