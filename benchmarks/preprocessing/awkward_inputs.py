@@ -3,20 +3,22 @@
     python -m benchmarks.preprocessing.awkward_inputs [--rows 30000000] [--only hot] [--data FOLDER]
 
 Checks each answer, and prints its time and the peak memory of the largest node and of this program. A node's
-memory is the proportional set size of its process group, store included, sampled from outside.
+memory is the proportional set size of its process group, store included, sampled from outside. That depends
+on how full the store is, so what it holds beside the store is printed too. Promise 5 allows 150 MB for that.
 """
 
 import argparse
 import contextlib
-import os
 import tempfile
 import threading
 import time
+from collections import Counter
 from functools import partial
 from pathlib import Path
 
 import polars as pl
 import psutil
+import pyarrow.parquet as pq
 
 import drumline as dl
 from benchmarks.harness import local_cluster, print_figures, status
@@ -38,10 +40,27 @@ def write_inputs(folder: Path, rows: int) -> None:
     whole.sink_ndjson(folder / "huge.ndjson")
     whole.sink_parquet(folder / "huge.parquet")
     whole.sink_parquet(folder / "one_group.parquet", row_group_size=rows)
+    write_with_arrow(folder, rows)
     for format in ("csv", "parquet"):
         (folder / format).mkdir()
         for at in range(TINY_FILES):
             getattr(pl.DataFrame({"id": [at]}), f"write_{format}")(folder / format / f"{at:06}.{format}")
+
+
+def write_with_arrow(folder: Path, rows: int) -> None:
+    """One row group each: of 100 columns, and with a giant dictionary of texts in random order."""
+    wide = pl.select(id=pl.int_range(rows // 30))
+    wide = wide.with_columns(c("id").hash(seed).alias(f"c{seed}") % 2**20 for seed in range(99))
+    pq.write_table(wide.to_arrow(), folder / "wide.parquet", row_group_size=rows)
+    texts = pl.select(id=pl.int_range(rows // 3))
+    texts = texts.with_columns(text=(c("id").hash() % (rows // 5)).hash().cast(pl.String))
+    pq.write_table(
+        texts.to_arrow(),
+        folder / "texts.parquet",
+        row_group_size=rows,
+        use_dictionary=["text"],
+        dictionary_pagesize_limit=2**30,
+    )
 
 
 def cases(folder: Path, rows: int) -> dict:
@@ -141,6 +160,11 @@ def cases(folder: Path, rows: int) -> dict:
         "huge ndjson": (lambda: total(dl.read_ndjson(folder / "huge.ndjson")), ids),
         "huge parquet": (lambda: total(dl.read_parquet(folder / "huge.parquet")), ids),
         "huge row group": (lambda: total(dl.read_parquet(folder / "one_group.parquet")), ids),
+        "huge row group of texts": (
+            lambda: total(dl.read_parquet(folder / "texts.parquet")),
+            sum(range(rows // 3)),
+        ),
+        "wide row group": (lambda: total(dl.read_parquet(folder / "wide.parquet")), sum(range(rows // 30))),
         "tiny csv": (lambda: total(dl.read_csv(folder / "csv")), sum(range(TINY_FILES))),
         "tiny parquet": (lambda: total(dl.read_parquet(folder / "parquet")), sum(range(TINY_FILES))),
         "expand": (lambda: total(seeds.map_batches(expand).repartition(by="id")), sum(range(expanded))),
@@ -148,24 +172,32 @@ def cases(folder: Path, rows: int) -> dict:
     }
 
 
+def kilobytes_of(processes: list[psutil.Process]) -> Counter:
+    """The kernel's totals of each kind of memory."""
+    totals = Counter()
+    for process in processes:
+        with contextlib.suppress(OSError):
+            for line in Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()[1:]:
+                name, amount, _ = line.split()
+                totals[name.rstrip(":")] += int(amount)
+    return totals
+
+
 @contextlib.contextmanager
 def peak_memory(leaders: list[int]):
     """Yields a dict that holds, afterwards, the most that any one of these process trees held."""
-    peaks, done = {"node_mb": 0, "program_mb": 0}, threading.Event()
+    peaks, done = {"node_mb": 0, "beside_store_mb": 0, "program_mb": 0}, threading.Event()
 
-    def megabytes(processes) -> int:
-        total = 0
-        for process in processes:
-            with contextlib.suppress(psutil.Error):
-                total += process.memory_full_info().pss
-        return total >> 20
+    def note(name: str, kilobytes: int) -> None:
+        peaks[name] = max(peaks[name], kilobytes >> 10)
 
     def sample() -> None:
         while not done.wait(0.05):
             for leader in map(psutil.Process, leaders):
-                held = megabytes([leader, *leader.children(recursive=True)])
-                peaks["node_mb"] = max(peaks["node_mb"], held)
-            peaks["program_mb"] = max(peaks["program_mb"], megabytes([psutil.Process(os.getpid())]))
+                held = kilobytes_of([leader, *leader.children(recursive=True)])
+                note("node_mb", held["Pss"])
+                note("beside_store_mb", held["Pss"] - held["Pss_Shmem"])
+            note("program_mb", kilobytes_of([psutil.Process()])["Pss"])
 
     (sampler := threading.Thread(target=sample)).start()
     try:

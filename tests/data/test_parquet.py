@@ -17,7 +17,7 @@ from drumline.data.io.s3 import S3Storage
 from tests.data.parquet_files import write_random
 from tests.data.reading import read, write
 
-ROUTES = ["small", "large", "streamed", "dictionaries on disk", "remote"]
+ROUTES = ["small", "large", "streamed", "through the disk", "remote"]
 SPARK = {"use_deprecated_int96_timestamps": True, "store_schema": False}
 FOR_EVER, NOON = datetime(9999, 12, 31), datetime(2027, 3, 9, 12)
 
@@ -31,6 +31,7 @@ def open_by(request, monkeypatch, tmp_path):
         monkeypatch.setattr(parquet, "GROUP_BYTES", 0 if route in ROUTES[2:4] else 1 << 25)
         for limit in ("HELD_BYTES", "SMALL_BYTES"):
             monkeypatch.setattr(parquet_dictionaries, limit, 0 if route == ROUTES[3] else 1 << 20)
+        monkeypatch.setattr(parquet_arrow, "DECODER_BYTES", 3_000 if route == ROUTES[3] else 1 << 25)
         monkeypatch.setattr(parquet_dictionaries, "WINDOW_BYTES", 1_000)
         if route != "remote":
             return dl.read_parquet(source, **options)

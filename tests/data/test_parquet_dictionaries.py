@@ -1,4 +1,4 @@
-"""Dictionaries that are kept on disk. `test_parquet.py` also reads its random files in this way."""
+"""Dictionaries and columns that go through the disk. `test_parquet.py` reads its random files so too."""
 
 import io
 import tempfile
@@ -11,7 +11,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.io import parquet, parquet_dictionaries, parquet_pages
+from drumline.data.io import parquet, parquet_arrow, parquet_dictionaries, parquet_pages
 from drumline.data.io.parquet_thrift import Struct, varint
 from drumline.data.io.source import Tally
 from tests.data.reading import read, write
@@ -54,6 +54,24 @@ def test_the_frames_are_those_that_arrow_makes_alone(tmp_path, monkeypatch, comp
     assert_frame_equal(pl.concat(from_disk), stored)
 
 
+def test_columns_that_are_decoded_in_sets_give_the_same_frames(tmp_path, monkeypatch):
+    save(path := tmp_path / "a.parquet", use_dictionary=False)
+    together = frames_of(path)
+    monkeypatch.setattr(parquet_arrow, "DECODER_BYTES", 0)
+    for one, other in zip(frames_of(path), together, strict=True):
+        assert_frame_equal(one, other)
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
+    with pytest.raises(dl.OutOfSpaceError):
+        frames_of(path)
+
+
+def test_batches_of_other_lengths_stay_aligned():
+    batch = pa.record_batch({"a": range(9), "b": range(9)})
+    a, b = batch.select(["a"]), batch.select(["b"])
+    tables = list(parquet_arrow._side_by_side([iter([a[:4], a[4:]]), iter([b[:2], b[2:4], b[4:]])]))
+    assert [table.to_batches()[0] for table in tables] == [batch[:2], batch[2:4], batch[4:]]
+
+
 def blocks_of_snappy(stored, size):
     header = Struct({parquet_pages.STORED_BYTES: len(stored), parquet_pages.PLAIN_BYTES: size})
     return list(parquet_pages.plain_blocks(io.BytesIO(stored), header, 0, "snappy"))
@@ -77,7 +95,7 @@ def test_snappy_that_refers_to_an_earlier_block_is_decompressed_whole():
 def test_a_disk_that_fails_is_not_taken_for_a_damaged_file(tmp_path, monkeypatch):
     save(path := tmp_path / "a.parquet")
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
-    with pytest.raises(dl.OutOfSpaceError, match="giant dictionary"):
+    with pytest.raises(dl.OutOfSpaceError, match="on the node's disk"):
         read(dl.read_parquet(path))
 
 

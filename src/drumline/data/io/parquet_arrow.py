@@ -1,7 +1,10 @@
 """Decodes Parquet with Arrow: what is remote, too large to decode at once, or beyond Polars."""
 
 import io
+from collections import Counter
 from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
+from itertools import accumulate
 from typing import Any
 
 import polars as pl
@@ -9,10 +12,13 @@ import pyarrow as pa
 
 from drumline.data.io.drift import in_microseconds
 from drumline.data.io.parquet_dictionaries import with_dictionaries_on_disk
-from drumline.data.io.parquet_footer import Footer
+from drumline.data.io.parquet_footer import Footer, dictionary_bytes
 from drumline.data.io.parquet_types import as_type, times, to_polars
+from drumline.data.io.spill_file import spill_file
 from drumline.errors import InputError
 
+DECODER_BYTES = 48 << 20  # What Arrow may hold for the columns that it decodes together.
+_PAGE_BYTES = 1 << 20  # Where most writers end a page or a dictionary.
 _SAMPLED_GROUPS, _SAMPLED_ROWS = 4, 1 << 16
 _MAX_MICROSECONDS = (2**63 - 1) // 1000 - 1  # Of a time that nanoseconds can hold.
 
@@ -73,21 +79,69 @@ def _frames(
     buffer_bytes: int,
     int96_unit: str,
 ) -> Iterator[pl.DataFrame]:
-    from pyarrow import parquet
+    """If the columns are too many to decode together, most go to the node's disk first, a set at a time."""
 
-    file, metadata = with_dictionaries_on_disk(footer, stream, group, columns, step)
-    reader = parquet.ParquetFile(
-        file,
-        metadata=metadata,
-        buffer_size=buffer_bytes,
-        pre_buffer=False,
-        coerce_int96_timestamp_unit=int96_unit,
-        page_checksum_verification=True,
-    )
-    wanted = set(columns)
-    in_order = [name for name in footer.schema if name in wanted]  # So that the file is read forwards.
-    for batch in reader.iter_batches(step, [group], in_order, use_threads=False):
-        yield to_polars(pa.Table.from_batches([batch]).select(columns))
+    def batches(names: list[str]) -> Iterator[Any]:
+        from pyarrow import parquet
+
+        file, metadata = with_dictionaries_on_disk(footer, stream, group, names, step)
+        reader = parquet.ParquetFile(
+            file,
+            metadata=metadata,
+            buffer_size=buffer_bytes,
+            pre_buffer=False,
+            coerce_int96_timestamp_unit=int96_unit,
+            page_checksum_verification=True,
+        )
+        for batch in reader.iter_batches(step, [group], names, use_threads=False):
+            yield batch.select(names)
+
+    *earlier, last = _column_sets(footer, group, columns, buffer_bytes)
+    with ExitStack() as cleanup:
+        sources: list[Iterator[Any]] = []
+        if earlier:
+            file = cleanup.enter_context(spill_file())
+            sources += [map(file.read, list(map(file.append, batches(names)))) for names in earlier]
+        for table in _side_by_side([*sources, batches(last)]):
+            yield to_polars(table.select(columns))
+
+
+def _column_sets(footer: Footer, group: int, columns: Sequence[str], buffer_bytes: int) -> list[list[str]]:
+    """Columns that Arrow can decode together, in the file's order. The last set is as large as can be."""
+    wanted, leaves, held = set(columns), footer.columns.leaves(columns), Counter[str]()
+    in_order = [name for name in footer.schema if name in wanted]
+    for leaf, chunk in zip(leaves, footer.chunks(group, leaves), strict=True):
+        for name in wanted.intersection(accumulate(footer.columns.paths[leaf].split("."), "{}.{}".format)):
+            held[name] += _held_bytes(chunk, buffer_bytes)
+    sets, total = list[list[str]](), 0
+    for name in reversed(in_order):
+        total += held[name]
+        if not sets or total > DECODER_BYTES:
+            sets.insert(0, [])
+            total = held[name]
+        sets[0].insert(0, name)
+    return sets
+
+
+def _held_bytes(chunk: Any, buffer_bytes: int) -> int:
+    """Arrow holds some stored bytes, a page, and a copy of the dictionary."""
+    stored, plain = chunk.total_compressed_size, chunk.total_uncompressed_size
+    dictionary = dictionary_bytes(chunk) * plain // max(stored, 1)
+    return int(min(stored, buffer_bytes) + min(plain, _PAGE_BYTES) + 2 * min(dictionary, _PAGE_BYTES))
+
+
+def _side_by_side(sources: list[Iterator[Any]]) -> Iterator[Any]:
+    """Tables of all their columns, which end wherever a batch of any source does."""
+    held: list[Any] = [None] * len(sources)
+    while True:
+        held = [batch or next(source, None) for batch, source in zip(held, sources, strict=True)]
+        if any(batch is None for batch in held):
+            return
+        rows = min(map(len, held))
+        fields = [field for batch in held for field in batch.schema]
+        arrays = [array for batch in held for array in batch.slice(0, rows).columns]
+        yield pa.Table.from_arrays(arrays, schema=pa.schema(fields))
+        held = [batch.slice(rows) if rows < len(batch) else None for batch in held]
 
 
 def _int96(footer: Footer, coarse: pl.Series, fine: pl.Series) -> pl.Series:

@@ -6,9 +6,7 @@ the types, the nesting and the frames. See journal/executor-memory.md.
 
 import contextlib
 import io
-import mmap
 import struct
-import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
@@ -17,11 +15,10 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from drumline.data.io import parquet_pages as page
-from drumline.data.io.parquet_footer import Footer, byte_range, stored_schema
+from drumline.data.io.parquet_footer import Footer, byte_range, dictionary_bytes, stored_schema
 from drumline.data.io.parquet_thrift import Struct, encode_struct
 from drumline.data.io.ranges import RangeReader
-from drumline.errors import OutOfSpaceError
-from drumline.runtime.context import current_worker, in_worker
+from drumline.data.io.spill_file import SpillFile, spill_file
 
 HELD_BYTES = 16 << 20  # What the dictionaries that Arrow holds for a row group may take together.
 SMALL_BYTES = 5 << 18  # Most writers end a dictionary just past 1 MiB. Those always stay with Arrow.
@@ -65,7 +62,7 @@ def _giants(footer: Footer, stream: Any, group: int, leaves: list[int]) -> list[
         if chunk.total_uncompressed_size <= SMALL_BYTES or "DICTIONARY" not in "".join(chunk.encodings):
             continue
         # Only the page's header has its size, and that would cost most remote files a request.
-        if is_remote and 0 < chunk.data_page_offset - byte_range(chunk)[0] <= SMALL_BYTES:
+        if is_remote and 0 < dictionary_bytes(chunk) <= SMALL_BYTES:
             continue
         with contextlib.suppress(ValueError, LookupError, StopIteration):  # Arrow reports the damage.
             header, _ = next(page.pages(stream, byte_range(chunk)))
@@ -105,11 +102,11 @@ def _plain_pages(
     """The chunk's data pages, uncompressed, and with values in place of indices."""
     width = column.length if column.physical_type == "FIXED_LEN_BYTE_ARRAY" else None
     pages, left = page.pages(stream, byte_range(chunk)), chunk.num_values
-    with page.parsing():
+    with page.parsing(), spill_file() as file:
         header, start = next(pages)
         blocks = page.plain_blocks(stream, header, start, codec)
         windows = _windows(blocks, _WIDTHS.get(column.physical_type, width))
-        dictionary = _Dictionary(windows, header[page.OF_DICTIONARY][1])
+        dictionary = _Dictionary(file, windows, header[page.OF_DICTIONARY][1])
         while left > 0 and (found := next(pages, None)):
             header, start = found
             if header[page.KIND] in (page.DATA, page.DATA_V2):
@@ -200,52 +197,28 @@ def _offsets(data: bytes) -> Iterator[int]:
 
 
 class _Dictionary:
-    """Entries in a mapped file without a name, which goes when this object does."""
-
-    def __init__(self, windows: Iterator[Any], count: int) -> None:
-        self._count, self._firsts = count, [0]  # Each window's first index.
-        self._places: list[tuple[slice, Any]] = []
-        with contextlib.ExitStack() as cleanup:
-            with _using_disk():
-                if folder := current_worker().scratch if in_worker() else None:
-                    folder.mkdir(parents=True, exist_ok=True)
-                file = cleanup.enter_context(tempfile.TemporaryFile(dir=folder, buffering=0))
-            for window in windows:
-                batch, start = pa.record_batch([window], ["entry"]), file.tell()
-                with _using_disk():
-                    left = memoryview(batch.serialize())
-                    while left:
-                        left = left[file.write(left) :]
-                self._places.append((slice(start, file.tell()), batch.schema))
-                self._firsts.append(self._firsts[-1] + len(window))
-            if self._firsts[-1] < max(count, 1):
-                raise ValueError("a dictionary has fewer entries than its header says")
-            with _using_disk():
-                self._mapped = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+    def __init__(self, file: SpillFile, windows: Iterator[Any], count: int) -> None:
+        self._file, self._count = file, count
+        self._firsts = [0]  # Each window's first index.
+        for window in windows:
+            file.append(pa.record_batch([window], ["entry"]))
+            self._firsts.append(self._firsts[-1] + len(window))
+        if self._firsts[-1] < count:
+            raise ValueError("a dictionary has fewer entries than its header says")
 
     def plain_values(self, indices: NDArray[np.uint32]) -> bytes:
         if not len(indices):
             return b""
         if indices.max() >= self._count:
             raise ValueError("an index lies beyond its dictionary")
-        numbers = np.searchsorted(self._firsts, indices, "right").astype(np.uint16) - 1
-        order, found, done = np.argsort(numbers, kind="stable"), [], 0
-        for number, count in enumerate(np.bincount(numbers).tolist()):
-            if count:
-                place, schema = self._places[number]
-                window = pa.ipc.read_record_batch(pa.py_buffer(memoryview(self._mapped)[place]), schema)
-                found.append(window[0].take(indices[order[done : done + count]] - self._firsts[number]))
-                self._mapped.madvise(mmap.MADV_DONTNEED)  # The kernel may still cache the pages.
-                done += count
+        windows = np.searchsorted(self._firsts, indices, "right").astype(np.uint16) - 1
+        order = np.argsort(windows, kind="stable")
+        by_window = np.split(indices[order], np.cumsum(np.bincount(windows))[:-1])
+        found = [
+            self._file.take(number, own - self._firsts[number])[0]
+            for number, own in enumerate(by_window)
+            if len(own)
+        ]
         places = np.empty_like(order)
         places[order] = np.arange(len(order))
         return bytes(pa.concat_arrays(found).take(places).buffers()[-1])
-
-
-@contextlib.contextmanager
-def _using_disk() -> Iterator[None]:
-    """So that the input is not taken for damaged, and perhaps skipped."""
-    try:
-        yield
-    except OSError as error:
-        raise OutOfSpaceError(f"read_parquet: no room on disk for a giant dictionary: {error}") from None

@@ -147,6 +147,11 @@ def byte_range(chunk: Any) -> tuple[int, int]:
     return start, start + chunk.total_compressed_size
 
 
+def dictionary_bytes(chunk: Any) -> int:
+    """As stored. It is 0 too if the writer did not note where the dictionary ends."""
+    return max(int(chunk.data_page_offset) - byte_range(chunk)[0], 0)
+
+
 def _null_count(chunk: Any) -> int | None:
     return None if (statistics := chunk.statistics) is None else statistics.null_count
 
