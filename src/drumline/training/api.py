@@ -19,12 +19,13 @@ from drumline.runtime.session import Session
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
 from drumline.training.driver.calls import identified, runs_ahead
-from drumline.training.driver.coordinator import Coordinator, FinishedRun, TrainCall, TrainSpec
+from drumline.training.driver.coordinator import Coordinator, FinishedRun
 from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.driver.replay_check import code_digest
+from drumline.training.driver.run_state import TrainCall, TrainSpec
 from drumline.training.member.actor import Member
 from drumline.training.member.handle import Epoch, Gang, Pending
-from drumline.training.messages import InitialState
+from drumline.training.messages import InitialState, MemberSpec
 
 __all__ = ["Checkpoint", "Epoch", "Gang", "Pending", "Result", "load_checkpoint", "train"]
 
@@ -112,25 +113,24 @@ def train(
     if resume and name is None:
         raise ResumeError("resume=True needs the name of the run to continue")
     every_steps, every_s = _checkpoint_interval(checkpoint_every)
+    function, seed = dumps(fn, "the training function"), whole_number(seed, "seed", 0)
+    # Settled once, so that every generation's members begin alike.
+    libraries = tuple(name for names in PRELOADED if names[0] in sys.modules for name in names)
     spec = TrainSpec(
         member_class=Member,
-        function=dumps(fn, "the training function"),
+        member=MemberSpec(function, libraries, seed, every_steps, bool(deterministic)),
         code=code_digest(fn) if name and deterministic else None,
-        # Settled once, so that every generation's members begin alike.
-        libraries=tuple(name for names in PRELOADED if names[0] in sys.modules for name in names),
         plans=_plans(data=data, validation=validation),
         workers=workers,
         slots_per_worker=whole_number(slots_per_worker, "slots_per_worker", 1),
         name=name,
-        seed=whole_number(seed, "seed", 0),
+        seed=seed,
         shuffle=bool(shuffle),
-        checkpoint_steps=every_steps,
         checkpoint_s=every_s,
         max_restarts=whole_number(max_restarts, "max_restarts", 0),
         queue_timeout_s=None if queue_timeout is None else seconds(queue_timeout, "queue_timeout"),
         step_timeout_s=None if step_timeout is None else seconds(step_timeout, "step_timeout"),
         resume=bool(resume),
-        deterministic=bool(deterministic),
         min_workers=min_workers,
         init_from=init_from,
         initial=_initial_state(init_from) if init_from and not resume else None,
@@ -156,8 +156,7 @@ def load_checkpoint(name: str) -> Checkpoint:
     """
 
     async def read(checkpoint: CheckpointReader) -> tuple[CheckpointReader, dict[str, bytes]]:
-        tracked = checkpoint.manifest.ranks[0].tracked.values()
-        return checkpoint, await checkpoint.read(d for packed in tracked for d in packed.digests())
+        return checkpoint, await checkpoint.read(checkpoint.manifest.ranks[0].tracked.values())
 
     with session_for_run(name, is_new=False) as session:
         checkpoint, pieces = _read_named(session, name, read)

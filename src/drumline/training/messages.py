@@ -32,9 +32,9 @@ class MemberSpec(Struct, frozen=True):
     libraries: tuple[str, ...]  # Imported before a member is forked.
     seed: int
     checkpoint_steps: int | None  # None if checkpoints go by the clock.
-    first_checkpoint_s: float
-    tickets: dict[str, RowTicket]  # By dataset: "data" and "validation", where they were given.
-    deterministic: bool = True
+    deterministic: bool
+    first_checkpoint_s: float = 0  # This and the rest are set for each generation.
+    tickets: dict[str, RowTicket] = {}  # By dataset: "data" and "validation", where they were given.
     threads: int = 1  # In each member's BLAS and PyTorch.
     initial: InitialState | None = None  # Only for a generation that starts at step 0.
     reports_reads: bool = False

@@ -11,7 +11,7 @@ from drumline.protocol.control_messages import SavedCheckpoint
 from drumline.rpc.retry import attempts_async
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import read_part
-from drumline.training.checkpoints.format import Manifest, Position, decode_manifest
+from drumline.training.checkpoints.format import Manifest, Packed, Position, decode_manifest
 from drumline.training.messages import InitialState, Resumption
 
 T = TypeVar("T")
@@ -28,8 +28,9 @@ class CheckpointReader:
     saved: SavedCheckpoint
     manifest: Manifest
 
-    async def read(self, digests: Iterable[str]) -> dict[str, bytes]:
-        return {digest: await self._piece(digest) for digest in set(digests)}
+    async def read(self, objects: Iterable[Packed]) -> dict[str, bytes]:
+        digests = {digest for packed in objects for digest in packed.digests()}
+        return {digest: await self._piece(digest) for digest in digests}
 
     async def records(self) -> dict[str, bytes]:
         records = self.manifest.records
@@ -41,8 +42,7 @@ class CheckpointReader:
 
     async def initial_state(self) -> InitialState:
         state = self.manifest.ranks[0]
-        packed = [*state.tracked.values(), state.anchors]
-        pieces = await self.read(digest for each in packed for digest in each.digests())
+        pieces = await self.read([*state.tracked.values(), state.anchors])
         return InitialState(self.saved.artifact.owner, state.tracked, state.anchors, pieces)
 
     def position_for(self, workers: int) -> Position:

@@ -28,7 +28,6 @@ class SavingRun(Protocol):
     """The run, which outlives each generation's saver."""
 
     pace: CheckpointPace
-    files_read: set[str] | None
 
     def records(self) -> Mapping[str, Sequence[bytes]]: ...
     def summaries_after(self, artifact: Artifact) -> bytes: ...

@@ -13,7 +13,7 @@ from drumline.data.block_stream import clock_readings as clock
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.call_log import CallLog, FolderVersion, call_log_of
 from drumline.runtime.session import Session
-from drumline.training.driver.coordinator import TrainCall, TrainSpec
+from drumline.training.driver.run_state import TrainCall, TrainSpec
 from drumline.training.read_files import digests_of, is_any_rewritten
 
 

@@ -2,12 +2,11 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Mapping, Sequence
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from functools import partial
 from typing import Any, TypeVar
 
-from drumline.data.block_stream import Plan, old_records
+from drumline.data.block_stream import old_records
 from drumline.errors import DataLostError, Error, GangFailedError, ResumeError
 from drumline.protocol.control_messages import (
     AbortGeneration,
@@ -22,68 +21,26 @@ from drumline.protocol.control_messages import (
     SavedCheckpoint,
 )
 from drumline.protocol.metric_history import MetricHistory
-from drumline.protocol.status_messages import GangProgress, ReportProgress
+from drumline.protocol.status_messages import ReportProgress
 from drumline.protocol.types import Artifact
 from drumline.runtime.groups import admit
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.format import Packed, Position
-from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.checkpoints.reader import CheckpointReader, open_checkpoint, read_with_retries
-from drumline.training.driver.generation import Generation
-from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.moves.mover import Mover
 from drumline.training.driver.old_runs import check_rows, old_terms
-from drumline.training.driver.recorder import Recorder
-from drumline.training.driver.replay_check import ReplayCheck
+from drumline.training.driver.run_state import RunState, TrainCall, TrainSpec
 from drumline.training.failures import (
     AlreadyFinishedError,
     GenerationLostError,
-    Restarts,
     describe_error,
     rebuild_error,
 )
 from drumline.training.loader.plan import Rules
-from drumline.training.messages import InitialState, MemberSpec
 
 T = TypeVar("T")
 
 FAIL_RUN_TIMEOUT_S = 3.0
-
-
-@dataclass(frozen=True)
-class TrainSpec:
-    """The checked arguments of `train`."""
-
-    member_class: type  # The actor that runs `function`.
-    function: bytes
-    code: str | None  # Its digest, by which a resume knows whether the steps must repeat.
-    libraries: tuple[str, ...]
-    plans: dict[str, Plan]
-    workers: int
-    slots_per_worker: int
-    name: str | None
-    seed: int
-    shuffle: bool
-    checkpoint_steps: int | None
-    checkpoint_s: float | None
-    max_restarts: int
-    queue_timeout_s: float | None
-    step_timeout_s: float | None
-    resume: bool
-    deterministic: bool
-    min_workers: int
-    init_from: str | None
-    # An error counts only if the state is needed, which it is not once the run has saved a checkpoint.
-    initial: InitialState | Error | None
-
-
-@dataclass(frozen=True)
-class TrainCall:
-    """A call's number in its job, and its run if that ended in an earlier attempt of the program."""
-
-    index: int
-    ended_run: str | None = None
-    files_read: set[str] | None = None  # If given, it gets the paths that the function opens.
 
 
 @dataclass(frozen=True)
@@ -97,28 +54,18 @@ class FinishedRun:
 
 
 class Coordinator:
-    """Owns one run's inputs, its count of restarts, and through `Mover` its generations.
+    """Owns one run's state, and through `Mover` its generations.
 
     Each generation starts from the newest saved checkpoint. `run` returns only once the final one is saved,
     and if it raises, it has first tried to record the run as failed.
     """
 
     def __init__(self, session: Session, call: TrainCall, spec: TrainSpec) -> None:
-        self.pace = CheckpointPace(spec.checkpoint_s)
-        self.files_read = call.files_read
-        self._check = ReplayCheck(session, self.warn_once)
-        self._session, self._spec = session, spec
-        self._restarts = Restarts(spec.max_restarts)
-        self._progress = GangProgress("", spec.name)
-        self._mover = Mover(session, self._progress, self._make_generation, self._tell)
-        self._warned: set[str] = set()
-        self._call, self._is_old = call, False
+        self._session, self._call, self._spec = session, call, spec
+        self._state = state = RunState(session, call, spec)
+        self._inputs, self._progress, self._mover = state.inputs, state.progress, Mover(state)
+        self._is_old = False  # Release 0.1.0 or 0.2.0 began the run.
         self._workers = spec.workers  # Of the newest generation.
-        self._required_workers: int | None = None  # Set if the saved state has refused another size.
-        self._inputs = Inputs(
-            session, f"train{call.index}", spec.plans, spec.workers, spec.seed, spec.shuffle
-        )
-        self._recorder = Recorder(session, self._progress, self._inputs, self.warn_once)
 
     async def run(self) -> FinishedRun:
         try:
@@ -126,30 +73,12 @@ class Coordinator:
             self._progress.run = run.id
             if run.state == "failed":
                 raise rebuild_error(run.error or "the run has failed")
-            await self._recorder.load(run)
+            await self._state.recorder.load(run)
             if run.state == "open":
                 await self._train_or_fail(run)
-            return await read_with_retries(self._session, self._newest_saved, self._read_finished)
+            return await self._read_newest(self._read_finished)
         finally:
             await self._inputs.close()
-
-    def records(self) -> Mapping[str, Sequence[bytes]]:
-        return self._inputs.records()
-
-    def summaries_after(self, artifact: Artifact) -> bytes:
-        return self._check.to_store_with(artifact)
-
-    def on_saved(self, artifact: Artifact) -> None:
-        self._restarts.on_saved()
-        self._required_workers = None
-        self._check.on_saved(artifact)
-        self._progress.saved_step = artifact.step
-        self._progress.step = max(self._progress.step, artifact.step)  # The members' reports may lag.
-
-    def warn_once(self, topic: str, text: str) -> None:
-        if topic not in self._warned:
-            self._warned.add(topic)
-            self._tell(text)
 
     async def _find_run(self) -> Run:
         if self._call.ended_run:  # The inputs are not opened, since their files may have been deleted.
@@ -167,59 +96,44 @@ class Coordinator:
         spec, session = self._spec, self._session
         options = {"seed": str(spec.seed), "shuffle": str(spec.shuffle)}
         size, terms = (spec.workers, spec.slots_per_worker), await self._inputs.terms() | options
-        request = partial(
-            OpenRun,
-            session.caller,
-            self._call.index,
-            spec.name,
-            *size,
-            terms,
-            spec.resume,
-            min_workers=spec.min_workers,
-        )
+        request = OpenRun(session.caller, self._call.index, spec.name, *size, terms, spec.resume)
+        request.min_workers = spec.min_workers
         try:
-            return await session.leader.call(request())
+            return await session.leader.call(request)
         except OldRunError:
-            self._is_old = True
-            return await session.leader.call(request(await old_terms(self._inputs.training_plan) | options))
+            self._is_old, request.old_terms = True, await old_terms(self._inputs.training_plan) | options
+            return await session.leader.call(request)
 
     async def _train_or_fail(self, run: Run) -> None:
         session = self._session
         session.progress.gangs.append(self._progress)
-        session.on_new_leader.append(self._tell_new_leader)
+        session.on_new_leader.append(self._state.tell_new_leader)
         try:
             await self._train(run)
         except AlreadyFinishedError:
             await session.leader.call(FinishUnchanged(session.caller, run.id))
         except BaseException as error:
-            self._check.send()
+            self._state.check.send()
             cause = error if isinstance(error, Error) else GangFailedError(f"train was ended by {error!r}")
             with contextlib.suppress(Error, TimeoutError):
                 cancelled = isinstance(error, asyncio.CancelledError)
-                failing = session.leader.call(
-                    FailRun(session.caller, run.id, describe_error(cause), cancelled)
-                )
-                await asyncio.wait_for(failing, FAIL_RUN_TIMEOUT_S)
+                failing = FailRun(session.caller, run.id, describe_error(cause), cancelled)
+                await asyncio.wait_for(session.leader.call(failing), FAIL_RUN_TIMEOUT_S)
             raise
         finally:
             session.leader.notify(ReportProgress(session.caller, session.progress))
             session.progress.gangs.remove(self._progress)
-            session.on_new_leader.remove(self._tell_new_leader)
-
-    def _tell_new_leader(self) -> None:
-        self._recorder.tell_leader()
-        self._check.tell_again()
+            session.on_new_leader.remove(self._state.tell_new_leader)
 
     async def _train(self, run: Run) -> None:
-        self._session.workers.warm_up(self._spec.libraries, self._spec.slots_per_worker)
+        self._session.workers.warm_up(self._spec.member.libraries, self._spec.slots_per_worker)
         await self._unless_input_fails(self._prepare(run))
         code = self._spec.code
-        await self._check.load(run, code and code + self._inputs.validation_fingerprint)
+        await self._state.check.load(run, code and code + self._inputs.validation_fingerprint)
         number, loss = run.generations - 1, None
         while True:
-            placement = await self._unless_input_fails(
-                self._admit(max(number, self._mover.newest_generation))
-            )
+            after = max(number, self._mover.newest_generation)
+            placement = await self._unless_input_fails(self._admit(after))
             number, workers, start = placement.generation, len(placement.leases), None
             try:
                 start = await self._open_start(number, placement.saved)
@@ -235,38 +149,36 @@ class Coordinator:
             if loss.silent_pair:
                 self._session.health.note_broken_link(loss.silent_pair)
             if loss.checkpoint_unreadable:
-                await read_with_retries(self._session, self._newest_saved, CheckpointReader.verify)
-            await asyncio.sleep(self._restarts.on_lost(loss))
+                await self._read_newest(CheckpointReader.verify)
+            await asyncio.sleep(self._state.restarts.on_lost(loss))
 
     def _keep_saved_size(
         self, start: CheckpointReader | None, workers: int, error: ResumeError
     ) -> GenerationLostError:
-        """Another size was our choice, so it must not fail the run. Raises the error if it was not."""
+        """If Drumline chose a size that the saved state refuses, wait for the saved size. Else raise."""
         saved = len(start.manifest.ranks) if start else workers
         if saved == workers or not self._spec.min_workers <= saved <= self._spec.workers:
             raise error
-        self._required_workers = saved
-        self._tell(f"waits for room for {saved} workers, because {str(error).partition('. ')[0]}")
+        self._state.required_workers = saved
+        self._state.tell(f"waits for room for {saved} workers, because {str(error).partition('. ')[0]}")
         return GenerationLostError(f"it could not go on with {workers} workers")
 
     async def _prepare(self, run: Run) -> None:
         """Leave the gang's slots to batch work until its first rows are near."""
         position = Position()
         if run.saved:
-            position, records = await read_with_retries(
-                self._session, self._newest_saved, self._read_beginning
-            )
+            position, records = await self._read_newest(self._read_beginning)
             await self._inputs.close()
             if self._is_old and (plan := self._inputs.training_plan):
                 rules = Rules(self._spec.workers, self._spec.seed, self._spec.shuffle)
                 await check_rows(self._session, plan, f"check{self._call.index}", rules, records["data"])
             await self._inputs.open(records)
-            self._show_position(position, is_saved=True)
-            self._tell(f"resumes from step {position.step}")
+            self._state.show_position(position, is_saved=True)
+            self._state.tell(f"resumes from step {position.step}")
         elif initial := self._spec.initial:
             if isinstance(initial, Error):
                 raise initial
-            self._tell(f"starts from the tracked state of run {initial.run}")
+            self._state.tell(f"starts from the tracked state of run {initial.run}")
         self._inputs.resize(self._spec.workers, position)
         with self._session.waiting_for("the first rows to train on"):
             await self._inputs.near(position)
@@ -285,7 +197,7 @@ class Coordinator:
     async def _admit(self, after: int) -> Placement:
         session, timeout_s = self._session, self._spec.queue_timeout_s
         lent = bool(self._spec.plans)  # The tasks that make the gang's rows may be using those slots.
-        required = self._required_workers
+        required = self._state.required_workers
         sizes = required or self._spec.min_workers, required or self._spec.workers
         slots = sizes[0] * self._spec.slots_per_worker
         return await admit(session, self._progress.run, after, slots, timeout_s, lent, sizes)
@@ -303,61 +215,27 @@ class Coordinator:
     ) -> None:
         position = start.position_for(workers) if start else Position()
         is_resized, self._workers = workers != self._workers, workers
-        self._show_position(position, is_saved=start is not None)
-        self._recorder.rewind(self._progress.saved_step)
-        self._check.begin_generation(start.saved.artifact if start else None, workers)
+        self._state.show_position(position, is_saved=start is not None)
+        self._state.recorder.rewind(self._progress.saved_step)
+        self._state.check.begin_generation(start.saved.artifact if start else None, workers)
         self._inputs.resize(workers, position)
         if loss or is_resized:
             self._inputs.rewind(position)
         if loss:
-            self._tell(f"restarts from step {position.step}: {loss.reason}")
+            self._state.tell(f"restarts from step {position.step}: {loss.reason}")
         if is_resized:
-            self._tell(f"goes on with {workers} of its {self._spec.workers} workers")
+            self._state.tell(f"goes on with {workers} of its {self._spec.workers} workers")
         if start:
             self._name_lost_variables(start)
 
     def _name_lost_variables(self, start: CheckpointReader) -> None:
         lost = {name for rank in start.manifest.ranks if rank.carried for name in rank.carried.lost}
         if names := ", ".join(sorted(lost)):
-            self.warn_once(
+            self._state.warn_once(
                 names,
                 f"goes on without the state of {names}, which could not be saved. If that state matters, "
                 "track an object whose state_dict and load_state_dict save and restore it",
             )
-
-    def _show_position(self, position: Position, is_saved: bool) -> None:
-        progress = self._progress
-        progress.epoch, progress.step = position.epoch, position.step
-        progress.epochs = progress.epochs or position.epochs or 0
-        progress.saved_step = position.step if is_saved else None
-
-    def _make_generation(self, placement: Placement, start: CheckpointReader | None) -> Generation:
-        spec = self._spec
-        # The bits of a product can depend on the number of threads, so a run keeps that which it began with.
-        threads = start.manifest.ranks[0].threads if start else spec.slots_per_worker
-        member_spec = MemberSpec(
-            spec.function,
-            spec.libraries,
-            spec.seed,
-            spec.checkpoint_steps,
-            self.pace.interval_s,
-            self._inputs.tickets,
-            spec.deterministic,
-            min(threads, spec.slots_per_worker),
-            spec.initial if not start and isinstance(spec.initial, InitialState) else None,
-            reports_reads=self.files_read is not None,
-        )
-        return Generation(
-            self._session,
-            self,
-            self._recorder,
-            self._check,
-            placement,
-            start,
-            member_spec,
-            spec.member_class,
-            spec.step_timeout_s,
-        )
 
     async def _unless_input_fails(self, work: Awaitable[T]) -> T:
         task = asyncio.ensure_future(work)
@@ -371,16 +249,16 @@ class Coordinator:
             raise self._inputs.failed.result()
         return task.result()
 
-    async def _newest_saved(self) -> SavedCheckpoint:
-        run = await self._session.leader.call(GetRun(self._progress.run))
-        if run.saved is None:
-            raise DataLostError(f"the checkpoint of run {run.name or run.id} has been deleted")
-        return run.saved
+    async def _read_newest(self, read: Callable[[CheckpointReader], Awaitable[T]]) -> T:
+        async def find() -> SavedCheckpoint:
+            run = await self._session.leader.call(GetRun(self._progress.run))
+            if run.saved is None:
+                raise DataLostError(f"the checkpoint of run {run.name or run.id} has been deleted")
+            return run.saved
 
-    def _tell(self, text: str) -> None:
-        self._session.print("stderr", f"drumline: run {self._spec.name or self._progress.run} {text}")
+        return await read_with_retries(self._session, find, read)
 
     async def _read_finished(self, checkpoint: CheckpointReader) -> FinishedRun:
         values = [rank.value for rank in checkpoint.manifest.ranks if rank.value]
-        pieces = await checkpoint.read(digest for value in values for digest in value.digests())
-        return FinishedRun(checkpoint.saved.artifact, values, pieces, self._recorder.history)
+        pieces = await checkpoint.read(values)
+        return FinishedRun(checkpoint.saved.artifact, values, pieces, self._state.recorder.history)

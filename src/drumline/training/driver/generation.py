@@ -13,33 +13,21 @@ from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection
 from drumline.runtime.api import ActorHandle, exit_of, kill, remote
 from drumline.runtime.failures import in_one_line
-from drumline.runtime.session import Session
+from drumline.training import messages
 from drumline.training.checkpoints.reader import CheckpointReader
-from drumline.training.checkpoints.saver import Saver, SavingRun
+from drumline.training.checkpoints.saver import Saver
 from drumline.training.collectives.group import Peer
 from drumline.training.driver import generation_state as state
-from drumline.training.driver.recorder import Recorder
-from drumline.training.driver.replay_check import ReplayCheck
+from drumline.training.driver.run_state import RunState
 from drumline.training.driver.stalls import TICK_S
 from drumline.training.failures import GenerationLostError
-from drumline.training.messages import (
-    AwaitRollCall,
-    FilesRead,
-    FromMember,
-    Launch,
-    MemberMetrics,
-    MemberProgress,
-    MemberSpec,
-    Sender,
-    SnapshotTaken,
-    StepSummary,
-)
+from drumline.training.messages import Launch, MemberProgress, Sender, SnapshotTaken, StepSummary
 from drumline.training.move_messages import AwaitOrder, Paused, Probed
 
 OUTPUT_WAIT_S = 1.0
 
 MoveMessage = AwaitOrder | Probed | Paused | MemberProgress
-_NOTICES: tuple[type, ...] = (GenerationAborted, *FromMember.__subclasses__())
+_NOTICES: tuple[type, ...] = (GenerationAborted, *messages.FromMember.__subclasses__())
 
 
 class Generation:
@@ -48,25 +36,15 @@ class Generation:
     Until `show_in` is called it is on trial: its progress is not shown, and its steps must repeat exactly.
     """
 
-    def __init__(
-        self,
-        session: Session,
-        owner: SavingRun,
-        recorder: Recorder,
-        check: ReplayCheck,
-        placement: Placement,
-        start: CheckpointReader | None,
-        spec: MemberSpec,
-        member_class: type,
-        step_timeout_s: float | None,
-    ) -> None:
+    def __init__(self, owner: RunState, placement: Placement, start: CheckpointReader | None) -> None:
+        session = owner.session
         self.number = placement.generation
         self.nodes = nodes = [lease.node for lease in placement.leases]
         self._session, self._owner, self._leases = session, owner, placement.leases
-        self._start, self._spec, self._member_class = start, spec, member_class
+        self._start, self._spec = start, owner.member_spec(start)
         self._run, self._is_on_trial = placement.leases[0].pool, True
         self._progress = GangProgress(self._run, members=[MemberStatus(*each) for each in enumerate(nodes)])
-        self._state = state.GenerationState(nodes, step_timeout_s)
+        self._state = state.GenerationState(nodes, owner.spec.step_timeout_s)
         self._snapshot_group = f"{session.caller.job}/snapshots-{self._run}-{self.number}"
         self._saver = Saver(session, owner, nodes, self._snapshot_group)
         self._outcome: asyncio.Future[Artifact] = asyncio.get_running_loop().create_future()
@@ -74,7 +52,7 @@ class Generation:
         self._members: list[ActorHandle] = []
         self._tasks = BackgroundTasks(lambda error: self._handle(state.DriverFailed(error)))
         self._stall_shown = contextlib.ExitStack()
-        self._recorder, self._check = recorder, check
+        self._recorder, self._check = owner.recorder, owner.check
         self._trial_metrics: list[tuple[int, Mapping[str, bytes]]] = []
 
     async def run(self, on_move_message: Callable[[MoveMessage], object], trial_steps: int) -> Artifact:
@@ -85,7 +63,8 @@ class Generation:
         output_wait_s = OUTPUT_WAIT_S
         try:
             key, libraries, threads = os.urandom(32), self._spec.libraries, self._spec.threads
-            member = remote(self._member_class).options(inline=True, preload=libraries, threads=threads)
+            member = remote(self._owner.spec.member_class)
+            member = member.options(inline=True, preload=libraries, threads=threads)
             for rank, lease in enumerate(self._leases):
                 placed = member.options(lease=lease, label=f"rank {rank}")
                 self._members.append(placed.remote(key))
@@ -159,16 +138,9 @@ class Generation:
     async def _run_member(self, rank: int, peers: list[Peer]) -> None:
         sender = Sender(self._run, self.number, rank)
         resumption = self._start.resumption(rank, len(peers)) if self._start else None
-        launch = Launch(
-            sender,
-            self._spec,
-            self._session.address,
-            peers,
-            self._snapshot_group,
-            resumption,
-            self._trial_steps,
-        )
-        with contextlib.suppress(ActorDiedError):  # Its exit says more.
+        driver, group = self._session.address, self._snapshot_group
+        launch = Launch(sender, self._spec, driver, peers, group, resumption, self._trial_steps)
+        with contextlib.suppress(ActorDiedError):  # `_follow_member` reports why.
             self._handle(await self._members[rank].run.remote(launch))
 
     async def _save(self) -> None:
@@ -191,44 +163,28 @@ class Generation:
                     for ended in list(map(exit_of, self._members)):
                         await ended
 
-    def _on_message(
-        self,
-        _: Connection,
-        message: state.Event
-        | SnapshotTaken
-        | StepSummary
-        | MemberMetrics
-        | MoveMessage
-        | AwaitRollCall
-        | FilesRead,
-    ) -> object:
-        if isinstance(message, AwaitRollCall):
-            return self._await_roll_call()
-        if isinstance(message, SnapshotTaken):
-            return self._on_snapshot(message)
-        if isinstance(message, StepSummary):
-            self._on_summary(message)
-            return None
-        if isinstance(message, FilesRead):
-            if self._owner.files_read is not None:
-                self._owner.files_read.update(message.paths)
-            return None
-        if isinstance(message, MemberMetrics):
-            self._record(message)
-            return None
-        if isinstance(message, AwaitOrder | Probed | Paused):
-            return self._on_move_message(message)
-        if isinstance(message, MemberProgress):
-            self._show_progress(message)
-            self._on_move_message(message)
+    def _on_message(self, _: Connection, message: state.Event) -> object:
+        match message:
+            case messages.AwaitRollCall():
+                return self._tasks.spawn(self._await_roll_call())
+            case SnapshotTaken():
+                return self._on_snapshot(message)
+            case AwaitOrder() | Probed() | Paused():
+                return self._on_move_message(message)
+            case StepSummary():
+                self._on_summary(message)
+            case messages.FilesRead() if (files := self._owner.call.files_read) is not None:
+                files.update(message.paths)
+            case messages.MemberMetrics():
+                self._record(message)
+            case MemberProgress():
+                self._show_progress(message)
+                self._on_move_message(message)
         self._handle(message)
         return None
 
-    def _await_roll_call(self) -> asyncio.Task[None]:
-        async def called() -> None:
-            await self._roll_called.wait()
-
-        return self._tasks.spawn(called())
+    async def _await_roll_call(self) -> None:
+        await self._roll_called.wait()
 
     def _on_summary(self, summary: StepSummary) -> None:
         if not self._is_on_trial:
@@ -268,7 +224,7 @@ class Generation:
             self._recorder.measure_speed(report)
         self._record(report)
 
-    def _record(self, report: MemberProgress | MemberMetrics) -> None:
+    def _record(self, report: MemberProgress | messages.MemberMetrics) -> None:
         if self._is_on_trial:
             self._trial_metrics.append((report.sender.rank, report.metrics))
         else:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any
@@ -10,14 +10,13 @@ from typing import Any
 from drumline.errors import Error
 from drumline.protocol.control_messages import AbortGeneration, AdmitGang, Placement
 from drumline.protocol.move_messages import BeginTrial, Diagnosis, ExplainStay, FinishMove, PlanMove
-from drumline.protocol.status_messages import GangProgress
 from drumline.protocol.types import Artifact
 from drumline.rpc.background import BackgroundTasks
 from drumline.runtime.groups import admission
-from drumline.runtime.session import Session
 from drumline.training.checkpoints.reader import CheckpointReader, open_checkpoint
 from drumline.training.driver.generation import Generation, MoveMessage
 from drumline.training.driver.moves import state
+from drumline.training.driver.run_state import RunState
 from drumline.training.failures import GenerationLostError
 from drumline.training.move_messages import AwaitOrder, Compare, Paused, Probe
 
@@ -51,16 +50,9 @@ class Mover:
     Whatever goes wrong with a trial ends only the trial.
     """
 
-    def __init__(
-        self,
-        session: Session,
-        progress: GangProgress,
-        make_generation: Callable[[Placement, CheckpointReader | None], Generation],
-        tell: Callable[[str], None],
-    ) -> None:
+    def __init__(self, run: RunState) -> None:
         self.newest_generation = -1
-        self._session, self._progress = session, progress
-        self._make_generation, self._tell = make_generation, tell
+        self._run, self._session, self._progress = run, run.session, run.progress
         self._state = state.MoveState()
         self._is_lent = self._has_explained_stay = False
         self._running: _Started | None = None
@@ -91,7 +83,7 @@ class Mover:
 
     def _start(self, placement: Placement, start: CheckpointReader | None, trial_steps: int) -> _Started:
         self.newest_generation = placement.generation
-        generation = self._make_generation(placement, start)
+        generation = Generation(self._run, placement, start)
         generation.lend(self._is_lent)
         running = generation.run(lambda message: self._on_message(started, message), trial_steps)
         started = _Started(generation, self._tasks.spawn(running, is_awaited=True))
@@ -197,7 +189,7 @@ class Mover:
         old.task.cancel()
         new.generation.show_in(self._progress)
         self._progress.move = f"moved {reason}"
-        self._tell(self._progress.move)
+        self._run.tell(self._progress.move)
         self._handle(state.Switched())
 
     def _explain_stay(self, reason: str) -> None:
@@ -205,4 +197,4 @@ class Mover:
         self._session.leader.notify(ExplainStay(self._session.caller, self._progress.run, reason))
         if not self._has_explained_stay:
             self._has_explained_stay = True
-            self._tell(self._progress.move)
+            self._run.tell(self._progress.move)

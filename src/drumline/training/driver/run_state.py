@@ -1,0 +1,113 @@
+"""The arguments of one `train` call, and the driver's state that outlives each generation."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from drumline.data.block_stream import Plan
+from drumline.errors import Error
+from drumline.protocol.status_messages import GangProgress
+from drumline.protocol.types import Artifact
+from drumline.runtime.session import Session
+from drumline.training.checkpoints.format import Position
+from drumline.training.checkpoints.pace import CheckpointPace
+from drumline.training.checkpoints.reader import CheckpointReader
+from drumline.training.driver.inputs import Inputs
+from drumline.training.driver.recorder import Recorder
+from drumline.training.driver.replay_check import ReplayCheck
+from drumline.training.failures import (
+    Restarts,
+)
+from drumline.training.messages import InitialState, MemberSpec
+
+
+@dataclass(frozen=True)
+class TrainSpec:
+    """The checked arguments of `train`."""
+
+    member_class: type  # The actor that runs `member.function`.
+    member: MemberSpec
+    code: str | None  # The function's digest, by which a resume knows whether the steps must repeat.
+    plans: dict[str, Plan]
+    workers: int
+    slots_per_worker: int
+    name: str | None
+    seed: int
+    shuffle: bool
+    checkpoint_s: float | None
+    max_restarts: int
+    queue_timeout_s: float | None
+    step_timeout_s: float | None
+    resume: bool
+    min_workers: int
+    init_from: str | None
+    # An error counts only if the state is needed, which it is not once the run has saved a checkpoint.
+    initial: InitialState | Error | None
+
+
+@dataclass(frozen=True)
+class TrainCall:
+    """A call's number in its job, and its run if that ended in an earlier attempt of the program."""
+
+    index: int
+    ended_run: str | None = None
+    files_read: set[str] | None = None  # If given, it gets the paths that the function opens.
+
+
+class RunState:
+    """Shared by the coordinator, the mover, and each generation and its saver."""
+
+    def __init__(self, session: Session, call: TrainCall, spec: TrainSpec) -> None:
+        self.session, self.call, self.spec = session, call, spec
+        self.pace, self.restarts = CheckpointPace(spec.checkpoint_s), Restarts(spec.max_restarts)
+        self.check = ReplayCheck(session, self.warn_once)
+        self.progress = GangProgress("", spec.name)
+        self.inputs = Inputs(session, f"train{call.index}", spec.plans, spec.workers, spec.seed, spec.shuffle)
+        self.recorder = Recorder(session, self.progress, self.inputs, self.warn_once)
+        self.required_workers: int | None = None  # Set if the saved state has refused another size.
+        self._warned: set[str] = set()
+
+    def member_spec(self, start: CheckpointReader | None) -> MemberSpec:
+        spec = self.spec
+        # The bits of a product can depend on the number of threads, so a run keeps that which it began with.
+        threads = start.manifest.ranks[0].threads if start else spec.slots_per_worker
+        return replace(
+            spec.member,
+            first_checkpoint_s=self.pace.interval_s,
+            tickets=self.inputs.tickets,
+            threads=min(threads, spec.slots_per_worker),
+            initial=spec.initial if not start and isinstance(spec.initial, InitialState) else None,
+            reports_reads=self.call.files_read is not None,
+        )
+
+    def records(self) -> Mapping[str, Sequence[bytes]]:
+        return self.inputs.records()
+
+    def summaries_after(self, artifact: Artifact) -> bytes:
+        return self.check.to_store_with(artifact)
+
+    def on_saved(self, artifact: Artifact) -> None:
+        self.restarts.on_saved()
+        self.required_workers = None
+        self.check.on_saved(artifact)
+        self.progress.saved_step = artifact.step
+        self.progress.step = max(self.progress.step, artifact.step)  # The members' reports may lag.
+
+    def tell(self, text: str) -> None:
+        self.session.print("stderr", f"drumline: run {self.spec.name or self.progress.run} {text}")
+
+    def warn_once(self, topic: str, text: str) -> None:
+        if topic not in self._warned:
+            self._warned.add(topic)
+            self.tell(text)
+
+    def tell_new_leader(self) -> None:
+        self.recorder.tell_leader()
+        self.check.tell_again()
+
+    def show_position(self, position: Position, is_saved: bool) -> None:
+        progress = self.progress
+        progress.epoch, progress.step = position.epoch, position.step
+        progress.epochs = progress.epochs or position.epochs or 0
+        progress.saved_step = position.step if is_saved else None
