@@ -53,8 +53,9 @@ not those of Polars, `torch.save` or a shell command. Only the hook and the last
 | Stay if `/proc/self/io` shows that the first members wrote in set-up | It counts a harmless append, and misses a removal, or a write that happens only once the file exists |
 | **A seccomp filter that asks a supervisor** | Chosen. It sees each call with its path, in children too, and the supervisor can start to allow everything |
 
-The supervisor is a process. A thread would never answer a library that opens its file with the GIL held. The Arm call
-numbers have not been run.
+The supervisor is a process. A thread would never answer a library that opens its file with the GIL held. It starts
+in 0.04 s and has 6.5 MB of its own. After the move, opening a file for writing takes 15 to 24 µs instead of 3.5 µs, over five
+runs of 2,000 calls on a busy host. The Arm call numbers have not been run.
 
 ## When to move
 

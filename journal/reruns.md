@@ -86,7 +86,8 @@ An unfinished run needs only the loops' counters to agree, since a program does 
 ended needs the rest too. Its files are digested as the call returns: a program that died before that never saw the result.
 
 A changed file counts only if this attempt changed it. Otherwise a program that starts from `model.pt` and saves its result
-there would train a second time, on its own result.
+there would train a second time, on its own result. Only the members of submitted programs get the hook. It made a call of `id` take
+0.18 to 0.36 µs instead of 0.08 µs, on a busy host.
 
 For a write in place, both mistakes give wrong rows, so there is no safe side. In `for column, mean in means.items()`, the
 second attempt computes other means from rows that are already centred, and the round only looks new. So a round is new only
