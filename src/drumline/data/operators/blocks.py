@@ -83,6 +83,8 @@ class BlockRef(Struct, frozen=True, array_like=True, gc=False):
 
 @dataclass(frozen=True)
 class ReadBlocks:
+    """Reads stored blocks, or runs of their rows, in order and with the stage's common schema."""
+
     group: str
     schema: pl.Schema | None
     keep_frames: bool

@@ -29,9 +29,8 @@ class Expand:
     whole_keys: tuple[str, ...]  # Rows that are equal in these stay in one part.
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        return Fused((self.operation,))(
-            context, flat_map(lambda frame: handed_over(self._parts(frame)), frames)
-        )
+        parts = flat_map(lambda frame: handed_over(self._parts(frame)), frames)
+        return Fused((self.operation,))(context, parts)
 
     def _parts(self, frame: pl.DataFrame) -> list[pl.DataFrame]:
         with contextlib.suppress(pl.exceptions.PolarsError):  # The operation itself will raise it.

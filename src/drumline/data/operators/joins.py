@@ -284,6 +284,8 @@ def either_fits(pair: Sequence[ReducerInput]) -> bool:
 
 @dataclass(frozen=True)
 class ShuffleJoin:
+    """Joins one range of buckets of both sides. It holds only a few frames, however large a key is."""
+
     spec: JoinSpec
     sides: tuple[Shuffled, Shuffled]
 

@@ -15,7 +15,6 @@ from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.keys import key_codes
 from drumline.data.operators.lookup import KeyFilter, KeyIndex, as_mask
 from drumline.data.operators.steps import collect
-from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
 
 KEY_TYPES = {pl.Int8(), pl.Int16(), pl.Int32(), pl.Int64(), pl.UInt8(), pl.UInt16(), pl.UInt32()}
@@ -24,18 +23,12 @@ ROW_BYTES = 16  # A word and its place.
 _FLAGS_PER_KEY = 32  # A frame with a wider range than this for each key is not packed.
 
 
-@dataclass(frozen=True)
-class MakeKeyFilter:
+def make_key_filter(keys: tuple[str, ...], rows: int, context: Context, frames: Frames) -> Frames:
     """One frame, with the words of a filter that these keys pass."""
-
-    keys: tuple[str, ...]
-    rows: int
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        made = KeyFilter.for_keys(self.rows)
-        for frame in frames:
-            made.add(key_codes([frame[name] for name in self.keys]))
-        yield pl.DataFrame({"words": made.bitmap})
+    made = KeyFilter.for_keys(rows)
+    for frame in frames:
+        made.add(key_codes([frame[name] for name in keys]))
+    yield pl.DataFrame({"words": made.bitmap})
 
 
 @dataclass(frozen=True)
@@ -58,36 +51,27 @@ class ApplyKeyFilter:
             yield frame if len(rows) == frame.height else frame.filter(as_mask(frame.height, rows))
 
 
-@dataclass(frozen=True)
-class NoteRange:
+def note_range(key: str, context: Context, frames: Frames) -> None:
     """A sink that stores nothing. Its part's layout has each frame's least and greatest key."""
-
-    key: str
-
-    def __call__(self, context: Context, frames: Frames) -> None:
-        rows, ends = 0, list[object]()
-        for keys in (frame[self.key] for frame in frames):
-            rows, ends = rows + len(keys), [*ends, keys.min(), keys.max()]
-        layout = " ".join(str(end) for end in ends if end is not None)
-        context.parts.append(Part(rows, 0, "", b"", layout=layout.encode()))
+    rows, ends = 0, list[object]()
+    for keys in (frame[key] for frame in frames):
+        rows, ends = rows + len(keys), [*ends, keys.min(), keys.max()]
+    layout = " ".join(str(end) for end in ends if end is not None)
+    context.note(rows, layout.encode())
 
 
-@dataclass(frozen=True)
-class ToWords:
-    key: str
-
-    def __call__(self, context: Context, frames: Frames) -> Frames:
-        for batch in batched(frames, sizes.FRAME_BYTES):  # The more keys at once, the more share a word.
-            keys = pl.concat(frame[self.key] for frame in batch).drop_nulls().cast(pl.Int64).to_numpy()
-            first, last = (int(keys.min()) >> _SHIFT, int(keys.max()) >> _SHIFT) if len(keys) else (0, -1)
-            if (count := (last - first + 1) * WORD_BITS) > _FLAGS_PER_KEY * len(keys):
-                places, words = keys >> _SHIFT, np.uint64(1) << (keys % WORD_BITS).view(np.uint64)
-            else:
-                flags = np.zeros(count, np.bool_)
-                flags[keys - (first << _SHIFT)] = True
-                words = np.packbits(flags, bitorder="little").view("<u8")
-                places, words = (used := np.flatnonzero(words)) + first, words.take(used)
-            yield pl.DataFrame({"place": places, "word": words})
+def to_words(key: str, context: Context, frames: Frames) -> Frames:
+    for batch in batched(frames, sizes.FRAME_BYTES):  # The more keys at once, the more share a word.
+        keys = pl.concat(frame[key] for frame in batch).drop_nulls().cast(pl.Int64).to_numpy()
+        first, last = (int(keys.min()) >> _SHIFT, int(keys.max()) >> _SHIFT) if len(keys) else (0, -1)
+        if (count := (last - first + 1) * WORD_BITS) > _FLAGS_PER_KEY * len(keys):
+            places, words = keys >> _SHIFT, np.uint64(1) << (keys % WORD_BITS).view(np.uint64)
+        else:
+            flags = np.zeros(count, np.bool_)
+            flags[keys - (first << _SHIFT)] = True
+            words = np.packbits(flags, bitorder="little").view("<u8")
+            places, words = (used := np.flatnonzero(words)) + first, words.take(used)
+        yield pl.DataFrame({"place": places, "word": words})
 
 
 def merge_words(context: Context, frames: Frames) -> Frames:

@@ -22,6 +22,8 @@ SAMPLES_PER_BUCKET = 64
 
 @dataclass(frozen=True)
 class SortOrder:
+    """A total order of rows: by the keys, and then by row number."""
+
     by: tuple[str, ...]
     descending: tuple[bool, ...]
     nulls_last: tuple[bool, ...]

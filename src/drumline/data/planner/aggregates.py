@@ -57,7 +57,8 @@ def split(
 ) -> Halves | None:
     """None if any aggregate cannot be split. Some, such as means, can be only if the schema is known.
 
-    With `combines_more`, means of decimals and times are split, and `by_passes` kinds hold back no others.
+    With `combines_more`, means of decimals and times are split too, and a quantile or distinct count passes
+    on lists of its values, so that the aggregates beside it can still be split.
     """
     splitter = _Splitter(schema, may_reread, may_select, combines_more)
     try:
@@ -137,6 +138,11 @@ def _flattened(lists: pl.Expr) -> pl.Expr:
 
 
 class _Splitter:
+    """Rewrites aggregates into merges, and gathers the `partials` and `by_passes` columns that those read.
+
+    A partial that several aggregates need is computed once. What it cannot split raises `_IndivisibleError`.
+    """
+
     def __init__(
         self, schema: pl.Schema | None, may_reread: bool, may_select: bool, combines_more: bool
     ) -> None:
@@ -351,12 +357,8 @@ class _Splitter:
     def _type_of(self, expression: pl.Expr) -> pl.DataType:
         if self._schema is None:
             raise _IndivisibleError
-        return (
-            pl.LazyFrame(schema=narrowed(self._schema, expression))
-            .select(expression)
-            .collect_schema()
-            .dtypes()[0]
-        )
+        rows = pl.LazyFrame(schema=narrowed(self._schema, expression))
+        return rows.select(expression).collect_schema().dtypes()[0]
 
     def _values(self, node: Tree) -> pl.Expr:
         """An aggregate's operand. Each of its values must come from one row."""

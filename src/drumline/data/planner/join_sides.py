@@ -92,7 +92,7 @@ class SideReducer:
         ):
             only_keys = steps.Operation("join", partial(steps.select_names, keys))
             stored = await self.planner.store("keys", flows[side].fuse(None, only_keys, schema=None))
-        making = stored.as_one().then("key filter", key_sets.MakeKeyFilter(keys, stored.rows))
+        making = stored.as_one().then("key filter", partial(key_sets.make_key_filter, keys, stored.rows))
         words, needs = await self.planner.broadcast(making, "key filter")
         step = key_sets.ApplyKeyFilter(self.spec.keys[1 - side], words)
         tested = tested_in_scans(flows[1 - side], step, step.keys)
@@ -124,13 +124,13 @@ class SideReducer:
         if not self.planner.choose("samples range", self._may_use_key_set(flows)):
             return None
         [key] = self.spec.keys[RIGHT]
-        parts = await self._sample("range sample", right, key_sets.NoteRange(key))
+        parts = await self._sample("range sample", right, partial(key_sets.note_range, key))
         ends, rows = [int(end) for part, _ in parts for end in part.layout.split()] or [0], _rows(parts)
         # At worst, every frame has keys from the whole range.
         frames = right.partitions * (1 + 8 * rows // right.partitions // sizes.FRAME_BYTES)
         merged_bytes = (max(ends) - min(ends)) // key_sets.WORD_BITS * key_sets.ROW_BYTES
         size, limit = frames * merged_bytes, min(2 * rows, sizes.BROADCAST_BYTES)
-        words = right.then("key set", key_sets.ToWords(key), schema=None)
+        words = right.then("key set", partial(key_sets.to_words, key), schema=None)
         if self.planner.choose(
             "samples words", merged_bytes < min(limit, sizes.BLOCK_BYTES) and size >= limit
         ):

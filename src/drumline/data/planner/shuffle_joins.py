@@ -39,6 +39,8 @@ async def shuffle_join(planner: NodePlanner, spec: joins.JoinSpec, flows: list[F
 
 @dataclass(frozen=True)
 class _Reducers:
+    """Cuts two shuffled sides into reduce tasks, and gives skewed buckets several."""
+
     planner: NodePlanner
     spec: joins.JoinSpec
     shuffles: list[Shuffle]
