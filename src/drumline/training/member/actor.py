@@ -59,7 +59,7 @@ class Member:
             seed_generators(launch.spec.seed, rank, launch.spec.tickets.get("data"))
             tracker.call_from(sys._getframe())
             value = function(Gang(launch, group, tracker, steps))
-            final = snapshots.take_final(steps.finish(value), steps.epoch_rows, value)
+            final = snapshots.copy(steps.finish(value), steps.epoch_rows, value)
         except BaseException as error:
             orders.check_denied_writes()
             if steps.takeover:

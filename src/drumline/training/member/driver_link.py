@@ -4,7 +4,8 @@ import contextlib
 import os
 import select
 import sys
-from typing import NoReturn
+from collections.abc import Callable
+from typing import Any, NoReturn, TypeVar
 
 from drumline.errors import Error
 from drumline.protocol.store_messages import UnreadableError
@@ -13,6 +14,8 @@ from drumline.rpc.frames import ConnectionLostError, FencedError, Request
 from drumline.training.collectives.group import PeerLostError
 from drumline.training.failures import describe_error
 from drumline.training.messages import MemberCutOff, MemberFailed, Sender
+
+T = TypeVar("T")
 
 
 class DriverLink:
@@ -25,6 +28,12 @@ class DriverLink:
             self.channel.notify(message)
         except ConnectionLostError:
             self.halt()
+
+    def guarded(self, work: Callable[..., T], *arguments: Any) -> T:
+        try:
+            return work(*arguments)
+        except Error as error:
+            self.halt_for(error)
 
     def halt_for(self, error: Error) -> NoReturn:
         """Report Drumline's own error without raising it: user code could catch it and train on."""

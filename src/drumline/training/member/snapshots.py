@@ -5,7 +5,6 @@ import time
 
 from msgspec.structs import replace
 
-from drumline.errors import Error
 from drumline.protocol.node_messages import Part
 from drumline.protocol.store_messages import Keep
 from drumline.rpc.idle import is_readable
@@ -21,6 +20,8 @@ POLL_INTERVAL_S = 0.02
 
 
 class Snapshots:
+    """Owns a member's snapshots until the driver has them. Only rank 0 keeps the time between them."""
+
     def __init__(
         self, launch: Launch, link: DriverLink, group: CollectiveGroup, store: Store, tracker: Tracker
     ) -> None:
@@ -50,19 +51,10 @@ class Snapshots:
 
     def take(self, position: Position, rows: int) -> None:
         self.await_answer()
-        snapshot = self._copy(position, rows, NO_VALUE)
-        try:
-            if self._paces:
-                self._unanswered = self._link.channel.begin(snapshot)
-            else:
-                self._link.channel.notify(snapshot)
-        except Error as error:
-            self._link.halt_for(error)
+        send = self._link.channel.begin if self._paces else self._link.channel.notify
+        self._unanswered = self._link.guarded(send, self.copy(position, rows))
         self._taken_at = time.monotonic()
         self._schedule()
-
-    def take_final(self, position: Position, rows: int, value: object) -> SnapshotTaken:
-        return self._copy(position, rows, value)
 
     def _schedule(self) -> None:
         if self._paces and not self.every_steps:
@@ -72,25 +64,19 @@ class Snapshots:
     def await_answer(self) -> None:
         """Blocks rank 0 until its last snapshot has been saved or given up."""
         if self._unanswered is not None:
-            try:
-                self._interval_s = self._link.channel.finish(SnapshotTaken, self._unanswered)
-            except Error as error:
-                self._link.halt_for(error)
+            self._interval_s = self._link.guarded(self._link.channel.finish, SnapshotTaken, self._unanswered)
             self._unanswered = None
             self._schedule()
 
-    def _copy(self, position: Position, rows: int, value: object) -> SnapshotTaken:
+    def copy(self, position: Position, rows: int, value: object = NO_VALUE) -> SnapshotTaken:
         began, tracker = time.monotonic(), self._tracker
         self._serial += 1
         state, pieces = tracker.capture(value, in_epoch=position.batch is not None)
         state = replace(state, threads=self._threads, rows=rows)
         has_obstacle = bool(value is NO_VALUE and state.carried and state.carried.obstacle)
         waited_s = self._group.waited_s
-        try:
-            uploads = self._share_out(pieces, has_obstacle)
-            parts = [self._place(upload, pieces[upload.digest]) for upload in uploads or ()]
-        except Error as error:
-            self._link.halt_for(error)
+        uploads = self._link.guarded(self._share_out, pieces, has_obstacle)
+        parts = [self._link.guarded(self._place, upload, pieces[upload.digest]) for upload in uploads or ()]
         waited_s = self._group.waited_s - waited_s
         times = time.monotonic() - began - waited_s, waited_s
         self.is_put_off = uploads is None and position.batch is not None

@@ -6,7 +6,7 @@ from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
 from time import monotonic
 from types import FrameType
-from typing import Any, NoReturn, TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -130,6 +130,7 @@ class StepController:
             tracker.take_over = self.takeover.restore
         self.batch_rows: int | None = None
         self.is_validating = False
+        self.guarded, self.halt_for = link.guarded, link.halt_for
         self.reporter = Reporter(link, group)
         self.loaders = {name: Loader(ticket, group.rank) for name, ticket in launch.spec.tickets.items()}
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
@@ -140,9 +141,9 @@ class StepController:
         self._epoch: Epoch | None = None
         self._epochs_called = False
         self._epochs_iterator: Callable[[], object] = lambda: None
-        self._had_finished = bool(launch.resumption and launch.resumption.saved.artifact.final)
+        self._had_finished = bool(resumption and resumption.saved.artifact.final)
         self._summariser = Summariser(link, tracker, launch.spec.deterministic)
-        if launch.resumption:
+        if resumption:
             self._summariser.begin_at(start.step)
             orders.at_checkpoint(start)
         tracker.carrier.epoch_index = lambda obj: obj.index if isinstance(obj, Epoch) else None
@@ -181,15 +182,6 @@ class StepController:
 
     def wait_for(self, call: Future[T]) -> T:
         return self.guarded(lambda: self._group.background.wait(call))
-
-    def guarded(self, work: Callable[..., T], *arguments: Any) -> T:
-        try:
-            return work(*arguments)
-        except Error as error:
-            self._link.halt_for(error)
-
-    def halt_for(self, error: Error) -> NoReturn:
-        self._link.halt_for(error)
 
     def on_reduced(self, result: np.ndarray) -> None:
         if self._is_summarised():
