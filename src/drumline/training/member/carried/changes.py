@@ -98,6 +98,8 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             return None
         if (node := self._nodes.get(id(obj))) and node.kind != "link" and id(obj) not in self._replaced:
             return "path", pickle.dumps(node.path)
+        if type(obj) in (tuple, list, dict):  # Most calls are for these, so they skip the tests below.
+            return None
         if seen := self._seen.get(id(obj)):
             return seen[1]
         kind = kind_of(obj)
