@@ -88,3 +88,27 @@ three loops that lost state in silence.
 - **A `queue.Queue`.** Its locks cannot be pickled, so the whole queue was left out like a log writer. Its attributes are now looked into.
 - **A running `hashlib` hash.** Its state cannot be read at all. A hash that has moved is now an obstacle, like a generator, so the loop
   starts from step 0 and says why.
+
+## The check after a resume
+
+The summaries first lived only in the driver, so hidden state went unnoticed after `resume=True` and after a submitted
+program started again. They cannot lie in the checkpoint itself, since they describe the steps that follow it. Only the
+last of these options was built.
+
+| Option | Why not |
+|---|---|
+| Hold the checkpoint back for three steps | Slow steps would delay every save, and a loss would cost more work |
+| A second artifact on the holders | It needs its own copies, fsyncs, commit and pruning |
+| **A record of the controller, sent with the commit** | Chosen |
+
+Quick steps have ended before the two holders have answered, so their summaries share the commit's write. Those that come
+later are sent after 50 ms, which is what a killed driver can lose. The record covers at most 8 ranks and 12 arrays, because an
+all-reduce spreads one rank's difference to the rest. Members do nothing new. With six arrays that are equal on all ranks, the
+record takes 6.6 KB for 2 ranks and 7.9 KB for 1,024, and the driver spends 0.15 and 0.57 ms of CPU time on it for each checkpoint
+(the least of 50 runs).
+
+A resume may rightly give other steps, since `fn` may be edited. So a difference stops the run only if the digest of `fn`, with
+the values that it refers to, is the same. That digest cannot tell `args.resume` from `args.rate`. With another digest the
+steps are therefore still compared, and a difference is printed.
+
+[The order of sets](set-order.md) has a page of its own.
