@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from drumline.control import schema
 from drumline.control.outbox import Outbox
-from drumline.control.schema import MetricsRecord, ProgressRecord, StagesRecord
+from drumline.control.schema import MetricsRecord, ProgressRecord, StagesRecord, SummariesRecord
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, StageProgress
 
@@ -30,13 +30,6 @@ class _ArchivedRun:
     changed_from: int | None = None  # The lowest step at which `metrics` differs from the log.
     stored_at: float = 0
     has_ended: bool = False
-
-
-class SummariesRecord(schema.Record):
-    """Of the steps after the checkpoint that the run with this id saved."""
-
-    folder = "summaries"
-    summaries: bytes
 
 
 class Archive:

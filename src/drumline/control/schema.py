@@ -126,6 +126,13 @@ class MetricsRecord(Record):
     change: MetricHistory
 
 
+class SummariesRecord(Record):
+    """Of the steps after the checkpoint that the run with this id saved."""
+
+    folder = "summaries"
+    summaries: bytes
+
+
 class StagesRecord(Record):
     """Of the job with this id."""
 
