@@ -60,3 +60,40 @@ A group is a run without checkpoints. A record of its own would have been a new 
 
 We expected the source to shrink, and it grew. This step deleted 1,100 lines and added 1,480: the public calls and their checks, a
 generation's events and instructions as types, and the imports of smaller files.
+
+## One of each other concept
+
+A second pass went through `storage`, `rpc`, `protocol`, `node` and `runtime`.
+
+- **Tasks.** A global `spawn` kept tasks alive, but for most of them nobody read the error, and several classes kept lists of their own
+  to cancel. `BackgroundTasks` replaces both. `asyncio.TaskGroup` did not fit: our tasks last as long as an object, not a block, and one
+  failed probe must not cancel its siblings. A failure that nobody awaits is logged at once. We did not make it end the job, since a
+  closed stderr under the progress display would then end a training run. Request handlers are still not cancelled before their loop
+  ends, because a reservation in the store must not be abandoned halfway.
+- **Wire ids.** An id was a hash of the class's name. A decorator or an attribute would add a line to each of about a hundred messages,
+  and msgspec's own `tag` would add bytes to each body. A class keyword costs neither, and needs a metaclass and so msgspec 0.20.
+  `FindLeader` and `GetReport` keep their old ids, because processes of different releases exchange them.
+- **Reads.** Buckets, indexes and ranges share one path, which reads in place or over a socket. The node's fetcher stays: it fills the
+  arena from an event loop, while the reader blocks and fills the caller's own memory. They share the socket cache, the grouping by
+  source and the decoding of replies.
+- **Retries.** Loops with a fixed pause use `rpc/retry.py`. Those that back off, count tries or wait for something else as well keep
+  their own form.
+
+Three things still exist twice. A worker deletes its own temporary objects directly, and the driver through its collector. The controller
+does not use `Routes`, because its state machine decides when each reply leaves. An executor returns Drumline's errors as pickled values.
+
+We took the CPU time of one process before and after, in turn, three times each, on eight cores of a busy host. For tasks that process is
+the driver, and for reads it is the client together with eight stores that hold 24 objects.
+
+| Microseconds of CPU | Before | After |
+|---|---|---|
+| A task, one at a time | 96, 127, 135 | 133, 127, 103 |
+| A task, 2,000 at a time | 10.3, 10.6, 11.4 | 7.7, 10.1, 12.2 |
+| A read of buckets | 1,410, 1,279, 1,576 | 1,349, 1,462, 1,487 |
+| A read of ranges | 1,310, 1,331, 1,223 | 957, 1,152, 1,013 |
+| A gather | 1,583, 1,592, 1,661 | 1,133, 1,708, 1,736 |
+
+No path is clearly dearer, but this much noise would hide a change of 10%.
+
+We aimed at 600 fewer lines, and got about 45. The helpers for tasks and retries cost a little more than the lists and loops that they
+replaced, and a scan for names, fields and attributes that nothing reads found one: a digest of each actor's arguments.

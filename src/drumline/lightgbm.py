@@ -55,13 +55,13 @@ def train(
     settled, objective = _settle(params, gang.size), None
     if callable(settled.get("objective")):
         objective, settled["objective"] = settled["objective"], "none"
-    trainer = _Trainer(gang, settled, train_set, dict(zip(names, valid_sets, strict=True)))
+    trainer = _LightGBMTrainer(gang, settled, train_set, dict(zip(names, valid_sets, strict=True)))
     return boost(gang, trainer, num_boost_round, early_stopping_rounds, objective, feval)
 
 
 def load_booster(checkpoint: Checkpoint) -> lgb.Booster:
     """The model in a checkpoint from `dl.load_checkpoint`, as `train` would return it."""
-    return _Trainer.load(Saved.of(checkpoint, _Trainer.library))
+    return _LightGBMTrainer.load(Saved.of(checkpoint, _LightGBMTrainer.library))
 
 
 def _settle(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
@@ -84,7 +84,7 @@ def _settle(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
     return {"verbosity": -1} | settled
 
 
-class _Trainer:
+class _LightGBMTrainer:
     library = "lightgbm"
 
     def __init__(

@@ -69,16 +69,16 @@ def train(
             raise ValueError(
                 "the ranks' bins differ: call drumline.xgboost.connect(gang) before making a QuantileDMatrix"
             )
-    trainer = _Trainer(params, dtrain, evals, maximize)
+    trainer = _XGBoostTrainer(params, dtrain, evals, maximize)
     return boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric)
 
 
 def load_booster(checkpoint: Checkpoint) -> xgb.Booster:
     """The model in a checkpoint from `dl.load_checkpoint`, as `train` would return it."""
-    return _Trainer.load(Saved.of(checkpoint, _Trainer.library))
+    return _XGBoostTrainer.load(Saved.of(checkpoint, _XGBoostTrainer.library))
 
 
-class _Trainer:
+class _XGBoostTrainer:
     library = "xgboost"
 
     def __init__(

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import zlib
-from collections.abc import AsyncIterator, Container, Sequence
+from collections.abc import AsyncIterator, Container, Iterator, Sequence
 
 import xxhash
 
@@ -137,8 +137,13 @@ def _no_copy(artifact: Artifact, problems: dict[str, Error]) -> DataLostError:
     return DataLostError(f"no copy of {artifact.owner} at step {artifact.step} can be read ({why})")
 
 
-def _demote(holder: NodeInfo, holders: list[NodeInfo]) -> None:
-    holders.sort(key=lambda each: each == holder)
+@contextlib.contextmanager
+def _trying(holder: NodeInfo, holders: list[NodeInfo], problems: dict[str, Error]) -> Iterator[None]:
+    try:
+        yield
+    except Error as error:
+        problems[holder.id] = error
+        holders.sort(key=lambda each: each == holder)
 
 
 async def read_part(pool: ConnectionPool, holders: list[NodeInfo], artifact: Artifact, digest: str) -> bytes:
@@ -148,13 +153,10 @@ async def read_part(pool: ConnectionPool, holders: list[NodeInfo], artifact: Art
     """
     problems: dict[str, Error] = {}
     for holder, silence_s in _attempts(holders):
-        try:
+        with _trying(holder, holders, problems):
             return _checked(
                 [chunk async for chunk in stream_part(pool, holder, artifact, digest, silence_s)], digest
             )
-        except Error as error:
-            problems[holder.id] = error
-            _demote(holder, holders)
     raise _no_copy(artifact, problems)
 
 
@@ -162,7 +164,7 @@ def read_part_blocking(key: bytes, holders: list[NodeInfo], artifact: Artifact, 
     """`read_part` for a process that keeps no event loop."""
     problems: dict[str, Error] = {}
     for holder, silence_s in _attempts(holders):
-        try:
+        with _trying(holder, holders, problems):
             with contextlib.closing(Channel.open(holder.address, key, silence_s)) as channel:
                 channel.sock.settimeout(silence_s)
                 chunks: list[bytes] = []
@@ -171,7 +173,4 @@ def read_part_blocking(key: bytes, holders: list[NodeInfo], artifact: Artifact, 
                         channel.call(ReadPart(artifact, digest, len(chunks) * CHUNK_BYTES, CHUNK_BYTES))
                     )
             return _checked(chunks, digest)
-        except Error as error:
-            problems[holder.id] = error
-            _demote(holder, holders)
     raise _no_copy(artifact, problems)

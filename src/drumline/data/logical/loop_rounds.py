@@ -68,10 +68,12 @@ def user_stack() -> list[tuple[str, int]]:
 
 
 def current_round() -> Round:
-    loops: dict[ast.AST, _Loop] = {}  # Before Python 3.12, a comprehension is spread over two frames.
+    loops: dict[
+        ast.AST, _EnclosingLoop
+    ] = {}  # Before Python 3.12, a comprehension is spread over two frames.
     for frame in (frames := _user_frames()):
         for node, end in _loops_around(frame):
-            loops.setdefault(node, _Loop(node, end)).read(frame)
+            loops.setdefault(node, _EnclosingLoop(node, end)).read(frame)
     return Round(
         _values([loop.counters, loop.clues()] for loop in loops.values()),
         _values(loop.labels() for loop in loops.values()),
@@ -84,7 +86,7 @@ def current_round() -> Round:
 
 
 @dataclass
-class _Loop:
+class _EnclosingLoop:
     """A loop around the call, which ends at `end`, with the values of its variables."""
 
     node: ast.AST
