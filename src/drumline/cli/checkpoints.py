@@ -11,6 +11,7 @@ from typer import Argument, Option
 from drumline.cli.common import Dir, Json, ask, endpoint_of
 from drumline.cli.exports import WRITERS, State
 from drumline.cli.output import print_json, print_table, printable
+from drumline.cli.status import holders_of
 from drumline.durable import sync
 from drumline.errors import Error
 from drumline.protocol.control_messages import DeleteCheckpoint
@@ -32,10 +33,7 @@ def list_checkpoints(json: Json = False, dir: Dir = None) -> None:
     if json:
         print_json([{field: getattr(run, field) for field in FIELDS} for run in runs])
     elif runs:
-        rows = [
-            (r.run, r.name, r.job, r.state, r.saved_step, ",".join(r.saved_on) or "no live node")
-            for r in runs
-        ]
+        rows = [(r.run, r.name, r.job, r.state, r.saved_step, holders_of(r)) for r in runs]
         print_table(["run", "name", "job", "state", "step", "saved on"], rows)
     else:
         print("No checkpoint is saved.")
@@ -61,19 +59,13 @@ def _only_match(name: str, saved: list[GangStatus]) -> str:
     return matches[0]
 
 
-def export(
-    name: Name,
-    file: File,
-    overwrite: Overwrite = False,
-    dir: Dir = None,
-) -> None:
+def export(name: Name, file: File, overwrite: Overwrite = False, dir: Dir = None) -> None:
     """Write rank 0's tracked state from the newest saved checkpoint to a file."""
 
     def load() -> tuple[int, State]:
-        endpoint = endpoint_of(dir)
-        os.environ.pop("DRUMLINE_JOB", None)  # A job that runs this command must not lend it its identity.
-        os.environ.update(DRUMLINE_ADDRESS=",".join(endpoint.addresses), DRUMLINE_TOKEN=endpoint.token)
-        from drumline.training.api import load_checkpoint  # Loads NumPy and Polars, which others do without.
+        os.environ.pop("DRUMLINE_JOB", None)  # If a job runs this command, it must not act as that job.
+        os.environ.update(endpoint_of(dir).variables)
+        from drumline.training.api import load_checkpoint  # Slow: it imports NumPy and Polars.
 
         checkpoint = load_checkpoint(name)
         return checkpoint.step, checkpoint.state

@@ -27,9 +27,9 @@ def demo(
         _run(example / "generate.py", data, ["--gb", gb], {})
         print("Starting 4 nodes of 2 slots, to preprocess them and train on 4 workers...", flush=True)
         with contextlib.closing(PrivateCluster(nodes=4, slots=2, memory="512MB")) as cluster:
-            endpoint = cluster.endpoint
-            variables = {"DRUMLINE_ADDRESS": ",".join(endpoint.addresses), "DRUMLINE_TOKEN": endpoint.token}
-            _run(example / "nightly.py", data, ["--workers", 4, "--epochs", epochs], variables)
+            _run(
+                example / "nightly.py", data, ["--workers", 4, "--epochs", epochs], cluster.endpoint.variables
+            )
     print(f"Cleaned up. The program was {example / 'nightly.py'}.")
 
 

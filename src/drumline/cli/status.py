@@ -147,6 +147,10 @@ def state_of(gang: GangStatus) -> str:
     return "stalled" if gang.stall else gang.state
 
 
+def holders_of(gang: GangStatus) -> str:
+    return ",".join(gang.saved_on) or "no live node"
+
+
 def last_values(gang: GangStatus) -> str:
     return " ".join(f"{name}={value:.4g}" for name, value in gang.metrics.items())
 
@@ -163,9 +167,7 @@ def _show_gangs(gangs: Sequence[GangStatus]) -> None:
             gang.step,
             gang.rows_per_s and f"{gang.rows_per_s:,.0f}",
             None if gang.left_s is None else duration(gang.left_s),
-            None
-            if gang.saved_step is None
-            else f"{gang.saved_step} on {','.join(gang.saved_on) or 'no live node'}",
+            None if gang.saved_step is None else f"{gang.saved_step} on {holders_of(gang)}",
             last_values(gang),
         )
         for gang in gangs

@@ -35,7 +35,7 @@ class _ArchivedRun:
 class Archive:
     """Owns each run's metrics, last progress and summaries of steps, and each job's stages.
 
-    A run's are stored with each of its checkpoints and at its end, so a resumed run has no gap. What goes on
+    A run's are stored with each of its checkpoints and at its end, so a resumed run has no gap. Running work
     is also stored every `STORE_INTERVAL_S`. The oldest ended runs lose their metrics first.
     """
 
@@ -134,7 +134,7 @@ class Archive:
         number = int(run.log[-1].partition(".")[2]) + 1 if run.log else 0
         record = MetricsRecord(f"{id}.{number}", id, change)
         self._outbox.save(record)
-        if not change.start:  # Only now, since the disk may hold any prefix of these writes.
+        if not change.start:  # Delete after saving, since a crash may keep only the first writes.
             self._delete_log(run)
         run.log.append(record.id)
         run.changed_from = None

@@ -1,4 +1,4 @@
-"""Bounded histories for people: the cluster's events, and errors cut to size."""
+"""The cluster's event log, and the shortening of errors for the records."""
 
 import heapq
 from collections import deque
@@ -40,13 +40,13 @@ class EventLog:
 
 
 def shortened(error: str) -> str:
-    """Its start names the error's class, and its end the cause."""
+    """Keep its start, which names the error's class, and its end, which has the cause."""
     if len(error) <= MAX_ERROR_LENGTH:
         return error
     return f"{error[:ERROR_START_LENGTH]} ... {error[ERROR_START_LENGTH + 5 - MAX_ERROR_LENGTH :]}"
 
 
 def summary_of(error: str) -> str:
-    """Of a traceback, where it was raised and what."""
+    """The first and last lines of a traceback, which say where it was raised and why."""
     lines = error.strip().splitlines()
     return " ".join([*lines[:1], *lines[1:][-1:]])[:MAX_TEXT_LENGTH]

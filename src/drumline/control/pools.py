@@ -45,12 +45,12 @@ class Pool:
 
     @property
     def rank(self) -> tuple[int, float]:
-        # Lent leases count here, or tasks that wait for their children would crowd those children out.
+        # Lent leases count too. Otherwise tasks that wait for subtasks would get the subtasks' slots.
         return (len(self.leases) + len(self.claims)) * self.want.slots, self.served_at
 
 
 class Pools:
-    """Owns the programs' lease pools. It serves the poorest first, and never revokes an actor's lease."""
+    """Owns the lease pools. It serves the job with the fewest slots first, and never ends an actor."""
 
     def __init__(self, outbox: Outbox, table: SlotTable) -> None:
         self._outbox, self._table = outbox, table
@@ -166,7 +166,7 @@ class Pools:
         self._serve_poorest(self._claim_one, fails_alike=_same_need)
 
     def publish(self) -> None:
-        """A notice lists the whole pool, so a large pool gets one in each tick, however much changes."""
+        """Tell holders of changes. A notice lists the whole pool, so a large one gets one a tick at most."""
         now, changed, self._changed = self._outbox.now, self._changed, {}
         for pool in changed:
             if len(pool.leases) > LARGE_POOL and pool.published_at == now:
@@ -339,5 +339,5 @@ def _same_shape(failed: Pool, other: Pool) -> bool:
 
 
 def _same_need(failed: Pool, other: Pool) -> bool:
-    """A richer pool of the same job has no better right to anyone's slots."""
+    """If no lease could be revoked for a pool, none can be for a richer, similar pool of its job."""
     return other.share is failed.share and failed.missing > len(failed.claims) and _same_shape(failed, other)

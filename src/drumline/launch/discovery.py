@@ -16,6 +16,10 @@ class Endpoint(Struct, frozen=True):
     addresses: list[str]
     token: str
 
+    @property
+    def variables(self) -> dict[str, str]:
+        return {"DRUMLINE_ADDRESS": ",".join(self.addresses), "DRUMLINE_TOKEN": self.token}
+
     def __repr__(self) -> str:
         return f"Endpoint({self.addresses})"  # Keeps the token out of tracebacks and logs.
 
@@ -44,9 +48,8 @@ def find_cluster(dir: Path | None = None) -> Endpoint | None:
             return Endpoint(parse_addresses(address), token)
         folder = ClusterFolder(dir)
         if folder.address_file.exists() and not folder.shape_file.exists():
-            return Endpoint(
-                parse_addresses(folder.address_file.read_text()), given_token() or folder.read_token()
-            )
+            addresses = parse_addresses(folder.address_file.read_text())
+            return Endpoint(addresses, given_token() or folder.read_token())
         named = dir is not None or os.environ.get("DRUMLINE_DIR")
         if not named and (not folder.shape_file.exists() or folder.stopped_marker.exists()):
             return None

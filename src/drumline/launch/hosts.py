@@ -25,7 +25,7 @@ def become_controller(folder: ClusterFolder, address: str, peers: str | None, li
     addresses = sorted(set(parse_addresses(peers or address)))  # So that the order given does not matter.
     if address not in addresses:
         raise LaunchError(f"--peers must list every controller, and lacks this one's --address, {address}")
-    Sizing(controllers=len(addresses))
+    Sizing(controllers=len(addresses))  # Refuses any number but 1 or 3.
     if any(split_address(address)[0] == EVERY_INTERFACE for address in addresses):
         raise LaunchError(
             f"others cannot reach {EVERY_INTERFACE}: give this host's own address, and --listen"
@@ -89,7 +89,7 @@ def _own_address_towards(controllers: list[str]) -> str:
 def _become(
     config: ControllerConfig | NodeConfig, folder: ClusterFolder, controllers: list[str], may_make_token: bool
 ) -> NoReturn:
-    """Turn this process into the daemon, which sheds the command line's memory and keeps its pid."""
+    """Replace this process with the daemon. That frees the command's memory, and keeps its pid."""
     with folder.locked():
         if not (given_token() or folder.token_file.exists() or may_make_token):
             raise LaunchError(

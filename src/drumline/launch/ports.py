@@ -33,7 +33,7 @@ def choose_addresses(count: int) -> list[str]:
     claimed = {int(port) for ports in claims for port in ports.split(b",")}
     chosen: list[str] = []
     while candidates and len(chosen) < count:
-        port = candidates.pop(secrets.randbelow(len(candidates)))  # Leaves the user's generator alone.
+        port = candidates.pop(secrets.randbelow(len(candidates)))  # `random` would change the user's draws.
         if port not in claimed and is_free(address := f"{LOOPBACK}:{port}"):
             chosen.append(address)
     if len(chosen) < count:

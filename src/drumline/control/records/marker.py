@@ -1,4 +1,4 @@
-"""Tells a folder's own files from copies of them. No copy can have a file's inode and change time."""
+"""Detects that a folder is a copy: a copied file has another inode or change time."""
 
 from pathlib import Path
 

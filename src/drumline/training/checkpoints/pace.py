@@ -24,13 +24,13 @@ class CheckpointPace:
         self._new_bytes = 0
         self.last_s = 0.0  # To take and save the last checkpoint.
 
-    def on_saved(self, snapshot: StagedCheckpoint, saving_s: float) -> None:
+    def on_saved(self, staged: StagedCheckpoint, saving_s: float) -> None:
         # Count only the shortest wait. The other ranks also waited for a slower rank, as in any step.
-        cost_s = max(rank.cost_s for rank in snapshot.ranks) + min(rank.waited_s for rank in snapshot.ranks)
+        cost_s = max(rank.cost_s for rank in staged.ranks) + min(rank.waited_s for rank in staged.ranks)
         self.last_s = cost_s + saving_s
         needed_s = max(cost_s / SNAPSHOT_SHARE, saving_s / MAX_SAVING_SHARE)
         self._needed_s.append(needed_s if self._needed_s else needed_s / COLD_FACTOR)
-        sizes = {part.digest: part.size for rank in snapshot.ranks for part in rank.parts}
+        sizes = {part.digest: part.size for rank in staged.ranks for part in rank.parts}
         self._new_bytes = sum(size for digest, size in sizes.items() if digest not in self._last_digests)
         self._last_digests = set(sizes)
 

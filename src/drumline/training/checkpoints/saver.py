@@ -1,4 +1,4 @@
-"""The driver's side: having two nodes hold each snapshot, and the controller commit it."""
+"""The driver's side: having two nodes hold each staged checkpoint, and the controller commit it."""
 
 import asyncio
 import time
@@ -36,10 +36,10 @@ class SavingRun(Protocol):
 
 
 class Saver:
-    """Owns one generation's snapshots from their arrival until they are deleted from the members' stores.
+    """Owns one generation's staged checkpoints, until it has deleted them from the members' stores.
 
-    It saves one at a time, and a newer snapshot replaces one that is waiting. A failure to save never stops
-    training, unless the snapshot is the final one or the generation is over.
+    It saves one at a time, and a newer checkpoint replaces one that is waiting. A failure to save never stops
+    training, unless the checkpoint is the final one or the generation is over.
     """
 
     def __init__(self, session: Session, owner: SavingRun, member_nodes: list[str], group: str) -> None:
@@ -54,11 +54,11 @@ class Saver:
 
     def add(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
         """Returns the answer for the member. Raises `GangFailedError` if the ranks disagree."""
-        if snapshot := self._assembler.add(taken):
+        if staged := self._assembler.add(taken):
             if not self._waiting.empty():
                 self._delete(self._waiting.get_nowait())
-            self._waiting.put_nowait(snapshot)
-            self.has_final = snapshot.final
+            self._waiting.put_nowait(staged)
+            self.has_final = staged.final
         if taken.sender.rank or taken.state.value or self._stalled:
             return self._owner.pace.interval_s
         self._awaited_answer = taken.serial, asyncio.get_running_loop().create_future()
@@ -68,15 +68,15 @@ class Saver:
         """Return the final artifact once it is saved. Raises `GenerationLostError` if a commit is refused."""
         try:
             while True:
-                snapshot, began = await self._waiting.get(), time.monotonic()
-                self._warn_of_obstacle(snapshot)
-                if snapshot.final:
-                    return await self._save_final(snapshot)
-                if snapshot.resumable:
-                    await self._try_to_save(snapshot)
-                self._owner.pace.on_saved(snapshot, time.monotonic() - began)
-                self._answer(snapshot.serial)
-                self._delete(snapshot)
+                staged, began = await self._waiting.get(), time.monotonic()
+                self._warn_of_obstacle(staged)
+                if staged.final:
+                    return await self._save_final(staged)
+                if staged.resumable:
+                    await self._try_to_save(staged)
+                self._owner.pace.on_saved(staged, time.monotonic() - began)
+                self._answer(staged.serial)
+                self._delete(staged)
         except FencedError as error:
             raise GenerationLostError(str(error)) from None
 
@@ -85,25 +85,25 @@ class Saver:
         for node in set(self._member_nodes):
             self._session.collector.delete(node, [], [self._group])
 
-    async def _try_to_save(self, snapshot: StagedCheckpoint) -> None:
+    async def _try_to_save(self, staged: StagedCheckpoint) -> None:
         """Training goes on past a checkpoint that cannot be saved. The last saved one stays."""
         if time.monotonic() < self._retry_at:
             return
         try:
-            await self._save(*snapshot.to_artifact(self._owner.records()))
+            await self._save(*staged.to_artifact(self._owner.records()))
             self._retry_delay_s = 0
         except FencedError:
             raise
         except Error as error:
             if self._retry_delay_s:  # One failure usually means a dead node, which is reported elsewhere.
-                step = snapshot.position.step
+                step = staged.position.step
                 self._owner.warn_once("unsaved", f"could not save step {step}, and trains on: {error}")
             self._retry_delay_s = min(2 * self._retry_delay_s or FIRST_RETRY_S, LONGEST_RETRY_S)
             self._retry_at = time.monotonic() + self._retry_delay_s
 
-    async def _save_final(self, snapshot: StagedCheckpoint) -> Artifact:
+    async def _save_final(self, staged: StagedCheckpoint) -> Artifact:
         # Every try sends the same artifact, because a commit that timed out may still have been recorded.
-        made = snapshot.to_artifact(self._owner.records())
+        made = staged.to_artifact(self._owner.records())
         problem: Error
 
         def waiting() -> AbstractContextManager[None]:
@@ -146,16 +146,16 @@ class Saver:
             self._awaited_answer[1].set_result(self._owner.pace.interval_s)
             self._awaited_answer = None
 
-    def _warn_of_obstacle(self, snapshot: StagedCheckpoint) -> None:
-        if snapshot.obstacle and not snapshot.final:
+    def _warn_of_obstacle(self, staged: StagedCheckpoint) -> None:
+        if staged.obstacle and not staged.final:
             outcome = "No checkpoint is saved until that ends"
-            if snapshot.position.batch is not None:
+            if staged.position.batch is not None:
                 outcome = "It will be saved at the epoch's end instead, if it can be"
             self._owner.warn_once(
-                outcome, f"cannot be saved at step {snapshot.position.step}: {snapshot.obstacle}. {outcome}"
+                outcome, f"cannot be saved at step {staged.position.step}: {staged.obstacle}. {outcome}"
             )
 
-    def _delete(self, snapshot: StagedCheckpoint) -> None:
-        for node, rank in zip(self._member_nodes, snapshot.ranks, strict=True):
+    def _delete(self, staged: StagedCheckpoint) -> None:
+        for node, rank in zip(self._member_nodes, staged.ranks, strict=True):
             if names := [name for part in rank.parts for _, name in part.objects]:
                 self._session.collector.delete(node, names)
