@@ -15,11 +15,11 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.actions import rematerialized
 from drumline.data.block_stream import open_block_stream
 from drumline.data.logical.optimizer import node_keys, optimize
 from drumline.data.logical.plan import ByRow
 from drumline.data.planner import query, record, sizes
+from drumline.data.resuming import rematerialized
 from tests.training.programs import order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -93,7 +93,7 @@ def kept(version, plan):
 def test_an_old_record_gets_its_own_blocks_and_stays_old(plan):
     saved = kept(1, plan)
     old, new = record.decode(saved), record.decode(record_of(plan().plan))
-    assert record.decode(record_of(rematerialized(plan().plan), saved)) == old
+    assert record.decode(record_of(rematerialized(plan().plan, saved), saved)) == old
     assert (old.version, new.version) == (1, record.VERSION)
     assert new.outputs != old.outputs
 
@@ -121,6 +121,26 @@ def test_a_planner_that_would_choose_otherwise_follows_the_record(monkeypatch):
         monkeypatch.setattr(sizes, name, value)
     assert record.decode(record_of(joined().plan)).outputs != record.decode(saved).outputs
     assert record.decode(record_of(joined().plan, saved)) == record.decode(saved)
+
+
+def test_a_run_on_materialized_rows_resumes_under_a_planner_that_would_choose_otherwise(monkeypatch):
+    def data():
+        totals = dl.range(600_000).group_by(id=c("id") % 300_000).len().materialize()
+        return totals.join(dl.range(300_000), on="id").select("id").materialize()
+
+    def train(name, rows, epochs, resume=False):
+        return dl.train(order_sensitive(epochs, 50_000), rows, workers=1, name=name, resume=resume).values
+
+    before = data()
+    straight = train("straight on materialized", before, 2)
+    train("materialized", before, 1)
+    for name, value in {"BROADCAST_BYTES": 1, "COARSE_PARTS": 1, "MAX_BUCKETS": 1}.items():
+        monkeypatch.setattr(sizes, name, value)
+    after = data()
+    assert after.plan.version != before.plan.version
+    assert train("materialized", after, 2, resume=True) == straight
+    with pytest.raises(dl.ResumeError, match="data was"):
+        train("materialized", after.filter(c("id") > 0).materialize(), 3, resume=True)
 
 
 def test_stage_keys_do_not_depend_on_what_the_optimiser_adds():

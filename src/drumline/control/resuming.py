@@ -78,5 +78,7 @@ def _check_terms(record: RunRecord, request: OpenRun, refusal: str, ignored: str
         )
         if _is_old(record, request):
             changes += f". {MISREAD_ADVICE}"
+    if DATA_TERM in changed:
+        raise OtherDataError(f"{refusal}: {changes} (run {record.id})")
     if changed:
-        raise (OtherDataError if DATA_TERM in changed else ResumeError)(f"{refusal}: {changes}")
+        raise ResumeError(f"{refusal}: {changes}")

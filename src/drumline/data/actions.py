@@ -4,7 +4,6 @@ import contextlib
 import weakref
 from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import cache
 from typing import Any, TypeVar
 
 import polars as pl
@@ -94,27 +93,10 @@ class _Hold:
 
 
 def materialize(plan: Plan, pins: Sequence[bytes] | None = None) -> Plan:
-    return _materialize(current_session(), pin(plan, pins))
+    return materialize_pinned(current_session(), pin(plan, pins))
 
 
-def rematerialized(plan: Plan, version: int = 1) -> Plan:
-    """The plan, with any materialized inputs made again in the blocks of that version of the record."""
-
-    @cache  # Results that build on each other have many paths back to the first.
-    def again(query: Query) -> Plan:
-        pinned = replace(query.pinned, plan=rebuild(query.pinned.plan, change))
-        return _materialize(query.engine.session, pinned, QueryRecord(version))
-
-    def change(old: Plan, node: Plan) -> Plan:
-        return again(node.result.query) if isinstance(node, Materialized) else node
-
-    try:
-        return rebuild(plan, change)
-    finally:
-        again.cache_clear()  # Or the rows would stay until the next garbage collection.
-
-
-def _materialize(session: Session, pinned: Pinned, saved: QueryRecord | None = None) -> Plan:
+def materialize_pinned(session: Session, pinned: Pinned, saved: QueryRecord | None = None) -> Plan:
     query = _open(session, pinned, saved)
 
     async def work() -> _StoredResult:

@@ -1,7 +1,4 @@
-"""A plan's rows as stored blocks, made on demand for a consumer that reads them straight from the nodes.
-
-It also exports what such a consumer needs to recognise the same data in a later run.
-"""
+"""A plan's rows as stored blocks, made on demand for a consumer that reads them straight from the nodes."""
 
 import asyncio
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -9,12 +6,9 @@ from functools import partial
 
 from msgspec import Struct
 
-from drumline.data import old_records, replay
-from drumline.data.actions import rematerialized
-from drumline.data.logical import clock_readings, fingerprint, loop_rounds
-from drumline.data.logical.digests import Digester
+from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
-from drumline.data.logical.plan import Plan
+from drumline.data.logical.plan import Plan, walk
 from drumline.data.operators.blocks import Compressor, Encoder, WriteEncoded
 from drumline.data.operators.context import Sink
 from drumline.data.operators.work import Chunking, Output
@@ -26,8 +20,6 @@ from drumline.rpc.sockets import split_address
 from drumline.runtime.session import Session
 
 __all__ = ["Block", "BlockStream", "Chunking", "Encoder", "Plan", "open_block_stream"]
-__all__ += ["Digester", "clock_readings", "fingerprint", "loop_rounds", "old_records"]
-__all__ += ["rematerialized", "replay"]
 
 LAST = "last"
 PARTITIONS_PER_PIECE = 8192
@@ -75,6 +67,7 @@ class BlockStream(Query):
     ) -> None:
         super().__init__(session, pinned, name, saved)
         self.fingerprint = pinned.fingerprint
+        self.saved.materialized = _materialized_plans(pinned.plan)
         self._make_sink = make_sink
         self._starting: asyncio.Task[Stage] | None = None
         self._stage: Stage | None = None
@@ -195,6 +188,18 @@ class BlockStream(Query):
         if number not in self._pieces or self._pieces[number][0] != state:
             self._pieces[number] = state, encode()
         return self._pieces[number][1]
+
+
+def _materialized_plans(plan: Plan) -> record.MaterializedPlans:
+    """Of the plan's materialized inputs, of theirs, and so on."""
+    found: record.MaterializedPlans = {}
+    pending = [plan]
+    while pending:
+        for query in (node.result.query for node in walk(pending.pop()) if isinstance(node, Materialized)):
+            if query.pinned.fingerprint not in found:
+                found[query.pinned.fingerprint] = query.saved.version, query.saved.choices
+                pending.append(query.pinned.plan)
+    return found
 
 
 def _made(key: str, stage: Stage, start: int, stop: int | None) -> Iterator[tuple[str, int, Output]]:

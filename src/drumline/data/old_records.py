@@ -1,7 +1,7 @@
-"""What the runs of releases 0.1.0 and 0.2.0 need, whose records are of versions 1 and 2.
+"""The fingerprints and stage keys of releases 0.1.0 and 0.2.0, whose records are of versions 1 and 2.
 
-Those records hold no physical plan, so the planner must come to the same choices as those releases did.
 Their fingerprint hashes pickles and bytecode, so every byte that is described here must stay as it is.
+`versions.py` says which other behaviour their runs keep.
 """
 
 import dis
@@ -15,24 +15,15 @@ import polars as pl
 import xxhash
 
 from drumline.data.io.files import FileSource
-from drumline.data.io.listing import decode_pins
 from drumline.data.io.source import Source
 from drumline.data.logical.fingerprint import NODE_FORMS, settings_of
-from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan, Reshape, Scan, walk
 from drumline.data.logical.trees import NOT_FINITE
 from drumline.data.operators import codec
 
-VERSIONS = (2, 1)
-
 
 def old_node_keys(optimised: Plan) -> dict[Plan, str]:
     return {node: str(position) for position, node in enumerate(walk(optimised))}
-
-
-def old_fingerprints(plan: Plan) -> tuple[str, str]:
-    """Of the plan alone, and of the plan with its input files."""
-    return old_fingerprint(plan, ()), old_fingerprint(plan, list(pin(plan).pins.values()))
 
 
 def old_fingerprint(plan: Plan, pins: Sequence[bytes]) -> str:
@@ -157,19 +148,3 @@ def _names(code: types.CodeType) -> Iterator[str]:
     for constant in code.co_consts:
         if isinstance(constant, types.CodeType):
             yield from _names(constant)
-
-
-def misread_file(plan: Plan) -> str | None:
-    """Which Parquet file those releases misread, and how."""
-    from drumline.data.io.parquet_misread import misreading  # It loads Arrow.
-
-    for source in file_sources(plan):
-        for file in decode_pins(source.pin()) if source.operator == "read_parquet" else ():
-            if how := misreading(source.storage, file, source.schema.names()):
-                return how
-    return None
-
-
-def file_sources(plan: Plan) -> list[FileSource]:
-    sources = (node.source for node in walk(plan) if isinstance(node, Scan))
-    return [source for source in sources if isinstance(source, FileSource)]

@@ -1,21 +1,26 @@
-"""Describes a plan as the program asked for it, and builds an earlier attempt's plan again from a note."""
+"""Recognises a call that an earlier attempt of the program made, and builds that attempt's plans again."""
 
 import dataclasses
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Collection, Iterable
+from typing import Any, NamedTuple, Protocol
 
 from msgspec import Struct
 
 from drumline.data import actions
 from drumline.data.io.files import FileSource
-from drumline.data.logical.clock_readings import ClockDigester
+from drumline.data.logical.clock_readings import ClockDigester, Interval, Reading, all_follow_clock
+from drumline.data.logical.digests import Digester
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
+from drumline.data.logical.loop_rounds import Round, current_round, user_stack
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.pinning import Pinned, reads
 from drumline.data.logical.plan import Plan, Scan, walk
 from drumline.runtime.call_log import FolderVersion
 from drumline.runtime.serialization import dumps, loads
+
+__all__ = ["Interval", "PlanNote", "Reading", "Round"]
+__all__ += ["as_before", "describe", "keep", "request_form", "times_follow"]
 
 MAX_KEPT_BYTES = 64 << 10  # Of settings and pins for one call, since a note is a record of the controller.
 
@@ -25,6 +30,40 @@ class PlanNote(Struct):
 
     settings: dict[int, bytes] = {}  # Pickled, where they hold a time.
     materialized: dict[int, tuple[str, list[bytes] | None]] = {}  # The rows' version, and their inputs' pins.
+
+
+class Description(NamedTuple):
+    """What a call asks for, with the parts that may differ between attempts set apart."""
+
+    digest: str
+    readings: list[Reading]  # Its values that look like times.
+    unstable: str  # A digest of its references and trainable parameters.
+    interval: Interval
+    inputs: dict[str, FolderVersion]  # Of each folder that it reads and the program wrote.
+    stack: list[tuple[str, int]]  # The user's modules and lines that led to the call.
+    round: Round
+
+
+class _Timed(Protocol):
+    @property
+    def readings(self) -> list[Reading]: ...
+
+    @property
+    def interval(self) -> Interval: ...
+
+
+def describe(request: object, plans: Collection[Plan], written: dict[str, FolderVersion]) -> Description:
+    """`request` holds all that decides the call's result, with each of its plans as a `request_form`."""
+    digester, nodes = ClockDigester(), nodes_of(plans)
+    digest = digester.digest(request)
+    inputs = {folder: version for folder, version in written.copy().items() if reads(nodes, folder)}
+    unstable, now = Digester().digest(digester.unstable), Interval.until_now()
+    return Description(digest, digester.readings, unstable, now, inputs, user_stack(), current_round())
+
+
+def times_follow(old: _Timed, new: _Timed, may_be_rounded: bool) -> bool:
+    """Whether each time in a call has stayed the same since the earlier attempt, or moved with the clock."""
+    return all_follow_clock(old.readings, new.readings, old.interval, new.interval, may_be_rounded)
 
 
 def nodes_of(plans: Iterable[Plan]) -> list[Plan]:
@@ -59,13 +98,6 @@ def request_form(plan: Plan) -> Any:
         if isinstance(node, Materialized):
             forms[node] = plan_form(_origin(node).plan, settings)
     return plan_form(plan, settings)
-
-
-def versions_read(
-    plans: Iterable[Plan], folder_versions: dict[str, FolderVersion]
-) -> dict[str, FolderVersion]:
-    nodes = nodes_of(plans)
-    return {folder: version for folder, version in folder_versions.copy().items() if reads(nodes, folder)}
 
 
 def keep(plans: Iterable[Plan]) -> PlanNote:

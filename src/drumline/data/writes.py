@@ -18,12 +18,12 @@ from drumline.data import publish
 from drumline.data.logical import clock_readings as clock
 from drumline.data.logical import pinning
 from drumline.data.logical.digests import Digester
-from drumline.data.logical.loop_rounds import Round, current_round, user_stack
+from drumline.data.logical.loop_rounds import Round
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.operators.partitions import check_keys
 from drumline.data.planner.query import run_query
-from drumline.data.replay import nodes_of, request_form, versions_read
+from drumline.data.replay import describe, nodes_of, request_form, times_follow
 from drumline.errors import ResumeError
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.call_log import CallLog, FolderVersion, call_log_of
@@ -100,17 +100,16 @@ def write_once(
 
 
 def _describe(log: CallLog, plan: Plan, folder: publish.Folder) -> WriteNote:
-    digester = clock.ClockDigester()
-    outline = digester.digest(request_form(plan))
+    call = describe(request_form(plan), [plan], log.folder_versions)
     return WriteNote(
         folder.url,
-        user_stack(),
-        Digester().digest([outline, digester.unstable]),
-        outline=outline,
-        readings=digester.readings,
-        interval=clock.Interval.until_now(),
-        round=current_round(),
-        inputs=versions_read([plan], log.folder_versions),
+        call.stack,
+        Digester().digest([call.digest, call.unstable]),
+        outline=call.digest,
+        readings=call.readings,
+        interval=call.interval,
+        round=call.round,
+        inputs=call.inputs,
         in_place=pinning.reads(nodes_of([plan]), folder.url),
         since_attempt=log.session.caller.attempt,
     )
@@ -131,7 +130,7 @@ def _candidates(
     alike = [(call, old) for call, old in similar if is_needed or old.digest == note.digest]
     yield from ((call, old) for call, old in alike if old.readings == note.readings)
     for call, old in alike:
-        if clock.all_follow_clock(old.readings, note.readings, old.interval, note.interval, is_needed):
+        if times_follow(old, note, is_needed):
             yield call, old
     # A plan may depend on an input that is gone, and so may a loop's variables.
     unrepeatable = [(call, old) for call, old in placed if note.in_place or call.index < last_overwriter]

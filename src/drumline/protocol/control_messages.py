@@ -211,7 +211,11 @@ MISREAD_ADVICE = (
 
 
 class OtherDataError(ResumeError):
-    """`DATA_TERM` is among the terms that differ."""
+    """`DATA_TERM` is among the terms that differ. The message ends with the saved run, as in "(run r7)"."""
+
+    @property
+    def run(self) -> str:
+        return str(self).rpartition(" ")[2].removesuffix(")")
 
 
 class OldRunError(ResumeError):

@@ -10,6 +10,7 @@ import polars as pl
 
 from drumline.data.api import Dataset
 from drumline.data.block_stream import Plan
+from drumline.data.resuming import code_digest
 from drumline.errors import DataLostError, ResumeError
 from drumline.protocol.control_messages import FindCheckpoint, GetRun, Run, SavedCheckpoint, has_raised
 from drumline.runtime.arguments import seconds, whole_number
@@ -21,7 +22,6 @@ from drumline.training.checkpoints.reader import CheckpointReader, read_with_ret
 from drumline.training.driver.calls import identified, runs_ahead
 from drumline.training.driver.coordinator import Coordinator, FinishedRun
 from drumline.training.driver.old_runs import naming_misread_file
-from drumline.training.driver.replay_check import code_digest
 from drumline.training.driver.run_state import TrainCall, TrainSpec
 from drumline.training.member.actor import Member
 from drumline.training.member.handle import Epoch, Gang, Pending

@@ -6,6 +6,7 @@ import pytest
 import drumline as dl
 from drumline.data import actions as api
 from drumline.data.planner import sizes
+from drumline.data.resuming import RECORDS_OF_OLD_RELEASES, rematerialized
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -122,4 +123,4 @@ def test_planning_does_not_go_back_through_earlier_materialized_results():
     for _ in range(45):  # There are a billion paths back to the first.
         older, newer = newer, dl.concat([older, newer]).unique().materialize()
     assert newer.count() == 10
-    assert api.count(api.rematerialized(newer.plan)) == 10
+    assert api.count(rematerialized(newer.plan, RECORDS_OF_OLD_RELEASES[-1])) == 10

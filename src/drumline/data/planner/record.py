@@ -18,6 +18,8 @@ _LENGTH_BYTES = 8
 
 # Rows, size, digest, schema, blocks and layout. The schema and layout are positions in `texts`.
 _Part = tuple[int, int, str, int, int, int]
+# The version and the choices of each query that made materialized inputs, by its fingerprint.
+MaterializedPlans = dict[str, tuple[int, dict[str, Any]]]
 
 
 class _Piece(Struct):
@@ -27,6 +29,7 @@ class _Piece(Struct):
     texts: list[bytes]
     outputs: list[tuple[str, int, int, list[_Part]]]  # The stage's key, the task, and its bad records.
     choices: dict[str, Any] = {}
+    materialized: MaterializedPlans = {}
 
 
 class _Versioned(Struct):
@@ -49,6 +52,7 @@ class QueryRecord:
     pins: list[bytes] = field(default_factory=list)
     bucket_sizes: dict[str, list[int]] = field(default_factory=dict)
     outputs: dict[str, dict[int, Output]] = field(default_factory=dict)
+    materialized: MaterializedPlans = field(default_factory=dict)
 
 
 def encode_piece(
@@ -68,7 +72,7 @@ def encode_piece(
     if head is not None:
         piece.pins, piece.bucket_sizes = head.pins, head.bucket_sizes
         if not Version(version).is_old:
-            piece.choices = head.choices
+            piece.choices, piece.materialized = head.choices, head.materialized
     body = msgspec.msgpack.encode(piece)
     return len(body).to_bytes(_LENGTH_BYTES, "little") + body
 
@@ -84,7 +88,9 @@ def decode(pieces: bytes) -> QueryRecord:
                 f"and this Drumline reads up to {VERSION}"
             )
         piece = msgspec.msgpack.decode(body, type=_Piece)
-        record = record or QueryRecord(version, piece.choices, piece.pins, piece.bucket_sizes)
+        record = record or QueryRecord(
+            version, piece.choices, piece.pins, piece.bucket_sizes, {}, piece.materialized
+        )
         for key, task, bad_records, packed in piece.outputs:
             parts = tuple(
                 Part(rows, size, digest, piece.texts[schema], blocks, piece.texts[layout])

@@ -8,8 +8,7 @@ from dataclasses import replace
 import msgspec
 from msgspec import Struct
 
-from drumline.data.block_stream import Digester, loop_rounds, replay
-from drumline.data.block_stream import clock_readings as clock
+from drumline.data import replay
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.call_log import CallLog, FolderVersion, call_log_of
 from drumline.runtime.session import Session
@@ -21,14 +20,14 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     """Stored by the controller while the job runs."""
 
     digest: str  # Of all that decides the call's result, apart from the next two.
-    readings: list[clock.Reading]
+    readings: list[replay.Reading]
     unstable: str
-    interval: clock.Interval
+    interval: replay.Interval
     on_main_thread: bool
     kept: replay.PlanNote
     inputs: dict[str, FolderVersion] = {}  # Of each folder that it reads and the program wrote.
     stack: list[tuple[str, int]] = []
-    round: loop_rounds.Round = loop_rounds.Round()
+    round: replay.Round = replay.Round()
     files: dict[str, str] = {}  # Once the run has ended, a digest of each file that its function read.
 
 
@@ -81,15 +80,12 @@ def _begin(log: CallLog, spec: TrainSpec, note: TrainNote) -> LoggedCall:
 
 def _describe(log: CallLog, fn: Callable[..., object], spec: TrainSpec) -> TrainNote:
     plans = {name: replay.request_form(plan) for name, plan in spec.plans.items()}
-    digester = clock.ClockDigester()
     source = [spec.init_from] if spec.init_from else []  # Left out otherwise, since notes are stored.
-    digest = digester.digest([fn, plans, spec.workers, str(spec.seed), spec.shuffle, *source])
-    unstable = Digester().digest(digester.unstable)
+    request = [fn, plans, spec.workers, str(spec.seed), spec.shuffle, *source]
+    call = replay.describe(request, spec.plans.values(), log.folder_versions)
     on_main_thread = threading.current_thread() is threading.main_thread()
     kept = replay.keep(spec.plans.values())
-    now, inputs = clock.Interval.until_now(), replay.versions_read(spec.plans.values(), log.folder_versions)
-    place = loop_rounds.user_stack(), loop_rounds.current_round()
-    return TrainNote(digest, digester.readings, unstable, now, on_main_thread, kept, inputs, *place)
+    return TrainNote(**call._asdict(), on_main_thread=on_main_thread, kept=kept)
 
 
 def _candidates(
@@ -109,7 +105,7 @@ def _candidates(
     yield from ((call, old) for call, old in alike if old.readings == note.readings)
     for call, old in alike:
         may_be_rounded = call.state == "open" and _are_in_order(old, note)
-        if clock.all_follow_clock(old.readings, note.readings, old.interval, note.interval, may_be_rounded):
+        if replay.times_follow(old, note, may_be_rounded):
             yield call, old
     if spec.resume:  # It asks for the run of that name, whatever its function.
         yield from ((call, old) for call, old in noted if call.state == "open")

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from drumline.data.block_stream import old_records
+from drumline.data import resuming
 from drumline.errors import DataLostError, Error, GangFailedError, ResumeError
 from drumline.protocol.control_messages import (
     AbortGeneration,
@@ -37,6 +37,7 @@ from drumline.training.failures import (
     rebuild_error,
 )
 from drumline.training.loader.plan import Rules
+from drumline.training.loader.versions import read_header
 
 T = TypeVar("T")
 
@@ -84,13 +85,25 @@ class Coordinator:
         if self._call.ended_run:  # The inputs are not opened, since their files may have been deleted.
             return await self._session.leader.call(GetRun(self._call.ended_run))
         await self._inputs.open({})
-        for version in old_records.VERSIONS:
-            try:
-                return await self._open_run()
-            except OtherDataError:
-                if not await self._inputs.rematerialize(version):
-                    raise
-        return await self._open_run()
+        try:
+            return await self._open_run()
+        except OtherDataError as refusal:
+            for records in await self._records_of(refusal.run):
+                await self._inputs.rematerialize(records)
+                with contextlib.suppress(OtherDataError):
+                    return await self._open_run()
+            raise
+
+    async def _records_of(self, run: str) -> list[dict[str, bytes]]:
+        """The block streams' records that may say how that run's materialized inputs were made."""
+        if not resuming.has_materialized(self._inputs.training_plan):
+            return []
+        if (await self._session.leader.call(GetRun(run))).saved is None:
+            return [{"data": record} for record in resuming.RECORDS_OF_OLD_RELEASES]
+        saved = await self._read_newest(CheckpointReader.records, run)
+        rules = Rules(self._spec.workers, self._spec.seed, self._spec.shuffle)
+        records = {name: read_header(each, rules)[1] for name, each in saved.items()}
+        return [records] if "data" in records else []
 
     async def _open_run(self) -> Run:
         spec, session = self._spec, self._session
@@ -249,9 +262,9 @@ class Coordinator:
             raise self._inputs.failed.result()
         return task.result()
 
-    async def _read_newest(self, read: Callable[[CheckpointReader], Awaitable[T]]) -> T:
+    async def _read_newest(self, read: Callable[[CheckpointReader], Awaitable[T]], of_run: str = "") -> T:
         async def find() -> SavedCheckpoint:
-            run = await self._session.leader.call(GetRun(self._progress.run))
+            run = await self._session.leader.call(GetRun(of_run or self._progress.run))
             if run.saved is None:
                 raise DataLostError(f"the checkpoint of run {run.name or run.id} has been deleted")
             return run.saved

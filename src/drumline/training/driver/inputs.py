@@ -5,9 +5,9 @@ import contextlib
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 
-from drumline.data.block_stream import Plan, fingerprint, rematerialized
+from drumline.data import resuming
+from drumline.data.block_stream import Plan
 from drumline.errors import Error
-from drumline.protocol.control_messages import DATA_TERM, FILES_TERM, FINGERPRINT_TERM
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.format import Position
 from drumline.training.loader.messages import RowTicket
@@ -36,11 +36,8 @@ class Inputs:
 
     async def terms(self) -> dict[str, str]:
         """What a resumed run must share. Other validation rows change no step, so they are left out."""
-        if "data" not in self._plans:
-            return {FINGERPRINT_TERM: str(fingerprint.VERSION), DATA_TERM: "none"}
-        plan_alone = await asyncio.to_thread(fingerprint.fingerprint, self._plans["data"], ())
-        with_files = self._services["data"].fingerprint
-        return {FINGERPRINT_TERM: str(fingerprint.VERSION), DATA_TERM: plan_alone, FILES_TERM: with_files}
+        with_files = self._services["data"].fingerprint if self.training_plan else ""
+        return await asyncio.to_thread(resuming.terms, self.training_plan, with_files)
 
     @property
     def validation_fingerprint(self) -> str:
@@ -50,20 +47,18 @@ class Inputs:
     def training_plan(self) -> Plan | None:
         return self._plans.get("data")
 
-    async def rematerialize(self, version: int) -> bool:
-        """The terms name materialized rows by their blocks, which an earlier release may have cut otherwise.
+    async def rematerialize(self, records: Mapping[str, bytes]) -> None:
+        """The terms name materialized rows by their blocks, which an earlier planner may have cut otherwise.
 
-        Reopens the inputs with the blocks of that version of the record. False if no rows are materialized.
+        Reopens the inputs with the blocks that these block streams' records had.
         """
-        plans = {
-            name: await asyncio.to_thread(rematerialized, plan, version) for name, plan in self._plans.items()
-        }
-        if plans == self._plans:
-            return False
+        plans = dict(self._plans)
+        for name, plan in self._plans.items():
+            saved = records.get(name, records["data"])
+            plans[name] = await asyncio.to_thread(resuming.rematerialized, plan, saved)
         self._plans = plans
         await self.close()
         await self.open({})
-        return True
 
     @property
     def tickets(self) -> dict[str, RowTicket]:

@@ -4,25 +4,22 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
+from drumline.data import resuming
 from drumline.data.block_stream import Plan
-from drumline.data.block_stream import old_records as old
 from drumline.errors import DataLostError, ResumeError
-from drumline.protocol.control_messages import DATA_TERM, FILES_TERM, MISREAD_ADVICE
+from drumline.protocol.control_messages import MISREAD_ADVICE
 from drumline.runtime.session import Session
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.service import open_blocks
 
 
 async def old_terms(plan: Plan | None) -> dict[str, str]:
-    if plan is None:
-        return {DATA_TERM: "none"}
-    plan_alone, with_files = await asyncio.to_thread(old.old_fingerprints, plan)
-    return {DATA_TERM: plan_alone, FILES_TERM: with_files}
+    return await asyncio.to_thread(resuming.old_terms, plan)
 
 
 async def check_rows(session: Session, plan: Plan, name: str, rules: Rules, saved: bytes) -> None:
     """Those releases misread some files. Rows that the run has consumed might never be read again."""
-    if not old.file_sources(plan):
+    if not resuming.reads_files(plan):
         return
     stream, _ = await open_blocks(session, plan, name, rules, saved)
     try:
@@ -41,6 +38,7 @@ async def naming_misread_file(plan: Plan | None) -> AsyncIterator[None]:
     try:
         yield
     except ResumeError as error:
-        if plan and MISREAD_ADVICE in str(error) and (how := await asyncio.to_thread(old.misread_file, plan)):
+        may_be_misread = MISREAD_ADVICE in str(error)
+        if plan and may_be_misread and (how := await asyncio.to_thread(resuming.misread_file, plan)):
             raise ResumeError(f"cannot resume the run: {how}. {MISREAD_ADVICE}") from None
         raise

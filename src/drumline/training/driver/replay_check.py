@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable
 
-from drumline.data.block_stream import Digester
 from drumline.protocol.control_messages import GetSummaries, Run, StoreSummaries
 from drumline.protocol.types import Artifact
 from drumline.runtime.session import Session
@@ -11,14 +10,6 @@ from drumline.training.messages import StepSummary
 from drumline.training.replays import Replays, StoredSummaries
 
 SEND_AFTER_S = 0.05  # Lets the ranks' summaries, and those of quick steps, share one write.
-
-
-def code_digest(function: object) -> str | None:
-    """Covers the values that the function refers to, since an edited constant rightly changes the steps."""
-    try:
-        return Digester().digest(function)
-    except Exception:  # Any object's own code may raise, and the run can do without the digest.
-        return None
 
 
 class ReplayCheck:
