@@ -10,16 +10,28 @@ projection renamed them. The shuffle, the joins and the loader were all about to
 | A new version for each change, as before | Changes that are made side by side would contend for one number and one fixture |
 | Store the stages' pickled programs | They hold the user's functions, frames and S3 keys, and hang on Python names |
 | Store only the planner's choices | Enough for numbers. It says nothing of how an operator cuts or orders its frames |
-| **Store the choices, and the names of the changes in force** | Chosen, and the only one built |
+| Store the choices, and the names of the changes in force | Built first, and removed in e5ad8ca |
+| **Store the choices, and one version for each release** | Chosen |
 
 `Query.choose` returns the recorded value if there is one, and otherwise records the one that it is given. The test
 records a run, changes four of the planner's constants, and gets the same blocks from the record and other blocks without it.
 The record has a split's target size, not the list of splits, which may be 100,000 long and follows from the pinned files.
 
-**What later planners still owe.** I had hoped for nothing, and that was too much. A feature's old branch must stay while
-records that lack it are supported, and sizes that executors use themselves, such as a frame's, are not choices. The rules of 0.2.0 stay for its
-records. A materialized input runs before any record is known, so it is made again for each earlier version until the
-run's terms match. The change added 119 lines to the source, where the aim was to shrink it.
+**Named changes, and why they went.** While the changes were being made, a name for each let them land side by side. There
+came to be seventeen. But a release has only one set of them: 0.1.0 had none, 0.2.0 had one, and 0.3.0 has all. The other
+subsets were states that only the main branch had passed through, and each switch suggested that they worked. The version
+says the same with three values. It also let the old join planning move into a class of its own, which new work does not touch.
+
+**What later planners still owe.** I had hoped for nothing, and that was too much. A version's old branches must stay while its
+records are supported, and sizes that executors use themselves, such as a frame's, are not choices. I also wanted all of those
+branches in one module. The fingerprints, stage keys and join planning have their own files. The rest are single
+conditions inside operators, and moving them would have meant copying the operators.
+
+**Materialized inputs.** These run before any record is known. At first they were made again for each earlier version until the
+run's terms matched, so any new rule for a choice would have refused a run of the same version. The record now has each
+such query's choices, and the refusal names the run, so they are made again once. Entries go by the query's fingerprint,
+with its files. By position they would be cheaper to match, but a changed program would then get another plan's choices,
+such as a broadcast of a side that is now huge. The test changes three of the planner's constants between a run and its resume.
 
 **Keys.** They now go by the position in the user's plan. Each node carries its position through the optimiser, and one
 that a rewrite makes takes its input's. Numbering operators by kind ("the second join") needed no new field, but would

@@ -1,4 +1,8 @@
-"""The versions of a run's record. A resumed run makes its blocks as the version that it began with did."""
+"""The versions of a run's record. A resumed run makes its blocks as the version that it began with did.
+
+Old versions have their own fingerprints and stage keys (`old_records.py`) and joins (`planner/old_joins.py`).
+Elsewhere, a planner or operator asks its query's `Version`, and skips the newer ways that would alter blocks.
+"""
 
 from enum import IntEnum
 
