@@ -1,5 +1,6 @@
 import weakref
 
+import numpy as np
 import polars as pl
 import pytest
 from polars.testing import assert_frame_equal
@@ -21,6 +22,28 @@ def test_polars_gives_back_what_it_has_freed():
     allocators.return_polars_memory()
     assert allocators._mallctl is not None
     assert held - linux.anonymous_bytes() > 64 * 2**20
+
+
+def test_a_polars_that_does_not_name_its_allocator_is_left_alone(monkeypatch):
+    monkeypatch.setattr(allocators.plr, "__file__", np.random.mtrand.__file__)
+    monkeypatch.setattr(allocators, "_mallctl", allocators._find_mallctl())
+    assert allocators._mallctl is None
+    allocators.return_polars_memory()
+
+
+def test_a_function_keeps_no_frame_while_the_next_is_made():
+    made = []
+
+    def watched(frame):
+        made.append(weakref.ref(frame := frame.clone()))
+        return frame
+
+    def make(at):
+        assert not any(each() is not None for each in made)
+        return watched(pl.DataFrame({"x": [at]}))
+
+    call = steps.CallFunction("watched", watched, None, keep_frames=True)
+    assert list(transform(pl.DataFrame.item, call(None, transform(make, range(3))))) == [0, 1, 2]
 
 
 def test_a_chain_of_steps_keeps_no_frame_that_it_has_passed_on():

@@ -17,7 +17,7 @@ from drumline.data.io.parquet_types import as_type, times, to_polars
 from drumline.data.io.spill_file import spill_file
 from drumline.errors import InputError
 
-DECODER_BYTES = 48 << 20  # What Arrow may hold for the columns that it decodes together.
+DECODER_BYTES = 32 << 20  # What Arrow may hold for the columns that it decodes together.
 _PAGE_BYTES = 1 << 20  # Where most writers end a page or a dictionary.
 _SAMPLED_GROUPS, _SAMPLED_ROWS = 4, 1 << 16
 _MAX_MICROSECONDS = (2**63 - 1) // 1000 - 1  # Of a time that nanoseconds can hold.

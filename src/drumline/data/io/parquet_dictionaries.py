@@ -215,10 +215,15 @@ class _Dictionary:
         order = np.argsort(windows, kind="stable")
         by_window = np.split(indices[order], np.cumsum(np.bincount(windows))[:-1])
         found = [
-            self._file.take(number, own - self._firsts[number])[0]
+            self._file.take(number, _as_arrow(own - self._firsts[number]))[0]
             for number, own in enumerate(by_window)
             if len(own)
         ]
-        places = np.empty_like(order)
+        places = np.empty_like(indices)
         places[order] = np.arange(len(order))
-        return bytes(pa.concat_arrays(found).take(places).buffers()[-1])
+        return bytes(pa.concat_arrays(found).take(_as_arrow(places)).buffers()[-1])
+
+
+def _as_arrow(numbers: NDArray[np.uint32]) -> Any:
+    """`pa.array` would import pandas, if it is installed, which takes 25 MB."""
+    return pa.Array.from_buffers(pa.uint32(), len(numbers), [None, pa.py_buffer(numbers)])

@@ -110,9 +110,12 @@ class CallFunction:
                 for result in self._call(given):
                     largest = max(largest, codec.size_of(result))
                     yield result
+                    del result
                 start += rows
                 growth = max(largest / (given.height * row_bytes), growth)
                 allowed_bytes = min(int(sizes.FRAME_BYTES / growth), TRIAL_STEP * max(allowed_bytes, 1))
+                del given
+            del frame  # Or it would be held while earlier steps make the next.
 
     @cached_property
     def _callable(self) -> Callable[..., Any]:
