@@ -22,6 +22,7 @@ with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile():
     for _ in range(2):
         pathlib.Path(folder, "own").write_text("x")
         pl.DataFrame({"a": [1]}).write_parquet(f"{folder}/rows")
+import multiprocessing; multiprocessing.Semaphore()
 guard.lift()
 os.rename("out/log", "out/log")
 """
@@ -38,6 +39,7 @@ os.rename("out/log", "out/log")
         ("shutil.move('out', 'old')", "rename {}/out"),
         ("os.symlink('out/log', 'link'); open('link', 'r+')", "overwrite {}/out/log"),
         ("open('out/log', 'a').truncate(0)", "overwrite {}/out/log"),
+        ("os.link('out/log', 'link'); open('link', 'w')", "overwrite {}/link"),
         ("pl.DataFrame({'a': [1]}).write_parquet('out/log')", "overwrite {}/out/log"),
         ("ctypes.PyDLL(None).fopen(b'out/log', b'w')", "overwrite {}/out/log"),  # With the GIL held.
         ("os.system('cd out; echo new > log')", None),  # Some kernels hide a child's paths.

@@ -19,11 +19,12 @@ from pathlib import Path
 
 _X86_CALLS = {2: "open", 76: "truncate", 77: "ftruncate", 82: "rename", 83: "mkdir", 84: "rmdir"}
 _X86_CALLS |= {85: "creat", 87: "unlink", 257: "openat", 258: "mkdirat", 263: "unlinkat", 264: "renameat"}
+_X86_CALLS |= {86: "link", 265: "linkat"}
 _ARM_CALLS = {34: "mkdirat", 35: "unlinkat", 38: "renameat", 45: "truncate", 46: "ftruncate", 56: "openat"}
 # By machine: its number in seccomp, that of the call `seccomp`, and those of the calls that are asked about.
 _MACHINES = {
     "x86_64": (0xC000003E, 317, _X86_CALLS | {316: "renameat2", 437: "openat2"}),
-    "aarch64": (0xC00000B7, 277, _ARM_CALLS | {276: "renameat2", 437: "openat2"}),
+    "aarch64": (0xC00000B7, 277, _ARM_CALLS | {37: "linkat", 276: "renameat2", 437: "openat2"}),
 }
 _FLAGS_ARGUMENT = {"open": 1, "openat": 2}
 _WRITES = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
@@ -116,6 +117,11 @@ class _Judge:
                 return self._opening(f"/proc/{pid}/fd/{arguments[0]}", os.O_TRUNC)
             case "mkdir" | "mkdirat":
                 self._making(_entry(next_path()))
+                return ""
+            case "link" | "linkat":  # As `sem_open` does. A link to another's file must stay guarded.
+                source, target = Path(os.path.realpath(next_path())), _entry(next_path())
+                if source in self._made:
+                    self._making(target)
                 return ""
             case "rename" | "renameat" | "renameat2":
                 source, target = _entry(next_path()), _entry(next_path())
