@@ -74,12 +74,14 @@ class Folder:
 async def write_parquet(query: Query, folder: Folder, tag: str, overwrite: bool) -> None:
     """`tag` is the same for a successor of this driver, which may so replace what its predecessor began."""
     session = query.engine.session
+    # One thread, so that the cleanup comes after any step that a cancellation has left running.
+    in_turn = partial(asyncio.get_running_loop().run_in_executor, ThreadPoolExecutor(1))
     with folder.naming_errors():
-        target = await asyncio.to_thread(_Attempt, folder, tag, session.caller.attempt, overwrite)
-        abandoned = await asyncio.to_thread(target.abandoned_staging)
+        target = await in_turn(_Attempt, folder, tag, session.caller.attempt, overwrite)
+        abandoned = await in_turn(target.abandoned_staging)
         await session.leader.call(ConfirmAttempt(session.caller))
         try:
-            await asyncio.to_thread(target.begin, abandoned)
+            await in_turn(target.begin, abandoned)
             flow = await plan_last_stage(query)
             if keys := folder.partition_by:
                 flow = await _with_few_keys(query, flow, keys)
@@ -87,14 +89,14 @@ async def write_parquet(query: Query, folder: Folder, tag: str, overwrite: bool)
             stage = await query.run("last", flow, sink, "write_parquet")
             schema = schema_of(stage) or query.pinned.plan.schema
             names = [part.layout.decode() for part in stage.parts if part.rows]
-            staged = await asyncio.to_thread(target.finish_staging, names, schema)
-            old = await asyncio.to_thread(target.old_files)
+            staged = await in_turn(target.finish_staging, names, schema)
+            old = await in_turn(target.old_files)
             await session.leader.call(ConfirmAttempt(session.caller))
-            await asyncio.to_thread(target.publish, staged, old)
+            await in_turn(target.publish, staged, old)
         finally:
             query.close()
             with contextlib.suppress(OSError):  # It is hidden from readers.
-                await asyncio.to_thread(target.remove, target.staging)
+                await asyncio.shield(in_turn(target.remove, target.staging))
 
 
 async def _with_few_keys(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow:

@@ -1,9 +1,16 @@
 """`write_parquet` gives each row once, or a folder that readers refuse, whatever is killed."""
 
+import asyncio
+import threading
+
 import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.data import publish
+from drumline.data.logical.pinning import pin
+from drumline.data.operators.destination import Destination
+from drumline.data.planner.query import run_query
 from tests.data import paused_writer
 from tests.support.waiting import wait_for
 
@@ -88,3 +95,26 @@ def test_a_paused_driver_wakes_after_its_successor_has_finished(make_cluster, be
     write_old_rows(cluster)
     paused_writer.run(cluster, cluster.work / "out", before)
     assert ids_in(cluster.work / "out") == paused_writer.IDS
+
+
+@pytest.mark.usefixtures("connected")
+def test_a_write_that_is_cancelled_within_a_step_leaves_no_staging_folder(tmp_path, monkeypatch):
+    session, tasks, removed, made = dl.connect(), [], threading.Event(), threading.Event()
+    make_folder, delete_folder = Destination.make_folder, Destination.delete_folder
+
+    def make_late(*arguments):
+        session.thread.loop.call_soon_threadsafe(tasks[0].cancel)
+        removed.wait(0.5)  # Ends early only if the cleanup overtakes this step.
+        make_folder(*arguments)
+        made.set()
+
+    async def write(query):
+        tasks.append(asyncio.current_task())
+        await publish.write_parquet(query, publish.Folder(str(tmp_path), {}), "tag", False)
+
+    monkeypatch.setattr(Destination, "make_folder", make_late)
+    monkeypatch.setattr(Destination, "delete_folder", lambda *given: [delete_folder(*given), removed.set()])
+    with pytest.raises(asyncio.CancelledError):
+        run_query(session, pin(dl.range(3).plan), write)
+    assert made.wait(60)
+    assert list(tmp_path.iterdir()) == []
