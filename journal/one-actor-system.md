@@ -93,7 +93,9 @@ the driver, and for reads it is the client together with eight stores that hold 
 | A read of ranges | 1,310, 1,331, 1,223 | 957, 1,152, 1,013 |
 | A gather | 1,583, 1,592, 1,661 | 1,133, 1,708, 1,736 |
 
-No path is clearly dearer, but this much noise would hide a change of 10%.
+No path is clearly dearer, but this much noise would hide a change of 10%. `benchmarks.scale.tasks` did give lower bulk rates afterwards,
+24,000 to 37,000 a second against 30,000 to 49,000, with more runnable threads on the host than cores. So we also summed the CPU time of
+all of a cluster's processes, six times each. A task took 16.8 to 21.9 microseconds before (median 20.3), and 18.8 to 21.7 after (19.4).
 
 We aimed at 600 fewer lines, and got about 45. The helpers for tasks and retries cost a little more than the lists and loops that they
 replaced, and a scan for names, fields and attributes that nothing reads found one: a digest of each actor's arguments.

@@ -50,7 +50,7 @@ def is_gone(pid):
 
 def artifact_of(*contents, owner="r1", generation=0, step=1):
     """An artifact whose root is the first of `contents`, and its parts."""
-    parts = [messages.Part(digest_of(content), len(content), content) for content in contents]
+    parts = [messages.ArtifactPart(digest_of(content), len(content), content) for content in contents]
     return Artifact(owner, generation, step, False, parts[0].digest), parts
 
 

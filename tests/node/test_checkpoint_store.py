@@ -10,10 +10,10 @@ from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOf
 from drumline.node import checkpoint_store as vault
 from drumline.protocol.control_messages import CopyLost, Replica
 from drumline.protocol.node_messages import (
+    ArtifactPart,
     CopyArtifact,
     HoldArtifact,
     NoteCommit,
-    Part,
     PruneArtifacts,
     UnnotedCopies,
 )
@@ -75,7 +75,7 @@ async def test_a_repeated_part_is_stored_once_and_lasts_as_long_as_its_last_arti
     first = await hold(node, b"one", b"small", LARGE, LARGE)
     await node.link.call(NoteCommit(1, first, 1))
     second, parts = artifact_of(b"two", step=2)
-    parts += [Part(digest_of(content), len(content)) for content in (b"small", LARGE)]
+    parts += [ArtifactPart(digest_of(content), len(content)) for content in (b"small", LARGE)]
     await asyncio.gather(*(node.call(HoldArtifact(CALLER, second, parts)) for _ in range(3)))
     assert sum(path.stat().st_size for path in files_of(node)) < len(LARGE) + 2000
     await node.link.call(PruneArtifacts(1, "r1", second))
@@ -113,11 +113,13 @@ async def test_parts_come_from_any_store_that_has_the_right_bytes(rig):
     artifact, root = artifact_of(b"root")
     with pytest.raises(DataLostError, match="do not match"):
         await holder.call(
-            HoldArtifact(CALLER, artifact, [*root, Part(digest_of(LARGE), len(LARGE), None, places[:2])])
+            HoldArtifact(
+                CALLER, artifact, [*root, ArtifactPart(digest_of(LARGE), len(LARGE), None, places[:2])]
+            )
         )
     assert files_of(holder) == []
     await holder.call(
-        HoldArtifact(CALLER, artifact, [*root, Part(digest_of(LARGE), len(LARGE), None, places)])
+        HoldArtifact(CALLER, artifact, [*root, ArtifactPart(digest_of(LARGE), len(LARGE), None, places)])
     )
     store.close()
     assert await read(holder, artifact, LARGE) == LARGE

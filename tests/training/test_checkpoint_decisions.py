@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from drumline.errors import GangFailedError, ResumeError
-from drumline.protocol.node_messages import Part
+from drumline.protocol.node_messages import ArtifactPart
 from drumline.runtime.node_health import NodeHealth
 from drumline.training.checkpoints.assembler import CheckpointAssembler, StagedCheckpoint
 from drumline.training.checkpoints.format import Packed, Position, RankState, decode_manifest
@@ -16,7 +16,7 @@ from drumline.training.messages import Sender, SnapshotTaken
 def taken(rank, serial=1, batch_size=8, cost_s=0.0, waited_s=0.0):
     nothing = Packed([], [])
     state = RankState({"w": Packed(["model"], [])}, nothing, nothing, None)
-    parts = [] if rank else [Part("model", 10**6, objects=[("store", "name")])]
+    parts = [] if rank else [ArtifactPart("model", 10**6, objects=[("store", "name")])]
     position = Position(0, serial, serial, batch_size)
     return SnapshotTaken(Sender("r1", 0, rank), serial, position, state, parts, cost_s, waited_s)
 
@@ -79,7 +79,7 @@ def test_the_pace_stretches_only_for_a_lasting_cost(fixed_s, costs_s, least_s, m
 def test_the_pace_stretches_for_the_bytes_that_changed():
     pace, intervals_s = CheckpointPace(None), []
     for head in ("first", "second"):
-        parts = [Part("frozen", 800 * 10**6), Part(head, 80 * 10**6)]
+        parts = [ArtifactPart("frozen", 800 * 10**6), ArtifactPart(head, 80 * 10**6)]
         pace.on_saved(StagedCheckpoint([msgspec.structs.replace(taken(0), parts=parts)]), saving_s=0.01)
         intervals_s.append(pace.interval_s)
     assert intervals_s == [110, 10]

@@ -20,7 +20,7 @@ from drumline.cli.status import show_jobs
 from drumline.errors import ClusterUnavailableError, Error, InputError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE, CancelJob, ListNodes, Submit
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
-from drumline.protocol.node_messages import Part
+from drumline.protocol.node_messages import ArtifactPart
 from drumline.protocol.status_messages import GetEvents, GetStatus, JobStatus
 from drumline.protocol.types import Artifact, NodeInfo, Program
 from drumline.storage.artifact_client import digest_of, store_artifact
@@ -88,7 +88,7 @@ async def _submit(dir: Path | None, program: Program, packed: bytes, detach: boo
 
 async def _hand_in(client: ClusterClient, nodes: list[NodeInfo], program: Program, packed: bytes) -> str:
     """Store the program on two nodes and name them to the controller. If one dies between, try others."""
-    parts = [Part(program.artifact.root, len(packed), packed)]
+    parts = [ArtifactPart(program.artifact.root, len(packed), packed)]
     while nodes:
         holders = await store_artifact(client.nodes, nodes, None, program.artifact, parts)
         try:

@@ -20,7 +20,7 @@ import xxhash
 from drumline.errors import DataLostError, Error, OutOfSpaceError
 from drumline.node.disk import off_loop
 from drumline.protocol.control_messages import Replica
-from drumline.protocol.node_messages import CopyArtifact, ListParts, Part, PruneArtifacts, ReadPart
+from drumline.protocol.node_messages import ArtifactPart, CopyArtifact, ListParts, PruneArtifacts, ReadPart
 from drumline.protocol.store_messages import Range
 from drumline.protocol.types import Artifact
 from drumline.rpc.pool import ConnectionPool
@@ -77,10 +77,12 @@ class CheckpointStore:
             self._held[layout.artifact] = _HeldArtifact(layout, revision)
             self._users.update(layout.files)
 
-    def list_parts(self, artifact: Artifact) -> list[Part]:
-        return [Part(digest, extent.size) for digest, extent in self._find(artifact).layout.parts.items()]
+    def list_parts(self, artifact: Artifact) -> list[ArtifactPart]:
+        return [
+            ArtifactPart(digest, extent.size) for digest, extent in self._find(artifact).layout.parts.items()
+        ]
 
-    async def hold(self, artifact: Artifact, parts: Sequence[Part]) -> None:
+    async def hold(self, artifact: Artifact, parts: Sequence[ArtifactPart]) -> None:
         """Return once all of the artifact is fsynced here."""
         sources: dict[str, list[Source]] = {part.digest: [] for part in parts}
         for part in parts:

@@ -117,7 +117,7 @@ class WorkerEnded(Request[None], id=511):
     detail: str
 
 
-class Part(Struct, frozen=True):
+class ArtifactPart(Struct, frozen=True):
     """A part comes inline, or from an object in any of some stores, or is already held."""
 
     digest: str  # xxh3-128, in hex.
@@ -131,7 +131,7 @@ class HoldArtifact(Request[None], id=512):
 
     caller: Caller | None
     artifact: Artifact
-    parts: list[Part]
+    parts: list[ArtifactPart]
 
 
 class ReadPart(Request[bytes], id=513):
@@ -155,7 +155,7 @@ class ReadLog(Request[LogChunk], id=514):
     offset: int
 
 
-class ListParts(Request[list[Part]], id=515):
+class ListParts(Request[list[ArtifactPart]], id=515):
     """The digest and size of each part of an artifact. Raises `DataLostError` if it is not here."""
 
     artifact: Artifact

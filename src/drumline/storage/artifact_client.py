@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Container, Iterator, Sequence
 import xxhash
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
-from drumline.protocol.node_messages import HoldArtifact, Part, ReadPart
+from drumline.protocol.node_messages import ArtifactPart, HoldArtifact, ReadPart
 from drumline.protocol.types import Artifact, Caller, NodeInfo
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.channel import Channel
@@ -47,7 +47,7 @@ async def store_artifact(
     nodes: Sequence[NodeInfo],
     caller: Caller | None,
     artifact: Artifact,
-    parts: list[Part],
+    parts: list[ArtifactPart],
     prefer: Sequence[str] = (),
     busy: Container[str] = (),
 ) -> list[str]:

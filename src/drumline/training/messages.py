@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from drumline.protocol.control_messages import SavedCheckpoint, generation_topic
-from drumline.protocol.node_messages import Part
+from drumline.protocol.node_messages import ArtifactPart
 from drumline.rpc.frames import R, Request
 from drumline.training.checkpoints.format import Packed, Position, RankState
 from drumline.training.collectives.group import Peer
@@ -120,7 +120,7 @@ class SnapshotTaken(FromMember[float], id=1006):
     serial: int
     position: Position
     state: RankState
-    parts: list[Part]  # Of a large piece that several ranks have, only one of them sends a part.
+    parts: list[ArtifactPart]  # Of a large piece that several ranks have, only one of them sends a part.
     cost_s: float
     waited_s: float  # For the other ranks and the network, apart from that cost.
 

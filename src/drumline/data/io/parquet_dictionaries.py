@@ -153,8 +153,8 @@ def _looked_up(
     page_values: int,
 ) -> Iterator[bytes]:
     widths = _level_widths(column)
-    runs = {kind: page.Runs(levels[kind], width) for kind, width in widths.items()}
-    indices = page.Runs(data[1:], data[0] if data else 0)
+    runs = {kind: page.PackedRuns(levels[kind], width) for kind, width in widths.items()}
+    indices = page.PackedRuns(data[1:], data[0] if data else 0)
     for done in range(0, count, page_values):
         present = part = min(page_values, count - done)
         taken = {kind: each.take(part) for kind, each in runs.items()}

@@ -143,7 +143,7 @@ def _snappy_blocks(stored: Iterator[bytes]) -> Iterator[bytes]:
         left, data = left - size, data[at:]
 
 
-class Runs:
+class PackedRuns:
     """Integers of `width` bits, as levels and dictionary indices are stored: repeated or bit-packed."""
 
     def __init__(self, data: bytes, width: int) -> None:
@@ -189,7 +189,7 @@ def _unpacked(data: bytes, width: int, count: int) -> NDArray[np.uint32]:
 
 
 def packed_run(values: NDArray[np.uint32], width: int) -> bytes:
-    """What `Runs` reads."""
+    """What `PackedRuns` reads."""
     groups = -(-len(values) // 8)
     bits = values.astype(np.uint16)[:, None] >> np.arange(width, dtype=np.uint16) & 1
     packed = np.packbits(bits.astype(bool), bitorder="little").tobytes()

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from drumline.errors import GangFailedError
-from drumline.protocol.node_messages import Part
+from drumline.protocol.node_messages import ArtifactPart
 from drumline.protocol.types import Artifact
 from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import (
@@ -52,10 +52,10 @@ class StagedCheckpoint:
         """True if every live object of every rank was saved, as far as the members can see."""
         return all(rank.state.carried and rank.state.carried.is_complete for rank in self.ranks)
 
-    def to_artifact(self, records: Mapping[str, Sequence[bytes]]) -> tuple[Artifact, list[Part]]:
+    def to_artifact(self, records: Mapping[str, Sequence[bytes]]) -> tuple[Artifact, list[ArtifactPart]]:
         """Return the artifact and its parts, in which equal pieces appear once."""
         inline: dict[str, bytes] = {}
-        parts: dict[str, Part] = {}
+        parts: dict[str, ArtifactPart] = {}
         for part in (part for rank in self.ranks for part in rank.parts):
             if part.inline is not None:
                 inline[part.digest] = part.inline
@@ -67,7 +67,7 @@ class StagedCheckpoint:
                 if len(piece) <= MAX_INLINE_BYTES:
                     inline[digest] = piece
                 else:
-                    parts[digest] = Part(digest, len(piece), inline=piece)
+                    parts[digest] = ArtifactPart(digest, len(piece), inline=piece)
         states = [rank.state for rank in self.ranks]
         manifest = Manifest(
             VERSION, self.position, self.resumable, states, record_digests, inline, list(parts)
@@ -75,7 +75,7 @@ class StagedCheckpoint:
         root = encode_manifest(manifest)
         sender = self.ranks[0].sender
         artifact = Artifact(sender.run, sender.generation, self.position.step, self.final, digest_of(root))
-        return artifact, [Part(artifact.root, len(root), inline=root), *parts.values()]
+        return artifact, [ArtifactPart(artifact.root, len(root), inline=root), *parts.values()]
 
 
 class CheckpointAssembler:

@@ -8,7 +8,7 @@ from typing import Protocol
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
 from drumline.protocol.control_messages import Commit
-from drumline.protocol.node_messages import Part
+from drumline.protocol.node_messages import ArtifactPart
 from drumline.protocol.types import Artifact
 from drumline.rpc.frames import FencedError
 from drumline.rpc.retry import attempts_async
@@ -120,7 +120,7 @@ class Saver:
                 ) from None
         raise type(problem)(f"the final checkpoint could not be saved: {problem}")
 
-    async def _save(self, artifact: Artifact, parts: list[Part]) -> Artifact:
+    async def _save(self, artifact: Artifact, parts: list[ArtifactPart]) -> Artifact:
         session = self._session
         nodes = list(session.nodes.values())
         self._holders = await store_artifact(

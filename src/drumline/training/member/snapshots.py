@@ -5,7 +5,7 @@ import time
 
 from msgspec.structs import replace
 
-from drumline.protocol.node_messages import Part
+from drumline.protocol.node_messages import ArtifactPart
 from drumline.protocol.store_messages import Keep
 from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Store
@@ -89,9 +89,9 @@ class Snapshots:
         offers = self._group.all_gather(None if has_obstacle else large, "snapshot")
         return None if None in offers else small + uploads_of(self._group.rank, offers)
 
-    def _place(self, upload: Upload, piece: memoryview) -> Part:
+    def _place(self, upload: Upload, piece: memoryview) -> ArtifactPart:
         if upload.travels_inline(len(piece), self._group.size):
-            return Part(upload.digest, len(piece), inline=bytes(piece))
+            return ArtifactPart(upload.digest, len(piece), inline=bytes(piece))
         name = f"{self._store_group}/{self._serial}-{upload.digest}"
         self._store.put(name, [piece], Keep.VALUE)
-        return Part(upload.digest, len(piece), objects=[(self._store.address, name)])
+        return ArtifactPart(upload.digest, len(piece), objects=[(self._store.address, name)])
