@@ -97,5 +97,5 @@ No path is clearly dearer, but this much noise would hide a change of 10%. `benc
 24,000 to 37,000 a second against 30,000 to 49,000, with more runnable threads on the host than cores. So we also summed the CPU time of
 all of a cluster's processes, six times each. A task took 16.8 to 21.9 microseconds before (median 20.3), and 18.8 to 21.7 after (19.4).
 
-We aimed at 600 fewer lines, and got about 45. The helpers for tasks and retries cost a little more than the lists and loops that they
+We aimed at 600 fewer lines, and got about 40. The helpers for tasks and retries cost a little more than the lists and loops that they
 replaced, and a scan for names, fields and attributes that nothing reads found one: a digest of each actor's arguments.
