@@ -17,7 +17,7 @@ class Holders:
     def __init__(self, top: FrameType | None, name: str, obj: object) -> None:
         self.first = obj
         readers: list[Callable[[], dict[Any, Any]]] = []
-        for call in calls_below(top) or ():
+        for call in calls_below(top):
             readers.append(partial(read_variables, call.frame))
             for value in read_variables(call.frame).values():
                 kind = kind_of(value)

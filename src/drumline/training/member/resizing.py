@@ -27,7 +27,7 @@ class Takeover:
     ) -> None:
         self._resumption, self._seed = resumption, seed
         self._link, self._group, self._tracker = link, group, tracker
-        self._spoiled: uneven.Spoiled | None = None
+        self._spoiled = uneven.Spoiled(self._refuse)
         states = [resumption.state, *resumption.compared]
         # The names whose contents differ, for those that no comparison in place will see.
         self._uncompared = {
@@ -51,29 +51,26 @@ class Takeover:
         is_new_rank = self._group.rank >= resumption.workers
         seed = [self._seed, self._group.rank, resumption.position.step] if is_new_rank else None
         variables = tracker.carrier.live_variables() | remade
-        self._spoiled = uneven.Spoiled(self._refuse)
         self._spoiled.spoil(self._leaves(variables), differences, seed)
         tracker.carrier.assign(variables)
 
     @property
     def has_spoiled(self) -> bool:
-        return bool(self._spoiled and self._spoiled.names)
+        return bool(self._spoiled.names)
 
     def check_step(self) -> None:
         """Call at the end of the first step."""
-        assert self._spoiled
         self._spoiled.check(self._leaves(self._tracker.carrier.live_variables()))
 
     def check_return(self, value: object) -> None:
         """Call if the function returns without a step."""
         if self._uncompared:
             self._refuse(sorted(self._uncompared))
-        if self._spoiled:
-            self._spoiled.check(self._leaves({"the return value": value}))
+        self._spoiled.check(self._leaves({"the return value": value}))
 
     def check_error(self, error: BaseException) -> None:
         """Call if the function raises in its first step, since a NaN may be the cause."""
-        if self._spoiled and self._spoiled.names:
+        if self.has_spoiled:
             self._refuse(self._spoiled.names, f". Without them, the first step raised {error!r}")
 
     def _compare(self, restore: Callable[[RankState], None]) -> tuple[uneven.Differences, dict[str, Any]]:

@@ -67,7 +67,7 @@ class _Loop:
     """One of the gang's two iterators, and who asked it for its first item."""
 
     source: Callable[[], object]  # A weak reference, so that `break` still closes it.
-    first: list[ActiveCall] | None
+    first: list[ActiveCall]
 
 
 class Carrier:
@@ -82,8 +82,8 @@ class Carrier:
         self.baseline = Baseline()
         self.epoch_index: Callable[[object], int | None] = lambda _: None
         self.epoch_at: Callable[[int], object] = lambda _: None
-        self._epochs = self._batches = _Loop(lambda: None, None)
-        self._epoch_calls: list[ActiveCall] | None = None
+        self._epochs = self._batches = _Loop(lambda: None, [])
+        self._epoch_calls: list[ActiveCall] = []
         self._saved_labels: list[str] = []
         self._numbers: dict[Path, dict[Any, Any]] = {}
         self._holding_numbers: list[Node] = []
@@ -95,12 +95,12 @@ class Carrier:
         self._saved_labels = saved_labels
         self._epoch_calls = calls = frames.calls_below(self.top)
         self._epochs = _Loop(_weakly(source), calls)
-        functions = [call.frame for call in calls or () if not call.frame.f_code.co_flags & CO_GENERATOR]
+        functions = [call.frame for call in calls if not call.frame.f_code.co_flags & CO_GENERATOR]
         module = functions[-1].f_globals.get("__name__", "__main__") if functions else None
         if module and not module.startswith("drumline."):  # A booster's loop is Drumline's own.
             count_as_users(module)
-        roots = self._variables(calls or [])
-        for label, frame in self._frames(calls or []).items():
+        roots = self._variables(calls)
+        for label, frame in self._frames(calls).items():
             if is_users(frame.f_globals.get("__name__")):
                 roots[f"{label}.<globals>"] = Globals(frame.f_globals, frame.f_code)
         self.baseline.add(roots)
@@ -112,15 +112,15 @@ class Carrier:
     def begin_epoch(self) -> None:
         """Code above the batch loop runs again after a restart, and must see the numbers that it saw now."""
         self._epoch_calls = calls = frames.calls_below(self.top)
-        self._batches = _Loop(lambda: None, None)
-        self._numbers = {(): _numbers_in(self._variables(calls or []))}
+        self._batches = _Loop(lambda: None, [])
+        self._numbers = {(): _numbers_in(self._variables(calls))}
         for node in self._holding_numbers:
             if node.kind != "mapping" or len(node.obj) <= MOST_NUMBERS:
                 self._numbers[node.path] = _numbers_in(contents(node.obj, node.kind))
 
     def enter_batches(self, source: object) -> None:
         self._batches = _Loop(_weakly(source), frames.calls_below(self.top))
-        now, older = self._variables(self._batches.first or []), self._variables(self._epoch_calls or [])
+        now, older = self._variables(self._batches.first), self._variables(self._epoch_calls)
         self.made_above = {name: now[name] for name in now if type(now[name]) in PLAIN and name not in older}
 
     def capture(self, tracked: TrackedArrays, in_epoch: bool, is_last: bool = False) -> Capture:
@@ -163,7 +163,7 @@ class Carrier:
     ) -> None:
         if saved.obstacle:
             raise ResumeError(f"the run cannot be continued, because {saved.obstacle}")
-        calls = (self._epoch_calls or []) + ((self._batches.first or []) if in_epoch else [])
+        calls = self._epoch_calls + (self._batches.first if in_epoch else [])
         streams = {name: unpack(value.changes, pieces) for name, value in saved.values.items()}
         data = {
             name: [tracked[a] if isinstance(a, tuple) else a for a in unpack(value.arrays, pieces)]
@@ -203,7 +203,7 @@ class Carrier:
         return changed
 
     def _waiting_calls(self) -> list[ActiveCall]:
-        return (self._epoch_calls or []) + (frames.calls_below(self.top) or [])
+        return self._epoch_calls + frames.calls_below(self.top)
 
     def _write(self, calls: list[ActiveCall], values: Mapping[str, Any]) -> None:
         for label, frame in self._frames(calls).items():

@@ -23,16 +23,16 @@ class ActiveCall(NamedTuple):
     site: Site  # Where the frame was when this was noted.
 
 
-def calls_below(top: FrameType | None) -> list[ActiveCall] | None:
+def calls_below(top: FrameType | None) -> list[ActiveCall]:
     """The frames of the caller's stack that `top` led to, outermost first, without Drumline's own.
 
-    Returns None in a thread other than that of `top`.
+    There are none in a thread other than that of `top`.
     """
     calls = []
     frame: FrameType | None = sys._getframe(1)
     while frame is not top:
         if frame is None:
-            return None
+            return []
         if not _is_own(frame):
             calls.append(ActiveCall(frame, site_at(frame.f_code, frame.f_lasti)))
         frame = frame.f_back
