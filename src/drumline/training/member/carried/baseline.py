@@ -25,7 +25,7 @@ MISSING: Any = type("Missing", (), {"__repr__": lambda _: "<a value that could n
 
 
 @dataclass(slots=True, eq=False)
-class Node:
+class SeenObject:
     """An object as it was first seen."""
 
     obj: Any
@@ -43,7 +43,7 @@ class Baseline:
     """Keeps each object that it has seen alive, so that its `id` stays its own."""
 
     def __init__(self) -> None:
-        self.nodes: dict[int, Node] = {}
+        self.nodes: dict[int, SeenObject] = {}
         self.roots: dict[str, Any] = {}
         self._bytes_left = COPIED_BYTES
 
@@ -57,7 +57,7 @@ class Baseline:
                 continue
             if isinstance(obj, dict | list | set | tuple) and len(obj) > MOST_ENTRIES:
                 kind = "whole"
-            node = self.nodes[id(obj)] = Node(obj, kind, path, contents(obj, kind))
+            node = self.nodes[id(obj)] = SeenObject(obj, kind, path, contents(obj, kind))
             if isinstance(obj, set | frozenset) and kind != "whole":
                 node.layout, node.is_unordered = layout_of(obj), any(map(is_hashed_by_address, obj))
             if not (node.is_unordered or are_plain(node.held.values())):

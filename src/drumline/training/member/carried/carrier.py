@@ -15,7 +15,7 @@ from drumline.training.checkpoints.format import Carried, CarriedValue
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried import arrays, frames
 from drumline.training.member.carried.arrays import Path
-from drumline.training.member.carried.baseline import MISSING, Baseline, Node
+from drumline.training.member.carried.baseline import MISSING, Baseline, SeenObject
 from drumline.training.member.carried.changes import ChangeReader, ChangeWriter
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.kinds import (
@@ -86,7 +86,7 @@ class Carrier:
         self._epoch_calls: list[ActiveCall] = []
         self._saved_labels: list[str] = []
         self._numbers: dict[Path, dict[Any, Any]] = {}
-        self._holding_numbers: list[Node] = []
+        self._holding_numbers: list[SeenObject] = []
         self.made_above: dict[str, Any] = {}  # Plain values that this epoch made before its first batch.
         self.left_as_made: list[str] = []  # Those that the batch loop had not changed, in the state restored.
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
@@ -273,7 +273,7 @@ def _weakly(source: object) -> Callable[[], object]:
     return (lambda: None) if source is None else weakref.ref(source)
 
 
-def _holds_numbers(node: Node) -> bool:
+def _holds_numbers(node: SeenObject) -> bool:
     """A tracked object is left out, since it has the checkpoint's values from `track` on."""
     is_small = node.kind in ("mapping", "attributes") and len(node.held) <= MOST_NUMBERS
     return is_small and "." in str(node.path[0]) and bool(_numbers_in(node.held))

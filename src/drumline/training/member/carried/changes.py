@@ -28,7 +28,7 @@ from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import (
     MISSING,
     Baseline,
-    Node,
+    SeenObject,
     has_keys_of,
     is_hash,
     is_same,
@@ -139,7 +139,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             if not self._replaced.isdisjoint(map(id, node.held.values())):
                 self._replaced.add(id(node.obj))
 
-    def _has_unnamed_members(self, node: Node) -> bool:
+    def _has_unnamed_members(self, node: SeenObject) -> bool:
         """No path leads to such a member of a set, so it is saved whether or not it has changed."""
         return node.is_unordered and any(
             id(each) not in self._nodes and kind_of(each) not in ("value", "fixed") for each in node.obj
@@ -150,7 +150,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         if is_all:
             self._owners.setdefault(storage, array)
 
-    def _change_of(self, node: Node) -> Change | None:
+    def _change_of(self, node: SeenObject) -> Change | None:
         obj, then = node.obj, node.held
         if node.kind == "array":
             return self._array_change(node)
@@ -176,7 +176,7 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         is_plain = are_plain(now.values()) and are_plain(now)
         return pickle.dumps(now) if is_plain else now, None, *([layout] if layout else [])
 
-    def _array_change(self, node: Node) -> Change | None:
+    def _array_change(self, node: SeenObject) -> Change | None:
         array = node.obj
         if arrays.is_read_only(array) or self._baseline.is_view(array):
             return None
@@ -274,7 +274,7 @@ class ChangeReader(StoredUnpickler):
         self._arrays[number] = arrays.with_autograd(array, autograd)
         return self._arrays[number]
 
-    def _restore(self, node: Node, change: list[Any] | None) -> None:
+    def _restore(self, node: SeenObject, change: list[Any] | None) -> None:
         if node.kind == "array":
             self._restore_array(node, *(change or ()))
         elif node.kind == "generator" and change:
@@ -291,7 +291,11 @@ class ChangeReader(StoredUnpickler):
                 set_layouts.arrange(node.obj, list(wanted.values()), *layout)
 
     def _restore_array(
-        self, node: Node, place: tuple[str, int] | None = None, autograd: Any = None, unchanged: bytes = b""
+        self,
+        node: SeenObject,
+        place: tuple[str, int] | None = None,
+        autograd: Any = None,
+        unchanged: bytes = b"",
     ) -> None:
         data = self._data[place[0]][place[1]] if place else node.copy
         if data is not None and not arrays.fill(node.obj, data):
