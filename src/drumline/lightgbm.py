@@ -85,6 +85,8 @@ def _settle(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
 
 
 class _LightGBMTrainer:
+    """Owns one rank's booster. A round's seeds follow from its number, so a restart grows the same trees."""
+
     library = "lightgbm"
 
     def __init__(

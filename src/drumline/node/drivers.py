@@ -57,6 +57,8 @@ class _Driver:
 
 
 class Drivers:
+    """Owns this node's submitted programs and their logs. It starts each attempt at most once."""
+
     def __init__(
         self,
         tasks: BackgroundTasks,

@@ -38,6 +38,8 @@ class RecordBounds(NamedTuple):
 
 @dataclass(frozen=True)
 class CsvSyntax(Lines):
+    """One file's separator, quoting and comments, and the search for records that follows from them."""
+
     separator: bytes = b","
     quote: bytes | None = b'"'
     comment: bytes | None = None

@@ -39,6 +39,8 @@ _TEXT_OR_NAN = re.compile(rb'("(?:[^"\\\n]++|\\.)*+")|NaN')
 
 @dataclass(frozen=True)
 class NdjsonFormat:
+    """The `Format` for NDJSON: it guesses types from sampled lines, and parses files chunk by chunk."""
+
     decoder: Decoder
     ignore_errors: bool
     sampled_rows: SampledRows
