@@ -15,12 +15,7 @@ from drumline.control.outbox import Outbox
 from drumline.control.schema import RunRecord
 from drumline.control.slots import HeldLease, Machine
 from drumline.errors import Error, GangRefusedError
-from drumline.protocol.control_messages import (
-    AdmitGang,
-    GenerationAborted,
-    Placement,
-    SavedCheckpoint,
-)
+from drumline.protocol.control_messages import AdmitGang, GenerationAborted, Placement, SavedCheckpoint
 from drumline.protocol.types import Artifact, Lease
 from drumline.rpc.frames import FencedError
 

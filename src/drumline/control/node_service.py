@@ -4,12 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from drumline.control.effects import (
-    HangUp,
-    Notify,
-    Order,
-    RequestId,
-)
+from drumline.control.effects import HangUp, Notify, Order, RequestId
 from drumline.control.membership import MemberNode
 from drumline.control.runs import is_run_id
 from drumline.control.slots import HeldLease, Machine

@@ -15,11 +15,7 @@ from drumline.training import messages
 from drumline.training.collectives.group import Peer
 from drumline.training.driver.stalls import StallDetector
 from drumline.training.failures import AlreadyFinishedError, GenerationLostError, rebuild_error
-from drumline.training.messages import (
-    FromMember,
-    MemberCutOff,
-    MemberFailed,
-)
+from drumline.training.messages import FromMember, MemberCutOff, MemberFailed
 
 # A member's node reports its end in more detail than the controller, so wait this long for the node.
 DETAIL_WAIT_S = 0.05

@@ -16,9 +16,7 @@ from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.recorder import Recorder
 from drumline.training.driver.replay_check import ReplayCheck
-from drumline.training.failures import (
-    Restarts,
-)
+from drumline.training.failures import Restarts
 from drumline.training.messages import InitialState, MemberSpec
 
 
