@@ -18,7 +18,7 @@ from drumline import linux
 
 SLOT_BYTES = 150 * 2**20  # What promise 5 allows.
 NODE_BYTES = 66 * 2**20  # The node, the warm parent and the libraries' code, which its slots share.
-MARGIN_BYTES = 24 * 2**20  # For pages that are copied from the parent, and growth between two checks.
+MARGIN_BYTES = 32 * 2**20  # For pages that are copied from the parent, and growth between two checks.
 GROWTH_BYTES_PER_S = 2**30  # About as fast as the kernel gives fresh pages.
 SHORTEST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
 
