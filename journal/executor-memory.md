@@ -110,10 +110,76 @@ recorded choice.
 
 A hot key's `mode` now tallies each frame, splits the tallies by value through the store, and keeps the commonest values in the
 order of their first rows. Polars then evaluates the expression on those alone, which gives the same result.
-With whole frames it took a node to 251 MB, and with parts of 4 MiB to 193. Inside `agg`, `rank`
-gives a list as long as the key, so it stays an exception. `rank().over()` is bounded.
+With whole frames it took a node to 251 MB, and with parts of 4 MiB to 193.
 
-## Left: a giant Parquet dictionary
+## The store hid part of the peak
 
-Arrow holds the decompressed page and a copy: 307 MB for 160 MB of values. It grows with the writer's row group, not with
-the file or the dataset. Any row may name any entry, so less would need a decoder of our own that keeps the dictionary on disk.
+A node's peak includes only those pages of its store that were touched. The `explode` between `repartition(by=)` and a function,
+once measured at 227 MB, took 188 before anything was changed. So the benchmark now also prints what a node holds beside its store, for which
+the promise allows 150 MB. On fresh executors that `explode` took 148. `map_batches` held its last input and result while the next were
+made, but dropping them showed no gain (146 and 150), and nor did the same in the Parquet reader, where it was not kept. The peak follows the point at
+which memory is given back. So the margin went from 24 MB to 32, and the limits above are now 52, 85 and 101 MB. Then the `explode` took 139 and 140,
+and still 180 on executors that had just ranked and read Parquet.
+
+## Could jemalloc be configured instead?
+
+`_RJEM_MALLOC_CONF` is the supported way, so it was measured against the purge, with the symbol hidden. These are `growth.py`'s cases at
+30 million rows, on four nodes of one slot and a busy host. Each cell has the range of three runs: MB beside the store, and the cluster's CPU seconds.
+
+| Option | Full join | Hot median | Chain of ten joins |
+|---|---|---|---|
+| No purge, 5 s decay: a build without the symbol | 184–188 (38–45) | 172–182 (32–34) | 175–181 (21–23) |
+| 200 ms decay | 162–177 (36–40) | 162–179 (30–32) | 180–186 (18–20) |
+| 20 ms decay | 166–172 (38–43) | 157–166 (31–32) | 179–184 (20–22) |
+| **Purge near the limit** | 152–158 (44–48) | 151–155 (30–34) | 178–181 (25–28) |
+| **The same with the margin of 32 MB**, two runs | 147–155 (44–48) | 145–149 (36–38) | 172–180 (23–27) |
+
+No decay at all, and `oversize_threshold` of 1 MB, were measured with the store included. They held about as little as the purge, but the full join took 62 and 57 s
+against 46, and a semi join 9 to 10 s against 7. A setting is fixed when the warm parent imports Polars, so every executor pays for it, and the purge
+costs only those near their limit. The short decays are cheaper here but miss the bound, and half a second [slowed the nightly job](worker-allocators.md).
+So the purge stays. With a stripped copy of Polars' library, queries gave the right answers and kept more memory. No option helps the chain, so its excess is not jemalloc's.
+
+## Ranks inside `agg`
+
+I had set `rank` aside because it gives a list as long as the key. But it is nearly always reduced, or used in a filter. The windows' rank is a
+plan of several stages, and to use it would make every query pay for a rare hot key. Instead `operators/ranks.py` sorts that key's values through the
+node's store, as a large sort range is, numbers them, and sorts them back. The ranks become a column, and what remains of the expression is split as
+before. Spearman's correlation is Pearson's of two such columns. An expression that sees its group only through `filter` is given just the rows that pass.
+
+| Key of 10 million rows, single runs | Before: MB beside the store (s) | After |
+|---|---|---|
+| Mean rank | 548 (5.6) | 154 (9.3) and 177 (9.8) |
+| Filter by rank | 529 (4.8) | 161 (10) |
+| Spearman | 653 (11) | 178 (57) and 186 (18) |
+
+That is still above 150 MB. I did not find out why one run took 57 s; the host was oversubscribed. Runs of 0.2.0 and earlier keep the old way, since sums of ranks round differently.
+
+## Giant Parquet dictionaries
+
+Arrow holds the decompressed page and a copy: 307 MB for 160 MB of values. It grows with the writer's row group, and any row may name any entry.
+
+| Option | Verdict |
+|---|---|
+| Ask Arrow for the indices alone | It does so only for texts, and still holds the dictionary |
+| A decoder of our own | Types, nesting and cuts would be written twice, and old runs depend on the cuts |
+| **Show Arrow plain pages, made from a dictionary on disk** | Only pages and levels are ours |
+
+Only the last was built (`io/parquet_dictionaries.py`). The dictionary is decompressed in blocks into a file without a name, in the job's scratch folder.
+Indices are grouped by the 4 MiB window that they name, and each window is unmapped after use. A changed footer points Arrow at the made pages.
+Snappy has no streaming form, but its usual compressors start afresh every 64 KiB, so a walk over its tags finds places to cut. LZ4 is decompressed whole, once.
+
+Measuring ordinary files showed a case that nobody had listed. Arrow holds about 4 MB for each column, so 100 columns with PyArrow's default
+settings took a node to 499 MB. Now Arrow decodes as many columns together as fit in 32 MiB, and all sets but the last go through such a file.
+
+CPU times are of the reader alone, in three alternating runs, in which each frame had the same rows as before. The wide file's were taken with sets of 48 MiB. Memory is a node's, from single runs.
+
+| One row group | CPU s before | After | MB before | After, beside the store |
+|---|---|---|---|---|
+| 30 million rows, 20 million numbers in a dictionary, zstd | 2.1–2.4 | 3.3–3.6 | 524 | 156–161 |
+| 10 million rows, 5 million texts in random order, Snappy | 2.1–2.3 | 5.3–6.0 | 452 | 150–152 |
+| A million rows of 100 columns | 2.8–3.0 | 2.6–3.0 | 499 | 148 |
+| Ordinary: 5 columns, in 8 groups of a million rows | 0.48–0.70 | 0.68–0.76 | | |
+
+The ordinary file takes neither path: its difference is a look at the page headers, or the host's noise. On a node of one slot the first case takes 7 to 11 s,
+where it took 2.7 on a quieter host. My first version was 15 MB larger, because Arrow imports pandas when it is given a NumPy array.
+Data pages are still held whole. On S3, a dictionary stored in under 1.25 MiB is taken to be small, since to read its header would cost most files a request.
