@@ -79,7 +79,7 @@ def test_a_bad_ending(make_cluster, tmp_path_factory, kind, case):
     cluster, temporary = make_cluster(up=kind == "standing", **SIZE), tmp_path_factory.mktemp("tmp")
     nodes = [] if kind == "private" else [f"n{index}" for index in range(SIZE["nodes"])]
     scratch = [temporary, *(cluster.disk(node) / name for node in nodes for name in ("store", "scratch"))]
-    program = cluster.start(PROGRAM, kind, case, env={"TMPDIR": str(temporary)})
+    program = cluster.start(PROGRAM, kind, case, env={"TMPDIR": str(temporary), "HOME": str(temporary)})
     seen = set()
 
     def look():
