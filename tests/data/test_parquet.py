@@ -76,6 +76,25 @@ def test_the_end_of_the_day_is_refused_and_not_read_as_null(tmp_path, load, kind
         load(path)
 
 
+@pytest.mark.parametrize(
+    ("kind", "wrap"),
+    [
+        (pa.time64("us"), lambda time: time),
+        (pa.list_(pa.struct({"n": pa.int8(), "at": pa.time64("us")})), lambda time: [{"n": 1, "at": time}]),
+        (pa.map_(pa.string(), pa.time64("us")), lambda time: [("closes", time)]),
+    ],
+    ids=["plain", "list of structs", "map"],
+)
+def test_the_end_of_the_day_is_refused_without_statistics(tmp_path, load, kind, wrap):
+    def file(name, last):
+        times = pa.array([None, wrap(None), wrap(0), wrap(last)], kind)
+        return save(tmp_path / name, {"closes": times}, row_group_size=2, write_statistics=False)
+
+    assert load(file("late.parquet", 864 * 10**8 - 1)).height == 4
+    with pytest.raises(dl.InputError, match="has the time 24:00:00"):
+        load(file("midnight.parquet", 864 * 10**8))
+
+
 def test_statistics_do_not_hide_nan_from_a_filter(tmp_path, open_by):
     path = save(tmp_path / "a.parquet", {"x": [1.0, np.nan, 2.0, 3.0]}, row_group_size=2)
     for route in ROUTES:

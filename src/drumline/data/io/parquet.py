@@ -140,7 +140,7 @@ class _Reader:
                         footer.columns,
                         footer.columns.leaves(self._present(file, footer.columns)),
                     )
-                footer.check_times_of_day(leaves)
+                footer.check_times_of_day(held, range(footer.metadata.num_row_groups), leaves)
                 suits_polars = footer.suits_polars and all(
                     pages_are_sound(held, map(byte_range, footer.chunks(group, leaves)))
                     for group in range(footer.metadata.num_row_groups)
@@ -174,8 +174,9 @@ class _Reader:
             with blamed(piece.file):
                 footer = _footer(piece.file, stream)
                 columns = self._present(piece.file, footer.columns)
-                footer.check_times_of_day(footer.columns.leaves(columns))
                 groups = list(row_groups(footer, piece, columns))
+                numbers = [group.number for group in groups]
+                footer.check_times_of_day(stream, numbers, footer.columns.leaves(columns))
             yield from read(footer, stream, groups, columns)
 
     def _read_local(

@@ -2,7 +2,7 @@
 
 import io
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property
 from itertools import accumulate
@@ -111,16 +111,30 @@ class Footer:
             return _replace_last(footer, _HINT, _HINT.lower()) if is_refused else footer
         return _replace_last(footer, hint, hint_without_dictionaries(hint))
 
-    def check_times_of_day(self, leaves: Iterable[int]) -> None:
-        """Both decoders would give a null for 24:00:00, so only the statistics can show it."""
+    def check_times_of_day(self, stream: io.IOBase, groups: Sequence[int], leaves: Iterable[int]) -> None:
+        """Polars would give a null for 24:00:00, whichever decoder found it."""
         for at in self.columns.midnights.keys() & leaves:
-            for group in range(self.metadata.num_row_groups):
-                found = self.metadata.row_group(group).column(at).statistics
-                if found is not None and found.has_min_max and found.max_raw >= self.columns.midnights[at]:
-                    raise InputError(
-                        f"{self.file.path}: the column {self.columns.paths[at]!r} has the time 24:00:00, "
-                        "which Polars cannot hold. Leave it out with columns=, or store it as a duration."
-                    )
+            found = (time for group in groups for time in self._latest_times(stream, group, at))
+            if max(found, default=0) >= self.columns.midnights[at]:
+                raise InputError(
+                    f"{self.file.path}: the column {self.columns.paths[at]!r} has the time 24:00:00, "
+                    "which Polars cannot hold. Leave it out with columns=, or store it as a duration."
+                )
+
+    def _latest_times(self, stream: io.IOBase, group: int, leaf: int) -> Iterator[int]:
+        """As stored. Without statistics, the chunk has to be decoded for this."""
+        from pyarrow import parquet
+
+        found = self.metadata.row_group(group).column(leaf).statistics
+        if found is not None and found.has_min_max:
+            yield found.max_raw
+            return
+        file = parquet.ParquetFile(stream, metadata=self.metadata, buffer_size=1 << 20, pre_buffer=False)
+        for batch in file.reader.iter_batches(1 << 16, [group], [leaf], use_threads=False):
+            values = batch.column(0)
+            while values.type.num_fields:
+                values = values.field(0) if pa.types.is_struct(values.type) else values.values
+            yield values.drop_null().view(f"int{values.type.bit_width}").to_numpy().max(initial=0)
 
     def all_null_columns(self) -> set[str]:
         """Those that the statistics show to have no value."""
