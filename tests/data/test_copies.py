@@ -1,9 +1,14 @@
 """Each host may read its own copy of the input. A stale copy must never pass for the program's."""
 
+import contextlib
 import os
+from types import SimpleNamespace
 
 import polars as pl
 import pytest
+
+import drumline as dl
+from drumline.data.io import local
 
 # Workers stay in the folder in which the program connected, so one path names two files.
 PROGRAM = """
@@ -54,3 +59,37 @@ def test_a_stale_copy_is_refused_by_name(shared_cluster, tmp_path, values):
     assert "DataLostError" in result.stderr
     assert "a.csv" in result.stderr
     assert "rsync" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("input_bytes", "changed_at", "most_read"),
+    [(1 << 20, 50_000, 1 << 20), (1 << 40, -1, 32 << 10), (1 << 40, None, 32 << 10)],
+    ids=["any byte of a small input", "a sample of a large input", "an equal copy"],
+)
+def test_an_old_copy_with_the_right_size_and_time_is_compared(
+    tmp_path, monkeypatch, input_bytes, changed_at, most_read
+):
+    storage, data, read = local.LocalStorage(None, input_bytes), bytearray(1 << 20), []
+    for host in "program", "node":
+        (tmp_path / host).mkdir()
+        (path := tmp_path / host / "a").write_bytes(data)
+        os.utime(path, (1000, 1000))
+        if changed_at:
+            data[changed_at] = 1
+    monkeypatch.chdir(tmp_path / "program")
+    listed = storage.find("a")
+    monkeypatch.chdir(tmp_path / "node")
+
+    def in_program(_, function, *arguments):
+        with contextlib.chdir(tmp_path / "program"), monkeypatch.context() as patch:
+            patch.setattr(os, "pread", lambda *given, real=os.pread: read.append(given[1]) or real(*given))
+            return function(*arguments)
+
+    monkeypatch.setattr(local, "call_in_session", in_program)
+    monkeypatch.setattr(local, "in_worker", lambda: True)
+    monkeypatch.setattr(local, "current_worker", lambda: SimpleNamespace(node=SimpleNamespace(id="n1")))
+    monkeypatch.setattr(local, "_SECOND_NS", -(10**15))  # As if the copy had been there for days.
+    refusal = pytest.raises(dl.DataLostError, match="on node n1 differs")
+    with refusal if changed_at else contextlib.nullcontext(), storage.open(listed) as stream:
+        stream.read()
+    assert sum(read) == most_read

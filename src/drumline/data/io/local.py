@@ -2,8 +2,9 @@
 
 Sizes and times cannot tell: a lookup table in which one digit was corrected has its old size, and `cp -p`,
 `rsync -a` and `tar` set the time. So a worker that finds another inode than the listed one asks the process
-that listed it whether that one is unchanged. If the worker's copy is small, has another time, or has changed
-since the listing, the bytes that it reads are compared too.
+that listed it whether that one is unchanged. If the file or the whole input is small, or the worker's copy
+has another time or has changed since the listing, the bytes that it reads are compared too. Otherwise a
+sample is, since the lister cannot read a terabyte for its workers.
 """
 
 import contextlib
@@ -26,18 +27,21 @@ from drumline.runtime.session_calls import call_in_session
 log = logging.getLogger(__name__)
 _CHUNK_BYTES = 1 << 20
 _SMALL_BYTES = 256 << 10  # Comparing this much costs about as much as asking whether to.
+_SMALL_INPUT_BYTES = 256 << 20
+_SAMPLES, _SAMPLE_BYTES = 8, 4 << 10
 _SECOND_NS = 10**9
 
 
 class LocalStorage:
     is_local = True
 
-    def __init__(self, lister: str | None = None) -> None:
+    def __init__(self, lister: str | None = None, input_bytes: int = 0) -> None:
+        self.input_bytes = input_bytes  # Of all the files that were last listed.
         self._lister = lister  # The session that lists the files, unless that is the driver's.
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A task that runs a query lists its own host's files, and then sends this to the executors."""
-        return LocalStorage, (sessions[-1].address if in_worker() and sessions else None,)
+        return LocalStorage, (sessions[-1].address if in_worker() and sessions else None, self.input_bytes)
 
     def find(self, path: str) -> File | None:
         return _look_up(path) if os.path.isfile(path) else None
@@ -72,7 +76,7 @@ class LocalStorage:
             raise InputError(f"{file.path}: cannot be opened: {error.strerror}.") from None
         with raw:
             here = _file(file.path, os.fstat(raw.fileno()))
-            must_compare = not _is_same(file, here) and self._must_compare(file, here)
+            must_compare = not _is_same(file, here) and self._must_compare(file, here, raw)
             # Its own descriptor is not closed with it, since decompressors close what they read.
             stream = io.FileIO(raw.fileno(), closefd=False)
             watched = _WatchedReads(stream) if must_compare else None
@@ -83,25 +87,33 @@ class LocalStorage:
                 if watched:
                     self._compare(file, here, watched)
 
-    def _must_compare(self, listed: File, here: File) -> bool:
+    def _must_compare(self, listed: File, here: File, copy: io.FileIO) -> bool:
         """For what may be this host's own copy. Hosts' clocks differ, so ages are compared, not times."""
         if here.size != listed.size or not in_worker():
             raise changed(listed, here)
-        if here.size <= _SMALL_BYTES or not _same_time(here.modified_ns, listed.modified_ns):
+        is_small = here.size <= _SMALL_BYTES or self.input_bytes <= _SMALL_INPUT_BYTES
+        if is_small or not _same_time(here.modified_ns, listed.modified_ns):
             return True
         if not isinstance(listed.version, Inode) or not isinstance(here.version, Inode):
             return False
+        age_ns, sample = call_in_session(self._lister, _age_and_sample, listed)
+        if sample != _digest_of(copy, _sampled_ranges(listed)):
+            raise _differs(listed)
         unchanged_for_ns = here.version.seen_ns - here.version.changed_ns
         # Some file systems round the ctime down to a second.
-        return unchanged_for_ns < call_in_session(self._lister, _age_of_listing_ns, listed) + _SECOND_NS
+        return unchanged_for_ns < age_ns + _SECOND_NS
 
     def _compare(self, listed: File, here: File, read: "_WatchedReads") -> None:
         is_time_kept = _same_time(here.modified_ns, listed.modified_ns)
         if call_in_session(self._lister, _digest, listed, read.ranges, is_time_kept) != read.digest.digest():
-            raise DataLostError(
-                f"The copy of {listed.path} on node {current_worker().node.id} differs from the program's. "
-                "Every host must have the same input: copy it again, with `rsync -a --checksum`."
-            )
+            raise _differs(listed)
+
+
+def _differs(listed: File) -> DataLostError:
+    return DataLostError(
+        f"The copy of {listed.path} on node {current_worker().node.id} differs from the program's. "
+        "Every host must have the same input: copy it again, with `rsync -a --checksum`."
+    )
 
 
 class _WatchedReads(io.RawIOBase):
@@ -132,25 +144,23 @@ class _WatchedReads(io.RawIOBase):
 # In the process that listed the file.
 
 
-def _age_of_listing_ns(listed: File) -> int:
+def _age_and_sample(listed: File) -> tuple[int, bytes]:
+    """The nanoseconds since the listing, and a digest of the file's sample."""
     assert isinstance(listed.version, Inode)
-    _check(listed, _look_up(listed.path))
-    return time.time_ns() - listed.version.seen_ns
+    sample = _digest(listed, _sampled_ranges(listed), is_time_kept=True)
+    return time.time_ns() - listed.version.seen_ns, sample
 
 
 def _digest(listed: File, ranges: list[tuple[int, int]], is_time_kept: bool) -> bytes:
-    digest = xxhash.xxh3_128()
     try:
         with io.FileIO(listed.path) as file:
-            for start, stop in ranges:
-                for at in range(start, stop, _CHUNK_BYTES):
-                    digest.update(os.pread(file.fileno(), min(_CHUNK_BYTES, stop - at), at))
+            digest = _digest_of(file, ranges)
             _check(listed, _file(listed.path, os.fstat(file.fileno())))
     except FileNotFoundError:
         raise changed(listed, None) from None
     if not is_time_kept:
         _advise_once()
-    return digest.digest()
+    return digest
 
 
 @functools.cache
@@ -162,6 +172,20 @@ def _advise_once() -> None:
 
 
 # In any process.
+
+
+def _sampled_ranges(file: File) -> list[tuple[int, int]]:
+    """Spread from the first byte to the last, where Parquet, gzip and zip describe the whole file."""
+    starts = ((file.size - _SAMPLE_BYTES) * at // (_SAMPLES - 1) for at in range(_SAMPLES))
+    return [(start, start + _SAMPLE_BYTES) for start in starts]
+
+
+def _digest_of(file: io.FileIO, ranges: list[tuple[int, int]]) -> bytes:
+    digest = xxhash.xxh3_128()
+    for start, stop in ranges:
+        for at in range(start, stop, _CHUNK_BYTES):
+            digest.update(os.pread(file.fileno(), min(_CHUNK_BYTES, stop - at), at))
+    return digest.digest()
 
 
 def _check(listed: File, now: File | None) -> None:
