@@ -54,9 +54,14 @@ def end_group_with_this_process() -> None:
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)
     for end in os.pipe():
-        fcntl.fcntl(end, fcntl.F_SETOWN, -os.getpid())
-        fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
-        fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
+        kill_when_closed(end, -os.getpid())
+
+
+def kill_when_closed(end: int, pid: int) -> None:
+    """Have the kernel kill a process, or a group if `pid` is negative, when the pipe's other end closes."""
+    fcntl.fcntl(end, fcntl.F_SETOWN, pid)
+    fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
 
 
 def adopt_orphans() -> None:

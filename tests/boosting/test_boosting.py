@@ -16,6 +16,7 @@ from drumline.runtime.context import current_worker
 from tests.boosting import program
 from tests.faults.hosts import Hosts
 from tests.support.network import namespaces_work
+from tests.support.seccomp import skip_without_file_guard
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
@@ -178,6 +179,7 @@ def test_xgboost_opens_no_port_but_a_gate_that_asks_for_the_token(connected):
 
 @each_library
 def test_a_gang_leaves_a_slow_node_with_the_same_bits(make_cluster, library):
+    skip_without_file_guard()
     cluster = make_cluster(nodes=3, slots=1)
     options = {
         "library": library,

@@ -6,6 +6,7 @@ from tests.faults.random_runs import run_seed
 from tests.faults.schedule import ROOMY, Fault, Schedule, draw, draw_with_move
 from tests.faults.trial import RESIZING, prepare
 from tests.support.network import namespaces_work
+from tests.support.seccomp import skip_without_file_guard
 
 
 # A power loss and a killed program; cut links under load; three controllers and lost disks under load.
@@ -19,6 +20,7 @@ def test_random_faults_break_no_promise(seed, short_job, tmp_path):
 
 
 def test_a_fault_beside_a_move_breaks_no_promise(job, tmp_path):
+    skip_without_file_guard()
     outcome = run_seed(0, job, tmp_path, draw_with_move)
     assert outcome.problems == {}
     assert outcome.generations > 1

@@ -2,10 +2,12 @@
 
 import contextlib
 import json
+import sys
 
 import pytest
 
 from tests.faults.hosts import Hosts
+from tests.support.seccomp import WITHOUT_SECCOMP, skip_without_file_guard
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
@@ -97,6 +99,11 @@ print(json.dumps([result.values, result.generations]))
 """
 
 
+@pytest.fixture(autouse=True)
+def _needs_seccomp():
+    skip_without_file_guard()
+
+
 def slow(cluster, node):
     return throttled(cluster.pid(node), 8)
 
@@ -174,3 +181,11 @@ def test_a_gang_stays_if_its_set_up_code_would_empty_a_file(make_cluster, kind):
     assert generations == 1
     assert any("set-up code would overwrite" in event["text"] for event in cluster.json("events"))
     assert [log.read_text() for log in cluster.work.glob("released-log-*")] == ["steps.."] * 2
+
+
+def test_a_gang_stays_if_the_kernel_gives_no_filter(make_cluster):
+    cluster, sandbox = make_cluster(up=False), [sys.executable, "-c", WITHOUT_SECCOMP]
+    cluster.start_cli("up", "--nodes=3", "--slots=1", "--memory=128MB", prefix=sandbox).wait()
+    generations, _, _ = run_throttled(cluster, "plain", "gang stays")
+    assert generations == 1
+    assert any("this kernel cannot guard files" in event["text"] for event in cluster.json("events"))

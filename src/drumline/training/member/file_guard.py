@@ -2,7 +2,7 @@
 
 A seccomp filter has the kernel ask a supervisor about each system call that could, whether Python, native
 code or a child process makes it. The supervisor is a process, since native code may wait with the GIL held.
-It runs this file as a script, so only the standard library is imported.
+It runs this file as a script, with only the standard library.
 """
 
 import contextlib
@@ -44,16 +44,25 @@ class FileGuard:
     """Until `lift`, denies each call that would overwrite, remove or rename what this process did not make.
 
     A filter cannot be removed, so only members on trial get one. Raises `OSError` if the kernel gives none.
+    If the supervisor ends, this process is killed, so the gang restarts as after any lost member.
     """
 
     def __init__(self) -> None:
+        from drumline.linux import kill_when_closed  # The supervisor cannot import this.
+
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with theirs:
+        lifeline, their_end = os.pipe()
+        with theirs, open(their_end, "wb") as unused_output:
             command = [sys.executable, "-I", "-S", __file__]
-            self._supervisor = subprocess.Popen(command, stdin=theirs.fileno(), stdout=subprocess.DEVNULL)
+            self._supervisor = subprocess.Popen(command, stdin=theirs.fileno(), stdout=unused_output)
+        # It stays open. Otherwise calls would fail once the supervisor ends, and the function might see that.
         listener = _install_filter(self._supervisor.pid)
-        socket.send_fds(self._socket, [b"guard"], [listener])
-        os.close(listener)
+        kill_when_closed(lifeline, os.getpid())
+        try:
+            socket.send_fds(self._socket, [b"guard"], [listener])
+        except OSError:  # The supervisor has already ended.
+            os.close(listener)
+            raise
 
     def first_harm(self) -> str:
         """What the first call that was denied would have done. Empty if none was."""
