@@ -180,6 +180,6 @@ CPU times are of the reader alone, in three alternating runs, in which each fram
 | A million rows of 100 columns | 2.8–3.0 | 2.6–3.0 | 499 | 148 |
 | Ordinary: 5 columns, in 8 groups of a million rows | 0.48–0.70 | 0.68–0.76 | | |
 
-The ordinary file takes neither path: its difference is a look at the page headers, or the host's noise. On a node of one slot the first case takes 7 to 11 s,
+The ordinary file takes neither path. Three more pairs, in the other order, gave 0.61–0.65 before and 0.56–0.62 after, so that is noise. On a node of one slot the first case takes 7 to 11 s,
 where it took 2.7 on a quieter host. My first version was 15 MB larger, because Arrow imports pandas when it is given a NumPy array.
 Data pages are still held whole. On S3, a dictionary stored in under 1.25 MiB is taken to be small, since to read its header would cost most files a request.
