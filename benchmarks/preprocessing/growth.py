@@ -62,6 +62,10 @@ def aggregate(expression, numbers, columns):
     return hot.group_by("k").agg(expression)
 
 
+def keep_none(numbers, columns):
+    return table(numbers().filter(c("id") % 8 > 0), columns, None).unique("k", keep="none")
+
+
 def chain(numbers, columns):
     """Five joins with a side of 7 MB each, for each two columns."""
     rows = numbers().select(k=c("id") % 500_000)
@@ -83,7 +87,7 @@ CASES = {
     "hot n_unique": partial(aggregate, VALUES.n_unique()),
     "hot skew": partial(aggregate, VALUES.skew()),
     "hot unique": lambda numbers, columns: table(numbers(), columns, None).unique("k", keep="first"),
-    "hot keep none": lambda numbers, columns: table(numbers(), columns, None).unique("k", keep="none"),
+    "hot keep none": keep_none,
     "hot sort": lambda numbers, columns: table(numbers(), columns, None).sort("k").with_row_index(),
     "broadcast chain": chain,
 }

@@ -121,7 +121,10 @@ class HeldSide:
     def count_partners(self, passing: pl.DataFrame) -> NDArray[np.intp]:
         """For each passing row. It goes by hashes, so a count may be too high but never too low."""
         hashes, held = hash_keys(passing, self._spec.keys[1 - self._side]), self._sorted_hashes
-        return np.searchsorted(held, hashes, "right") - np.searchsorted(held, hashes)
+        # Searches in rising order stay in the cache, which gains more than the sort costs.
+        rising, counts = hashes[order := hashes.argsort()], np.empty(len(hashes), np.intp)
+        counts[order] = np.searchsorted(held, rising, "right") - np.searchsorted(held, rising)
+        return counts
 
     @cached_property
     def _cells(self) -> NDArray[np.intp]:
