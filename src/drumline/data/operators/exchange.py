@@ -30,7 +30,7 @@ Route = Callable[[Context, pl.DataFrame, int], Routed]
 
 STACKED_COLUMNS = 64  # From this width on, a piece has a header for each type instead of each column.
 FINE_BUCKET = "__drumline_bucket"
-SALT = "__drumline_salt"  # Where it is not 0, it stands in for the keys in choosing a bucket.
+SALT = "__drumline_salt"  # Where it is not 0, it stands in for the top bits of the keys' hash.
 
 
 def _scatter(
@@ -79,7 +79,7 @@ class ByHash:
         with plan_errors(self.operator):
             hashes = hash_keys(frame, self.keys)
         if SALT in frame and (salt := frame[SALT].to_numpy()).any():
-            hashes = np.where(salt, scramble(salt.astype(np.uint64)), hashes)
+            hashes = np.where(salt, salt.astype(np.uint64) << np.uint64(48), hashes)
         if self.partitions is None:
             return frame, spread(hashes, count)
         return frame, spread(hashes, self.partitions) * np.uint64(count) // np.uint64(self.partitions)
@@ -100,7 +100,9 @@ class SaltNullKeys:
         if nulls := [
             frame[key].is_null().to_numpy() for key in self.keys if key in frame and frame[key].has_nulls()
         ]:
-            salt = (draws.random_raw(frame.height).astype(np.uint16) | 1) * np.any(nulls, axis=0)
+            # Each bucket gets an equal run of them, which is quick to gather and compresses well.
+            rows = np.flatnonzero(np.any(nulls, axis=0))
+            salt[rows] = (np.arange(len(rows)) * 2**16 // len(rows) + draws.random_raw() % 2**16) % 2**16 | 1
         return frame.hstack([pl.Series(SALT, salt)])
 
 
