@@ -19,7 +19,7 @@ One task compared every frame of the key with every other. Two changes remove th
 keys first, and passes over each side once if the result has no pairs. That gives the same frames, so old records gain too.
 New queries also drop null keys before the shuffle on a side whose unmatched rows are not kept, and repeated keys on the
 right of a semi or anti join. The key is then large on one side only, which tasks already shared.
-Salting null keys would also spread a full join's, but adds a column to every row, so those stay in one task.
+Keys that make pairs, and a full join's null keys, [were spread later](skewed-joins.md).
 
 ## Width
 
