@@ -9,6 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from drumline.launch.local import FEWEST_FORKED_NODES
 from drumline.launch.processes import Daemon, occupied_groups
 from drumline.rpc.sockets import split_address
 from tests.support.processes import is_running
@@ -41,6 +42,23 @@ def test_a_new_cluster_is_ready_private_and_made_of_separate_machines(cluster):
         assert {c.laddr.ip for c in process.net_connections("tcp") if c.status == "LISTEN"} == {"127.0.0.1"}
     low, high = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
     assert not low <= split_address(cluster.address)[1] <= high
+
+
+def test_the_forked_nodes_of_a_large_cluster_work_and_end_one_by_one(make_cluster):
+    cluster = make_cluster(nodes=FEWEST_FORKED_NODES, slots=1, memory="32MB")
+    before = pids(cluster)
+    assert len(before) == FEWEST_FORKED_NODES + 1 and all(os.getpgid(pid) == pid for pid in before.values())
+    assert "joined" in (cluster.dir / "logs" / "n7.log").read_text()
+    cluster.kill("n7")
+    assert "Started: n7." in cluster.cli("up").stdout
+    after = pids(cluster)
+    assert [id for id in before if before[id] != after[id]] == ["n7"]
+    assert (
+        cluster.run("import drumline as dl; print(dl.range(10, blocks=2).collect()['id'].sum())").stdout
+        == "45\n"
+    )
+    cluster.down()
+    assert not occupied_groups(after.values())
 
 
 def test_up_again_restarts_only_what_is_down(cluster):

@@ -1,10 +1,13 @@
 """A cluster of logical nodes on this host: start what is down, and stop it all."""
 
+import contextlib
 import os
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -21,8 +24,12 @@ from drumline.node.config import NodeConfig
 
 CONTROLLER_COUNTS = (1, 3)
 MAX_NODES = 2000
+# Importing takes most of a node's start. Fewer nodes each start by themselves, as they do on real machines.
+FEWEST_FORKED_NODES = 32
 # These name the launching program's cluster and job, and would mislead the daemons' children.
 PROGRAM_VARIABLES = ("DIR", "ADDRESS", "JOB", "ATTEMPT", "NODE")
+
+Spawn = Callable[..., subprocess.Popen[Any]]
 
 
 @dataclass(frozen=True)
@@ -119,14 +126,27 @@ class LocalCluster:
         return shape
 
     def _start_missing(self, shape: Shape, token: str, running: dict[str, Daemon]) -> dict[str, Daemon]:
-        environment = daemon_environment(token)
+        missing = [config for config in self._configs(shape) if config.id not in running]
+        for config in missing:
+            self.folder.log_file(config.id).parent.mkdir(mode=0o700, exist_ok=True)
+            self.folder.config_file(config.id).write_bytes(msgspec.json.encode(config))
+        nodes = [config for config in missing if isinstance(config, NodeConfig)]
         with ports.claim(shape.controllers) as claim:
             fds = [claim.fileno(), *self.inherited_fds]
-            return {
-                config.id: self._start(config, environment, fds)
-                for config in self._configs(shape)
-                if config.id not in running
-            }
+            spawn = partial(
+                subprocess.Popen,
+                env=daemon_environment(token),
+                # A lasting cluster must not depend on the folder that it was started from.
+                cwd=self.folder.path if self.lifeline_fd is None else None,
+                pass_fds=fds if self.lifeline_fd is None else [*fds, self.lifeline_fd],
+                start_new_session=True,
+            )
+            if len(nodes) < FEWEST_FORKED_NODES:
+                return {config.id: self._start(config, spawn) for config in missing}
+            controllers = [config for config in missing if isinstance(config, ControllerConfig)]
+            return {config.id: self._start(config, spawn) for config in controllers} | self._fork(
+                nodes, spawn
+            )
 
     def _configs(self, shape: Shape) -> list[ControllerConfig | NodeConfig]:
         peers = list(map(ControllerPeer, shape.controller_ids, shape.controllers))
@@ -155,25 +175,31 @@ class LocalCluster:
         ]
         return [*controllers, *nodes]
 
-    def _start(
-        self, config: ControllerConfig | NodeConfig, environment: dict[str, str], fds: list[int]
-    ) -> Daemon:
-        self.folder.log_file(config.id).parent.mkdir(mode=0o700, exist_ok=True)
-        self.folder.config_file(config.id).write_bytes(msgspec.json.encode(config))
+    def _start(self, config: ControllerConfig | NodeConfig, spawn: Spawn) -> Daemon:
         with open(self.folder.log_file(config.id), "ab") as log:
-            self.started[config.id] = child = subprocess.Popen(
-                daemon_command(config, str(self.folder.config_file(config.id))),
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                env=environment,
-                # A lasting cluster must not depend on the folder that it was started from.
-                cwd=self.folder.path if self.lifeline_fd is None else None,
-                pass_fds=fds if self.lifeline_fd is None else [*fds, self.lifeline_fd],
-                start_new_session=True,
-            )
-        daemon = Daemon.of(child.pid)
-        daemon.record(self.folder.pid_file(config.id))
+            command = daemon_command(config, str(self.folder.config_file(config.id)))
+            self.started[config.id] = child = spawn(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        return self._record(config.id, child.pid)
+
+    def _fork(self, nodes: list[NodeConfig], spawn: Spawn) -> dict[str, Daemon]:
+        """One at a time, so that an interrupted launcher has left pid files by which to stop them."""
+        daemons = {}
+        command = daemon_command(nodes[0], "-")
+        with spawn(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as template:
+            assert template.stdin and template.stdout
+            for node in nodes:
+                with contextlib.suppress(BrokenPipeError):
+                    template.stdin.write(msgspec.json.encode(node) + b"\n")
+                if not (pid := template.stdout.readline()):
+                    raise LaunchError(
+                        f"{node.id} could not be started: the process that forks nodes has ended"
+                    )
+                daemons[node.id] = self._record(node.id, int(pid))
+        return daemons
+
+    def _record(self, id: str, pid: int) -> Daemon:
+        daemon = Daemon.of(pid)
+        daemon.record(self.folder.pid_file(id))
         return daemon
 
 

@@ -1,5 +1,6 @@
-"""`python -m drumline.node CONFIG.json`"""
+"""`python -m drumline.node CONFIG.json` is one node. With `-` in place of the file, it forks many."""
 
+import gc
 import sys
 from importlib.util import find_spec
 from pathlib import Path
@@ -20,7 +21,14 @@ def _do_without_optional_modules() -> None:
 
 
 _do_without_optional_modules()
+gc.disable()  # Imports make many objects that all live on.
 
 from drumline.node.main import run  # noqa: E402
+from drumline.node.template import fork_nodes  # noqa: E402
 
-run(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=NodeConfig))
+gc.freeze()
+gc.enable()
+if sys.argv[1] == "-":
+    fork_nodes()
+else:
+    run(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=NodeConfig))

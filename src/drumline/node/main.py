@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import signal
+from functools import cache
 from pathlib import Path
 from typing import NoReturn
 
@@ -22,7 +23,8 @@ log = logging.getLogger(__name__)
 SHUTDOWN_S = 3.0
 
 
-def _read_versions() -> dict[str, str]:
+@cache
+def read_versions() -> dict[str, str]:
     """In a short-lived child, because reading package metadata would cost the node 3 MB for good."""
     ours, theirs = os.pipe()
     if (pid := os.fork()) == 0:
@@ -74,7 +76,7 @@ def run(config: NodeConfig) -> NoReturn:
         if not (token := os.environ.get("DRUMLINE_TOKEN")):
             raise Error("set $DRUMLINE_TOKEN to the cluster's token")
         linux.check_kernel()
-        versions = _read_versions()
+        versions = read_versions()
         uvloop.new_event_loop().run_until_complete(_serve(config, token.encode(), versions))
     except (Error, OSError) as error:
         log.error("the node cannot run: %s", error)
