@@ -1,10 +1,12 @@
 import asyncio
 import os
 import signal
+from importlib import import_module
 
 import psutil
 import pytest
 
+from drumline.node.warm_parent import AHEAD_MODULES
 from drumline.protocol.control_messages import LeaseEnded
 from drumline.protocol.node_messages import SignalWorker, StartWorker, StopWorker
 from drumline.protocol.types import Caller
@@ -150,6 +152,16 @@ async def test_a_small_node_keeps_no_warm_parent_while_idle(rig):
     await until(lambda: not children())
     await node.assign([lease := node.lease("l2")])
     assert await (await node.start_worker(lease)).run("result = 1") == 1
+
+
+@with_rig
+async def test_a_small_node_imports_no_executor_for_a_plain_worker(rig):
+    worker = await (await rig.start()).new_worker()
+    assert await worker.run(f"result = sorted(sys.modules.keys() & set({AHEAD_MODULES}))") == []
+
+
+def test_the_modules_that_are_loaded_ahead_exist():
+    assert [import_module(name).__name__ for name in AHEAD_MODULES] == list(AHEAD_MODULES)
 
 
 @pytest.mark.parametrize("ending", ["SIGKILL", "SIGTERM", "lifeline"])

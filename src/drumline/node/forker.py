@@ -10,7 +10,7 @@ import msgspec
 
 from drumline.node.environment import worker_environment
 from drumline.node.processes import Process, Processes
-from drumline.node.warm_parent import MAX_MESSAGE_BYTES
+from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork
 from drumline.protocol.node_messages import WorkerInfo
 from drumline.protocol.types import PLAIN, Preload, WorkerSite
 
@@ -18,21 +18,20 @@ IDLE_PARENT_S = 10.0
 
 
 class _Parent:
-    def __init__(self, processes: Processes, preload: Preload) -> None:
+    def __init__(self, processes: Processes, preload: Preload, loads_ahead: bool) -> None:
         self.sock, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.sock.setblocking(False)
         with theirs:
             command = [sys.executable, "-P", "-m", "drumline.node.warm_parent", str(theirs.fileno())]
+            command += ["ahead" if loads_ahead else "on-demand", *preload.libraries]
             environment = worker_environment(preload.threads)
-            self.process = processes.start(
-                [*command, *preload.libraries], env=environment, pass_fds=[theirs.fileno()]
-            )
+            self.process = processes.start(command, env=environment, pass_fds=[theirs.fileno()])
 
     def reap(self, pid: int) -> None:
         with contextlib.suppress(OSError):  # If it has ended, its workers have passed to the node.
             self.sock.send(msgspec.msgpack.encode(pid))
 
-    async def fork(self, order: WorkerSite, outputs: list[int]) -> WorkerInfo:
+    async def fork(self, order: Fork, outputs: list[int]) -> WorkerInfo:
         socket.send_fds(self.sock, [msgspec.msgpack.encode(order)], outputs)
         answer = await asyncio.get_running_loop().sock_recv(self.sock, MAX_MESSAGE_BYTES)
         if not answer:
@@ -63,7 +62,7 @@ class Forker:
         elif self._parent and not self._idle_timer:
             self._idle_timer = asyncio.get_running_loop().call_later(IDLE_PARENT_S, self._on_idle)
 
-    async def fork(self, order: WorkerSite, outputs: list[int]) -> tuple[WorkerInfo, Process]:
+    async def fork(self, order: Fork, outputs: list[int]) -> tuple[WorkerInfo, Process]:
         """Raises `OSError` if no worker can be started."""
         async with self._turn:
             for _ in range(2):  # The parent may have been killed just now.
@@ -81,7 +80,8 @@ class Forker:
 
     def _running_parent(self) -> _Parent:
         if self._parent is None or self._parent.process.ended.done():
-            self._parent = _Parent(self._processes, self._preload)
+            loads_ahead = self._stay_warm or self._preload != PLAIN
+            self._parent = _Parent(self._processes, self._preload, loads_ahead)
         return self._parent
 
     def _on_idle(self) -> None:
@@ -107,9 +107,18 @@ class Forkers:
 
     def warm_up(self, job: str, preload: Preload) -> None:
         if self._stay_warm:
-            self.for_preload(job, preload)
+            self._for_preload(job, preload)
 
-    def for_preload(self, job: str, preload: Preload) -> Forker:
+    async def fork(
+        self, site: WorkerSite, preload: Preload, outputs: list[int]
+    ) -> tuple[WorkerInfo, Process]:
+        """Drumline's own modules disturb no worker, so they need no parent of their own."""
+        own = [name for name in preload.libraries if name.startswith("drumline.")]
+        others = tuple(name for name in preload.libraries if name not in own)
+        forker = self._for_preload(site.lease.caller.job, Preload(others, preload.threads))
+        return await forker.fork(Fork(site, own), outputs)
+
+    def _for_preload(self, job: str, preload: Preload) -> Forker:
         if preload == PLAIN:
             return self.plain
         forker, jobs = self._heavy.setdefault(preload, (Forker(self._processes, False, preload), set()))

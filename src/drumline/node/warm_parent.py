@@ -3,15 +3,17 @@
 import contextlib
 import gc
 import os
+import select
 import socket
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from importlib import import_module
 from typing import NoReturn
 
 import msgspec
+from msgspec import Struct
 
 from drumline import linux
 from drumline.protocol.node_messages import WorkerInfo
@@ -21,24 +23,60 @@ from drumline.rpc.auth import Gate
 # By name, because these lie above the node: only this process may load them. None may run a Polars query on
 # import, since a fork after the first query hangs.
 WORKER_MODULE = "drumline.runtime.worker"
-ACTOR_MODULES = ("drumline.data.operators.executor", "drumline.training.member.actor")
+# Loaded once for the node, if it has memory to spare, so that no executor or member has to import them.
+AHEAD_MODULES = (
+    "drumline.data.operators.executor",
+    "drumline.data.logical.lowered",
+    "drumline.data.operators.asof",
+    "drumline.data.operators.expansion",
+    "drumline.data.operators.joins",
+    "drumline.data.operators.key_sets",
+    "drumline.data.operators.skewed_joins",
+    "drumline.data.operators.sorting",
+    "drumline.data.io.csv",
+    "drumline.data.io.memory",
+    "drumline.data.io.ndjson",
+    "drumline.data.io.parquet",
+    "drumline.training.member.actor",
+)
+IDLE_S = 0.05
 MAX_MESSAGE_BYTES = 2**16
-# A `WorkerSite` asks for a worker, and comes with its stdout and stderr. The answer is a `WorkerInfo`, or why
-# there is none. A pid says that the node has read that worker's exit code, so it may be reaped.
-ForkOrder = WorkerSite | int
 
 
-def serve(node: socket.socket, key: bytes, libraries: list[str]) -> None:
+class Fork(Struct):
+    """Comes with the worker's stdout and stderr. The answer is a `WorkerInfo`, or why there is none."""
+
+    site: WorkerSite
+    modules: list[str]  # Those of Drumline's own that the worker needs.
+
+
+# A pid says that the node has read that worker's exit code, so it may be reaped.
+ForkOrder = Fork | int
+
+
+def _load(modules: Iterable[str]) -> None:
+    if not (missing := [name for name in modules if name not in sys.modules]):
+        return
     gc.disable()
-    main = import_module(WORKER_MODULE).main
-    for name in (*ACTOR_MODULES, *libraries):
+    for name in missing:
         with contextlib.suppress(Exception):  # A worker that needs it fails alike, and can tell the user.
             import_module(name)
-    decoder = msgspec.msgpack.Decoder(ForkOrder)
     gc.freeze()  # A collection in a worker would otherwise copy every page that holds an object.
     gc.enable()
     linux.return_free_memory()
+
+
+def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence[str]) -> None:
+    """`ahead` is imported in the first idle moment, or for the first worker that needs more than tasks do."""
+    _load([WORKER_MODULE, *libraries])
+    main = import_module(WORKER_MODULE).main
+    decoder = msgspec.msgpack.Decoder(ForkOrder)
+    orders = select.poll()
+    orders.register(node, select.POLLIN)
     while True:
+        if ahead and not orders.poll(IDLE_S * 1000):
+            _load(ahead)
+            ahead = ()
         message, outputs, _, _ = socket.recv_fds(node, MAX_MESSAGE_BYTES, 2)
         if not message:
             return
@@ -46,12 +84,15 @@ def serve(node: socket.socket, key: bytes, libraries: list[str]) -> None:
         if isinstance(order, int):
             os.waitpid(order, 0)
             continue
+        if order.modules:
+            _load([*ahead, *order.modules])
+        site = order.site
         answer: WorkerInfo | str
         try:
-            with contextlib.closing(Gate(key, order.host, advertise=order.advertise)) as gate:
+            with contextlib.closing(Gate(key, site.host, advertise=site.advertise)) as gate:
                 if (pid := os.fork()) == 0:
                     node.close()
-                    _be_worker(partial(main, order, key, gate), order.scratch_dir, outputs)
+                    _be_worker(partial(main, site, key, gate), site.scratch_dir, outputs)
                 answer = WorkerInfo(gate.address, pid)
         except OSError as error:
             answer = str(error)
@@ -82,4 +123,6 @@ def _be_worker(main: Callable[[], object], scratch: str, outputs: list[int]) -> 
 
 
 if __name__ == "__main__":
-    serve(socket.socket(fileno=int(sys.argv[1])), os.environ["DRUMLINE_TOKEN"].encode(), sys.argv[2:])
+    fd, mode, *names = sys.argv[1:]
+    token = os.environ["DRUMLINE_TOKEN"].encode()
+    serve(socket.socket(fileno=int(fd)), token, names, AHEAD_MODULES if mode == "ahead" else ())

@@ -173,8 +173,8 @@ class Workers:
             outputs: list[int] = []
             try:
                 outputs.extend(worker.open_output(stream, cleanup) for stream in STREAMS)
-                forker = self._forkers.for_preload(worker.lease.caller.job, worker.preload)
-                info, worker.process = await forker.fork(self._site_of(worker.lease), outputs)
+                site = self._site_of(worker.lease)
+                info, worker.process = await self._forkers.fork(site, worker.preload, outputs)
             finally:
                 for output in outputs:
                     os.close(output)

@@ -1,7 +1,6 @@
-"""The actor that runs tasks. Nodes import this module before they fork workers."""
+"""The actor that runs tasks. Nodes import this module before they fork an executor."""
 
 import threading
-from importlib import import_module
 from itertools import islice
 from typing import Any
 
@@ -18,22 +17,6 @@ from drumline.protocol.store_messages import Keep
 from drumline.runtime.context import current_worker
 from drumline.runtime.failures import task_error
 from drumline.runtime.serialization import loads
-
-# What programs are made of. Imported here, each is loaded once for the node, and not by every executor.
-for _module in (
-    "logical.lowered",
-    "operators.asof",
-    "operators.expansion",
-    "operators.joins",
-    "operators.key_sets",
-    "operators.skewed_joins",
-    "operators.sorting",
-    "io.csv",
-    "io.memory",
-    "io.ndjson",
-    "io.parquet",
-):
-    import_module(f"drumline.data.{_module}")
 
 
 class Executor:

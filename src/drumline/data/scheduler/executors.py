@@ -30,7 +30,7 @@ RETRY_S = 0.05
 MAX_FAILED_STARTS = 8  # In a row, for each slot of the cluster.
 STAGES_SHOWN = 64
 
-_Executor = remote(Executor).options(label="executor", inline=True)
+_Executor = remote(Executor).options(label="executor", inline=True, preload=[Executor.__module__])
 
 
 class Owner(Protocol):

@@ -62,9 +62,9 @@ class Generation:
         unsubscribe = self._session.routes.subscribe(topic, _NOTICES, self._on_message)
         output_wait_s = OUTPUT_WAIT_S
         try:
-            key, libraries, threads = os.urandom(32), self._spec.libraries, self._spec.threads
-            member = remote(self._owner.spec.member_class)
-            member = member.options(inline=True, preload=libraries, threads=threads)
+            key, member_class = os.urandom(32), self._owner.spec.member_class
+            preload = (member_class.__module__, *self._spec.libraries)
+            member = remote(member_class).options(inline=True, preload=preload, threads=self._spec.threads)
             for rank, lease in enumerate(self._leases):
                 placed = member.options(lease=lease, label=f"rank {rank}")
                 self._members.append(placed.remote(key))
