@@ -50,6 +50,10 @@ spread of 1 differed by 5 × 10⁻⁷, about the rounding of their mean. `rank` 
 I first limited only the sides' bytes, to 40 MiB. That was wrong: 40 inner joins with sides of under 1 MB still held 772 MB,
 because each step keeps its frame while later ones work. A stage now also ends after eight joins, which gave 207 MB.
 
+Ten joins with sides of 7 MB still held 173 and 179 MB beside the store, in two runs on 30 million rows, while the sides but the largest
+could have 16 MiB. With 8 MiB they held 158 MB, and with 4 MiB, which is now the limit, 150 and 146. All took 11 to 14 s on a busy host.
+I did not measure what the further stages cost TPC-H.
+
 An expression that makes text or doubles the columns is now tried on 64 rows and cut, as lists were. Frames whose keys
 cannot be traced after `repartition(by=)` are still taken whole, since a cut might give a function half a key.
 

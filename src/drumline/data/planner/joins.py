@@ -18,7 +18,7 @@ from drumline.data.planner.shuffle_joins import require_schema, shuffle_join
 from drumline.data.scheduler.stage import Stage
 
 STAGE_BROADCAST_BYTES = 40 * sizes.MIB  # One side of the largest size, and any small ones.
-STAGE_LESSER_BYTES = 16 * sizes.MIB  # Of the sides but the largest, since each has an index too.
+STAGE_LESSER_BYTES = 4 * sizes.MIB  # Of the sides but the largest, since each has an index too.
 STAGE_BROADCASTS = 8  # However small its side, a join may hold a frame while later steps work.
 HOT_REPEATS = 64  # With fewer rows for each key, a broadcast side never has the other's pairs counted.
 
