@@ -64,3 +64,9 @@ The target of 1.2x is met with a million rows for each core, and missed with a q
 55 to 86 ms a round at both sizes, and most of that is its own exchange. Without Drumline, in one run on a lightly loaded
 host, four XGBoost processes took 121 and 135 ms a round at 1 M rows, and one process with four threads took 69 ms.
 With a new updater in each round, the four took 133 and 134 ms.
+
+## Metrics that are not means
+
+Both libraries' areas under curves were averages of the ranks' own areas, and could drive early stopping. The ranks now gather
+their predictions. XGBoost evaluates them itself, as the base margins of a model without trees. LightGBM's two areas are computed
+in NumPy, and a test compares both with the library on one machine. The cost of the gathering was not measured.

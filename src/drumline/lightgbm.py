@@ -1,13 +1,13 @@
 """LightGBM on a gang: each rank has a share of the rows, and each boosting round is a step."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import replace
 from typing import Any
 
 import lightgbm as lgb
 import numpy as np
 from lightgbm.basic import _ConfigAliases, _InnerPredictor
 
+from drumline.boosting.curves import area
 from drumline.boosting.lightgbm_network import connect
 from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_ranking
 from drumline.training.api import Checkpoint, Gang
@@ -26,6 +26,7 @@ CONTINUABLE = {
     "cegb_penalty_feature_lazy": (),
     "cegb_penalty_feature_coupled": (),
 }
+UNMERGEABLE_METRICS = ("auc_mu", "r2")
 RANDOM_OBJECTIVES = ("rank_xendcg", "xendcg", "xe_ndcg", "xe_ndcg_mart", "xendcg_mart")
 
 
@@ -124,20 +125,31 @@ class _LightGBMTrainer:
 
     def boost(self, number: int, objective: Callback, metric: Callback) -> list[Score]:
         self._update(number, objective)
-        # LightGBM evaluates only this rank's rows.
-        found = [
-            (Score(f"{name}-{result[1]}", result[2], result[3]), _weight(rows))
-            for name, rows in self._valid_sets.items()
-            for result in self._booster.eval(rows, name, metric)
-        ]
-        if not found:
-            return []
-        scores, weights = zip(*found, strict=True)
-        powers = np.array([2 if score.name.endswith("-rmse") else 1 for score in scores])
-        sums = np.array([score.value for score in scores]) ** powers * weights
-        sums, totals = self._gang.all_reduce(np.array([sums, weights]))
-        means = ((sums / totals) ** (1 / powers)).tolist()
-        return [replace(score, value=mean) for score, mean in zip(scores, means, strict=True)]
+        scores = []
+        for name, rows in self._valid_sets.items():
+            results = self._booster.eval(rows, name, metric)  # Of this rank's rows only.
+            built_in = self._booster._Booster__name_inner_eval
+            for index, (_, kind, value, is_higher_better, *_) in enumerate(results):
+                value = self._over_all_ranks(rows, kind if index < len(built_in) else "custom", value)
+                scores.append(Score(f"{name}-{kind}", value, is_higher_better))
+        return scores
+
+    def _over_all_ranks(self, rows: lgb.Dataset, kind: str, value: float) -> float:
+        gang = self._gang
+        weights = np.ones(rows.num_data(), np.float32) if rows.get_weight() is None else rows.get_weight()
+        if gang.size > 1 and kind in ("auc", "average_precision"):
+            index = 0 if rows is self._train_set else 1 + self._booster.valid_sets.index(rows)
+            own = self._booster._Booster__inner_predict(data_idx=index), rows.get_label(), weights
+            return area(kind, *map(np.concatenate, zip(*gang.all_gather(own), strict=True)))
+        if gang.size > 1 and kind in UNMERGEABLE_METRICS:
+            raise ValueError(
+                f"the metric {kind} cannot be put together from ranks' rows, so it needs workers=1"
+            )
+        if kind == "gamma_deviance":  # A sum, unlike the others.
+            return float(gang.all_reduce(np.array([value]))[0])
+        power, weight = 2 if kind == "rmse" else 1, np.sum(weights, dtype=np.float64)
+        total, total_weight = gang.all_reduce(np.array([value**power * weight, weight]))
+        return float((total / total_weight) ** (1 / power))
 
     def predictions(self) -> np.ndarray:
         return np.asarray(self._booster._Booster__inner_predict(data_idx=0))
@@ -182,11 +194,6 @@ class _LightGBMTrainer:
             fraction = float(fractions[0]) * (1 - 1e-12 * (1 + number % 2))
             seeds |= seed("bagging_seed", number // every) | {"bagging_fraction": fraction}
         return seeds
-
-
-def _weight(rows: lgb.Dataset) -> float:
-    weights = rows.get_weight()
-    return float(rows.num_data() if weights is None else np.sum(weights, dtype=np.float64))
 
 
 def _first_rounds(model: bytes, rounds: int | None = None) -> lgb.Booster | None:

@@ -4,6 +4,7 @@ import contextlib
 import io
 from collections.abc import Mapping, Sequence
 from functools import cache
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -69,7 +70,7 @@ def train(
             raise ValueError(
                 "the ranks' bins differ: call drumline.xgboost.connect(gang) before making a QuantileDMatrix"
             )
-    trainer = _XGBoostTrainer(params, dtrain, evals, maximize)
+    trainer = _XGBoostTrainer(gang, params, dtrain, evals, maximize)
     return boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric)
 
 
@@ -83,12 +84,13 @@ class _XGBoostTrainer:
 
     def __init__(
         self,
+        gang: Gang,
         params: Mapping[str, Any],
         dtrain: xgb.DMatrix,
         evals: Sequence[tuple[xgb.DMatrix, str]],
         maximize: bool | None,
     ) -> None:
-        self.rows = dtrain.num_row()
+        self._gang, self.rows = gang, dtrain.num_row()
         self._params = {**params, "seed_per_iteration": True}
         self._dtrain, self._evals = dtrain, list(evals)
         self._maximize = maximize
@@ -111,6 +113,10 @@ class _XGBoostTrainer:
         numbers = np.array(values, np.float64)
         if metric and (ranks := xgb.collective.get_world_size()) > 1:  # It saw only this rank's rows.
             numbers = xgb.collective.allreduce(numbers, xgb.collective.Op.SUM) / ranks
+        # Of these two, XGBoost averages the ranks' own areas.
+        areas = {"auc", "aucpr"}.intersection(np.ravel(self._params.get("eval_metric", ())))
+        for (matrix, name), kind in product(self._evals, sorted(areas) if self._gang.size > 1 else ()):
+            numbers[names.index(f"{name}-{kind}")] = self._over_all_rows(matrix, kind)
         return [
             Score(name, value, self._is_maximised(name)) for name, value in zip(names, numbers, strict=True)
         ]
@@ -125,6 +131,18 @@ class _XGBoostTrainer:
     def load(saved: Saved) -> xgb.Booster:
         booster = xgb.Booster(model_file=bytearray(saved.model))
         return booster[: saved.best_rounds] if saved.best_rounds else booster
+
+    def _over_all_rows(self, matrix: xgb.DMatrix, metric: str) -> float:
+        """Every rank has a model without trees evaluate all ranks' predictions."""
+        own = self._booster.predict(matrix, output_margin=True), matrix.get_label(), matrix.get_weight()
+        parts = self._gang.all_gather(own if matrix.num_row() else None)
+        margins, labels, weights = map(np.concatenate, zip(*filter(None, parts), strict=True))
+        rows = len(margins)
+        whole = xgb.DMatrix(
+            np.zeros((rows, 1)), labels.reshape(rows, -1), weight=weights, base_margin=margins
+        )
+        params = {name: self._params[name] for name in ("objective", "num_class") if name in self._params}
+        return float(xgb.Booster(params | {"eval_metric": metric}, [whole]).eval(whole).rpartition(":")[2])
 
     def _renew_updater(self) -> None:
         """Up to XGBoost 3.2, an updater has a generator of its own, which no saved model holds."""

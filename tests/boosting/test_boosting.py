@@ -161,6 +161,50 @@ def test_lightgbm_reports_the_weighted_errors_of_all_rows(connected):
     assert result.metrics["all-rmse"][-1] == pytest.approx(np.average(errors**2, weights=weights) ** 0.5)
 
 
+@pytest.mark.parametrize("is_weighted", [False, True])
+@pytest.mark.parametrize(
+    ("library", "params"),
+    [
+        ("lightgbm", {"objective": "binary", "metric": ["auc", "average_precision"]}),
+        ("lightgbm", {"objective": "gamma", "metric": "gamma_deviance"}),
+        ("xgboost", {"objective": "binary:logistic", "eval_metric": ["auc", "aucpr"]}),
+        ("xgboost", {"objective": "multi:softprob", "num_class": 2, "eval_metric": "auc"}),
+    ],
+)
+def test_metrics_that_are_no_means_are_those_of_all_rows(connected, library, params, is_weighted):
+    def rows_of(rank):
+        random = np.random.default_rng(rank)
+        x = random.integers(0, 9, (300, 1)) + 4.0 * rank
+        weights = random.random(300) if is_weighted else np.ones(300)
+        return x, (random.random(300) < x[:, 0] / 14) + float(params["objective"] == "gamma"), weights
+
+    def matrix(x, y, weights):
+        return (lgb.Dataset if library == "lightgbm" else xgb.DMatrix)(
+            x, y, weight=weights if is_weighted else None
+        )
+
+    def fit(gang):
+        training, held = matrix(*rows_of(gang.rank)), matrix(*rows_of(gang.rank))
+        if library == "lightgbm":
+            return dl.lightgbm.train(gang, params, training, 3, valid_sets=[held], valid_names=["held"])
+        return dl.xgboost.train(gang, params, training, 3, evals=[(held, "held")])
+
+    result = dl.train(fit, workers=2)
+    x, y, weights = map(np.concatenate, zip(rows_of(0), rows_of(1), strict=True))
+    booster, whole = result.values[0], matrix(x, y, weights)
+    if library == "lightgbm":
+        whole.set_init_score(booster.predict(x, raw_score=True))
+        alone = lgb.Booster(params | {"verbosity": -1, "num_threads": 1}, whole)
+        expected = {f"held-{each[1]}": each[2] for each in alone.eval_train()}
+    else:
+        booster = xgb.Booster(params | {"nthread": 1}, [whole], booster)
+        expected = {
+            name: float(value)
+            for name, value in (each.split(":") for each in booster.eval(whole, "held").split("\t")[1:])
+        }
+    assert result.metrics.drop("step").row(-1, named=True) == pytest.approx(expected)
+
+
 def test_xgboost_opens_no_port_but_a_gate_that_asks_for_the_token(connected):
     def fit(gang):
         def ports():
