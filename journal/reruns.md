@@ -99,8 +99,15 @@ Fourteen further programs found five that the first version still got wrong: loo
 and a fixed `range` with a `break`. The arguments of the functions on the stack now count for a run that has ended. They do not
 for an unfinished one, since a `main` that is given a temporary folder would lose its checkpoint.
 
-**What is left.** With no loop and no such argument, calls that differ only in what Python does not open still go by order.
-So do in-place writes. A loop over names or whole numbers that are computed from the folder that it rewrites is taken at its word.
+### One round for each start
+
+Such a program has no loop, so its calls still went by order. Comparing every variable was rejected above, because of timings and
+temporary folders. The bytecode shows where a variable came from, so those can be left out, and the remaining names, dates and whole
+numbers are compared. That list of volatile sources is incomplete, but a miss only trains an ended run again or refuses an in-place write.
+The same reading finds a loop whose items come from Parquet, which may be the folder that it rewrites, so its items no longer name a new round.
+
+**What is left.** A round that is in no variable, and reaches `fn` only through native code or a server, goes by order. Items that are
+computed from the rewritten folder by something other than the usual Parquet readers are taken at their word.
 
 ## The fingerprint
 

@@ -1,14 +1,17 @@
-"""The fields and call notes that 0.3.0 added to the controller's records. Never write the file again."""
+"""The fields and call notes that 0.3.0 added to the controller's records. Never write the files again."""
 
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from drumline.control import schema
 from drumline.data.logical.clock_readings import Interval, Reading
+from drumline.data.logical.loop_rounds import Round, Values
 from drumline.data.replay import PlanNote
 from drumline.data.writes import WriteNote
 from drumline.protocol.types import Artifact
+from drumline.runtime.call_log import FolderVersion
 from drumline.training.driver.calls import TrainNote
 
 FIXTURE = Path(__file__).with_name("controller-records-1.bin")
@@ -39,6 +42,29 @@ TRAIN = TrainNote(
     kept=PlanNote(settings={1: b"filter"}, materialized={2: ("rows", [b"pin"])}),
 )
 WRITE = WriteNote(folder="s3://logs/clean", stack=[("__main__", 12)], digest="plan", finished=True)
+ROUND = Round(
+    key=Values("key", TRAIN.readings),
+    labels=Values("labels"),
+    details=Values("details"),
+    arguments=Values("arguments"),
+    items=Values("items"),
+    is_blind=True,
+    interval=TRAIN.interval,
+    variables=Values("variables"),
+)
+IN_A_ROUND = {"round": ROUND, "inputs": {"/data/stage": FolderVersion(3, 1)}}
+FULL_NOTES = [
+    replace(TRAIN, **IN_A_ROUND, stack=[("__main__", 14)], files={"settings.json": "digest"}),
+    replace(
+        WRITE,
+        **IN_A_ROUND,
+        outline="outline",
+        readings=TRAIN.readings,
+        interval=TRAIN.interval,
+        in_place=True,
+        since_attempt=2,
+    ),
+]
 
 
 def stored(kind):
@@ -55,3 +81,8 @@ def test_stored_call_notes_open_whole():
     calls = stored(schema.CallRecord)
     assert [(call.job, call.index) for call in calls] == [("j1", 0), ("j1", 1)]
     assert [msgspec.msgpack.decode(call.note, type=TrainNote | WriteNote) for call in calls] == [TRAIN, WRITE]
+
+
+def test_stored_call_notes_keep_their_rounds_inputs_and_files():
+    notes = FIXTURE.with_name("call-notes-1.bin").read_bytes()
+    assert msgspec.msgpack.decode(notes, type=list[TrainNote | WriteNote]) == FULL_NOTES

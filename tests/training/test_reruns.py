@@ -427,3 +427,56 @@ except dl.ResumeError as error:
 """
     refusal, total = answer_of(cluster, SETTINGS + program)
     assert "Nothing was written" in refusal and total == 4
+
+
+ONE_ROUND_PER_START = {
+    "native read": "day = pending()[0]\nstage(day)\nresult = trained()",
+    "dataset": "stage(pending()[0])\nresult = trained(summing(), dl.read_csv(top / 'day.csv'))[1]",
+    "write": "stage(pending()[0])\ndl.read_csv(top / 'day.csv').write_parquet(top / 'out', overwrite=True)\n"
+    "result = dl.read_parquet(top / 'out').collect().item()",
+}
+
+
+@pytest.mark.parametrize("kind", ONE_ROUND_PER_START)
+def test_a_program_that_does_one_round_per_start_gets_the_next_rounds_result(cluster, kind):
+    program = f"{ONE_ROUND_PER_START[kind]}\nfinish(1), lose_machine(), answer(result)"
+    assert answer_of(cluster, SETTINGS + program) == [2]
+
+
+def test_variables_that_differ_in_every_attempt_make_no_new_round(cluster):
+    program = """
+import tempfile, uuid
+dl.range(4).write_parquet(data := top / "data", overwrite=True)
+scratch = tempfile.mkdtemp(dir=top)
+tag = uuid.uuid4().hex
+rows = pl.read_parquet(data).height
+print(scratch, tag, rows)
+dl.read_parquet(data).limit(3).select(c("id") * 2).write_parquet(data, overwrite=True)
+result = dl.train(summing(), dl.read_parquet(data), workers=1).values[0][1]
+lose_machine(), answer(result)
+"""
+    assert answer_of(cluster, program) == [6]
+    assert (cluster.work / "begun").read_text().split() == ["1"]
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "day = pending()[0]\nif day:",
+        "for size in [pl.read_parquet(data)['id'].max()]:",
+        "def names():\n    return pl.read_parquet(data).columns[:1]\nfor name in names():",
+    ],
+    ids=["one round per start", "measured count", "measured name"],
+)
+def test_a_write_in_place_that_may_be_a_new_round_is_refused(cluster, head):
+    program = f"""
+data = top / "data"
+if not again:
+    data.mkdir(), pl.DataFrame({{"id": [0, 1]}}).write_parquet(data / "0.parquet")
+sys.excepthook = lambda _, error, __: (answer(str(error), pl.read_parquet(data)["id"].sum()), os._exit(0))
+{head}
+    dl.read_parquet(data).select(twice=c("id") * 2, id=c("id") * 2).write_parquet(data, overwrite=True)
+finish(1), lose_machine(), answer("no refusal", 0)
+"""
+    refusal, total = answer_of(cluster, SETTINGS + program)
+    assert "Nothing was written" in refusal and total == 2

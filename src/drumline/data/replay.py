@@ -20,7 +20,7 @@ from drumline.runtime.call_log import FolderVersion
 from drumline.runtime.serialization import dumps, loads
 
 __all__ = ["Interval", "PlanNote", "Reading", "Round"]
-__all__ += ["as_before", "describe", "keep", "request_form", "times_follow"]
+__all__ += ["as_before", "describe", "keep", "reads_new_files", "request_form", "times_follow"]
 
 MAX_KEPT_BYTES = 64 << 10  # Of settings and pins for one call, since a note is a record of the controller.
 
@@ -64,6 +64,12 @@ def describe(request: object, plans: Collection[Plan], written: dict[str, Folder
 def times_follow(old: _Timed, new: _Timed, may_be_rounded: bool) -> bool:
     """Whether each time in a call has stayed the same since the earlier attempt, or moved with the clock."""
     return all_follow_clock(old.readings, new.readings, old.interval, new.interval, may_be_rounded)
+
+
+def reads_new_files(plans: Iterable[Plan], since: float) -> bool:
+    """Whether any input file was written at that time or later. Blocks, since it lists them."""
+    sources = {node.source for node in nodes_of(plans) if isinstance(node, Scan)}
+    return any(source.last_written() >= since for source in sources if isinstance(source, FileSource))
 
 
 def nodes_of(plans: Iterable[Plan]) -> list[Plan]:

@@ -23,7 +23,7 @@ from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan
 from drumline.data.operators.partitions import check_keys
 from drumline.data.planner.query import run_query
-from drumline.data.replay import describe, nodes_of, request_form, times_follow
+from drumline.data.replay import describe, nodes_of, reads_new_files, request_form, times_follow
 from drumline.errors import ResumeError
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.call_log import CallLog, FolderVersion, call_log_of
@@ -65,8 +65,11 @@ def write_once(
     found = log.claim(_candidates(log, folder, note, overwrite, last_overwriter))
     index, earlier = (found[0].index, found[1]) if found else (log.new_index(), None)
     has_lost_input = note.in_place or index < last_overwriter
-    if earlier and not has_lost_input and _is_outdated(log, earlier, note):
-        earlier = None
+    if earlier and not has_lost_input:
+        may_be_new_round = overwrite and earlier.finished and not _has_open_run(log)
+        has_new_input = may_be_new_round and reads_new_files([plan], note.interval.start)
+        if has_new_input or _is_outdated(log, earlier, note):
+            earlier = None
     tag = _tag(session, index)
     if note.in_place and any(call.index < index for call, _ in _writes_from_here(log, folder, note)):
         pinning.owed_writes.pop(folder.url, None)  # The loop has skipped rounds, whose rows this one needs.
@@ -123,10 +126,12 @@ def _candidates(
     in_round = [
         (call, old) for call, old in placed if now.has_key_of(old.round) and now.has_items_of(old.round)
     ]
+    if not _has_open_run(log):  # Otherwise the last round is unfinished, and no program skips that.
+        in_round = [(call, old) for call, old in in_round if now.has_variables_of(old.round)]
     fed_alike = [(call, old) for call, old in in_round if note.inputs.items() <= old.inputs.items()]
     similar = [(call, old) for call, old in fed_alike if old.outline == note.outline]
     # An open run needs its input files kept. So if this line made only one write, a looser match will do.
-    is_needed = len(placed) == 1 and any(call.state == "open" for call in log.unclaimed)
+    is_needed = len(placed) == 1 and _has_open_run(log)
     alike = [(call, old) for call, old in similar if is_needed or old.digest == note.digest]
     yield from ((call, old) for call, old in alike if old.readings == note.readings)
     for call, old in alike:
@@ -140,10 +145,14 @@ def _candidates(
     if any(now.has_labels_of(old.round) for _, old in unrepeatable):
         raise ResumeError(
             f"the program was started again, and its write to {folder.name} at line {note.stack[0][1]} "
-            "may be one that has already replaced its own input, or a later round: the loop's variables "
-            "have other values, but no other name, date or count. Nothing was written. Loop over the rounds' "
-            "names, or write each round to a folder of its own"
+            "may be one that has already replaced its own input, or a later round: its variables have "
+            "other values, but no loop has reached another name, date or count. Nothing was written. "
+            "Loop over the rounds' names, or write each round to a folder of its own"
         )
+
+
+def _has_open_run(log: CallLog) -> bool:
+    return any(call.state == "open" for call in log.unclaimed)
 
 
 def _writes_from_here(

@@ -13,7 +13,7 @@ from drumline.data.io.drift import ColumnRules, spelled_as
 from drumline.data.io.hive import check_dates, partition_schema, partition_values
 from drumline.data.io.listing import Listing, Piece, cut
 from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
-from drumline.data.io.storage import File, Storage
+from drumline.data.io.storage import File, Inode, Storage
 from drumline.data.logical.expressions import conjuncts
 from drumline.errors import InputError, PlanError
 
@@ -182,6 +182,17 @@ class FileSource:
 
     def pin(self) -> bytes:
         return self._listing.pin()
+
+    def last_written(self) -> float:
+        """The Unix time of the newest change to a file. It is 0 if they are gone."""
+        try:
+            files = self._listing.files()[0]
+        except InputError:
+            return 0
+        times = (
+            each.version.changed_ns if isinstance(each.version, Inode) else each.modified_ns for each in files
+        )
+        return max(times) / 1e9
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
         return cut(self._listing.pinned_files(pinned), target_bytes)

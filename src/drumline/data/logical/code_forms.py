@@ -9,10 +9,11 @@ import sys
 import sysconfig
 import types
 import warnings
-from collections.abc import Iterator
 from functools import lru_cache
 from itertools import islice
 from typing import Any
+
+from drumline.runtime.origins import nested_code
 
 _LIBRARY_FOLDERS = tuple(
     os.path.join(folder, "")
@@ -46,12 +47,12 @@ def code_form(function: types.FunctionType) -> Any:
 
 
 def global_names(code: types.CodeType) -> set[str]:
-    steps = (step for each in _nested(code) for step in dis.get_instructions(each))
+    steps = (step for each in nested_code(code) for step in dis.get_instructions(each))
     return {step.argval for step in steps if step.opname in ("LOAD_GLOBAL", "LOAD_NAME")}
 
 
 def attribute_names(code: types.CodeType) -> set[str]:
-    steps = (step for each in _nested(code) for step in dis.get_instructions(each))
+    steps = (step for each in nested_code(code) for step in dis.get_instructions(each))
     return {step.argval for step in steps if step.opname in ("LOAD_ATTR", "LOAD_METHOD")}
 
 
@@ -79,18 +80,11 @@ def names_in(tree: ast.AST, use: type) -> set[str]:
     return {node.id for node in ast.walk(tree) if isinstance(node, ast.Name) and isinstance(node.ctx, use)}
 
 
-def _nested(code: types.CodeType) -> Iterator[types.CodeType]:
-    yield code
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield from _nested(constant)
-
-
 @lru_cache(maxsize=32)
 def _parse(source: str) -> tuple[ast.Module, set[types.CodeType]]:
     try:
         with warnings.catch_warnings(action="ignore"):  # The user saw them when it was first compiled.
-            return ast.parse(source), set(_nested(compile(source, "", "exec", dont_inherit=True)))
+            return ast.parse(source), set(nested_code(compile(source, "", "exec", dont_inherit=True)))
     except (SyntaxError, ValueError):
         return ast.Module([], []), set()
 

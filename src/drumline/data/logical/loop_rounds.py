@@ -21,9 +21,14 @@ from msgspec import Struct
 
 from drumline.data.logical import clock_readings as clock
 from drumline.data.logical.code_forms import is_library, names_in, nodes_around
+from drumline.runtime.origins import Origins
 
 _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
 _LABELS = str, bytes, dt.date, os.PathLike
+# What is computed from these differs in every attempt, and says nothing about the program's progress.
+_VOLATILE = {"now", "utcnow", "today", "time", "time_ns", "monotonic", "perf_counter", "environ", "getenv"}
+_VOLATILE |= {"getpid", "gethostname", "uuid4", "random", "secrets", "mkdtemp", "TemporaryDirectory"}
+_PARQUET_READERS = {"read_parquet", "scan_parquet", "read_parquet_schema", "read_table", "ParquetFile"}
 _PARTS_SEEN = 100  # Of one variable.
 
 
@@ -42,6 +47,7 @@ class Round(Struct, frozen=True):
     items: Values = Values()  # Those of the functions that a library called, which may be its loop's items.
     is_blind: bool = False  # A loop has no variable that tells its rounds apart.
     interval: clock.Interval = clock.Interval(0, 0)
+    variables: Values = Values()  # The names, dates and counts that it used on the way, in a loop or not.
 
     def has_key_of(self, old: "Round", may_be_rounded: bool = False) -> bool:
         return self._match(self.key, old.key, old, may_be_rounded)
@@ -51,6 +57,9 @@ class Round(Struct, frozen=True):
 
     def has_items_of(self, old: "Round") -> bool:
         return self._match(self.items, old.items, old)
+
+    def has_variables_of(self, old: "Round") -> bool:
+        return self._match(self.variables, old.variables, old)
 
     def is_surely(self, old: "Round") -> bool:
         pairs = (self.key, old.key), (self.details, old.details), (self.arguments, old.arguments)
@@ -74,15 +83,30 @@ def current_round() -> Round:
     for frame in (frames := _user_frames()):
         for node, end in _loops_around(frame):
             loops.setdefault(node, _EnclosingLoop(node, end)).read(frame)
+    origins = Origins(frames[::-1], lambda module: not is_library(module))
+    # The rows may be those that an earlier round has replaced.
+    measured = _computed_from(_PARQUET_READERS, origins)
+    steady = (origins.read & origins.of.keys()) - measured - _computed_from(_VOLATILE, origins)
     return Round(
         _values([loop.counters, loop.clues()] for loop in loops.values()),
-        _values(loop.labels() for loop in loops.values()),
+        _values(loop.labels(measured) for loop in loops.values()),
         _values(loop.details() for loop in loops.values()),
         _values(filter(None, map(_arguments, frames))),
         _values(filter(None, map(_arguments, filter(_is_called_by_library, frames)))),
         any(loop.is_blind() for loop in loops.values()),
         clock.Interval.until_now(),
+        _values(filter(None, (_labels_in(frame, steady) for frame in frames))),
     )
+
+
+def _computed_from(functions: set[str], origins: Origins) -> set[str]:
+    return {name for name, read in origins.of.items() if functions & {each.lstrip(".") for each in read}}
+
+
+def _labels_in(frame: FrameType, names: set[str]) -> dict[str, Any]:
+    scope = frame.f_locals
+    values = ((name, scope[name]) for name in sorted(names & scope.keys()))
+    return {name: value for name, value in values if isinstance(value, _LABELS) or type(value) is int}
 
 
 @dataclass
@@ -147,9 +171,10 @@ class _EnclosingLoop:
     def details(self) -> dict[str, Any]:
         return {name: value for name, value in self.others.items() if not isinstance(value, float)}
 
-    def labels(self) -> list[Any]:
+    def labels(self, measured: set[str]) -> list[Any]:
         """A number beside a name may be a statistic, as in `for column, nulls in counts.items()`."""
-        parts = [part for value in self.counters.values() for part in islice(_parts(value), _PARTS_SEEN)]
+        named = (value for name, value in self.counters.items() if name not in measured)
+        parts = [part for value in named for part in islice(_parts(value), _PARTS_SEEN)]
         if self._is_fixed or all(isinstance(part, numbers.Integral) for part in parts):
             return parts
         return [part for part in parts if isinstance(part, _LABELS)]

@@ -101,7 +101,7 @@ def _candidates(
         call, old = similar[0]
         if _are_in_order(old, note) and (call.name or call.state == "open"):
             alike = similar
-    alike = [(call, old) for call, old in alike if _is_same_round(call, old, note)]
+    alike = [(call, old) for call, old in alike if _is_same_round(call, old, note, spec)]
     yield from ((call, old) for call, old in alike if old.readings == note.readings)
     for call, old in alike:
         may_be_rounded = call.state == "open" and _are_in_order(old, note)
@@ -113,13 +113,17 @@ def _candidates(
     yield from ((call, None) for call in named if call.note is None)
 
 
-def _is_same_round(call: LoggedCall, old: TrainNote, new: TrainNote) -> bool:
+def _is_same_round(call: LoggedCall, old: TrainNote, new: TrainNote, spec: TrainSpec) -> bool:
     """A program skips only what has ended, so a run that has ended needs the stronger evidence."""
     if call.state == "open":
         return new.round.has_key_of(old.round, may_be_rounded=_are_in_order(old, new))
     if _are_in_order(old, new) and old.stack != new.stack:
         return False
-    return new.round.is_surely(old.round) and not is_any_rewritten(old.files, new.interval.start)
+    if old.stack == new.stack and not new.round.has_variables_of(old.round):
+        return False
+    if not new.round.is_surely(old.round) or is_any_rewritten(old.files, new.interval.start):
+        return False
+    return not replay.reads_new_files(spec.plans.values(), new.interval.start)
 
 
 def _are_in_order(old: TrainNote, new: TrainNote) -> bool:
