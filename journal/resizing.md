@@ -71,3 +71,13 @@ to them, so its first resize was refused. They are now known by their memory.
 - The simulator's resizing cluster passed seeds 0 to 1,233.
 - A step gained one test and one addition. An empty step's median CPU time, in eight alternating runs on a crowded host, fell in two
   groups: 4.41 to 4.53 and 6.57 to 7.23 µs before, and 4.53 to 4.59 and 6.23 to 6.96 µs after.
+
+## Values that an epoch computed from the size
+
+`share = 1 / gang.size` above the batch loop kept the old size's value until the next epoch. The new member computes it again, but
+simply taking the new value is wrong for `began_at = gang.step`, which it computes from the checkpoint's state. Comparing
+the two values cannot say which case it is, and refusing every difference would refuse both.
+
+So where they differ, the bytecode above the loop is read for what the variable was computed from. The size alone gives the
+new value, state alone keeps the old one, and both together are refused. The syntax tree would be more exact, but a worker on
+another host has no source. Only this option was built.

@@ -256,6 +256,65 @@ def test_len_counts_the_whole_epoch_through_a_restart_and_a_resize():
     assert [count[:2] for count in counts] == [(3 + 6, 3 + 6), (7, 7)]
 
 
+@pytest.mark.parametrize(("workers", "size", "count"), [(3, 10, 7 + 9), (2, 20, 7 + 7)])
+def test_values_that_the_epoch_computed_from_the_size_take_the_new_one(workers, size, count, request):
+    def make(options):
+        def run_epoch(gang, batches, seen, share):
+            length = len(batches)
+            began_at = gang.step
+            seen_before = int(seen.sum())
+            for batch in batches:
+                crash_once_saved(gang, name, 4)
+                stop_once_saved(gang, name, options.stop)
+                seen += gang.all_reduce(np.array([len(batch["id"])]))
+            return share, length, began_at, seen_before
+
+        def fit(gang):
+            ranks = gang.size
+            seen = np.zeros(1, np.int64) * ranks
+            for epoch in gang.epochs(1):
+                share = 1 / ranks
+                found = run_epoch(gang, epoch.batches(options.size), seen, share)
+            return found
+
+        return fit
+
+    stopped(make(SimpleNamespace(stop=7, size=10)), name := request.node.name, 2)
+    resumed = make(SimpleNamespace(stop=None, size=size))
+    assert train(resumed, name, workers, resume=True).values[0] == (1 / workers, count, 0, 0)
+
+
+def test_an_edited_constant_reaches_the_function_that_runs_the_saved_epoch():
+    def make(stop, rate):
+        def fit(gang):
+            def run_epoch(epoch, rate):
+                for _ in epoch.batches(10):
+                    stop_once_saved(gang, "edited", stop)
+                return rate
+
+            for epoch in gang.epochs(1):
+                used = run_epoch(epoch, rate)
+            return used
+
+        return fit
+
+    stopped(make(3, 0.1), "edited", 2)
+    assert train(make(None, 0.2), "edited", 2, resume=True).values == [0.2, 0.2]
+
+
+def test_a_value_of_both_the_size_and_the_epochs_start_is_refused():
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            ends_at = gang.step + len(epoch.batches(10))
+            for _ in epoch.batches(10):
+                stop_once_saved(gang, "both", 3)
+                assert gang.step < ends_at
+
+    stopped(fit, "both", 2)
+    with pytest.raises(dl.ResumeError, match=r"fit\.ends_at is computed .* from gang\.step"):
+        train(fit, "both", 3, resume=True)
+
+
 def test_init_from_starts_at_step_0_from_the_tracked_state():
     def warm(gang):
         assert gang.step == 0 or gang.generation

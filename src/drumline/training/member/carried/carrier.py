@@ -189,6 +189,10 @@ class Carrier:
         calls, roots = self._waiting_calls(), self.baseline.roots
         return self._variables(calls) | {name: each for name, each in roots.items() if type(each) is Globals}
 
+    def waiting_frames(self) -> list[FrameType]:
+        """Outermost first."""
+        return list(self._frames(self._waiting_calls()).values())
+
     def assign(self, values: Mapping[str, Any]) -> None:
         """Set variables, by the names that `live_variables` gives them."""
         self._write(self._waiting_calls(), values)
