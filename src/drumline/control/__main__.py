@@ -18,7 +18,7 @@ from drumline.daemons import allow_many_files, keep_log_short, start_logging
 from drumline.errors import Error
 from drumline.protocol.leader_link import LeaderLink
 from drumline.rpc.auth import Gate, WrongKeyError
-from drumline.rpc.connection import Server
+from drumline.rpc.connection import serve
 from drumline.rpc.sockets import split_address
 
 log = logging.getLogger("drumline.control")
@@ -61,7 +61,7 @@ async def _control(config: ControllerConfig, token: str) -> None:
     records = await open_records(config.id, config.dir, config.peers, config.host, token)
     try:
         server = ControllerServer(config, records)
-        Server(Gate(token.encode(), config.host, port, advertise), server.accept)
+        serve(Gate(token.encode(), config.host, port, advertise), server.routes)
         await asyncio.gather(server.run(), _meet_leader(config, token))
     finally:
         await records.close()

@@ -6,10 +6,10 @@ import itertools
 import logging
 import os
 import secrets
-import socket
 import time
 from functools import partial
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import msgspec
 from msgspec.structs import replace
@@ -19,52 +19,20 @@ from drumline.control.config import ControllerConfig
 from drumline.control.controller import TICK_S, Controller
 from drumline.control.effects import Input, Refuse, Reply, Write
 from drumline.control.records.interface import Records, Term, TermLostError
-from drumline.errors import ClusterUnavailableError, Error
+from drumline.errors import ClusterUnavailableError
 from drumline.protocol import call_messages, control_messages, move_messages, node_messages, status_messages
 from drumline.protocol.build import BUILD, build_mismatch
 from drumline.protocol.control_messages import FindLeader, NotLeaderError
 from drumline.protocol.status_messages import ControllerStatus
-from drumline.rpc import frames
 from drumline.rpc.background import BackgroundTasks
-from drumline.rpc.connection import Connection
-from drumline.rpc.frames import Header, Request
+from drumline.rpc.connection import Connection, Routes
+from drumline.rpc.frames import Request
 
 log = logging.getLogger(__name__)
 
 MAX_UNSENT_BYTES = 256 * 2**20
 
-_REQUEST_TYPES = {
-    kind.wire_id: kind
-    for kind in [
-        *vars(call_messages).values(),
-        *vars(control_messages).values(),
-        *vars(move_messages).values(),
-        *vars(status_messages).values(),
-        node_messages.UnnotedCopies,
-    ]
-    if isinstance(kind, type) and issubclass(kind, Request)
-}
-
-
-class PeerConnection(Connection):
-    """A connection whose answers are written when the state machine says, in order with its notices."""
-
-    def __init__(self, server: "ControllerServer", peer: int) -> None:
-        super().__init__(None)
-        self._server, self.peer = server, peer
-
-    def answer(self, call_id: int, value: object) -> None:
-        if call_id:
-            self._write(frames.reply_frame(call_id, value))
-
-    def refuse(self, call_id: int, error: Error) -> None:
-        self._fail(call_id, error)
-
-    def _serve(self, header: Header, body: bytearray) -> None:
-        if kind := _REQUEST_TYPES.get(header.code):
-            self._server.receive(self, header.call_id, frames.decode(kind, body))
-        else:
-            super()._serve(header, body)
+_MESSAGE_MODULES = call_messages, control_messages, move_messages, status_messages
 
 
 class ControllerServer:
@@ -72,14 +40,17 @@ class ControllerServer:
 
     def __init__(self, config: ControllerConfig, records: Records) -> None:
         self._config, self._records = config, records
-        self._peers = itertools.count(1)
-        self._links: dict[int, PeerConnection] = {}  # Those that have spoken in this term.
+        self._peers: WeakKeyDictionary[Connection, int] = WeakKeyDictionary()
+        self._peer_numbers = itertools.count(1)
+        self._links: dict[int, Connection] = {}  # Those that have spoken in this term.
         self._machine: Controller | None = None
         self._writes: asyncio.Queue[Write] = asyncio.Queue()
         self._broken: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-
-    async def accept(self, sock: socket.socket) -> None:
-        await PeerConnection(self, next(self._peers)).attach(sock)
+        self.routes = Routes()
+        self.routes.add_deferred(node_messages.UnnotedCopies, self._receive)
+        for kind in (each for module in _MESSAGE_MODULES for each in vars(module).values()):
+            if isinstance(kind, type) and issubclass(kind, Request):
+                self.routes.add_deferred(kind, self._receive)
 
     async def run(self) -> None:
         """Lead whenever elected. Raises if the records fail, or if the state machine does."""
@@ -92,15 +63,16 @@ class ControllerServer:
                 await self._lead(term)
             log.warning("term %d is over", term.number)
 
-    def receive(self, link: PeerConnection, call_id: int, request: Request[Any]) -> None:
+    def _receive(self, link: Connection, call_id: int, request: Request[Any]) -> None:
         if not self._machine:
             return link.refuse(call_id, NotLeaderError(f"controller {self._config.id} does not lead"))
         if isinstance(request, FindLeader) and request.build != BUILD:
             return link.refuse(call_id, ClusterUnavailableError(build_mismatch(BUILD, request.build)))
-        if link.peer not in self._links:
-            self._links[link.peer] = link
-            link.on_close(partial(self._closed, link.peer))
-        self._feed(effects.Received(effects.RequestId(link.peer, call_id), request))
+        if (peer := self._peers.get(link)) not in self._links:
+            self._peers[link] = peer = next(self._peer_numbers)
+            self._links[peer] = link
+            link.on_close(partial(self._closed, peer))
+        self._feed(effects.Received(effects.RequestId(peer, call_id), request))
 
     async def _lead(self, term: Term) -> None:
         stored, lone = await term.load(), not self._config.peers
@@ -167,10 +139,10 @@ class ControllerServer:
             if link := self._links.get(peer):
                 self._send(link, effect)
 
-    def _send(self, link: PeerConnection, effect: effects.Effect) -> None:
+    def _send(self, link: Connection, effect: effects.Effect) -> None:
         match effect:
             case Reply(call, value):
-                link.answer(call.id, value)
+                link.reply(call.id, value)
             case Refuse(call, error):
                 link.refuse(call.id, error)
             case effects.Notify(_, request) if link.closed or link.unsent_bytes < MAX_UNSENT_BYTES:

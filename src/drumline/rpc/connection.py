@@ -5,6 +5,7 @@ import itertools
 import logging
 import socket
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from drumline.errors import Error
@@ -35,11 +36,15 @@ class Routes:
     """
 
     def __init__(self) -> None:
-        self.by_code: dict[int, tuple[type, Callable[[Connection, Any], Any]]] = {}
-        self.handling = BackgroundTasks()  # They end with the event loop.
+        self.by_code: dict[int, tuple[type, Callable[[Connection, int, Any], None]]] = {}
+        self._handling = BackgroundTasks()  # They end with the event loop.
         self._by_topic: dict[str, Callable[[Connection, Any], Any]] = {}
 
     def add(self, request_type: type[Q], handler: "Callable[[Connection, Q], Any]") -> None:
+        self.add_deferred(request_type, partial(self._answer, handler))
+
+    def add_deferred(self, request_type: type[Q], handler: "Callable[[Connection, int, Q], None]") -> None:
+        """The handler also gets the call's id, and chooses when to `reply` or `refuse`."""
         self.by_code[request_type.wire_id] = request_type, handler
 
     def subscribe(
@@ -58,6 +63,24 @@ class Routes:
         if (handler := self._by_topic.get(request.topic)) is None:
             raise frames.FencedError(f"{request.topic} is over")
         return handler(connection, request)
+
+    def _answer(self, handler: Callable[..., Any], peer: "Connection", call_id: int, request: Any) -> None:
+        try:
+            if isinstance(result := handler(peer, request), Awaitable):
+                self._handling.spawn(self._answer_later(peer, call_id, result))
+            else:
+                peer.reply(call_id, result)
+        except Exception as error:
+            peer.refuse(call_id, error)
+
+    async def _answer_later(self, peer: "Connection", call_id: int, pending: Awaitable[Any]) -> None:
+        try:
+            peer.reply(call_id, await pending)
+        except asyncio.CancelledError:
+            peer.refuse(call_id, ConnectionLostError("the peer gave up on the call"))
+            raise
+        except Exception as error:
+            peer.refuse(call_id, error)
 
 
 class Connection(asyncio.Protocol):
@@ -105,6 +128,16 @@ class Connection(asyncio.Protocol):
     def notify(self, request: Request[Any]) -> None:
         """Send now, in order, with no reply. Does nothing on a closed connection."""
         self._write(frames.request_frame(request))
+
+    def reply(self, call_id: int, value: object) -> None:
+        if call_id:  # A notice has none.
+            self._write(frames.reply_frame(call_id, value))
+
+    def refuse(self, call_id: int, error: Exception) -> None:
+        if not isinstance(error, Error):
+            log.error("a handler failed", exc_info=error)
+        if call_id:
+            self._write(frames.failure_frame(call_id, error))
 
     def on_close(self, callback: Callable[[], object]) -> None:
         if self.closed:
@@ -170,37 +203,11 @@ class Connection(asyncio.Protocol):
         del self._calls[header.call_id]
 
     def _serve(self, header: Header, body: bytearray) -> None:
-        if header.code not in self._routes.by_code:
-            if header.call_id:
-                self._fail(header.call_id, RemoteError("the peer does not serve this request"))
-            return
-        request_type, handler = self._routes.by_code[header.code]
-        request = frames.decode(request_type, body)
-        try:
-            result = handler(self, request)
-            if isinstance(result, Awaitable):
-                self._routes.handling.spawn(self._reply_later(header.call_id, result))
-            elif header.call_id:
-                self._write(frames.reply_frame(header.call_id, result))
-        except Exception as error:
-            self._fail(header.call_id, error)
-
-    async def _reply_later(self, call_id: int, pending: Awaitable[Any]) -> None:
-        try:
-            result = await pending
-            if call_id:
-                self._write(frames.reply_frame(call_id, result))
-        except asyncio.CancelledError:
-            self._fail(call_id, ConnectionLostError("the peer gave up on the call"))
-            raise
-        except Exception as error:
-            self._fail(call_id, error)
-
-    def _fail(self, call_id: int, error: Exception) -> None:
-        if not isinstance(error, Error):
-            log.error("a handler failed", exc_info=error)
-        if call_id:
-            self._write(frames.failure_frame(call_id, error))
+        if route := self._routes.by_code.get(header.code):
+            request_type, handler = route
+            handler(self, header.call_id, frames.decode(request_type, body))
+        else:
+            self.refuse(header.call_id, RemoteError("the peer does not serve this request"))
 
 
 async def adopt(sock: socket.socket, routes: Routes | None = None) -> Connection:
