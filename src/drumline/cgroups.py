@@ -29,17 +29,8 @@ def usable_memory_bytes() -> int:
 
 def available_memory_bytes() -> int:
     """What the host could still give out, if it dropped its caches."""
-    return _kilobytes(Path("/proc/meminfo"), "MemAvailable:") * 1024
-
-
-def private_memory_bytes() -> int:
-    """What this process has resident, apart from files and shared memory."""
-    return _kilobytes(Path("/proc/self/status"), "RssAnon:") * 1024
-
-
-def _kilobytes(file: Path, label: str) -> int:
-    words = _words(file)
-    return int(words[words.index(label) + 1]) if label in words else 0
+    words = _words(Path("/proc/meminfo"))
+    return 1024 * int(words[words.index("MemAvailable:") + 1]) if "MemAvailable:" in words else 0
 
 
 def _groups(controller: str) -> Iterator[Path]:

@@ -7,7 +7,9 @@ import itertools
 import mmap
 import os
 import signal
+from functools import cache
 from pathlib import Path
+from typing import NamedTuple
 
 from drumline.errors import Error
 
@@ -126,22 +128,31 @@ def child_pids() -> list[int]:
     return [int(pid) for pid in Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()]
 
 
-def _stat_field(pid: int, number: int) -> bytes:
-    """A field of /proc/PID/stat, as proc(5) numbers them. The name before it may hold spaces."""
+class ProcessStat(NamedTuple):
+    state: str  # "T" if a signal stopped it. One that a debugger or profiler holds has "t".
+    group: int
+    threads: int
+    started_ticks: int
+    wait_status: int  # From its end until it is reaped.
+
+    @property
+    def ended(self) -> bool:
+        # The first thread is a zombie while the others still hold the process's ports and locks.
+        return self.state in "ZX" and self.threads <= 1
+
+
+def stat_of(pid: int | str) -> ProcessStat:
+    """From the fields of /proc/PID/stat, as proc(5) numbers them. The name before them may hold spaces."""
     with open(f"/proc/{pid}/stat", "rb", buffering=0) as stat:
-        return stat.read().rpartition(b")")[2].split()[number - 3]
+        fields = stat.read().rpartition(b")")[2].split()
+    return ProcessStat(fields[0].decode(), *(int(fields[number - 3]) for number in (5, 20, 22, 52)))
 
 
-def is_stopped(pid: int) -> bool:
-    """Say whether a signal stopped the process. One that a debugger or profiler holds does not count."""
-    return _stat_field(pid, 3) == b"T"
-
-
-def exit_code_of(pid: int) -> int:
-    """The exit code of a process that has ended but is not yet reaped; negative for a signal."""
-    return os.waitstatus_to_exitcode(int(_stat_field(pid, 52)))
+@cache
+def boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 def machine_name() -> str:
     """The same for all processes of one running kernel. Containers have host names of their own."""
-    return Path("/proc/sys/kernel/random/boot_id").read_text()[:13]
+    return boot_id()[:13]

@@ -4,14 +4,14 @@ import contextlib
 import os
 import signal
 from collections.abc import Collection
-from functools import cache
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import Self
 
 import msgspec
 from msgspec import Struct
 
 from drumline.launch.failures import LaunchError
+from drumline.linux import ProcessStat, boot_id, stat_of
 from drumline.rpc.retry import attempts
 
 GRACE_S = 5.0
@@ -19,29 +19,10 @@ KILL_TIMEOUT_S = 60.0
 POLL_INTERVAL_S = 0.01
 
 
-class _Stat(NamedTuple):
-    state: str
-    group: int
-    threads: int
-    started_ticks: int
-
-    @property
-    def ended(self) -> bool:
-        # The first thread is a zombie while the others still hold the process's ports and locks.
-        return self.state in "ZX" and self.threads <= 1
-
-
-def _stat(pid: int | str) -> _Stat | None:
-    try:
-        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
-    except (FileNotFoundError, ProcessLookupError):
-        return None
-    return _Stat(fields[0].decode(), int(fields[2]), int(fields[17]), int(fields[19]))
-
-
-@cache
-def _boot_id() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+def _stat(pid: int | str) -> ProcessStat | None:
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return stat_of(pid)
+    return None
 
 
 class Daemon(Struct, frozen=True):
@@ -54,7 +35,7 @@ class Daemon(Struct, frozen=True):
     @classmethod
     def of(cls, pid: int) -> Self:
         stat = _stat(pid)
-        return cls(pid, stat.started_ticks if stat else -1, _boot_id())
+        return cls(pid, stat.started_ticks if stat else -1, boot_id())
 
     @classmethod
     def recorded_in(cls, pid_file: Path) -> Self | None:
@@ -81,7 +62,7 @@ class Daemon(Struct, frozen=True):
 
     def _state(self) -> str | None:
         stat = _stat(self.pid)
-        if stat and not stat.ended and (stat.started_ticks, _boot_id()) == (self.started_ticks, self.boot_id):
+        if stat and not stat.ended and (stat.started_ticks, boot_id()) == (self.started_ticks, self.boot_id):
             return stat.state
         return None
 

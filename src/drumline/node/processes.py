@@ -50,12 +50,13 @@ class Process:
 
     def kill_if_stopped(self) -> None:
         # Checks are counted, not timed: while the whole node is paused there are none.
-        self._checks_found_stopped = self._checks_found_stopped + 1 if linux.is_stopped(self.pid) else 0
+        is_stopped = linux.stat_of(self.pid).state == "T"
+        self._checks_found_stopped = self._checks_found_stopped + 1 if is_stopped else 0
         if self._checks_found_stopped >= STOP_CHECKS_BEFORE_KILL:
             self.kill("stopped")
 
     def note_end(self) -> None:
-        code = linux.exit_code_of(self.pid)
+        code = os.waitstatus_to_exitcode(linux.stat_of(self.pid).wait_status)
         cause: EndCause = "exited"
         if code == -signal.SIGKILL:
             cause = self._cause or ("memory" if linux.oom_kills() > self._oom_kills_before else "exited")

@@ -6,12 +6,12 @@ import re
 import secrets
 import sys
 import time
-from pathlib import Path
 from typing import Any
 
 from msgspec import Struct
 
 from drumline.data.logical.digests import Digester
+from drumline.linux import stat_of
 from drumline.runtime.tasks.refs import ObjectRef
 
 MAX_READINGS = 256  # Any more are data.
@@ -38,7 +38,7 @@ class Interval(Struct, frozen=True, array_like=True):
 
     @classmethod
     def until_now(cls) -> "Interval":
-        start_ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
+        start_ticks = stat_of("self").started_ticks
         age_s = time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
         return cls((now := time.time()) - age_s, now)
 

@@ -3,8 +3,9 @@
 import sys
 from time import monotonic
 
-from drumline.cgroups import available_memory_bytes, private_memory_bytes, usable_memory_bytes
+from drumline.cgroups import available_memory_bytes, usable_memory_bytes
 from drumline.errors import GangFailedError
+from drumline.linux import anonymous_bytes
 from drumline.rpc.channel import Channel
 from drumline.rpc.idle import is_readable
 from drumline.training.checkpoints.format import Position
@@ -104,7 +105,7 @@ class Orders:
             return None
         peers = self._launch.peers
         neighbours = sum(peer.host == peers[self._group.rank].host for peer in peers)
-        needed = neighbours * private_memory_bytes()
+        needed = neighbours * anonymous_bytes()
         if needed > min(available_memory_bytes(), usable_memory_bytes() - needed):
             return "its machine has no memory for a second set of members"
         return None
