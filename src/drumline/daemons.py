@@ -1,10 +1,12 @@
-"""What the processes of controllers and nodes have in common: their log, and their limit on open files."""
+"""What the processes of controllers and nodes have in common: their log, limits and ways to be stopped."""
 
 import asyncio
 import contextlib
 import logging
 import os
 import resource
+import signal
+from collections.abc import Callable
 
 MAX_LOG_BYTES = 2 * 2**20
 TRIM_INTERVAL_S = 10.0
@@ -14,6 +16,15 @@ def allow_many_files() -> None:
     """A controller has a socket for each node, and a program for each worker. The usual limit is 1,024."""
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+def call_on_stop(stop: Callable[[], object], lifeline_fd: int | None) -> None:
+    """On SIGTERM, SIGINT or the end of the lifeline."""
+    loop = asyncio.get_running_loop()
+    for number in signal.SIGTERM, signal.SIGINT:
+        loop.add_signal_handler(number, stop)
+    if lifeline_fd is not None:
+        loop.add_reader(lifeline_fd, lambda: (loop.remove_reader(lifeline_fd), stop()))
 
 
 def start_logging(id: str) -> None:

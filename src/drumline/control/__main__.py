@@ -14,7 +14,7 @@ import uvloop
 from drumline.control.config import ControllerConfig
 from drumline.control.records import open_records
 from drumline.control.server import ControllerServer
-from drumline.daemons import allow_many_files, keep_log_short, start_logging
+from drumline.daemons import allow_many_files, call_on_stop, keep_log_short, start_logging
 from drumline.errors import Error
 from drumline.protocol.leader_link import LeaderLink
 from drumline.rpc.auth import Gate, WrongKeyError
@@ -40,16 +40,8 @@ def run(config: ControllerConfig) -> None:
 
 
 async def _serve(config: ControllerConfig, token: str) -> None:
-    loop, work = asyncio.get_running_loop(), asyncio.create_task(_control(config, token))
-
-    def lifeline_ended(fd: int) -> None:
-        loop.remove_reader(fd)
-        work.cancel()
-
-    for signal_number in signal.SIGTERM, signal.SIGINT:
-        loop.add_signal_handler(signal_number, work.cancel)
-    if config.lifeline_fd is not None:
-        loop.add_reader(config.lifeline_fd, lifeline_ended, config.lifeline_fd)
+    work = asyncio.create_task(_control(config, token))
+    call_on_stop(work.cancel, config.lifeline_fd)
     keep_log_short(config.log_file)
     await asyncio.wait([work])
     if not work.cancelled():

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import os
-import signal
 from functools import cache
 from pathlib import Path
 from typing import NoReturn
@@ -12,7 +11,7 @@ import msgspec
 import uvloop
 
 from drumline import linux
-from drumline.daemons import allow_many_files, keep_log_short, start_logging
+from drumline.daemons import allow_many_files, call_on_stop, keep_log_short, start_logging
 from drumline.errors import Error
 from drumline.node.config import NodeConfig
 from drumline.node.daemon import NodeDaemon
@@ -46,19 +45,14 @@ def read_versions() -> dict[str, str]:
 
 
 async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> None:
-    loop, stop = asyncio.get_running_loop(), asyncio.Event()
-    for number in (signal.SIGTERM, signal.SIGINT):
-        loop.add_signal_handler(number, stop.set)
-    if (lifeline := config.lifeline_fd) is not None:
-        loop.add_reader(lifeline, stop.set)
+    stop = asyncio.Event()
+    call_on_stop(stop.set, config.lifeline_fd)
     keep_log_short(config.log_file)
     folder = NodeFolder(Path(config.dir).resolve())
     node = NodeDaemon(config, folder, key, versions, stop)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop.set())
     await stop.wait()
-    if lifeline is not None:
-        loop.remove_reader(lifeline)
     if running.cancel():
         folder.note_stopping()
         await asyncio.wait([running], timeout=SHUTDOWN_S)
