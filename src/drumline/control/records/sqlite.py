@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import sqlite3
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ from typing import TypeVar
 from drumline.control.records.interface import Records, RecordsError, TermLostError, check_size
 from drumline.control.records.restores import flag_if_restored, note_revision
 from drumline.durable import make_folder
+from drumline.rpc.retry import attempts_async
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -52,13 +54,13 @@ class SqliteRecords(Records):
 
     async def campaign(self) -> "SqliteTerm":
         self._end_term()
-        while True:
+        async for _ in attempts_async(math.inf, RETRY_INTERVAL_S):
             try:
                 self._term = term = SqliteTerm(self, *await self.transact(_begin_term))
-                return term
+                break
             except sqlite3.OperationalError as error:
                 log.error("cannot write the records: %s", error)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+        return term
 
     async def close(self) -> None:
         self._end_term()

@@ -24,6 +24,7 @@ from drumline.control.records.etcd.term import HEAD_KEY
 from drumline.control.records.etcd.wal import read_log_end
 from drumline.control.records.interface import ControllerPeer
 from drumline.rpc.certificates import Credentials
+from drumline.rpc.retry import every
 
 log = logging.getLogger(__name__)
 
@@ -88,8 +89,7 @@ class EtcdMember:
         self.standing = mine = await self._inspect()
         last: Action | None = None
         rounds = 0
-        while True:
-            await asyncio.sleep(INTERVAL_S)
+        async for _ in every(INTERVAL_S):
             if self._is_set_aside:
                 continue
             heard = {self._me.id: mine} | current_standings(contacts)
@@ -98,10 +98,11 @@ class EtcdMember:
             rounds, last = rounds + 1 if action == last else 1, action
             if not isinstance(action, StayDown):
                 if rounds >= STEADY_ROUNDS or isinstance(action, Bootstrap | Replace):
-                    return action
+                    break
             elif rounds == 2 * STEADY_ROUNDS:
                 problems = "".join(f"; {contact.problem}" for contact in contacts.values() if contact.problem)
                 log.warning("%s%s", action.reason, problems)
+        return action
 
     async def _perform(self, action: Action) -> None:
         members = list(self._peers.values())

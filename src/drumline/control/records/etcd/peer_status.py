@@ -1,6 +1,7 @@
 """What the controllers tell each other directly, since it matters most when etcd has no quorum."""
 
 import asyncio
+import math
 import socket
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -13,6 +14,7 @@ from drumline.rpc.auth import Gate
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes, Server, adopt, connect
 from drumline.rpc.frames import ConnectionLostError, Request
+from drumline.rpc.retry import attempts_async
 from drumline.rpc.sockets import split_address
 
 INTERVAL_S = 0.1
@@ -92,10 +94,9 @@ class PeerStatus:
         connection = None
         try:
             connection = await connect(peer.status_address, self._key, timeout_s=None)
-            while True:
+            async for _ in attempts_async(math.inf, INTERVAL_S):
                 contact.report = await connection.call(GetReport())
                 contact.silent_s, contact.problem = 0, ""
-                await asyncio.sleep(INTERVAL_S)
         except ConnectionLostError as error:
             contact.problem = str(error)
         finally:
