@@ -115,12 +115,12 @@ class Generations:
         record, generation, members = gang.record, gang.record.generations, {}
         record.generations += 1
         self._outbox.save(record)
-        shape = self._jobs.running[record.job].record.caller, record.id, record.slots_per_worker
+        caller, slots = self._jobs.running[record.job].record.caller, record.slots_per_worker
         sharable = Counter(held.machine for held in gang.members.values())
         for rank, machine in enumerate(machines):
-            held = members[rank] = self._table.grant(
-                machine, self._outbox.now, *shape, "gang", generation, rank
-            )
+            id = self._table.new_lease_id()
+            lease = Lease(id, caller, record.id, machine.info.id, slots, "gang", generation, rank)
+            held = members[rank] = self._table.add(lease, self._outbox.now)
             held.visible = False
             self._table.share(held, sharable[machine] > 0)
             self._table.lend(held, lent)

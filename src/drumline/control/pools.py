@@ -201,8 +201,9 @@ class Pools:
 
     def _grant_on(self, pool: Pool, machine: Machine) -> None:
         want = pool.want
-        held = self._table.grant(machine, self._outbox.now, want.caller, want.pool, want.slots, want.kind)
-        self._hold(pool, held)
+        id = self._table.new_lease_id()
+        lease = Lease(id, want.caller, want.pool, machine.info.id, want.slots, want.kind)
+        self._hold(pool, self._table.add(lease, self._outbox.now))
 
     def _suits(self, pool: Pool, machine: Machine) -> bool:
         # An actor cannot be revoked, so it must not settle on slots that are only lent.

@@ -33,12 +33,8 @@ class Runs:
         archive: Archive,
         records: list[RunRecord],
     ) -> None:
-        self._outbox, self._events, self._cluster, self._membership = (
-            outbox,
-            events,
-            outbox.cluster,
-            membership,
-        )
+        self._outbox, self._events, self._membership = outbox, events, membership
+        self._cluster = outbox.cluster
         self._generations, self._copies, self._jobs, self._archive = generations, copies, jobs, archive
         self.all = {record.id: GangRun(record) for record in records}
         self._by_job: dict[str, dict[int, GangRun]] = {}
@@ -117,9 +113,6 @@ class Runs:
     def store_summaries(self, request: StoreSummaries) -> None:
         if self.checked(request.caller, request.run).record.saved == request.artifact:
             self._archive.store_summaries(request.artifact.owner, request.summaries)
-
-    def summaries(self, owner: str) -> bytes:
-        return self._archive.summaries(owner)
 
     def fail(self, gang: GangRun, error: str, cancelled: bool = False) -> None:
         if gang.record.state == "open":

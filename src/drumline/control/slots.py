@@ -1,11 +1,11 @@
 """The slot table: which leases each node has, and how much room is left on it."""
 
+import itertools
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from typing import Literal
 
-from drumline.protocol.types import Caller, Lease, NodeInfo
+from drumline.protocol.types import Lease, NodeInfo
 
 
 @dataclass(eq=False, slots=True)
@@ -54,7 +54,7 @@ class SlotTable:
         self.on_room: Callable[[Machine], None] = lambda machine: None
         self._by_free: dict[int, OrderedDict[str, Machine]] = {}
         self._lease_prefix = lease_prefix
-        self._granted = 0
+        self._lease_numbers = itertools.count(1)
 
     def add_machine(self, info: NodeInfo) -> Machine:
         machine = self.machines[info.id] = Machine(info, info.slots, info.slots)
@@ -91,20 +91,8 @@ class SlotTable:
         if slots < 0:
             self.on_room(machine)
 
-    def grant(
-        self,
-        machine: Machine,
-        now: float,
-        caller: Caller,
-        pool: str,
-        slots: int,
-        kind: Literal["batch", "actor", "gang"],
-        generation: int = 0,
-        rank: int = 0,
-    ) -> HeldLease:
-        self._granted += 1
-        id = f"{self._lease_prefix}-{self._granted}"
-        return self.add(Lease(id, caller, pool, machine.info.id, slots, kind, generation, rank), now)
+    def new_lease_id(self) -> str:
+        return f"{self._lease_prefix}-{next(self._lease_numbers)}"
 
     def add(self, lease: Lease, now: float) -> HeldLease:
         held = self.leases[lease.id] = HeldLease(lease, self.machines[lease.node], now)
