@@ -1,6 +1,5 @@
 """What `Dataset` calls for its results. Each blocks, and leaves nothing behind in the cluster."""
 
-import contextlib
 import weakref
 from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -78,7 +77,7 @@ def iter_batches(plan: Plan) -> Generator[pl.DataFrame, None, None]:
             yield frame
         query.warn_of_bad_records()
     finally:
-        _call_soon(session, query.close)
+        session.thread.call_soon(query.close)
 
 
 @dataclass(eq=False)
@@ -109,10 +108,10 @@ def materialize_pinned(session: Session, pinned: Pinned, saved: QueryRecord | No
     try:
         result = session.run(work())
     except BaseException:
-        _call_soon(session, query.close)
+        session.thread.call_soon(query.close)
         raise
-    weakref.finalize(result, _call_soon, session, query.close).atexit = False
-    weakref.finalize(hold := _Hold(), _call_soon, session, query.keep_only_lineage).atexit = False
+    weakref.finalize(result, session.thread.call_soon, query.close).atexit = False
+    weakref.finalize(hold := _Hold(), session.thread.call_soon, query.keep_only_lineage).atexit = False
     # Lost rows are made again from the inputs, so those stay. The inputs' own inputs need not.
     if inputs := [node for node in walk(pinned.plan) if isinstance(node, Materialized)]:
         query.pinned = replace(pinned, plan=rebuild(pinned.plan, _without_holds))
@@ -142,12 +141,6 @@ def _open(session: Session, pinned: Pinned, saved: QueryRecord | None = None) ->
         return Query(session, pinned, saved=saved)
 
     return session.run(make())
-
-
-def _call_soon(session: Session, callback: Callable[[], None]) -> None:
-    """Safe on any thread, and in a finalizer."""
-    with contextlib.suppress(RuntimeError):  # The session's loop has ended, and the job's objects with it.
-        session.thread.loop.call_soon_threadsafe(callback)
 
 
 def _run(plan: Plan, work: Callable[[Query], Awaitable[T]], pins: Sequence[bytes] | None = None) -> T:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Sequence
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import Attach, JobEnded, Leader, NodesChanged, NotLeaderError, OpenJob
@@ -48,9 +48,8 @@ class ClusterLink:
         self.routes.add(JobEnded, lambda _, ended: self._on_job_ended(ended.reason))
         self.thread = LoopThread()
         self.spawn = self.thread.tasks.spawn  # For work that may last as long as the job.
-        self._unchecked = BackgroundTasks(
-            lambda error: None if isinstance(error, Error) else log_failure(error)
-        )
+        unchecked = BackgroundTasks(lambda error: None if isinstance(error, Error) else log_failure(error))
+        self.spawn_unchecked = unchecked.spawn  # For a request whose loss or refusal does no harm.
 
     def on_nodes(self, callback: NodesCallback) -> Callable[[], object]:
         """Call back with the nodes that joined and died, until the returned function is called.
@@ -64,10 +63,6 @@ class ClusterLink:
         if node_id not in self.nodes:  # A grant may overtake the news of its node.
             await asyncio.sleep(NODE_NEWS_TIMEOUT_S)
         return self.nodes.get(node_id)
-
-    def spawn_unchecked(self, call: Coroutine[None, None, object]) -> None:
-        """For a request whose loss or refusal does no harm."""
-        self._unchecked.spawn(call)
 
     def tell_leader(self, notice: Request[None], unless_busy: bool = False) -> None:
         """Does nothing while no controller leads. See `on_new_leader`."""

@@ -1,7 +1,6 @@
 """A pool of identical leases: the program says how many it wants, and the controller grants and revokes."""
 
 import asyncio
-import contextlib
 import secrets
 from collections import deque
 from collections.abc import Callable
@@ -46,14 +45,14 @@ class LeasePool:
     def want(self, count: int) -> None:
         """Say how many leases to hold in all. Lowering it takes none back."""
         if not self._cluster.thread.is_current:
-            return self._later(self.want, count)
+            return self._cluster.thread.call_soon(self.want, count)
         self._count = 0 if self._closed else count
         self.tell()
 
     def release(self, lease: Lease) -> None:
         """End a lease and its worker. Lower `want` first, or another is granted."""
         if not self._cluster.thread.is_current:
-            return self._later(self.release, lease)
+            return self._cluster.thread.call_soon(self.release, lease)
         if lease.id in self._listed:
             self._released.add(lease.id)
         self._pools.workers.stop(lease)
@@ -61,7 +60,7 @@ class LeasePool:
     def close(self) -> None:
         """End all of its leases."""
         if not self._cluster.thread.is_current:
-            return self._later(self.close)
+            return self._cluster.thread.call_soon(self.close)
         self._closed = True
         self.want(0)
         for lease in self._listed.values():
@@ -99,10 +98,6 @@ class LeasePool:
     def revoke_all(self) -> None:
         """Have the holder give every lease up once its worker is idle, as if the controller had asked."""
         self._revoke(list(self._listed))
-
-    def _later(self, method: Callable[..., None], *arguments: object) -> None:
-        with contextlib.suppress(RuntimeError):  # The session has ended, and its leases with it.
-            self._cluster.thread.loop.call_soon_threadsafe(method, *arguments)
 
     def _revoke(self, lease_ids: list[str]) -> None:
         for lease_id in lease_ids:

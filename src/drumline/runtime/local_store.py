@@ -41,9 +41,6 @@ class LocalStore:
         near = own or [node for node in nodes if split_address(node.address)[0] in here] or nodes
         return near[zlib.crc32(self._cluster.caller.job.encode()) % len(near)] if near else None
 
-    def open(self) -> tuple[NodeInfo, Store]:
-        return self.use(lambda node, store: (node, store))
-
     def use(self, action: Callable[[NodeInfo, Store], T]) -> T:
         """Blocks while no store is in reach. If the node goes, the action is repeated on another."""
         for _ in attempts(STORE_TIMEOUT_S, RETRY_INTERVAL_S):

@@ -61,6 +61,11 @@ class LoopThread:
             raise self.fresh_failure()
         return started[0].result()
 
+    def call_soon(self, callback: Callable[..., object], *arguments: object) -> None:
+        """Safe on any thread, and in a finaliser. Does nothing once the loop has ended."""
+        with contextlib.suppress(RuntimeError):
+            self.loop.call_soon_threadsafe(callback, *arguments)
+
     @property
     def is_current(self) -> bool:
         return threading.current_thread() is self._thread

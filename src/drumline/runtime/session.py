@@ -36,7 +36,6 @@ from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.manager import Requester, TaskManager
 from drumline.runtime.tasks.messages import ModulesReloaded, WorkerWaiting
 from drumline.runtime.worker_links import WorkerLinks
-from drumline.storage.object_client import Store
 
 T = TypeVar("T")
 
@@ -122,11 +121,6 @@ class Session(ClusterLink):
             return self.thread.run(work)
         finally:
             self.lend(leases, wait, False)
-
-    @property
-    def store(self) -> Store:
-        """The store of a node near this program; another, if that one dies."""
-        return self._worker.store if self._worker else self._local_store.open()[1]
 
     def lend(self, leases: list[str], wait: str, is_waiting: bool) -> None:
         """Begin or end a wait of these leases' workers, during which batch work may use their slots."""
