@@ -47,11 +47,6 @@ class StagedCheckpoint:
         has_state = any(rank.state.tracked or rank.state.carried for rank in self.ranks)
         return has_state and (self.final or not self.obstacle)
 
-    @property
-    def is_complete(self) -> bool:
-        """True if every live object of every rank was saved, as far as the members can see."""
-        return all(rank.state.carried and rank.state.carried.is_complete for rank in self.ranks)
-
     def to_artifact(self, records: Mapping[str, Sequence[bytes]]) -> tuple[Artifact, list[ArtifactPart]]:
         """Return the artifact and its parts, in which equal pieces appear once."""
         inline: dict[str, bytes] = {}

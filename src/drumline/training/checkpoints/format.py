@@ -66,10 +66,6 @@ class Carried(Struct, frozen=True):
     obstacle: str | None  # Why no process could go on from here.
 
     @property
-    def is_complete(self) -> bool:
-        return not self.unsaved and not self.obstacle
-
-    @property
     def lost(self) -> list[str]:
         """The unsaved objects whose state may matter."""
         return [each for each in self.unsaved if not (each.endswith(STATELESS) or _HARMLESS.search(each))]

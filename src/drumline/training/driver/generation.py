@@ -81,10 +81,6 @@ class Generation:
             unsubscribe()
             await self._stop(output_wait_s)
 
-    @property
-    def checkpoint_s(self) -> float:
-        return self._owner.pace.last_s
-
     def lend(self, lent: bool) -> None:
         self._session.lend([lease.id for lease in self._leases], self._snapshot_group, lent)
 

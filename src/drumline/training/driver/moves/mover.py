@@ -24,24 +24,20 @@ LEADER_TIMEOUT_S = 1.0  # Training goes on while no controller leads, and a move
 REFERENCE_NODES = 2
 
 
-def _new_future() -> asyncio.Future[Any]:
-    return asyncio.get_running_loop().create_future()
-
-
 @dataclass(eq=False)
 class _Started:
     """A generation, and the answers that its members wait for."""
 
     generation: Generation
     task: asyncio.Task[Artifact]
-    order: asyncio.Future[Probe | Compare] = field(default_factory=_new_future)
-    go_on: asyncio.Future[None] = field(default_factory=_new_future)
+    order: asyncio.Future[Probe | Compare] = field(default_factory=asyncio.Future)
+    go_on: asyncio.Future[None] = field(default_factory=asyncio.Future)
 
     def hang_up(self) -> None:
         """End the members' open calls. New futures take any order that comes after the generation's end."""
         self.order.cancel()
         self.go_on.cancel()
-        self.order, self.go_on = _new_future(), _new_future()
+        self.order, self.go_on = asyncio.Future(), asyncio.Future()
 
 
 class Mover:
@@ -95,13 +91,13 @@ class Mover:
             return self._next_order(started)
         go_on = started.go_on
         if started in (self._running, self._trial):
-            self._state.checkpoint_s = started.generation.checkpoint_s
+            self._state.checkpoint_s = self._run.pace.last_s
             self._handle(message)
         return go_on if isinstance(message, Paused) else None
 
     async def _next_order(self, started: _Started) -> Probe | Compare:
         order = await started.order
-        started.order = _new_future()
+        started.order = asyncio.Future()
         return order
 
     def _handle(self, event: state.Event) -> None:
@@ -124,7 +120,7 @@ class Mover:
                     self._ask(self._switch(running, reason))
                 case state.GoOn():
                     running.go_on.set_result(None)
-                    running.go_on = _new_future()
+                    running.go_on = asyncio.Future()
                 case state.Stay(reason):
                     self._explain_stay(reason)
 
