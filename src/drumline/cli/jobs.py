@@ -21,7 +21,7 @@ from drumline.errors import ClusterUnavailableError, Error, InputError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE, CancelJob, ListNodes, Submit
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.node_messages import ArtifactPart
-from drumline.protocol.status_messages import GetEvents, GetStatus, JobStatus
+from drumline.protocol.status_messages import GetEvents, GetStatus
 from drumline.protocol.types import Artifact, NodeInfo, Program
 from drumline.storage.artifact_client import digest_of, store_artifact
 
@@ -154,15 +154,11 @@ async def _logs(dir: Path | None, id: str, follow: bool, json: bool) -> int:
                     for attempt, node in enumerate(job.attempt_nodes)
                 ]
             )
-            return _exit_code(job) if follow else 0
+            return (job.exit_code or int(job.state != "finished")) if follow else 0
         if follow:
             return await _follow(client, id)
         await relay_output(client, id, _write_output, follow=False)
         return 0
-
-
-def _exit_code(job: JobStatus) -> int:
-    return job.exit_code or int(job.state != "finished")
 
 
 def cancel(job: Job, json: Json = False, dir: Dir = None) -> None:

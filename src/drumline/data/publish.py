@@ -18,7 +18,7 @@ import polars as pl
 
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.operators.destination import Destination
-from drumline.data.operators.parquet import WriteParquet, write_file
+from drumline.data.operators.parquet import WriteParquet, encode
 from drumline.data.operators.partitions import count_keys
 from drumline.data.planner.flow import Flow, schema_of
 from drumline.data.planner.planner import plan_last_stage, sorted_by
@@ -136,7 +136,7 @@ class _Attempt:
     def finish_staging(self, staged: list[str], schema: pl.Schema | None) -> list[str]:
         self.destination.write(f"{self.staging}/warning", WARNING)
         if not staged:
-            write_file(self.destination, f"{self.staging}/empty", pl.DataFrame(schema=schema))
+            self.destination.write(f"{self.staging}/empty", encode(pl.DataFrame(schema=schema)))
         return staged or ["empty"]
 
     def old_files(self) -> list[str]:

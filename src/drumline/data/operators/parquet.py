@@ -19,10 +19,6 @@ GROUP_ROWS = 2**17
 _SAMPLED_ROWS = 4096
 
 
-def write_file(destination: Destination, path: str, frame: pl.DataFrame) -> None:
-    destination.write(path, encode(frame))
-
-
 def encode(frame: pl.DataFrame) -> memoryview:
     """Only Arrow writes page checksums. Polars writes what Arrow cannot, such as 128-bit integers."""
     import pyarrow as pa
@@ -66,7 +62,7 @@ class WriteParquet:
         for folder, frame in (each for whole in frames for each in by_folder(whole, self.partition_by)):
             name = f"{uuid.uuid4().hex}.staged"
             try:
-                write_file(self.destination, f"{self.staging}/{name}", frame)
+                self.destination.write(f"{self.staging}/{name}", encode(frame))
             except OSError as error:
                 raise Error(
                     f"write_parquet: every node must be able to write {self.staging}: {error}"

@@ -21,7 +21,6 @@ from drumline.data.operators.joins import (
     runs_of_rows,
 )
 from drumline.data.operators.keys import hash_keys, scramble, spread
-from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
 
 COUNT = "__drumline_count"
@@ -47,7 +46,7 @@ class NoteRepeats:
             if frame.height and set(self.keys) <= set(frame.columns):
                 repeats = max(repeats, self._repeats(frame[list(dict.fromkeys(self.keys))]))
             yield frame
-        context.parts.append(Part(0, 0, "", b"", layout=b"%d" % repeats))
+        context.note(layout=b"%d" % repeats)
 
     def _repeats(self, keys: pl.DataFrame) -> int:
         one_in = max(keys.height // SAMPLED_ROWS, 1)
@@ -86,9 +85,7 @@ class NoteCuts:
                 partners = held.count_partners(frame)
             allowed_rows = int(self.pair_bytes / held.pair_bytes(frame))
             runs = runs_of_rows(partners, max(allowed_rows, int(partners.sum()) // sizes.MAX_PAIR_TASKS, 1))
-            context.parts.append(
-                Part(0, 0, "", b"", layout=b" ".join(b"%d" % (run.stop - run.start) for run in runs))
-            )
+            context.note(layout=b" ".join(b"%d" % (run.stop - run.start) for run in runs))
         return iter(())
 
 
@@ -135,7 +132,7 @@ class CountPairs:
             sides.append(pl.DataFrame({"hash": hash_keys(total, side.keys), "rows": total[COUNT]}))
         both = sides[LEFT].join(sides[RIGHT], on="hash")
         pairs = int((both["rows"].cast(pl.Int128) * both["rows_right"]).sum())
-        context.parts.append(Part(0, 0, "", b"", layout=b"%d" % pairs))
+        context.note(layout=b"%d" % pairs)
         return iter(())
 
 

@@ -1,7 +1,7 @@
 """The range shuffle behind `sort`. A row's number breaks ties, so even one key is cut evenly."""
 
 from contextlib import ExitStack
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -132,8 +132,7 @@ def in_ranges(share: ReducerInput, order: SortOrder) -> Frames:
             share, None, lambda frame, _: order.buckets(numbered(frame), bounds), count, cleanup
         )
         for run in sizes.runs(by_bucket.tolist(), sizes.BLOCK_BYTES):
-            size = int(by_bucket[run.start : run.stop].sum())
-            yield from in_ranges(replace(split, start=run.start, stop=run.stop, size=size), order)
+            yield from in_ranges(split.narrowed(run, by_bucket), order)
 
 
 def _samples(share: ReducerInput, order: SortOrder) -> pl.DataFrame:
