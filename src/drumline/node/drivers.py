@@ -137,7 +137,6 @@ class Drivers:
                 preexec_fn=linux.adopt_orphans,
             )
         outcome = await driver.process.ended
-        await asyncio.wait(
-            [recorded], timeout=LAST_OUTPUT_WAIT_S
-        )  # The log must be whole before the end is told.
+        # The log must be whole before the end is told.
+        await asyncio.wait([recorded], timeout=LAST_OUTPUT_WAIT_S)
         return _reported_code(outcome)

@@ -116,9 +116,8 @@ class S3Client:
                         "An S3 request has failed for %.0f s, and is tried again: %s", waited_s, error
                     )
                     has_told = True
-                time.sleep(
-                    random.SystemRandom().uniform(0, pause_s)
-                )  # The program's generator is left alone.
+                # The program's generator is left alone.
+                time.sleep(random.SystemRandom().uniform(0, pause_s))
                 pause_s, renewals, refused = min(2 * pause_s, _LONGEST_PAUSE_S), 0, None
 
     def _may_retry(self, retries: int, waited_s: float) -> bool:

@@ -35,9 +35,8 @@ class Destination:
             return os.path.isfile(path)
         try:
             return self.s3.find(path) is not None
-        except (
-            BadKeysError
-        ):  # A grant of `folder/*` leaves out `folder`. Wrong keys fail at the next request.
+        except BadKeysError:
+            # A grant of `folder/*` leaves out `folder`. Wrong keys fail at the next request.
             return False
 
     def entries(self, folder: str, recursive: bool = False) -> list[Entry]:
@@ -70,9 +69,8 @@ class Destination:
             return self.delete(source)
         try:
             os.replace(source, target)
-        except (
-            OSError
-        ):  # NFS may repeat a rename. Nothing else makes `target`, so it shows that one succeeded.
+        except OSError:
+            # NFS may repeat a rename. Nothing else makes `target`, so it shows that one succeeded.
             if self.is_file(source) or not self.is_file(target):
                 raise
 

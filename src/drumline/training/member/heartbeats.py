@@ -25,9 +25,8 @@ from drumline.training.messages import (
 )
 
 _OURS, _COLLECTIVES = (os.path.join(package.__path__[0], "") for package in (drumline, collectives))
-_TRAINERS = tuple(
-    _OURS + name for name in ("boosting", "lightgbm", "xgboost")
-)  # They stand for the user's loop.
+# These stand for the user's loop.
+_TRAINERS = tuple(_OURS + name for name in ("boosting", "lightgbm", "xgboost"))
 CONNECT_AFTER_S_PER_RANK = 0.01  # So that the driver is not kept from launching a large gang.
 
 
