@@ -1,5 +1,8 @@
 """Skipping the lines that a filter rejects gives the rows and the errors of parsing them all."""
 
+import random
+import re
+
 import polars as pl
 import pytest
 from polars.testing import assert_frame_equal
@@ -108,3 +111,37 @@ def test_an_odd_line_has_the_same_outcome_although_it_is_rejected(tmp_path, line
     dataset = dl.read_csv(logs(tmp_path), **options)
     logs(tmp_path, line)
     check(dataset, c("kind") == "stop")
+
+
+@pytest.mark.parametrize("width", [1, 3, 20, 64, 65])
+def test_the_native_loops_drop_exactly_the_plain_unwanted_lines(width):
+    """Lines of any length and with odd fields anywhere, against the same rules as regular expressions."""
+    draw = random.Random(width)
+    whole = "(0|[1-9][0-9]*)"
+    kinds = {
+        pl.String: (r'[^",\x00-\x1f\x7f-\xff]*', ["", "a-0.", "some longer words"]),
+        pl.UInt8: (f"((?=.{{1,2}}$){whole})?", ["", "0", "99"]),
+        pl.Int32: (f"(-?(?=.{{1,9}}$){whole})?", ["", "-5", "123456789", "-123456789"]),
+        pl.Float64: (rf"(-?(?=(\.?[0-9]){{1,15}}$){whole}(\.[0-9]+)?)?", ["-0.25", "7", "1234567.12345678"]),
+    }
+    types, tested = draw.choices(list(kinds), k=width), draw.randrange(width)
+    types[tested] = pl.String
+
+    def field(column):
+        if draw.random() < 0.5 / width:
+            return "".join(
+                draw.choices(["0", "1", "-", ".", "e", '"', ",", "é", "12345678"], k=draw.randrange(5))
+            )
+        return draw.choice(["ping", "ping", "pin"] if column == tested else kinds[types[column]][1])
+
+    def is_dropped(line):
+        fields = line.rstrip("\r\n").split(",")
+        is_plain = all(
+            re.fullmatch(kinds[dtype][0], text) for dtype, text in zip(types, fields, strict=False)
+        )
+        return len(fields) == width and is_plain and fields[tested] == "ping"
+
+    lines = [",".join(map(field, range(width))) + draw.choice(["\n", "\r\n"]) for _ in range(3000)]
+    rules = bytes(csv_skipping._RULES[dtype] for dtype in types)
+    kept = csv_skipping.skip_lines("".join(lines).encode(), b",", b'"', rules, tested, b"ping\n")
+    assert kept.decode() == lines[0] + "".join(line for line in lines[1:] if not is_dropped(line))

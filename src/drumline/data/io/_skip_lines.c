@@ -2,6 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030b0000
 #include <Python.h>
+#include <stdint.h>
 #include <string.h>
 
 /* A column's rule is 0 for text. For numbers it is the most digits, with these flags. */
@@ -9,9 +10,11 @@ enum { DIGITS = 0x3f, SIGNED = 0x40, FRACTION = 0x80 };
 
 typedef const unsigned char *Bytes;
 typedef struct {
-    unsigned char separator, is_text[256];
+    unsigned char separator, quote, is_text[256];
     Bytes rules, unwanted; /* Each unwanted value ends in a line feed. */
     Py_ssize_t columns, tested, unwanted_bytes;
+    uint64_t numbers, signed_numbers, fractions; /* A bit for each of the first 64 columns. */
+    int fewest_digits;
 } Test;
 
 /* No loop below passes a line feed, and the data ends in one. */
@@ -43,6 +46,11 @@ static int is_unwanted(const Test *test, Bytes field, Py_ssize_t length) {
     return 0;
 }
 
+static Bytes after_line_end(Bytes at) {
+    at += *at == '\r';
+    return *at == '\n' ? at + 1 : NULL;
+}
+
 /* The start of the next line, if this one is unwanted and sure to parse without complaint. */
 static Bytes after_skipped_line(const Test *test, Bytes at) {
     for (Py_ssize_t column = 0; column < test->columns; column++) {
@@ -54,14 +62,89 @@ static Bytes after_skipped_line(const Test *test, Bytes at) {
             return NULL;
         if (column == test->tested && !is_unwanted(test, start, at - start)) return NULL;
     }
-    at += *at == '\r';
-    return *at == '\n' ? at + 1 : NULL;
+    return after_line_end(at);
 }
 
+#ifdef __x86_64__
+/* The same test on 64 bytes at once, with a bit for each byte. It leaves any doubt to the loops above. */
+#include <immintrin.h>
+#define VECTORS __attribute__((target("avx2,bmi,bmi2,lzcnt,popcnt")))
+
+typedef struct { __m256i low, high; } Window;
+
+VECTORS static inline uint64_t bits(__m256i low, __m256i high) {
+    return (uint32_t)_mm256_movemask_epi8(low) | (uint64_t)(uint32_t)_mm256_movemask_epi8(high) << 32;
+}
+
+VECTORS static inline uint64_t equal(Window bytes, char byte) {
+    __m256i each = _mm256_set1_epi8(byte);
+    return bits(_mm256_cmpeq_epi8(bytes.low, each), _mm256_cmpeq_epi8(bytes.high, each));
+}
+
+/* Only signed bytes can be compared, so this moves the range to the top of those. */
+VECTORS static inline uint64_t between(Window bytes, int first, int last) {
+    __m256i shift = _mm256_set1_epi8(127 - last), below = _mm256_set1_epi8(126 - last + first);
+    return bits(_mm256_cmpgt_epi8(_mm256_add_epi8(bytes.low, shift), below),
+                _mm256_cmpgt_epi8(_mm256_add_epi8(bytes.high, shift), below));
+}
+
+/* Whether these whole fields, of which the first is in `column`, have only plain numbers where numbers belong.
+   Adding a run's first bit to the run clears it, and sets the bit after it. */
+VECTORS static inline int has_plain_numbers(const Test *test, Window bytes, int column, uint64_t starts,
+                                            uint64_t ends, uint64_t inside) {
+    uint64_t digits = between(bytes, '0', '9'), firsts = _pdep_u64(test->numbers >> column, starts) & inside;
+    uint64_t numbers = inside & ~(inside + firsts);
+    uint64_t fractions = inside & ~(inside + _pdep_u64(test->fractions >> column, starts));
+    uint64_t signs = equal(bytes, '-') & _pdep_u64(test->signed_numbers >> column, starts);
+    uint64_t leading = firsts + signs, points = (digits + leading) & equal(bytes, '.') & fractions;
+    uint64_t doubts = numbers & ~(digits | signs | points);
+    doubts |= (leading | points << 1) & ~digits;
+    doubts |= (leading & equal(bytes, '0')) << 1 & digits;
+    for (int length = 1; 2 * length <= test->fewest_digits + 1; length *= 2) numbers &= numbers >> length;
+    for (uint64_t long_ones = numbers & firsts; long_ones; long_ones &= long_ones - 1) {
+        int start = _tzcnt_u64(long_ones), field = column + _mm_popcnt_u64(_bzhi_u64(starts, start));
+        doubts |= _tzcnt_u64(ends >> start) > (test->rules[field] & DIGITS);
+    }
+    return !doubts;
+}
+
+/* Each window begins with a field, and takes the fields that end within it. */
+VECTORS static Bytes after_skipped_windows(const Test *test, Bytes line, Bytes end) {
+    int column = 0;
+    for (Bytes at = line; end - at >= 64 && column < test->columns;) {
+        Window bytes = {_mm256_loadu_si256((const __m256i *)at), _mm256_loadu_si256((const __m256i *)at + 1)};
+        uint64_t separators = equal(bytes, test->separator);
+        uint64_t stops = (~between(bytes, ' ', '~') | equal(bytes, test->quote)) & ~separators;
+        uint64_t ends = (separators | stops) & _blsmsk_u64(stops);
+        int length = 64 - _lzcnt_u64(ends), fields = _mm_popcnt_u64(ends), tested = test->tested - column;
+        if (!fields || column + fields > test->columns) break;
+        uint64_t starts = _bzhi_u64(ends << 1 | 1, length);
+        if (0 <= tested && tested < fields) {
+            int start = _tzcnt_u64(_pdep_u64((uint64_t)1 << tested, starts));
+            if (!is_unwanted(test, at + start, _tzcnt_u64(ends >> start))) return NULL;
+        }
+        if (!has_plain_numbers(test, bytes, column, starts, ends, _bzhi_u64(~ends, length))) break;
+        at += length, column += fields;
+        if (stops) return column == test->columns ? after_line_end(at - 1) : NULL;
+    }
+    return after_skipped_line(test, line);
+}
+
+/* Zen 1 and 2 have these instructions, but take hundreds of cycles for `pdep`. */
+static int has_vectors(void) {
+    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") && !__builtin_cpu_is("amdfam17h");
+}
+#else
+#define has_vectors() 0
+#define after_skipped_windows(test, line, end) NULL
+#endif
+
 static Py_ssize_t copy_others(const Test *test, Bytes data, Bytes end, char *out) {
+    int uses_windows = test->columns <= 64 && has_vectors();
     Py_ssize_t size = 0;
     for (Bytes line = data, next; line < end; line = next) {
-        if (line > data && (next = after_skipped_line(test, line))) continue;
+        next = uses_windows ? after_skipped_windows(test, line, end) : after_skipped_line(test, line);
+        if (next && line > data) continue;
         next = (Bytes)memchr(line, '\n', end - line) + 1;
         memcpy(out + size, line, next - line);
         size += next - line;
@@ -69,19 +152,29 @@ static Py_ssize_t copy_others(const Test *test, Bytes data, Bytes end, char *out
     return size;
 }
 
+static void fill_tables(Test *test) {
+    for (int byte = 0; byte < 256; byte++)
+        test->is_text[byte] = byte >= ' ' && byte <= '~' && byte != test->separator && byte != test->quote;
+    for (int column = 0; column < test->columns && column < 64; column++) {
+        unsigned char rule = test->rules[column];
+        test->numbers |= (uint64_t)(rule != 0) << column;
+        test->signed_numbers |= (uint64_t)((rule & SIGNED) != 0) << column;
+        test->fractions |= (uint64_t)((rule & FRACTION) != 0) << column;
+        if (rule && (rule & DIGITS) < test->fewest_digits) test->fewest_digits = rule & DIGITS;
+    }
+}
+
 static PyObject *skip_lines(PyObject *module, PyObject *args) {
-    Test test;
+    Test test = {.fewest_digits = DIGITS};
     Bytes data;
-    unsigned char quote;
     Py_ssize_t size;
-    if (!PyArg_ParseTuple(args, "y#ccy#ny#", &data, &size, &test.separator, &quote, &test.rules,
+    if (!PyArg_ParseTuple(args, "y#ccy#ny#", &data, &size, &test.separator, &test.quote, &test.rules,
                           &test.columns, &test.tested, &test.unwanted, &test.unwanted_bytes))
         return NULL;
     if (!size || data[size - 1] != '\n' || !test.unwanted_bytes || test.unwanted[test.unwanted_bytes - 1] != '\n' ||
         test.separator == '\n' || test.tested < 0 || test.tested >= test.columns)
         return PyErr_Format(PyExc_ValueError, "the lines and values must end in line feeds, and have that column");
-    for (int byte = 0; byte < 256; byte++)
-        test.is_text[byte] = byte >= ' ' && byte <= '~' && byte != test.separator && byte != quote;
+    fill_tables(&test);
     char *out = PyMem_Malloc(size);
     if (!out) return PyErr_NoMemory();
     PyObject *kept = PyBytes_FromStringAndSize(out, copy_others(&test, data, data + size, out));
