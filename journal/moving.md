@@ -98,3 +98,10 @@ The test of a far node failed under load, and then every time on two cores, with
 lengthened it. The cause was the rule that a delay is new only if it costs a step half its round trip. Two ranks exchange at the same time, so a new
 delay costs them exactly that half, and noise decided. Once a probe blames nobody, the slow pace counts as usual. The rule now asks for a third.
 A quarter blamed a node that had always been far.
+
+## The file guard after the switch
+
+A second reading found two ways in which the filter could fail a run that had moved. With its supervisor killed, every write failed with
+`ENOSYS`, which counted as the function's own error. The member now keeps the listener open, so such a call waits, and the kernel kills the
+member when the supervisor's pipe closes. And a handled signal ends the wait for the supervisor with `EINTR`, which Python's `os.rename`
+raises: 132 of 5,000 renames failed under a timer of 1 ms. `SA_RESTART` would avoid that but break timeouts by `SIGALRM`, so a gang that handles a recurring signal stays.

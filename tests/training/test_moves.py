@@ -12,7 +12,7 @@ from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
 PROGRAM = """
-import json, os, sys, time
+import json, os, signal, sys, time
 import numpy as np
 import drumline as dl
 
@@ -31,6 +31,8 @@ def fit(gang, kind, released):
         pl.DataFrame({"steps": []}).write_csv(f"{released}-log-{gang.rank}", line_terminator="")
     if kind == "crash" and gang.generation:
         os._exit(7)
+    if kind == "signal":
+        signal.signal(signal.SIGALRM, print)
     if kind == "exclusive":
         os.mkdir(f"{released}-folder-{gang.rank}")
     for epoch in gang.epochs(2):
@@ -164,6 +166,7 @@ def test_a_pytorch_gang_moves_after_one_trial(make_cluster, kind):
         ("library", "the library installed.counter"),
         ("file", "fit.log holds an open file"),
         ("exclusive", "FileExistsError"),
+        ("signal", "it handles SIGALRM"),
         ("crash", "exited with code 7"),
     ],
 )

@@ -1,5 +1,6 @@
 """A member's part in a move: it probes its machine, and runs the steps that two generations compare."""
 
+import signal
 import sys
 from time import monotonic
 
@@ -19,6 +20,7 @@ from drumline.training.messages import Launch
 from drumline.training.move_messages import LIBRARY_PREFIX, AwaitOrder, Compare, Paused, Probe, Probed
 
 MOST_LINKS_PROBED = 6
+RECURRING_SIGNALS = signal.SIGALRM, signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM
 
 
 class Orders:
@@ -97,7 +99,7 @@ class Orders:
         except Exception as error:  # Any object's own code may raise, and a move must not fail the run.
             return {}, f"its state cannot be compared: {error!r}"
         digests |= {LIBRARY_PREFIX + name: digest for name, digest in libraries.items()}
-        return digests, obstacle or self._lack_of_memory()
+        return digests, obstacle or _handled_signal() or self._lack_of_memory()
 
     def _lack_of_memory(self) -> str | None:
         """Old and new members share the machines that the gang keeps."""
@@ -121,3 +123,9 @@ class Orders:
         self._group.barrier()  # A member that computes would lengthen the round trips that others still time.
         speed, core_share = time_arithmetic() if probe.times_arithmetic else (None, None)
         self._link.notify(Probed(self._link.sender, speed, core_share, round_trips_s))
+
+
+def _handled_signal() -> str | None:
+    """A handler makes a call that waits for the file guard fail with EINTR, which `os.rename` would raise."""
+    handled = (each.name for each in RECURRING_SIGNALS if callable(signal.getsignal(each)))
+    return next((f"it handles {name}, which could interrupt new members' writes" for name in handled), None)
