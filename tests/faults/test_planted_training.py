@@ -18,7 +18,7 @@ def test_1_an_all_reduce_that_counts_a_member_twice(planted, short_job):
 
 
 def test_1_a_late_commit_from_an_aborted_generation(planted, short_job):
-    line = "        timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)\n"
+    line = "        commit = Commit("
     late = (
         "        if (artifact.generation, artifact.step) == (0, 200):\n"
         "            self._owner.late = artifact, self._holders\n"
