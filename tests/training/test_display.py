@@ -48,7 +48,7 @@ def test_plain_lines_are_sparse(capsys):
         "2.0k rows/s, 1 h 6 min left",
         "loss 0.25",
         "saved step 50",
-        "1 restart",
+        "generation 1",
     ):
         assert detail in err.splitlines()[0]
 

@@ -91,7 +91,7 @@ def _gang_line(gang: GangProgress, meter: _Meter) -> _Line:
         "stalled" if gang.stall else "" if gang.left_s is None else f"{duration(gang.left_s)} left",
         *(f"{name} {value:.4g}" for name, value in gang.metrics.items()),
         "" if gang.saved_step is None else f"saved step {gang.saved_step:,}",
-        f"{gang.generation} restart{'s' * (gang.generation > 1)}" if gang.generation else "",
+        f"generation {gang.generation}" if gang.generation else "",
     )
     return _Line(f"train {gang.name or gang.run}", gang.epoch, gang.epochs, details)
 
