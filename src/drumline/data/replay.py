@@ -1,6 +1,7 @@
 """Recognises a call that an earlier attempt of the program made, and builds that attempt's plans again."""
 
 import dataclasses
+import pickle
 from collections.abc import Collection, Iterable
 from typing import Any, NamedTuple, Protocol
 
@@ -17,7 +18,7 @@ from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.pinning import Pinned, reads
 from drumline.data.logical.plan import Plan, Scan, walk
 from drumline.runtime.call_log import FolderVersion
-from drumline.runtime.serialization import dumps, loads
+from drumline.runtime.serialization import dumps
 
 __all__ = ["Interval", "PlanNote", "Reading", "Round"]
 __all__ += ["as_before", "describe", "keep", "reads_new_files", "request_form", "times_follow"]
@@ -136,7 +137,7 @@ def as_before(plans: dict[str, Plan], kept: PlanNote) -> dict[str, Plan]:
     def change(old: Plan, node: Plan) -> Plan:
         if old not in changed:
             if pickled := kept.settings.get(positions[old]):
-                node = dataclasses.replace(node, **loads(pickled))
+                node = dataclasses.replace(node, **pickle.loads(pickled))
             elif isinstance(old, Materialized) and (earlier := kept.materialized.get(positions[old])):
                 version, pins = earlier
                 if version != old.version:

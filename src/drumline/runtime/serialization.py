@@ -85,10 +85,6 @@ def _culprit(function: object) -> str:
     return ""
 
 
-def loads(data: bytes | bytearray | memoryview) -> Any:
-    return pickle.loads(data)
-
-
 def is_plain(values: Iterable[object]) -> bool:
     """Say whether `pickle` will do for all of them: it starts several times faster than `cloudpickle`."""
     return _PLAIN_TYPES.issuperset(map(type, values))

@@ -47,7 +47,7 @@ class Digester:
             return self.combine("value", [value])
 
     def combine(self, kind: str, parts: Iterable[object]) -> str:
-        return _hash(f"{kind}({','.join([self.form(part) for part in parts])})".encode())
+        return xxhash.xxh3_128_hexdigest(f"{kind}({','.join([self.form(part) for part in parts])})".encode())
 
     def form(self, value: Any) -> str:
         kind = type(value)
@@ -81,7 +81,7 @@ class Digester:
         if kind in (dict, types.MappingProxyType):
             return self.combine("mapping", (part for item in value.items() for part in item))
         if kind in (bytes, bytearray, memoryview):
-            return "bytes " + _hash(bytes(value))
+            return "bytes " + xxhash.xxh3_128_hexdigest(bytes(value))
         if isinstance(value, set | frozenset):
             return self.combine("set", self.unordered(value))
         name, *parts = self._data(value) or self._code(value) or self._reduced(value)
@@ -165,10 +165,6 @@ class Digester:
             return "global", _public_name(getattr(value, "__module__", None) or "", parts)
         build, arguments, state, items, entries = (*parts, None, None, None)[:5]
         return "object", kind, build, arguments, state, list(items or ()), list(entries or ())
-
-
-def _hash(data: bytes) -> str:
-    return xxhash.xxh3_128_hexdigest(data)
 
 
 def _public_name(module: str, name: str) -> str:

@@ -1,5 +1,6 @@
 """The actor that runs tasks. Nodes import this module before they fork an executor."""
 
+import pickle
 import threading
 from itertools import islice
 from typing import Any
@@ -16,7 +17,6 @@ from drumline.errors import Error
 from drumline.protocol.store_messages import Keep
 from drumline.runtime.context import current_worker
 from drumline.runtime.failures import task_error
-from drumline.runtime.serialization import loads
 
 
 class Executor:
@@ -41,7 +41,7 @@ class Executor:
         for group in forget:
             self._programs.pop(group, None)
         if program is not None:
-            self._programs[task.group] = loads(program)
+            self._programs[task.group] = pickle.loads(program)
         branch = task.group, task.partitions[0].branch  # Each branch of a concat has its own broadcast sides.
         if branch != self._cached_for or program is not None:
             self._cached_for, self._cache = branch, {}

@@ -1,6 +1,7 @@
 """Runs batches of calls on a worker's main thread, and reports their results."""
 
 import contextlib
+import pickle
 import threading
 import time
 from collections import deque
@@ -9,7 +10,7 @@ from typing import Any, NamedTuple
 
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
-from drumline.runtime.serialization import loads, unpack
+from drumline.runtime.serialization import unpack
 from drumline.runtime.tasks import values
 from drumline.runtime.tasks.client import joined_client, worker_client
 from drumline.runtime.tasks.messages import Definition, Outcome, Report, Reported, TaskSpec, Value
@@ -88,7 +89,7 @@ class Runner:
 
     def _function(self, key: str) -> Callable[..., Any]:
         if key not in self._functions:
-            self._functions[key] = loads(self._definitions[key].code)
+            self._functions[key] = pickle.loads(self._definitions[key].code)
         return self._functions[key]
 
     def _name(self, call: TaskSpec) -> str:

@@ -18,7 +18,7 @@ from drumline.rpc.failure import Failure
 from drumline.rpc.frames import MAX_BODY_BYTES
 from drumline.runtime.context import current_worker
 from drumline.runtime.failures import passed_through_user_code, sendable, task_error
-from drumline.runtime.serialization import dumps, loads, unpack
+from drumline.runtime.serialization import dumps, unpack
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.messages import Stored, Unreadable, Value, Wait
 from drumline.runtime.tasks.refs import ObjectRef, pack_with_refs
@@ -149,7 +149,7 @@ def error_of(failure: Failure) -> Error:
         return error
     cause = None
     with contextlib.suppress(Exception):  # The user's class may refuse to be unpickled or subclassed.
-        cause = loads(failure.cause or pickle.dumps(None))
+        cause = pickle.loads(failure.cause or pickle.dumps(None))
         if isinstance(cause, Exception) and not isinstance(
             cause, StopIteration | SyntaxError | ExceptionGroup
         ):
