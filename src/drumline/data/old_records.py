@@ -4,7 +4,6 @@ Their fingerprint hashes pickles and bytecode, so every byte that is described h
 `versions.py` says which other behaviour their runs keep.
 """
 
-import dis
 import io
 import types
 from collections.abc import Iterator, Mapping, Sequence
@@ -16,6 +15,7 @@ import xxhash
 
 from drumline.data.io.files import FileSource
 from drumline.data.io.source import Source
+from drumline.data.logical.code_forms import READS_GLOBAL, names_used
 from drumline.data.logical.fingerprint import NODE_FORMS, settings_of
 from drumline.data.logical.plan import Plan, Reshape, Scan, walk
 from drumline.data.logical.trees import NOT_FINITE
@@ -137,14 +137,8 @@ def _definition(value: types.FunctionType | type) -> Iterator[Any]:
     if is_sent:
         yield value.__defaults__, value.__kwdefaults__
         yield [cell.cell_contents for cell in value.__closure__ or () if cell != types.CellType()]
-        yield [value.__globals__[name] for name in _names(value.__code__) if name in value.__globals__]
+        names = names_used(value.__code__, READS_GLOBAL)
+        yield [value.__globals__[name] for name in names if name in value.__globals__]
 
 
 _CLASS_CONTENT = (types.FunctionType, int, float, str, bytes, tuple, list, pl.Expr, pl.DataFrame)
-
-
-def _names(code: types.CodeType) -> Iterator[str]:
-    yield from (op.argval for op in dis.get_instructions(code) if op.opname in ("LOAD_GLOBAL", "LOAD_NAME"))
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield from _names(constant)

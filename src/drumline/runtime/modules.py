@@ -21,10 +21,10 @@ from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime.messages import Environment, FindModule, Module
 from drumline.runtime.session_calls import session_sockets
 
-
-def _installed_folders() -> tuple[str, ...]:
-    folders = [sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()]
-    return tuple(folder + os.sep for folder in folders)
+INSTALLED_FOLDERS = tuple(
+    os.path.join(folder, "")
+    for folder in (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
+)
 
 
 class ModuleLibrary(MetaPathFinder):
@@ -32,10 +32,9 @@ class ModuleLibrary(MetaPathFinder):
 
     def __init__(self, on_reload: Callable[[], None]) -> None:
         self._on_reload = on_reload
-        self._installed = _installed_folders()
         # A program that is itself installed, as the demo is, still owns the modules beside it.
         beside = os.path.join(sys.path[0], "")
-        is_inside = beside.startswith(self._installed) and beside not in self._installed
+        is_inside = beside.startswith(INSTALLED_FOLDERS) and beside not in INSTALLED_FOLDERS
         self._installed_program = (beside,) if is_inside else ()
         self._modules: dict[str, Module] = {}
         for name, module in list(sys.modules.items()):
@@ -95,7 +94,7 @@ class ModuleLibrary(MetaPathFinder):
         return path.endswith(".py") and not self._is_installed(path)
 
     def _is_installed(self, path: str) -> bool:
-        return path.startswith(self._installed) and not path.startswith(self._installed_program)
+        return path.startswith(INSTALLED_FOLDERS) and not path.startswith(self._installed_program)
 
     def _read(self, name: str) -> Module | None:
         if name in sys.modules:

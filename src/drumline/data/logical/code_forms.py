@@ -3,22 +3,17 @@
 import ast
 import dis
 import linecache
-import os
-import site
 import sys
-import sysconfig
 import types
 import warnings
 from functools import lru_cache
 from itertools import islice
 from typing import Any
 
+from drumline.runtime.modules import INSTALLED_FOLDERS
 from drumline.runtime.origins import nested_code
 
-_LIBRARY_FOLDERS = tuple(
-    os.path.join(folder, "")
-    for folder in (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
-)
+READS_GLOBAL, READS_ATTRIBUTE = ("LOAD_GLOBAL", "LOAD_NAME"), ("LOAD_ATTR", "LOAD_METHOD")
 # What does not change a result. Decorators have been applied, and are described as values.
 _IGNORED_FIELDS = {"annotation", "returns", "type_comment", "type_params", "kind", "ctx", "decorator_list"}
 _Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
@@ -32,7 +27,7 @@ def is_library(module_name: str | None) -> bool:
         return True
     if (path := getattr(sys.modules.get(module_name), "__file__", None)) is None:
         return module_name.partition(".")[0] in sys.stdlib_module_names
-    return bool(path.startswith(_LIBRARY_FOLDERS))
+    return bool(path.startswith(INSTALLED_FOLDERS))
 
 
 def code_form(function: types.FunctionType) -> Any:
@@ -46,14 +41,10 @@ def code_form(function: types.FunctionType) -> Any:
     return _bytecode_form(code)
 
 
-def global_names(code: types.CodeType) -> set[str]:
+def names_used(code: types.CodeType, operations: tuple[str, ...]) -> list[str]:
+    """In order and with repeats, and then those of the code that is nested in it."""
     steps = (step for each in nested_code(code) for step in dis.get_instructions(each))
-    return {step.argval for step in steps if step.opname in ("LOAD_GLOBAL", "LOAD_NAME")}
-
-
-def attribute_names(code: types.CodeType) -> set[str]:
-    steps = (step for each in nested_code(code) for step in dis.get_instructions(each))
-    return {step.argval for step in steps if step.opname in ("LOAD_ATTR", "LOAD_METHOD")}
+    return [step.argval for step in steps if step.opname in operations]
 
 
 def assignments(namespace: dict[str, Any], name: str) -> tuple[Any, set[str]]:

@@ -21,7 +21,14 @@ import numpy as np
 import polars as pl
 import xxhash
 
-from drumline.data.logical.code_forms import assignments, attribute_names, code_form, global_names, is_library
+from drumline.data.logical.code_forms import (
+    READS_ATTRIBUTE,
+    READS_GLOBAL,
+    assignments,
+    code_form,
+    is_library,
+    names_used,
+)
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
 from drumline.runtime.tasks.remote import ActorClass, RemoteFunction
@@ -190,13 +197,13 @@ def _content(cell: types.CellType) -> list[Any]:
 def _globals(function: types.FunctionType) -> Iterator[tuple[str, Any]]:
     """With what the function takes from the user's other modules, as `module.name`."""
     namespace, code, is_sent = function.__globals__, function.__code__, _is_sent(function)
-    for name in sorted(global_names(code) & namespace.keys()):
+    for name in sorted(namespace.keys() & names_used(code, READS_GLOBAL)):
         value = namespace[name]
         yield name, value if is_sent else _imported(namespace, name, set())
         modules = [(name, value)]
         for path, module in modules:
             if isinstance(module, types.ModuleType) and not is_library(module.__name__):
-                for each in sorted(attribute_names(code) & vars(module).keys()):
+                for each in sorted(vars(module).keys() & names_used(code, READS_ATTRIBUTE)):
                     yield f"{path}.{each}", _imported(vars(module), each, set())
                     if all(vars(module)[each] is not seen for _, seen in modules):
                         modules.append((f"{path}.{each}", vars(module)[each]))

@@ -9,9 +9,7 @@ import io
 import pathlib
 import queue
 import random
-import site
 import sys
-import sysconfig
 import types
 from collections import deque
 from collections.abc import Iterable, Mapping
@@ -21,6 +19,7 @@ from typing import Any, Literal
 import numpy as np
 import polars as pl
 
+from drumline.runtime.modules import INSTALLED_FOLDERS
 from drumline.training.member.carried.bytecode import global_names
 
 Kind = Literal[
@@ -44,7 +43,6 @@ _VALUES = (
 _LINKS = (tuple, frozenset, types.MethodType, types.BuiltinMethodType, functools.partial)
 _CODE = (types.ModuleType, type, types.FunctionType)
 _DESCRIPTORS = (staticmethod, classmethod, property)
-_LIBRARY_FOLDERS = (sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages())
 # Each process keeps its own of these in a DistributedDataParallel: the native reducer, flags that describe
 # it, and lists that are made again for every exchange.
 _OF_ONE_PROCESS = frozenset(
@@ -123,7 +121,7 @@ def is_users(module: str | None) -> bool:
     if module == "__main__" or module not in sys.modules or module.partition(".")[0] in _users_packages:
         return True
     path = getattr(sys.modules[module], "__file__", None)
-    return bool(path) and not str(path).startswith(_LIBRARY_FOLDERS) and module.split(".")[0] != "drumline"
+    return bool(path) and not str(path).startswith(INSTALLED_FOLDERS) and module.split(".")[0] != "drumline"
 
 
 def contents(obj: Any, kind: Kind) -> dict[Any, Any]:
