@@ -306,7 +306,7 @@ def test_columns_that_take_turns_are_fetched_once(tmp_path, monkeypatch, open_by
 def test_files_that_earlier_releases_misread_are_known(tmp_path, open_by, route):
     def cause(path, *columns):
         source = open_by(route, path).plan.source
-        return misreading(source._storage, source.splits(source.pin(), 1 << 25)[0].place[0].file, columns)
+        return misreading(source.storage, source.splits(source.pin(), 1 << 25)[0].place[0].file, columns)
 
     columns = {"n": [1], "name": ["a"], "near": [NOON], "far": [FOR_EVER], "all": [[1.5]]}
     path = save(tmp_path / "spark.parquet", columns, **SPARK)

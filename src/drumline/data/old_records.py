@@ -45,7 +45,7 @@ def old_fingerprint(plan: Plan, pins: Sequence[bytes]) -> str:
 def old_identity(source: Source) -> str:
     if not isinstance(source, FileSource):
         return source.identity
-    text = f"{_format_text(source)} {source.schema} {source.partition_schema}"
+    text = f"{_format_text(source)} {source.schema} {source.hive}"
     return xxhash.xxh3_128_hexdigest(text.encode())
 
 

@@ -73,10 +73,13 @@ class SchemaOptions:
 
 
 class FileSource:
+    """Owns the listing and the schema of one reader call. Every file is read with that schema, or refused."""
+
     fixed_blocks = False
 
     def __init__(self, listing: Listing, format: Format, options: SchemaOptions) -> None:
-        self._listing, self._storage, self._format = listing, listing.storage, format
+        self._listing, self.storage, self.format = listing, listing.storage, format
+        self.operator = self.identity = format.operator
         self._path_column, self.is_columnar = options.path_column, format.is_columnar
         files, roots = listing.files()
         hive: dict[str, Any] = {}
@@ -96,10 +99,11 @@ class FileSource:
         check_dates(
             folders, {key: hive[key] for key in hive if key not in chosen and key not in self._stored}
         )
-        self._hive = {name: chosen.get(name, hive[name]) for name in hive if name not in self._stored}
+        # The columns that come from the folders' names.
+        self.hive = {name: chosen.get(name, hive[name]) for name in hive if name not in self._stored}
         by_place = 0 if isinstance(options.overrides, Mapping) else len(options.overrides or ())
         self._guessed = [name for name in list(self._stored)[by_place:] if name not in chosen]
-        columns = found | self._hive
+        columns = found | self.hive
         if unknown := [name for name in chosen if name not in columns]:
             raise PlanError(f"{format.operator}: there is no column {unknown[0]!r} among {list(columns)}.")
         if self._path_column in columns:
@@ -110,30 +114,9 @@ class FileSource:
         self.stated_options: Mapping[str, Any] = {}  # The reader's keyword arguments, as they were passed.
 
     @property
-    def operator(self) -> str:
-        return self._format.operator
-
-    @property
-    def format(self) -> Format:
-        return self._format
-
-    @property
-    def storage(self) -> Storage:
-        return self._storage
-
-    @property
-    def partition_schema(self) -> Mapping[str, Any]:
-        """The columns that come from the folders' names."""
-        return self._hive
-
-    @property
     def named_paths(self) -> Sequence[str]:
         """The paths, folders and globs that the reader was given. Executors lack them."""
         return self._listing.named
-
-    @property
-    def identity(self) -> str:
-        return self.operator
 
     def _find_columns(
         self,
@@ -146,7 +129,7 @@ class FileSource:
         in_files = declared and {name: dtype for name, dtype in declared.items() if name not in hive}
         samples = {}
         for file in _spread(files, options.sampled_files):
-            if sample := self._format.sample(self._storage, file, in_files):
+            if sample := self.format.sample(self.storage, file, in_files):
                 samples[file.path] = sample
                 if declared or len(samples) == options.sampled_files:
                     break
@@ -165,13 +148,13 @@ class FileSource:
             path: dict(zip(spelled_as(own, chosen), own.values(), strict=True))
             for path, own in samples.items()
         }
-        merged = self._format.rules.merge(
+        merged = self.format.rules.merge(
             {path: {name: chosen.get(name, own[name]) for name in own} for path, own in samples.items()}
         )
         merged = {
-            name: self._format.unknown_type if dtype == pl.Null else dtype for name, dtype in merged.items()
+            name: self.format.unknown_type if dtype == pl.Null else dtype for name, dtype in merged.items()
         }
-        if self._format.rules.missing == "insert":
+        if self.format.rules.missing == "insert":
             merged |= {name: dtype for name, dtype in chosen.items() if name not in hive}
         return merged
 
@@ -224,23 +207,22 @@ class FileSource:
     ) -> Iterator[pl.DataFrame]:
         used = {*columns, *(() if predicate is None else predicate.meta.root_names())}
         needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
-        tests = [] if predicate is None or not self._hive else conjuncts(predicate)
-        tests = [test for test in tests if set(test.meta.root_names()) <= self._hive.keys()]
+        tests = [] if predicate is None or not self.hive else conjuncts(predicate)
+        tests = [test for test in tests if set(test.meta.root_names()) <= self.hive.keys()]
 
         def origin(piece: Piece) -> tuple[str, str]:
-            return _folder(
-                piece.file
-            ) if self._hive else "", piece.file.path if self._path_column in used else ""
+            folder = _folder(piece.file) if self.hive else ""
+            return folder, piece.file.path if self._path_column in used else ""
 
         for (folder, path), run in groupby(pieces, origin):
-            partition = partition_values(folder, self._hive)
+            partition = partition_values(folder, self.hive)
             if tests and pl.DataFrame(partition).filter(tests).is_empty():
                 continue
             constants = [pl.lit(value).first() for value in partition if value.name in used]
             if path and self._path_column:
                 constants.append(pl.lit(path).alias(self._path_column))
             request = ReadRequest(
-                self._storage,
+                self.storage,
                 self._stored,
                 needed,
                 constants,
@@ -250,7 +232,7 @@ class FileSource:
                 self._guessed,
                 options,
             )
-            yield from self._format.read(list(run), request)
+            yield from self.format.read(list(run), request)
 
 
 def _folder(file: File) -> str:
