@@ -1,5 +1,6 @@
-"""The fingerprints and stage keys of releases 0.1.0 and 0.2.0, whose records are of versions 1 and 2.
+"""What runs of releases 0.1.0 and 0.2.0 need, whose records are of versions 1 and 2.
 
+That is their stage keys, fingerprints and joins, and a check for the Parquet files that they misread.
 Their fingerprint hashes pickles and bytecode, so every byte that is described here must stay as it is.
 `versions.py` says which other behaviour their runs keep.
 """
@@ -13,17 +14,86 @@ import cloudpickle
 import polars as pl
 import xxhash
 
+from drumline.data.io import parquet
 from drumline.data.io.files import FileSource
+from drumline.data.io.listing import Piece
+from drumline.data.io.parquet_arrow import far_columns
+from drumline.data.io.parquet_footer import Footer, arrow_types
+from drumline.data.io.parquet_groups import row_groups
 from drumline.data.io.source import Source
+from drumline.data.io.storage import File, Storage
 from drumline.data.logical.code_forms import READS_GLOBAL, names_used
 from drumline.data.logical.fingerprint import NODE_FORMS, settings_of
 from drumline.data.logical.plan import Plan, Reshape, Scan, walk
 from drumline.data.logical.trees import NOT_FINITE
-from drumline.data.operators import codec
+from drumline.data.operators import codec, joins
+from drumline.data.operators.joins import LEFT, RIGHT
+from drumline.data.planner import sizes
+from drumline.data.planner.flow import Flow
+from drumline.data.planner.joins import JoinPlanner, keeps_all_rows
+from drumline.data.planner.shuffle_joins import require_schema, shuffle_join
 
 
 def old_node_keys(optimised: Plan) -> dict[Plan, str]:
     return {node: str(position) for position, node in enumerate(walk(optimised))}
+
+
+class OldJoinPlanner(JoinPlanner):
+    """Plans a join as those releases did. Its choices must not change."""
+
+    async def broadcast_early(self, right: Flow) -> None:
+        pass
+
+    async def build(self, left: Flow, right: Flow) -> Flow:
+        planner, flows = self.planner, [left, right]
+        for side in (RIGHT, LEFT):
+            if not self._is_worth_measuring(flows, side):
+                continue
+            stored = await planner.store_input(side, flows[side])
+            flows[side] = planner.reread(stored, f"input {side}")
+            if stored.size <= sizes.BROADCAST_BYTES:
+                require_schema(stored.schema)
+                rows, needs = await planner.broadcast(stored.as_one())
+                step = joins.BroadcastJoin(self.spec, side, rows)
+                return flows[1 - side].then(self.node.operator, step, needs, may_grow=True)
+        return await shuffle_join(planner, self.spec, flows)
+
+    def _is_worth_measuring(self, flows: list[Flow], side: int) -> bool:
+        how, limit = self.node.how, sizes.BROADCAST_BYTES
+        left, right = (flow.estimated_bytes for flow in flows)
+        is_left_small = not flows[LEFT].may_grow and left <= limit < right // 4
+        if how == "inner" and (is_left_small if side == RIGHT else left > 4 * limit):
+            return False
+        may_fit = flows[side].estimated_bytes <= 2 * limit or not keeps_all_rows(self.node.inputs[side])
+        return how in joins.STREAMS[1 - side] and may_fit
+
+
+def misreading(storage: Storage, file: File, columns: Sequence[str]) -> str | None:
+    """How those releases silently misread these columns of the file, if they did.
+
+    It reads the footer, and a sample of INT96 times. A far time outside the sample fails the read itself.
+    """
+    if not file.size:
+        return None
+    with parquet.blamed(file), storage.open(file) as stream:
+        footer = Footer(file, stream)
+        present = [name for name in columns if name in footer.schema]
+        is_streamed = file.size > parquet.SMALL_FILE_BYTES and any(
+            not storage.is_local or group.decoded_bytes > parquet.GROUP_BYTES
+            for group in row_groups(footer, Piece(file, 0, file.size), present)
+        )
+        if footer.rows != footer.metadata.num_rows and (storage.is_local or not is_streamed):
+            return f"{file.path}: rows were lost, because the total in its footer is wrong"
+        if far := far_columns(footer, stream, present):
+            return (
+                f"{file.path}: times outside the years 1677 to 2262 in the column {min(far)!r} were changed"
+            )
+        # Those releases passed on Arrow's types unchecked.
+        streamed = arrow_types(footer.metadata) if is_streamed else footer.schema
+    for name in present:
+        if streamed[name] != footer.schema[name]:
+            return f"{file.path}: the column {name!r} was read as {streamed[name]}, not {footer.schema[name]}"
+    return None
 
 
 def old_fingerprint(plan: Plan, pins: Sequence[bytes]) -> str:

@@ -11,7 +11,7 @@ from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan, Scan, walk
-from drumline.data.old_records import old_fingerprint
+from drumline.data.old_records import misreading, old_fingerprint
 from drumline.data.planner import record
 from drumline.data.planner.query import Query
 from drumline.data.versions import Version
@@ -51,8 +51,6 @@ def reads_files(plan: Plan) -> bool:
 
 def misread_file(plan: Plan) -> str | None:
     """Which Parquet file releases 0.1.0 and 0.2.0 misread, and how."""
-    from drumline.data.io.parquet_misread import misreading  # It loads Arrow.
-
     for source in _file_sources(plan):
         for file in decode_pins(source.pin()) if source.operator == "read_parquet" else ():
             if how := misreading(source.storage, file, source.schema.names()):

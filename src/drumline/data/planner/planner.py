@@ -20,7 +20,7 @@ from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import may_widen, order_depends_on_sizes, properties
 from drumline.data.logical.subsets import ByPlace, Limit, Sample, Validated
 from drumline.data.logical.window_nodes import AcrossRows
-from drumline.data.old_records import old_node_keys
+from drumline.data.old_records import OldJoinPlanner, old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, sorting, steps
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.joins import RIGHT
@@ -28,7 +28,6 @@ from drumline.data.planner import aggregates, random_split, sizes, subsets
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner
-from drumline.data.planner.old_joins import OldJoinPlanner
 from drumline.data.planner.query import Query, together
 from drumline.data.planner.windows import WindowPlanner
 from drumline.errors import PlanError
