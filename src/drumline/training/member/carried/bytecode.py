@@ -3,7 +3,7 @@
 import dis
 from bisect import bisect_right
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, lru_cache
 from itertools import pairwise
 from types import CodeType
 
@@ -27,9 +27,15 @@ class Site:
     in_comprehension: bool
 
 
+@lru_cache(maxsize=16)
+def _instructions(code: CodeType) -> list[dis.Instruction]:
+    """Decoding takes longer than any of the analyses."""
+    return list(dis.get_instructions(code))
+
+
 @cache
 def site_at(code: CodeType, offset: int) -> Site:
-    instructions = list(dis.get_instructions(code))
+    instructions = _instructions(code)
     index = bisect_right([each.offset for each in instructions], offset) - 1
     here = instructions[index]
     loops = {
@@ -51,7 +57,7 @@ def site_at(code: CodeType, offset: int) -> Site:
 @cache
 def global_names(code: CodeType) -> tuple[str, ...]:
     """The globals that the code, or code nested in it, reads or writes."""
-    names = [each.argval for each in dis.get_instructions(code) if each.opname.endswith("_GLOBAL")]
+    names = [each.argval for each in _instructions(code) if each.opname.endswith("_GLOBAL")]
     nested = [name for each in code.co_consts if isinstance(each, CodeType) for name in global_names(each)]
     return tuple(dict.fromkeys(names + nested))
 
@@ -78,7 +84,7 @@ def _calls_next(call: dis.Instruction, before: list[dis.Instruction]) -> bool:
 @cache
 def _live_variables(code: CodeType) -> list[frozenset[str]]:
     """By instruction: the usual backward data-flow analysis. Closures may read their cells at any time."""
-    instructions = list(dis.get_instructions(code))
+    instructions = _instructions(code)
     always = frozenset(code.co_cellvars + code.co_freevars)
     if _READS_ANY_VARIABLE.intersection(global_names(code)):
         always |= frozenset(code.co_varnames)
