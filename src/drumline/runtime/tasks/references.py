@@ -2,7 +2,8 @@
 
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterable
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from drumline.errors import DataLostError
 from drumline.runtime.tasks.messages import Definition, Stored, TaskSpec, Value, failed
@@ -15,8 +16,7 @@ MAX_INPUT_BYTES = 8 * 2**20  # A worker asks for more than this in pieces.
 _UNKNOWN = failed(DataLostError, "this ref's value has been freed")
 
 
-@dataclass(slots=True, eq=False)
-class TaskRecord:
+class TaskRecord(Struct, eq=False, gc=False):
     call: TaskSpec
     name: str
     definition: Definition | None = None  # A method has none.
@@ -47,17 +47,15 @@ class Waiter:
         self.ids, self.missing, self.stops_at_failure = ids, count, stops_at_failure
 
 
-class _Reference:
-    __slots__ = ("contains", "digest", "holds", "id", "needed", "task", "value", "waiters")
-
-    def __init__(self, ref: int, task: TaskRecord | None) -> None:
-        self.id, self.task = ref, task
-        self.holds = 1  # By processes, unfinished calls and other values. Keeps the value.
-        self.needed = 0  # By finished tasks that may have to run again. Keeps the record.
-        self.value: Value | None = None
-        self.contains: tuple[int, ...] = ()
-        self.digest = ""
-        self.waiters: dict[TaskRecord | Waiter, None] | None = None
+class _Reference(Struct, eq=False):
+    id: int
+    task: TaskRecord | None
+    holds: int = 1  # By processes, unfinished calls and other values. Keeps the value.
+    needed: int = 0  # By finished tasks that may have to run again. Keeps the record.
+    value: Value | None = None
+    contains: tuple[int, ...] = ()
+    digest: str = ""
+    waiters: dict[TaskRecord | Waiter, None] | None = None
 
 
 class ReferenceTable:
