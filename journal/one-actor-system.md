@@ -79,9 +79,6 @@ A second pass went through `storage`, `rpc`, `protocol`, `node` and `runtime`.
 - **Retries.** Loops with a fixed pause use `rpc/retry.py`. Those that back off, count tries or wait for something else as well keep
   their own form.
 
-Three things still exist twice. A worker deletes its own temporary objects directly, and the driver through its collector. The controller
-does not use `Routes`, because its state machine decides when each reply leaves. An executor returns Drumline's errors as pickled values.
-
 We took the CPU time of one process before and after, in turn, three times each, on eight cores of a busy host. For tasks that process is
 the driver, and for reads it is the client together with eight stores that hold 24 objects.
 
@@ -99,3 +96,42 @@ all of a cluster's processes, six times each. A task took 16.8 to 21.9 microseco
 
 We aimed at 600 fewer lines, and got about 40. The helpers for tasks and retries cost a little more than the lists and loops that they
 replaced, and a scan for names, fields and attributes that nothing reads found one: a digest of each actor's arguments.
+
+## A third pass, across folders
+
+The second pass had left the controller outside `Routes`, because its state machine decides when each reply leaves. A route
+can now leave the reply to its handler (`add_deferred`), so the controller's subclass of `Connection` and its own table went.
+Executors now raise their errors, as any actor does.
+
+We then looked for the same logic in different folders. We used pylint's and our own comparison of functions' syntax trees,
+vulture, a search of mypy's types for members that nothing reads, and a search for parameters that get only one value. The
+tools found one copied function, of three lines, and three unread members. Reading found the rest: three parsers of
+`/proc/PID/stat`, three lists of installed folders, two watchers of a daemon's signals, and a dozen calls that only passed
+their arguments on. We have no figure from coverage, since the traced run of the quick tests passed its time limit.
+
+These stay separate:
+
+- **Deleting.** A worker deletes its scratch objects with a blocking call, since its next split needs the room, and it ends
+  with its node anyway. The driver's collector retries, since nodes come and go. Both send the same request.
+- **Loops whose pause depends on the outcome.** The collector and the leader link go on at once after some results, and an
+  etcd write sends further attempts beside a slow one. `rpc/retry.py` always pauses. The campaign for a term and a generation's
+  ticks also keep their own loops. The three loops that we did convert grew by four lines.
+- **An S3 error from the driver to a worker** is returned as a pickled value. It is an `OSError`, and `Failure` carries only
+  Drumline's own errors.
+- **Tests of a record's version** in planners and operators. Old fingerprints, stage keys, joins and misread files are all in
+  `data/old_records.py`. Each of the other differences is a condition around a newer step, and moving it would copy its operator.
+
+## The count of lines
+
+We wanted this work to leave the source smaller, and it did not. These are lines under `src`, by `git log --numstat`.
+
+| Commits | Added | Deleted | Net |
+|---|---|---|---|
+| The actors, folders, names, seams and recorded plan: 19, from 25fe71f to 06bb4fb | 5,235 | 4,422 | +813 |
+| The second pass, over all folders: 29, from e5ad8ca to 6378dd4 | 4,182 | 4,566 | -384 |
+| The third pass: 13, from 977e17a to dc985d2 | 322 | 472 | -150 |
+| All | 9,739 | 9,460 | +279 |
+
+Commits for other work lie between those, and we picked these by their subjects. Ordinary actors alone added 378 lines, and the
+recorded plan 119. The other work made the whole source much larger meanwhile: it had 39,396 lines before 25fe71f, and 53,862 at
+dc985d2.
