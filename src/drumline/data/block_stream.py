@@ -4,37 +4,26 @@ import asyncio
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 
-from msgspec import Struct
-
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.operators.blocks import Compressor, Encoder, WriteEncoded
 from drumline.data.operators.context import Sink
-from drumline.data.operators.work import Chunking, Output
+from drumline.data.operators.work import Output
 from drumline.data.planner import record
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
 from drumline.data.scheduler.stage import Stage
+from drumline.data.stored_block import Block
 from drumline.rpc.sockets import split_address
 from drumline.runtime.session import Session
 
-__all__ = ["Block", "BlockStream", "Chunking", "Encoder", "Plan", "open_block_stream"]
+__all__ = ["Block", "BlockStream", "Encoder", "Plan", "open_block_stream"]
 
 LAST = "last"
 PARTITIONS_PER_PIECE = 8192
 PARTITIONS_PER_CHECK = 256
 RAW_SHARE = 3 / 4  # Of one host's stores. Rows that take less stay uncompressed.
-
-
-class Block(Struct, frozen=True, gc=False):
-    name: str
-    source: str  # Its store's address, or "" if it is not there now.
-    rows: int
-    size: int
-    digest: str
-    layout: bytes
-    chunking: Chunking | None = None  # `size` and `digest` are those of the bytes before compression.
 
 
 async def open_block_stream(

@@ -38,6 +38,9 @@ AHEAD_MODULES = (
     "drumline.data.io.ndjson",
     "drumline.data.io.parquet",
     "drumline.training.member.actor",
+    "drumline.data.block_stream",
+    "numcodecs",
+    "numpy.ma",
 )
 IDLE_S = 0.05
 MAX_MESSAGE_BYTES = 2**16

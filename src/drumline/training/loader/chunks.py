@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
-from drumline.data.block_stream import Block, Chunking
+from drumline.data.stored_block import Block, Chunking
 from drumline.protocol.store_messages import Range
 from drumline.storage import compression
 from drumline.training.loader.blocks import layout_of, read_note

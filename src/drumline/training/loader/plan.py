@@ -22,7 +22,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from drumline.data.block_stream import Block
+from drumline.data.stored_block import Block
 from drumline.training.loader.labels import Label
 
 VERSION = 2
