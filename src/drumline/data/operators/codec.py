@@ -2,7 +2,7 @@
 
 import io
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import accumulate
 from typing import Any
 
@@ -11,12 +11,14 @@ import pyarrow as pa
 import xxhash
 from numpy.typing import NDArray
 
+from drumline.data.operators.flat_pieces import FlatPieces
 from drumline.data.operators.stacking import Stacking
 from drumline.errors import PlanError
 
 DataType = pl.DataType | pl.datatypes.DataTypeClass
 
 _STACKED = b"stacked"  # Ends the id of a codec that stacks columns.
+_FEW_PIECES = 16  # Arrow reads up to this many as fast as `FlatPieces` does.
 
 
 def map_leaves(dtype: DataType, change: Callable[[DataType], DataType]) -> DataType:
@@ -63,6 +65,10 @@ class Codec:
         self.empty.write_ipc_stream(stream := io.BytesIO())
         self.id = stream.getvalue() + _STACKED * is_stacked
 
+    @cached_property
+    def flat(self) -> FlatPieces | None:
+        return None if self._stacking else FlatPieces.of(self._arrow_schema)
+
     def portable(self, frame: pl.DataFrame) -> pl.DataFrame:
         return _cast(frame, self._to_portable)
 
@@ -81,13 +87,16 @@ class Codec:
 
     def decode(self, pieces: Iterable[memoryview]) -> pl.DataFrame:
         """One contiguous frame. A single piece is read in place."""
-        schema = self._stacking.stacked_schema if self._stacking else self._arrow_schema
-        batches = [pa.ipc.read_record_batch(pa.py_buffer(piece), schema) for piece in pieces if piece]
-        if not batches:
+        if not (filled := list(filter(None, pieces))):
             return self.empty
+        batch = self.flat.read(filled) if len(filled) > _FEW_PIECES and self.flat else None
+        return _cast(pl.DataFrame(self._read(filled) if batch is None else batch), self._from_portable)
+
+    def _read(self, pieces: list[memoryview]) -> pa.RecordBatch:
+        schema = self._stacking.stacked_schema if self._stacking else self._arrow_schema
+        batches = [pa.ipc.read_record_batch(pa.py_buffer(piece), schema) for piece in pieces]
         batch = batches[0] if len(batches) == 1 else pa.concat_batches(batches)
-        batch = self._stacking.unstack(batch) if self._stacking else batch
-        return _cast(pl.DataFrame(batch), self._from_portable)
+        return self._stacking.unstack(batch) if self._stacking else batch
 
 
 @lru_cache(maxsize=64)

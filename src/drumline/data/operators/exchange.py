@@ -5,10 +5,12 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import accumulate, pairwise
 from typing import Any, Self
 
 import numpy as np
 import polars as pl
+import xxhash
 from msgspec import Struct
 from numpy.typing import NDArray
 
@@ -40,10 +42,17 @@ def _scatter(
     frame, targets = route(context, frame, count)
     is_stacked = frame.width >= STACKED_COLUMNS and not context.version.is_old
     coder, lowest = codec.codec_for(frame, is_stacked), int(targets.min())
+    frame = coder.portable(frame)
+    if coder.flat and not context.version.is_old and not any(column.has_nulls() for column in frame):
+        data, piece_bytes = coder.flat.write(
+            frame, np.subtract(targets, lowest, dtype=np.intp, casting="unsafe")
+        )
+        spans = enumerate(pairwise(accumulate(piece_bytes, initial=0)), lowest)
+        pieces = {bucket: data[start:end] for bucket, (start, end) in spans if end > start}
+        return Part(frame.height, len(data), xxhash.xxh3_64_hexdigest(data), coder.id, count), pieces
     # NumPy radix-sorts integers of up to 16 bits, with a pass for each byte.
     targets = (targets - lowest).astype(np.min_scalar_type(int(targets.max()) - lowest))
     heights = np.bincount(targets)
-    frame = coder.portable(frame)
     if count > 1:
         frame = frame.rechunk()
         frame = frame[np.argsort(targets, kind="stable").astype(np.uint32)]
@@ -249,7 +258,7 @@ def rewrite(
             outputs.append(MapOutput(key := f"scratch.{uuid.uuid4().hex}", store.address, part.schema))
             names.append(f"{group}/{key}")
             store.put_buckets(names[-1], buckets, Keep.INTERMEDIATE, side.context.compresses)
-            by_bucket[list(buckets)] += [piece.size for piece in buckets.values()]
+            by_bucket[list(buckets)] += list(map(len, buckets.values()))
             del frame, buckets
     return replace(side, locations=Locations(group, outputs), is_partial=False), by_bucket
 
