@@ -14,9 +14,22 @@ from drumline.data.operators.exchange import BucketRange, Keys, Shuffled
 from drumline.data.operators.hot_keys import HotKey
 from drumline.data.operators.keys import hash_keys
 from drumline.data.operators.steps import Fused, aggregate, collect
+from drumline.data.operators.sums import Sums
 from drumline.data.planner import sizes
 
 SAMPLED_RUNS, RUN_ROWS = 32, 64  # Runs, because equal keys are often neighbours.
+
+
+@dataclass(frozen=True)
+class Grouping:
+    """Aggregates a frame as `Sums` where it can. Polars takes the other frames, and reports any error."""
+
+    sums: Sums | None
+    general: Fused
+
+    def results(self, frame: pl.DataFrame) -> Frames:
+        summed = self.sums(frame) if self.sums else None
+        return self.general.results(frame) if summed is None else handed_over([summed])
 
 
 @dataclass(frozen=True)
@@ -24,7 +37,7 @@ class Combine:
     """Shrinks each frame before the shuffle, unless its keys hardly repeat."""
 
     keys: Keys
-    shrink: Fused
+    shrink: Fused | Grouping
     otherwise: Fused
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
@@ -111,11 +124,17 @@ class ReadAggregates:
 
     shuffled: Shuffled
     expressions: tuple[pl.Expr, ...]
+    sums: Sums | None = None
 
     def __call__(self, context: Context, wanted: BucketRange) -> Frames:
         keys = self.shuffled.keys or ()
         for share in self.shuffled.share(context, wanted).by_keys(keys):
             if share.fits:
-                yield collect(aggregate(keys, self.expressions, share.whole().rechunk().lazy()))
+                yield self._aggregate(keys, share.whole())
             else:
                 yield HotKey(share, keys).aggregate(self.expressions)
+
+    def _aggregate(self, keys: Sequence[str], frame: pl.DataFrame) -> pl.DataFrame:
+        if self.sums and (summed := self.sums(frame)) is not None:
+            return summed
+        return collect(aggregate(keys, self.expressions, frame.rechunk().lazy()))

@@ -24,6 +24,7 @@ from drumline.data.old_records import OldJoinPlanner, old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, sorting, steps
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.joins import RIGHT
+from drumline.data.operators.sums import Sums
 from drumline.data.planner import aggregates, random_split, sizes, subsets
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
@@ -263,19 +264,23 @@ class _Operators(NodePlanner):
             flow, halves = self.reread(stored), await _in_thread(split, stored.schema)
         elif schema is None and any(map(depends_on_types, node.aggregates)):
             flow = flow.then(None, partial(groups.check_types, node.aggregates))
-        again = None
+        again, reader = None, partial(groups.ReadAggregates, expressions=node.aggregates)
         if halves is not None:
             partials = halves.partial
             if is_new and (recombining := aggregates.recombining(partials)):
                 partials, merges = recombining
-                shrink = _by_group(node, steps.aggregate, merges)
+                shrink = await self._grouping(node, merges)
                 again = groups.Recombine(groups.Combine(node.keys, shrink, steps.Fused(())))
-            ways = (_by_group(node, each, partials) for each in (steps.aggregate, groups.aggregate_each_row))
-            flow = flow.then(node.operator, groups.Combine(node.keys, *ways))
-        reader = partial(
-            groups.ReadAggregates, expressions=node.aggregates if halves is None else halves.merge
-        )
+            each_row = _by_group(node, groups.aggregate_each_row, partials)
+            combine = groups.Combine(node.keys, await self._grouping(node, partials), each_row)
+            flow = flow.then(node.operator, combine)
+            sums = (await self._grouping(node, halves.merge)).sums
+            reader = partial(groups.ReadAggregates, expressions=halves.merge, sums=sums)
         return replace(await self._by_key(flow, node.keys, reader, again), labels=(node.operator,))
+
+    async def _grouping(self, node: nodes.Aggregate, expressions: tuple[pl.Expr, ...]) -> groups.Grouping:
+        sums = None if self.query.version.is_old else await _in_thread(Sums.of, node.keys, expressions)
+        return groups.Grouping(sums, _by_group(node, steps.aggregate, expressions))
 
     async def _sort(self, node: nodes.Sort, flow: Flow) -> Flow:
         sort = operation(node)
