@@ -151,3 +151,19 @@ def test_a_wrong_asof_join_is_refused_by_its_call(options, message):
     rows = dl.from_polars(ROWS)
     with pytest.raises(dl.PlanError, match=message):
         rows.join_asof(rows, **options)
+
+
+@pytest.mark.parametrize("hot_rows", [0, 1_200_000])
+def test_aggregates_over_keys_that_hardly_repeat_skip_the_join(connected, monkeypatch, hot_rows):
+    """The sample does not show the hot key, which is null and too large for a frame."""
+    monkeypatch.setattr(sizes, "BROADCAST_BYTES", 2**20)
+    monkeypatch.setattr("drumline.data.planner.windows._left_join", None)
+    n = pl.col("n")
+    is_hot = (n % 800_000 >= 100_000) & (n % 800_000 < 100_000 + hot_rows // 2)
+    frame = pl.select(n=pl.int_range(1_600_000)).with_columns(k=pl.when(~is_hot).then(n.hash(1) % 400_000))
+
+    def query(rows):
+        return rows.with_columns(a=n.sum().over("k"), b=n.first().over("k"), c=n.median().over("k"))
+
+    halves = dl.from_polars(frame).repartition(2).materialize()
+    assert_frame_equal(query(halves).collect(), query(frame))

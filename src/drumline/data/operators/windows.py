@@ -19,6 +19,9 @@ from drumline.data.operators import codec
 from drumline.data.operators.blocks import BlockRef, Broadcast
 from drumline.data.operators.context import Context, Frames, Reader
 from drumline.data.operators.exchange import BucketRange, Routed, Shuffled
+from drumline.data.operators.hot_keys import HotKey
+from drumline.data.operators.keys import hash_keys
+from drumline.data.operators.sorting import merge_all
 from drumline.data.operators.steps import collect
 
 Names = tuple[str, ...]
@@ -145,6 +148,35 @@ class RunningCalls:
 
     def _run(self, rows: pl.DataFrame) -> pl.DataFrame:
         return _evaluate(rows, self.keys, [call.of(pl.col(name)) for name, (call, _) in self.calls.items()])
+
+
+def count_repeats(context: Context, keys: Frames) -> None:
+    """A sink. Notes how many rows equal an earlier one."""
+    for hashes in (hash_keys(frame, None) for frame in merge_all(context, keys)):
+        context.note(len(hashes) - pl.Series(hashes).n_unique())
+
+
+@dataclass(frozen=True)
+class ReadOverKeys:
+    """For each row of a shuffle by key, its place and the aggregates of its key."""
+
+    shuffled: Shuffled
+    expressions: tuple[pl.Expr, ...]
+    outputs: Names
+
+    def __call__(self, context: Context, wanted: BucketRange) -> Frames:
+        keys = self.shuffled.keys or ()
+        for share in self.shuffled.share(context, wanted).by_keys(keys):
+            if share.fits:
+                rows = share.whole().rechunk().lazy()
+                rows = rows.with_columns(over(each, keys) for each in self.expressions)
+                yield collect(rows.select(PLACE, *self.outputs))
+                continue
+            groups = HotKey(share, keys).aggregate(self.expressions).lazy()
+            for frame in share.frames():
+                rows = frame.lazy().select(PLACE, *keys)
+                rows = rows.join(groups, on=keys, nulls_equal=True, maintain_order="left")
+                yield collect(rows.select(PLACE, *self.outputs))
 
 
 def add_constants(values: Broadcast, names: Names, context: Context, frames: Frames) -> Frames:

@@ -33,7 +33,7 @@ from drumline.data.logical.window_nodes import (
 )
 from drumline.data.operators import asof, blocks, joins, sorting, steps, windows
 from drumline.data.operators.context import Context, Frames, Step
-from drumline.data.operators.exchange import Shuffled
+from drumline.data.operators.exchange import ByHash, Shuffled
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.node import NodePlanner
@@ -43,6 +43,7 @@ from drumline.errors import OutOfSpaceError, PlanError
 Names = tuple[str, ...]
 
 _RESULT_BYTES = 16  # A guess for each row and result, which only sizes partitions.
+_SAMPLED_ROWS = 2**15
 _CUTS = 2 * sizes.COARSE_PARTS
 _NS_PER_TICK = {"ns": 1, "us": 10**3, "ms": 10**6}
 
@@ -170,6 +171,8 @@ class WindowPlanner:
         return stored.as_one().then(node.operator, partial(_instead, of_nothing))
 
     async def _group_window(self, node: GroupWindow, flow: Flow, operands: Flow) -> Flow:
+        if await self._has_many_small_groups(node, operands):
+            return await self._over_whole_keys(node, flow)
         groups = await self.planner.store("groups", await self._aggregated(operands, node.expressions, node))
         if not groups.rows:
             return flow.fuse(node.operator, operation(node))
@@ -192,6 +195,37 @@ class WindowPlanner:
         values = self.planner.reread(groups, "groups")
         joined = await self._run("join", _left_join(places, values, keys), places, values)
         return await self._with_results(rows, _select(joined, [PLACE, *node.outputs]))
+
+    async def _has_many_small_groups(self, node: GroupWindow, operands: Flow) -> bool:
+        """Whether aggregating first would hardly shrink the rows. Two partitions' first keys decide."""
+        schema = node.output_schema(_schema(operands))
+        assert schema is not None
+        are_narrow = all(schema[name].is_numeric() or schema[name].is_temporal() for name in node.outputs)
+        [branch, *others] = operands.branches
+        may_sample = bool(node.keys) and are_narrow and not (node.order_by or others or branch.steps)
+        is_large = operands.estimated_bytes > sizes.BROADCAST_BYTES
+        if not self.planner.choose("samples keys", may_sample and is_large):
+            return False
+        two = replace(branch, inputs=branch.inputs[:: sizes.ceil_div(len(branch.inputs), 2)])
+        sample = replace(operands, branches=(two,)).then(None, partial(steps.limit, _SAMPLED_ROWS))
+        keys = _select(_with_columns(sample, node.named_keys), tuple(node.named_keys))
+        stored = await self.planner.store("key sample", keys)
+        stage = await self.planner.run("key repeats", stored.as_one(), windows.count_repeats, "sample")
+        repeats = stage.rows
+        groups = stored.rows**2 // (2 * repeats + 1)  # As in the birthday problem.
+        is_too_large = groups * _RESULT_BYTES * len(node.outputs) > sizes.BROADCAST_BYTES
+        return self.planner.choose("has many groups", 2 * repeats < stored.rows and is_too_large)
+
+    async def _over_whole_keys(self, node: GroupWindow, flow: Flow) -> Flow:
+        stored = await self.planner.store("input 0", flow)
+        rows, keys = self._cut("input", stored, _RESULT_BYTES * len(node.outputs)), tuple(node.named_keys)
+        operands = _with_columns(rows.numbered, node.named_keys)
+        operands = _select(operands, [PLACE, *keys, *_read_by(node.expressions, operands)])
+        planner = self.planner.part("keys", node)
+        [shuffle] = await planner.shuffles.by_hash({"shuffle": (operands, ByHash(node.operator, keys))})
+        runs = sizes.runs(shuffle.bucket_sizes, planner.partition_bytes("shuffle", shuffle.size))
+        reader = partial(windows.ReadOverKeys, expressions=node.expressions, outputs=node.outputs)
+        return await self._with_results(rows, shuffle.reduce(runs, keys, reader))
 
     # Functions that go along a key's rows.
 
