@@ -3,12 +3,13 @@
 Code: `src/drumline/launch/`. Times are from one 32-core host that was running other tests, with no cached bytecode for
 Drumline's own modules.
 
-## No supervisor, and no fork server
+## No supervisor, and no fork server for a few nodes
 
 The targets were 8 nodes in 2 s and 1,000 in 30 s. Forking nodes from one warm process would be quickest, but each would
 inherit the launcher's modules, and a node on one host would no longer start as it does on many. So the plain way was
 measured first: one `python -m drumline.node` each. It took 0.70 to 0.75 s for 8 nodes (3 runs) and 12.0 s for 1,000
-(1 run), with no node declared dead. The fork server was never built.
+(1 run), with no node declared dead. The fork server was not built then. Clusters of 32 nodes or more
+[now have one](start-up.md).
 
 `up` waits for as long as processes keep becoming ready, not for a fixed time, and fails at once with the end of the log
 if one exits. It compares pids with those in the leader's status, since a restarted node can still be listed as alive

@@ -74,7 +74,7 @@ is 1.9 times the rows even so. After that, on each of 12 machines alone, with 4 
 Three later pairs at the `host` size gave mean steps of 1.30 to 1.43 ms, against 1.16 to 1.34 in 0.2.0. But five more runs of the new code alone, on a quiet
 host, spread from 1.17 to 1.48. So we ran both versions once on each of 32 machines alone, with 2 ranks and in both orders. The step was 17 µs longer in
 750, with a standard error of about 19. The share for taking a batch did rise, on every machine, from about 5.3% to 6.6%, which is about 11 µs. A profile
-puts that in snapshots, which take 4 ms against 1 now that they save the loop's variables, and in looking for a buffer to decompress. Both were left.
+puts that in snapshots, which take 4 ms against 1 now that they save the loop's variables, and in looking for a buffer to decompress. Both were left. [A later profile](start-up.md#host-snapshots) cleared the second.
 
 ## Compression
 
