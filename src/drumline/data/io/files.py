@@ -2,8 +2,10 @@
 
 import copy
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from itertools import groupby
+from functools import partial
+from itertools import groupby, islice
 from typing import Any, Protocol, Self
 
 import polars as pl
@@ -16,6 +18,8 @@ from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split,
 from drumline.data.io.storage import File, Inode, Storage
 from drumline.data.logical.expressions import conjuncts
 from drumline.errors import InputError, PlanError
+
+SAMPLING_THREADS = 5
 
 
 @dataclass(frozen=True)
@@ -127,12 +131,8 @@ class FileSource:
     ) -> dict[str, Any]:
         """The files' columns. A declared one that comes from the folder names has None for a type."""
         in_files = declared and {name: dtype for name, dtype in declared.items() if name not in hive}
-        samples = {}
-        for file in _spread(files, options.sampled_files):
-            if sample := self.format.sample(self.storage, file, in_files):
-                samples[file.path] = sample
-                if declared or len(samples) == options.sampled_files:
-                    break
+        count = 1 if declared else options.sampled_files
+        samples = self._samples(_spread(files, options.sampled_files), count, in_files)
         first = next(iter(samples.values()), {})
         if declared:
             return {name: None if name in hive and name not in first else declared[name] for name in declared}
@@ -157,6 +157,18 @@ class FileSource:
         if self.format.rules.missing == "insert":
             merged |= {name: dtype for name, dtype in chosen.items() if name not in hive}
         return merged
+
+    def _samples(
+        self, files: Iterator[File], count: int, declared: Mapping[str, Any] | None
+    ) -> dict[str, dict[str, Any]]:
+        """By path, of the first so many files that are not empty."""
+        samples: dict[str, dict[str, Any]] = {}
+        sample = partial(self.format.sample, self.storage, declared=declared)
+        with ThreadPoolExecutor(SAMPLING_THREADS) as pool:
+            while taken := list(islice(files, count - len(samples))):
+                found = zip(taken, pool.map(sample, taken), strict=True)
+                samples |= {file.path: columns for file, columns in found if columns}
+        return samples
 
     def for_executors(self) -> Self:
         reader = copy.copy(self)

@@ -72,6 +72,11 @@ class KeyIndex:
         return index if all(key.eq_missing(key.gather(firsts)).all() for key in keys) else None
 
     @property
+    def firsts(self) -> Rows:
+        """For each row, the first with its key."""
+        return np.arange(len(self._codes), dtype=np.uint32) if self._firsts is None else self._firsts
+
+    @property
     def _can_match(self) -> pl.Series:
         if self._nulls_equal:
             return pl.repeat(True, len(self._codes), eager=True)

@@ -73,12 +73,7 @@ class Sums:
         if (index := KeyIndex.of(keys.get_columns(), nulls_equal=True)) is None:
             return None
         groups, leaders, lengths = np.empty((3, frame.height), np.uint32)
-        count = _sums.number(
-            (np.arange(frame.height, dtype=np.uint32) if index._firsts is None else index._firsts),
-            groups,
-            leaders,
-            lengths,
-        )
+        count = _sums.number(index.firsts, groups, leaders, lengths)
         totals = [_total(operands[name], groups, count) for name in self.summed]
         totals.append(pl.Series(_LENGTH, lengths[:count].copy(), pl.get_index_type()))
         results = collect(pl.DataFrame(totals).lazy().select(self.results))
