@@ -43,7 +43,7 @@ executors, and then for its members.
 | A fork names the modules that its worker needs, and a task needs none | 112 ms before the first task |
 | A small node's executor imports only the operators of its programs | Up to 58 ms. The nightly job uses most of them |
 | The loader took `Block` from the block stream, and so loaded the planner and every operator. It has a module of its own now | A member's imports, from 112 to 29 ms |
-| numcodecs is loaded on first use | 12 to 17 ms in each program and cold parent |
+| numcodecs is loaded on first use, except by training: a move compares the libraries that appear while the function runs | 12 to 17 ms in other programs and cold parents |
 | `numpy.ma` was loaded by every executor and member, and is now loaded ahead | 10 ms in each |
 
 A node with a store of 128 MB or more still loads all of it, in its first idle 50 ms or for its first executor or member, so its workers share those pages as before.

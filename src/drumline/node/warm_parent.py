@@ -39,7 +39,6 @@ AHEAD_MODULES = (
     "drumline.data.io.parquet",
     "drumline.training.member.actor",
     "drumline.data.block_stream",
-    "numcodecs",
     "numpy.ma",
 )
 IDLE_S = 0.05

@@ -3,6 +3,9 @@
 import os
 import sys
 
+# Loaded before the training function runs, or a move would take it for one of that function's libraries.
+import numcodecs  # noqa: F401
+
 from drumline.errors import DataLostError, Error
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.context import current_worker
