@@ -165,8 +165,10 @@ class FileSource:
         samples: dict[str, dict[str, Any]] = {}
         sample = partial(self.format.sample, self.storage, declared=declared)
         with ThreadPoolExecutor(SAMPLING_THREADS) as pool:
+            # Footers take too little time to gain from threads.
+            each: Any = map if self.is_columnar else pool.map
             while taken := list(islice(files, count - len(samples))):
-                found = zip(taken, pool.map(sample, taken), strict=True)
+                found = zip(taken, each(sample, taken), strict=True)
                 samples |= {file.path: columns for file, columns in found if columns}
         return samples
 
