@@ -23,7 +23,7 @@ from drumline.data.io.listing import Piece
 from drumline.data.io.parquet_footer import POLARS_ERRORS, Columns, Footer, byte_range
 from drumline.data.io.parquet_groups import RowGroup, row_groups, runs
 from drumline.data.io.parquet_pages import pages_are_sound
-from drumline.data.io.parquet_statistics import groups_that_may_pass
+from drumline.data.io.parquet_statistics import groups_that_may_match, groups_that_may_pass
 from drumline.data.io.parquet_types import times
 from drumline.data.io.ranges import RangeReader
 from drumline.data.io.source import FRAME_BYTES, Split
@@ -169,14 +169,16 @@ class _Reader:
             done = max(0, done - small.rows)
 
     def read_piece(self, piece: Piece) -> Iterator[pl.DataFrame]:
-        read = self._read_local if self._request.storage.is_local else self._read_remote
-        with self._request.storage.open(piece.file) as stream:
+        request = self._request
+        read = self._read_local if request.storage.is_local else self._read_remote
+        with request.storage.open(piece.file) as stream:
             with blamed(piece.file):
                 footer = _footer(piece.file, stream)
                 columns = self._present(piece.file, footer.columns)
                 groups = list(row_groups(footer, piece, columns))
                 numbers = [group.number for group in groups]
                 footer.check_times_of_day(stream, numbers, footer.columns.leaves(columns))
+                groups = groups_that_may_match(footer, groups, request.options.key_ranges, request.schema)
             yield from read(footer, stream, groups, columns)
 
     def _read_local(

@@ -1,12 +1,13 @@
 """Leaves out the row groups whose least and greatest values show that no row passes a filter."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import polars as pl
 
 from drumline.data.io.parquet_footer import Footer
 from drumline.data.io.parquet_groups import RowGroup
+from drumline.data.io.source import KeyRange
 from drumline.data.logical.predicates import all_of
 from drumline.data.logical.trees import Tree, from_tree, to_tree
 
@@ -23,9 +24,27 @@ def groups_that_may_pass(
     types = pl.Schema(schema) if set(predicate.meta.root_names()) <= schema.keys() else None
     for test in all_of(predicate, types):
         for name, operator, bound in _comparisons(test):
-            if groups and name in footer.columns.paths and footer.schema.get(name) == schema.get(name, ()):
+            if groups and _is_stored_alike(footer, name, schema):
                 groups = _within_bound(footer, groups, name, operator, bound)
     return groups
+
+
+def groups_that_may_match(
+    footer: Footer, groups: list[RowGroup], ranges: Sequence[KeyRange], schema: Mapping[str, Any]
+) -> list[RowGroup]:
+    """Polars would skip by a range too, but would then test every row of the other groups against it."""
+
+    def may_match(group: RowGroup, keys: KeyRange) -> bool:
+        [chunk] = footer.chunks(group.number, [footer.columns.paths.index(keys.column)])
+        found = chunk.statistics
+        return not _is_usable(found, schema[keys.column]) or keys.overlaps(found.min_raw, found.max_raw)
+
+    usable = [keys for keys in ranges if _is_stored_alike(footer, keys.column, schema)]
+    return [group for group in groups if all(may_match(group, keys) for keys in usable)]
+
+
+def _is_stored_alike(footer: Footer, name: str, schema: Mapping[str, Any]) -> bool:
+    return name in footer.columns.paths and footer.schema.get(name) == schema.get(name, ())
 
 
 def _within_bound(

@@ -22,6 +22,17 @@ class Tally(Struct):
     bad_records: int = 0  # Skipped, or with a value set to null, because the user asked for that.
 
 
+class KeyRange(NamedTuple):
+    """The least and greatest value of a column that can find a partner in a join, as stored integers."""
+
+    column: str
+    low: int
+    high: int
+
+    def overlaps(self, low: int, high: int) -> bool:
+        return low <= self.high and self.low <= high
+
+
 class ScanOptions(NamedTuple):
     """Ways to read sooner, which a source may ignore. They change where frames are cut."""
 
@@ -29,6 +40,7 @@ class ScanOptions(NamedTuple):
     joins_groups: bool = False  # A filter's row groups are decoded several at once.
     # Rows that fail it will find no partner in a join. It calls Python, so it is costly to inspect.
     key_test: pl.Expr | None = None
+    key_ranges: Sequence[KeyRange] = ()  # For leaving out row groups and folders. No row is tested by them.
 
 
 PLAIN_SCAN = ScanOptions()

@@ -56,6 +56,41 @@ static PyObject *test(PyObject *module, PyObject *args) {
     return finish(ok, found, b, 3);
 }
 
+/* The bit of a code in a bitmap that begins at `least`. Codes outside it share the last bit, which stays 0. */
+static inline uint64_t dense_place(uint64_t code, uint64_t least, size_t words) {
+    return code - least < 64 * words ? code - least : 64 * words - 1;
+}
+
+static PyObject *mark_dense(PyObject *module, PyObject *args) {
+    Py_buffer b[2];
+    long long least;
+    if (!PyArg_ParseTuple(args, "y*w*L", b, b + 1, &least)) return NULL;
+    const uint64_t *codes = b[0].buf;
+    uint64_t *words = b[1].buf;
+    size_t count = ITEMS(b[0], uint64_t), size = ITEMS(b[1], uint64_t);
+    for (size_t row = 0; size && row < count; row++) {
+        uint64_t at = dense_place(codes[row], least, size);
+        words[at / 64] |= (uint64_t)1 << at % 64;
+    }
+    return finish(size > 0, count, b, 2);
+}
+
+static PyObject *test_dense(PyObject *module, PyObject *args) {
+    Py_buffer b[3];
+    long long least;
+    if (!PyArg_ParseTuple(args, "y*y*w*L", b, b + 1, b + 2, &least)) return NULL;
+    const uint64_t *codes = b[0].buf, *words = b[1].buf;
+    uint32_t *marked = b[2].buf;
+    size_t count = ITEMS(b[0], uint64_t), size = ITEMS(b[1], uint64_t), found = 0;
+    int ok = size && ITEMS(b[2], uint32_t) >= count;
+    for (size_t row = 0; ok && row < count; row++) {
+        uint64_t at = dense_place(codes[row], least, size);
+        marked[found] = row;
+        found += words[at / 64] >> at % 64 & 1;
+    }
+    return finish(ok, found, b, 3);
+}
+
 /* A link is a row plus 1, or 0 at the end of a chain. Only the first row of each code is in a chain. */
 static inline uint32_t follow(uint32_t link, uint64_t code, const uint64_t *held, const uint32_t *links) {
     while (link && held[link - 1] != code) link = links[link - 1];
@@ -100,8 +135,8 @@ static PyObject *find(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
-    {"mark", mark, METH_VARARGS}, {"test", test, METH_VARARGS}, {"build", build, METH_VARARGS},
-    {"find", find, METH_VARARGS}, {NULL}};
+    {"mark", mark, METH_VARARGS}, {"test", test, METH_VARARGS}, {"mark_dense", mark_dense, METH_VARARGS},
+    {"test_dense", test_dense, METH_VARARGS}, {"build", build, METH_VARARGS}, {"find", find, METH_VARARGS}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_lookup", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__lookup(void) { return PyModule_Create(&definition); }

@@ -10,6 +10,12 @@ def mark(codes: _Words, bitmap: _Words, /) -> int:
 def test(codes: _Words, bitmap: _Words, marked: _Rows, /) -> int:
     """Writes the rows whose bits are set, and gives their number."""
 
+def mark_dense(codes: _Words, bitmap: _Words, least: int, /) -> int:
+    """Like `mark`, with a bit for each code from `least` on. The last bit must stay free."""
+
+def test_dense(codes: _Words, bitmap: _Words, marked: _Rows, least: int, /) -> int:
+    """Like `test`, for a bitmap that `mark_dense` filled."""
+
 def build(held: _Words, heads: _Rows, links: _Rows, firsts: _Rows, /) -> int:
     """`heads` must be zeros. Writes the first row with each row's code, and counts the repeats."""
 

@@ -10,7 +10,7 @@ import polars as pl
 import xxhash
 from msgspec import Struct
 
-from drumline.data.io.source import PLAIN_SCAN, ScanOptions, Source, Split
+from drumline.data.io.source import PLAIN_SCAN, KeyRange, ScanOptions, Source, Split
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
@@ -26,7 +26,7 @@ Compressor = Callable[[list[Buffer], bytes], tuple[list[Buffer], Chunking | None
 
 
 class KeyTests(Protocol):
-    def key_tests(self, context: Context, schema: pl.Schema) -> tuple[pl.Expr | None, pl.Expr | None]:
+    def key_tests(self, context: Context, schema: pl.Schema) -> tuple[KeyRange | None, pl.Expr | None]:
         """Filters that every row with a partner passes: the keys' range, and a finer test of each key."""
 
 
@@ -42,10 +42,9 @@ class ReadSplit:
 
     def __call__(self, context: Context, split: Split) -> Frames:
         tests = [join.key_tests(context, self.source.schema) for join in self.joins]
-        predicate = _all([self.predicate, *(in_range for in_range, _ in tests)])
-        key_test = _all([each for _, each in tests])
-        options = PLAIN_SCAN if context.version.is_old else ScanOptions(True, True, key_test)
-        return self.source.read([split], self.columns, predicate, context.tally, options)
+        ranges, key_test = [each for each, _ in tests if each], _all([each for _, each in tests])
+        options = PLAIN_SCAN if context.version.is_old else ScanOptions(True, True, key_test, ranges)
+        return self.source.read([split], self.columns, self.predicate, context.tally, options)
 
 
 def _all(tests: Sequence[pl.Expr | None]) -> pl.Expr | None:

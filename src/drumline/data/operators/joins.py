@@ -10,6 +10,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from drumline.data.io.source import KeyRange
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
 from drumline.data.operators.batching import flat_map, handed_over, transform
@@ -186,13 +187,13 @@ class IndexedSide:
             return transform(lambda pair: self._side_by_side(*pair, names), pairs)
         return handed_over([self._side_by_side(*self._one_partner(piece, rows, firsts), names)])
 
-    def key_tests(self, schema: pl.Schema) -> tuple[pl.Expr | None, pl.Expr | None]:
+    def key_tests(self, schema: pl.Schema) -> tuple[KeyRange | None, pl.Expr | None]:
         if self._index is None:
             return None, None
         names, test = self._spec.keys[1 - self._side], self._index.filter.as_test
         if schema[names[0]] != self._frame.schema[self._spec.keys[self._side][0]] or not self._index.ends:
             return None, test(names)
-        return pl.col(names[0]).is_between(*self._index.ends), test(names)
+        return KeyRange(names[0], *self._index.ends), test(names)
 
     def _keys(self, side: int, frame: pl.DataFrame) -> list[pl.Series]:
         return [frame[name] for name in self._spec.keys[side]]
@@ -257,7 +258,7 @@ class BroadcastJoin:
     side: int  # The one that is broadcast.
     rows: Broadcast
 
-    def key_tests(self, context: Context, schema: pl.Schema) -> tuple[pl.Expr | None, pl.Expr | None]:
+    def key_tests(self, context: Context, schema: pl.Schema) -> tuple[KeyRange | None, pl.Expr | None]:
         return self.indexed(context).key_tests(schema)
 
     def indexed(self, context: Context) -> IndexedSide:

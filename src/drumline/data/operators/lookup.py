@@ -3,7 +3,7 @@
 import operator
 from collections.abc import Sequence
 from functools import cached_property, reduce
-from typing import Self
+from typing import Self, cast
 
 import numpy as np
 import polars as pl
@@ -16,6 +16,7 @@ Rows = NDArray[np.uint32]
 
 BITS_PER_KEY = 16  # Then under 2% of absent keys pass a filter.
 LEAST_BITS = 2**21  # Few keys get a sparser bitmap, as long as it stays in a core's cache.
+DENSE_BITS_PER_KEY, ALWAYS_DENSE_BITS = 48, 2**23  # A range of up to either gets a bit for each code.
 
 
 class KeyFilter:
@@ -45,14 +46,37 @@ class KeyFilter:
         return rows[: _lookup.test(codes, self.bitmap, rows)]
 
 
+class DenseKeyFilter(KeyFilter):
+    """A bit for each code of a narrow range. It is exact, and hashes nothing."""
+
+    def __init__(self, least: int, span: int) -> None:
+        super().__init__(np.zeros(span // 64 + 1, np.uint64))
+        self._least = least
+
+    def add(self, codes: Hashes) -> None:
+        _lookup.mark_dense(codes, self.bitmap, self._least)
+
+    def passing(self, codes: Hashes) -> Rows:
+        rows = np.empty(len(codes), np.uint32)
+        return rows[: _lookup.test_dense(codes, self.bitmap, rows, self._least)]
+
+
+def filter_of(codes: Hashes) -> KeyFilter:
+    numbers = codes.view(np.int64)
+    least, greatest = (int(numbers.min()), int(numbers.max())) if len(codes) else (0, 0)
+    is_dense = greatest - least < max(DENSE_BITS_PER_KEY * len(codes), ALWAYS_DENSE_BITS)
+    made = DenseKeyFilter(least, greatest - least + 1) if is_dense else KeyFilter.for_keys(len(codes))
+    made.add(codes)
+    return made
+
+
 class KeyIndex:
     """A hash table of one side's keys. Its answers are exact, since keys with equal codes are compared."""
 
     def __init__(self, keys: Sequence[pl.Series], nulls_equal: bool) -> None:
         self._keys, self._nulls_equal, self._codes = keys, nulls_equal, key_codes(keys)
         count = len(self._codes)
-        self.filter = KeyFilter.for_keys(count)
-        self.filter.add(self._codes)
+        self.filter = filter_of(self._codes)
         self._heads, self._links = np.zeros(_power_of_two(count), np.uint32), np.empty(count, np.uint32)
         firsts = np.empty(count, np.uint32)
         # For each row, the first with its code. None if that is always the row itself.
@@ -90,14 +114,13 @@ class KeyIndex:
         return bool((is_repeat & self._can_match).any())
 
     @cached_property
-    def ends(self) -> tuple[pl.Expr, pl.Expr] | None:
+    def ends(self) -> tuple[int, int] | None:
         """The least and greatest of the first key, if it is of a type whose statistics files keep exactly."""
         key = self._keys[0]
         if key.has_nulls() or not (key.dtype.is_signed_integer() or key.dtype in (pl.Date, pl.Datetime)):
             return None
         numbers = key.to_physical()
-        low, high = (pl.lit(end, numbers.dtype).cast(key.dtype) for end in (numbers.min(), numbers.max()))
-        return low, high
+        return cast(int, numbers.min()), cast(int, numbers.max())
 
     def find(self, keys: Sequence[pl.Series]) -> tuple[Rows, Rows]:
         """The rows of these keys that have a partner, in order, and the first partner of each."""
