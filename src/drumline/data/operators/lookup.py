@@ -88,7 +88,7 @@ class KeyIndex:
         if not len(keys[0]) or any(key.dtype.is_nested() or key.dtype == pl.Null for key in keys):
             return None
         index = cls(keys, nulls_equal)
-        if not index._can_match.any():
+        if any(key.has_nulls() for key in keys) and not index._can_match.any():
             return None
         if index._firsts is None or _are_their_codes(keys):
             return index

@@ -167,6 +167,16 @@ def limit(rows: int, context: Context, frames: Frames) -> Frames:
             return
 
 
+def all_or_none(limit_bytes: int, context: Context, frames: Frames) -> Frames:
+    """All the frames if they fit in the limit together, and otherwise none."""
+    held, size = [], 0
+    for frame in frames:
+        if (size := size + codec.size_of(frame)) > limit_bytes:
+            return
+        held.append(frame)
+    yield from held
+
+
 def weigh_rows(context: Context, frames: Frames) -> None:
     """A sink that stores nothing. Its part's layout says how many bytes the rows take."""
     rows = size = 0

@@ -21,6 +21,7 @@ SAMPLED_PARTITIONS = 4
 # A side that is guessed to be this small is stored at once, since a sample would take as long.
 TINY_BYTES = 4 * sizes.MIB
 MAX_FILTER_KEYS = 2**23  # Their filter has 16 MiB.
+USELESS_SHARE = 0.9  # A filter that passes more of a sample's rows is not applied.
 
 
 @dataclass(frozen=True)
@@ -41,9 +42,11 @@ class SideReducer:
         stored = await self.planner.store(f"input {side}", flows[side])
         flows[side] = self.planner.reread(stored, f"input {side}")
         if self.planner.choose("filters", stored.rows <= MAX_FILTER_KEYS):
-            flows[1 - side] = await self._sampled(
-                "filtered sample", await self._filtered(flows, side, stored)
-            )
+            before = flows[1 - side].estimated_rows
+            filtered = await self._sampled("filtered sample", await self._filtered(flows, side, stored))
+            after = filtered.estimated_rows
+            if self.planner.choose("keeps filter", not (before and after and after > USELESS_SHARE * before)):
+                flows[1 - side] = filtered
         return flows
 
     async def _sample_both(self, flows: list[Flow]) -> list[Flow]:
@@ -87,9 +90,9 @@ class SideReducer:
 
     async def _filtered(self, flows: list[Flow], side: int, stored: StoredBlocks) -> Flow:
         keys = self.spec.keys[side]
-        if self.planner.choose(
-            "narrows keys", stored.size > sizes.BROADCAST_BYTES > stored.rows * 8 * len(keys)
-        ):
+        key_bytes = stored.rows * 8 * len(keys)  # One task reads all that is left here.
+        is_wide = stored.size > min(sizes.BROADCAST_BYTES, sizes.BLOCK_BYTES + 2 * key_bytes)
+        if self.planner.choose("narrows keys", is_wide and key_bytes < sizes.BROADCAST_BYTES):
             only_keys = steps.Operation("join", partial(steps.select_names, keys))
             stored = await self.planner.store("keys", flows[side].fuse(None, only_keys, schema=None))
         making = stored.as_one().then("key filter", partial(key_sets.make_key_filter, keys, stored.rows))
@@ -100,7 +103,7 @@ class SideReducer:
 
     async def _sampled(self, role: str, flow: Flow) -> Flow:
         """The flow, with its size estimated by running a few of its partitions."""
-        if flow.estimated_rows is not None or not all(map(_can_be_sampled, flow.branches)):
+        if flow.estimated_rows is not None or not all(map(can_be_sampled, flow.branches)):
             return flow
         parts = await self._sample(role, flow, steps.weigh_rows)
         return replace(flow, estimated_bytes=_bytes(parts), estimated_rows=_rows(parts))
@@ -151,7 +154,7 @@ class SideReducer:
             for key in keys
         ]
         return (
-            len(types) == 2 and set(types) <= key_sets.KEY_TYPES and all(map(_can_be_sampled, right.branches))
+            len(types) == 2 and set(types) <= key_sets.KEY_TYPES and all(map(can_be_sampled, right.branches))
         )
 
 
@@ -166,7 +169,8 @@ def _rows(parts: list[tuple[Part, float]]) -> int:
 def may_pay_to_broadcast(held: Flow, passing: Flow) -> bool:
     """One task gathers the held side and every executor indexes it, whereas they all share a shuffle."""
     size = held.estimated_bytes
-    if size > sizes.BLOCK_BYTES and passing.estimated_rows is not None and passing.estimated_bytes < 8 * size:
+    cheap_bytes = sizes.BLOCK_BYTES if passing.stored else sizes.FRAME_BYTES  # It saves storing the other.
+    if size > cheap_bytes and passing.estimated_rows is not None and passing.estimated_bytes < 8 * size:
         return False
     return size <= sizes.BROADCAST_BYTES * (4 if held.stored else 5) // 4  # A sample may be off.
 
@@ -185,7 +189,7 @@ def tested_in_scans(flow: Flow, join: blocks.KeyTests, keys: tuple[str, ...]) ->
     return replace(flow, branches=tuple(map(tested, flow.branches)))
 
 
-def _can_be_sampled(branch: Branch) -> bool:
+def can_be_sampled(branch: Branch) -> bool:
     """Text is slow to read, a function may have side effects, and row numbers need all partitions."""
     is_text = isinstance(branch.reader, blocks.ReadSplit) and not branch.reader.source.is_columnar
     return not is_text and not any(

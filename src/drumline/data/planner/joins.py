@@ -12,8 +12,8 @@ from drumline.data.logical.plan import Plan, walk
 from drumline.data.operators import blocks, exchange, groups, joins, key_sets, skewed_joins, steps
 from drumline.data.operators.joins import LEFT, RIGHT
 from drumline.data.planner import join_sides, sizes
-from drumline.data.planner.flow import Flow, StoredBlocks
-from drumline.data.planner.node import NodePlanner
+from drumline.data.planner.flow import Flow, StoredBlocks, schema_of
+from drumline.data.planner.node import NodePlanner, as_broadcast
 from drumline.data.planner.shuffle_joins import require_schema, shuffle_join
 from drumline.data.scheduler.stage import Stage
 
@@ -36,11 +36,13 @@ class JoinPlanner:
         return joins.JoinSpec(operation(node), node.how, (node.left_on, node.right_on), node.nulls_equal)
 
     async def broadcast_early(self, right: Flow) -> None:
-        """`build` would begin with a tiny right side, so its stages need not wait for the left one's."""
-        planner, is_tiny = self.planner, right.schema is not None and right.estimated_bytes <= sizes.MIB
-        if self.node.how in joins.STREAMS[LEFT] and planner.choose("stores early", is_tiny):
-            stored = await planner.store_input(RIGHT, right)
-            if planner.choose(f"broadcasts {RIGHT}", stored.size <= sizes.BROADCAST_BYTES):
+        """`build` would likely begin with a tiny right side, so its stages need not wait for the left's."""
+        left_has_stages = not all(isinstance(node, Read | nodes.ByRow) for node in walk(self.node.inputs[LEFT]))
+        limit = join_sides.TINY_BYTES if left_has_stages else sizes.MIB
+        is_tiny = right.schema is not None and right.estimated_bytes <= limit
+        if self.node.how in joins.STREAMS[LEFT] and self.planner.choose("stores early", is_tiny):
+            stored = await self._measure(RIGHT, right)
+            if self._broadcasts(RIGHT, stored):
                 await self._broadcast(stored, RIGHT)
 
     async def build(self, left: Flow, right: Flow) -> Flow:
@@ -52,16 +54,36 @@ class JoinPlanner:
         for side in planner.choose("order", join_sides.order_to_try(node.how, flows)):
             if not planner.choose(f"measures {side}", _is_worth_measuring(node, flows, side)):
                 continue
-            stored = await planner.store_input(side, flows[side])
-            flows[side] = planner.reread(stored, f"input {side}")
-            if planner.choose(f"broadcasts {side}", stored.size <= sizes.BROADCAST_BYTES):
+            stored = await self._measure(side, flows[side])
+            if self._broadcasts(side, stored):
                 return await self._broadcast_join(side, stored, flows[1 - side])
+            flows[side] = planner.reread(stored, f"input {side}")
         return await self._shuffle_join(flows)
 
+    async def _measure(self, side: int, flow: Flow) -> StoredBlocks:
+        """Stores the side. If one task makes it and it is as tiny as expected, that is its broadcast too."""
+        is_tiny = flow.partitions == 1 and flow.estimated_bytes <= sizes.MIB and not flow.stored
+        may_run_twice = bool(flow.schema) and all(map(join_sides.can_be_sampled, flow.branches))
+        if self.planner.choose(f"writes {side} whole", is_tiny and may_run_twice):
+            limit = self.planner.choose("whole bytes", min(sizes.BLOCK_BYTES, sizes.BROADCAST_BYTES))
+            whole = self._noting_repeats(flow.then(None, partial(steps.all_or_none, limit)), side)
+            stage = await self.planner.run(f"whole {side}", whole, blocks.write_whole, "broadcast")
+            if schema := schema_of(stage):
+                return StoredBlocks(stage, schema, keep_frames=False)
+        return await self.planner.store_input(side, flow)
+
+    def _broadcasts(self, side: int, stored: StoredBlocks) -> bool:
+        fits = stored.size <= sizes.BROADCAST_BYTES
+        return stored.stage.is_broadcast or self.planner.choose(f"broadcasts {side}", fits)
+
+    def _noting_repeats(self, flow: Flow, side: int) -> Flow:
+        return flow.then(None, skewed_joins.NoteRepeats(self.spec.keys[side], self.spec.nulls_equal))
+
     async def _broadcast(self, stored: StoredBlocks, side: int) -> tuple[blocks.Broadcast, Stage | None]:
+        if stored.stage.is_broadcast:
+            return as_broadcast(stored.stage)
         require_schema(stored.schema)
-        note = skewed_joins.NoteRepeats(self.spec.keys[side], self.spec.nulls_equal)
-        return await self.planner.broadcast(stored.as_one().then(None, note), f"broadcast {side}")
+        return await self.planner.broadcast(self._noting_repeats(stored.as_one(), side), f"broadcast {side}")
 
     async def _shuffle_join(self, flows: list[Flow]) -> Flow:
         flows = [_for_shuffle(self.spec, side, flow) for side, flow in enumerate(flows)]
@@ -82,6 +104,11 @@ class JoinPlanner:
         rows, needs = await self._broadcast(stored, side)
         step = joins.BroadcastJoin(spec, side, rows)
         passing = await self._with_room_for(stored.size, passing)
+        if passing.stored and self.planner.is_coarse:
+            # Each executor that takes part indexes the whole side, so it should have as much to pass.
+            least = sizes.partition_bytes(passing.stored.size, is_coarse=True)
+            wanted = self.planner.choose("passing bytes", max(least, min(stored.size // 2, sizes.BLOCK_BYTES)))
+            passing = replace(passing, branches=passing.stored.flow(wanted).branches)
         # A whole table is likely to have a partner for every row.
         if not (node.how in joins.KEEPS_UNMATCHED[1 - side] or keeps_all_rows(node.inputs[side])):
             passing = join_sides.tested_in_scans(passing, step, spec.keys[1 - side])

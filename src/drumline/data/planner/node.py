@@ -20,6 +20,12 @@ from drumline.protocol.store_messages import Keep
 T = TypeVar("T")
 
 
+def as_broadcast(stage: Stage) -> tuple[blocks.Broadcast, Stage | None]:
+    """What the stage wrote whole, and the stage itself if that has rows, which its readers then need."""
+    needs = stage if any(stage.objects()) else None
+    return blocks.Broadcast(stage.group if needs else None, stage.parts[-1].schema), needs
+
+
 @dataclass(frozen=True)
 class NodePlanner(ABC):
     """Runs the stages that one node needs, and gives its rows as a flow.
@@ -70,9 +76,7 @@ class NodePlanner(ABC):
         return stored
 
     async def broadcast(self, flow: Flow, role: str = "broadcast") -> tuple[blocks.Broadcast, Stage | None]:
-        stage = await self.run(role, flow, blocks.write_whole, "broadcast")
-        needs = stage if any(stage.objects()) else None
-        return blocks.Broadcast(stage.group if needs else None, stage.parts[-1].schema), needs
+        return as_broadcast(await self.run(role, flow, blocks.write_whole, "broadcast"))
 
     def scan_again(self, flow: Flow, names: tuple[str, ...]) -> Flow | None:
         """These columns of the input, if it is a columnar scan. Reading them twice beats storing all."""

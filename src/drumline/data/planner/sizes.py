@@ -52,8 +52,8 @@ def columnar_split_bytes(input_bytes: int, columns_read: int, columns: int) -> i
 
 
 def partition_bytes(total_bytes: int, is_coarse: bool = False) -> int:
-    parts = COARSE_PARTS if is_coarse else PARTS
-    return max(min(max(total_bytes // parts, MIB), BLOCK_BYTES), total_bytes // MAX_PARTITIONS)
+    parts, least = (COARSE_PARTS, 2 * MIB) if is_coarse else (PARTS, MIB)
+    return max(min(max(total_bytes // parts, least), BLOCK_BYTES), total_bytes // MAX_PARTITIONS)
 
 
 def bucket_count(estimated_bytes: int, maps: int, may_grow: bool, is_coarse: bool = False) -> int:
