@@ -20,6 +20,7 @@ POLARS_ERRORS = (pl.exceptions.PolarsError, pl.exceptions.PanicException)
 
 _MAGIC = b"PAR1"
 _TAIL_BYTES = 64 << 10  # Holds most footers whole, which saves a request.
+_SCHEMAS_KEPT = 8  # A query's tables take turns.
 _HINT = b"ARROW:schema"  # The key under which writers note the types that Parquet itself lacks.
 _TICKS_PER_S = {"milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
 
@@ -73,7 +74,8 @@ class Footer:
             footer = _replace_last(footer, hint, better)
             self.metadata = _parse(footer)
         if (columns := _last_columns.get(described)) is None:
-            _last_columns.clear()
+            if len(_last_columns) >= _SCHEMAS_KEPT:
+                _last_columns.clear()
             columns = _last_columns[described] = Columns(self.metadata, footer)
         self.columns, self.schema, self._footer = columns, columns.schema, footer
         rows = (self.metadata.row_group(at).num_rows for at in range(self.metadata.num_row_groups))

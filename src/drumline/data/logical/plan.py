@@ -5,6 +5,7 @@ Nodes are immutable and compared by identity, so a subplan that is used twice is
 names, and every expression outside `Aggregate.aggregates` is row-wise and keeps the row count.
 """
 
+import copy
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -73,8 +74,12 @@ class Plan(_Node):
         return output
 
     def with_inputs(self, *inputs: "Plan") -> Self:
-        """The same operation on other inputs, checked again."""
-        return replace(self, inputs=inputs)
+        """The same operation on other inputs. It is checked again, unless they have the very same schemas."""
+        pairs = zip(inputs, self.inputs, strict=True)
+        if any(new.schema is None or new.schema is not old.schema for new, old in pairs):
+            return replace(self, inputs=inputs)
+        object.__setattr__(node := copy.copy(self), "inputs", inputs)
+        return node
 
 
 class Scan(Plan):

@@ -37,7 +37,9 @@ class JoinPlanner:
 
     async def broadcast_early(self, right: Flow) -> None:
         """`build` would likely begin with a tiny right side, so its stages need not wait for the left's."""
-        left_has_stages = not all(isinstance(node, Read | nodes.ByRow) for node in walk(self.node.inputs[LEFT]))
+        left_has_stages = not all(
+            isinstance(node, Read | nodes.ByRow) for node in walk(self.node.inputs[LEFT])
+        )
         limit = join_sides.TINY_BYTES if left_has_stages else sizes.MIB
         is_tiny = right.schema is not None and right.estimated_bytes <= limit
         if self.node.how in joins.STREAMS[LEFT] and self.planner.choose("stores early", is_tiny):
@@ -107,7 +109,9 @@ class JoinPlanner:
         if passing.stored and self.planner.is_coarse:
             # Each executor that takes part indexes the whole side, so it should have as much to pass.
             least = sizes.partition_bytes(passing.stored.size, is_coarse=True)
-            wanted = self.planner.choose("passing bytes", max(least, min(stored.size // 2, sizes.BLOCK_BYTES)))
+            wanted = self.planner.choose(
+                "passing bytes", max(least, min(stored.size // 2, sizes.BLOCK_BYTES))
+            )
             passing = replace(passing, branches=passing.stored.flow(wanted).branches)
         # A whole table is likely to have a partner for every row.
         if not (node.how in joins.KEEPS_UNMATCHED[1 - side] or keeps_all_rows(node.inputs[side])):

@@ -47,7 +47,9 @@ def columnar_split_bytes(input_bytes: int, columns_read: int, columns: int) -> i
     """For a coarse plan. A split pays for its file's footer, however few of the columns it reads."""
     wanted = BLOCK_BYTES if columns_read == columns else 4 * BLOCK_BYTES * columns // columns_read
     # A little over a sixteenth, or sixteen files of nearly one size would be halved.
-    most = min(input_bytes // 15, max(MAX_SPLIT_BYTES, input_bytes // COARSE_PARTS), 2 * MAX_SPLIT_BYTES)
+    most = input_bytes // 15
+    if most > MAX_SPLIT_BYTES:
+        most = min(input_bytes // COARSE_PARTS, 2 * MAX_SPLIT_BYTES)
     return max(min(max(wanted, split_bytes(input_bytes)), most), 2 * MIB)
 
 
