@@ -9,7 +9,8 @@ import pytest
 from drumline.data.io.listing import Piece
 from drumline.data.io.parquet_footer import Footer
 from drumline.data.io.parquet_groups import row_groups
-from drumline.data.io.parquet_statistics import groups_that_may_pass
+from drumline.data.io.parquet_statistics import groups_that_may_match, groups_that_may_pass
+from drumline.data.io.source import KeyRange
 from drumline.data.io.storage import File
 
 c = pl.col
@@ -44,19 +45,34 @@ CASES = [
 ]
 
 
-def kept_groups(path, predicate, schema=ROWS.schema, **options):
+def kept_groups(path, predicate, schema=ROWS.schema, keep=groups_that_may_pass, **options):
     pq.write_table(ROWS.to_arrow(), path, row_group_size=100, **options)
     file = File(str(path), path.stat().st_size, "")
     with path.open("rb") as stream:
         footer = Footer(file, stream)
     groups = list(row_groups(footer, Piece(file, 0, file.size), ROWS.columns))
-    return [group.number for group in groups_that_may_pass(footer, groups, predicate, schema)]
+    return [group.number for group in keep(footer, groups, predicate, schema)]
 
 
 @pytest.mark.parametrize(("predicate", "expected"), CASES, ids=str)
 def test_groups_are_left_out(tmp_path, predicate, expected):
     assert kept_groups(tmp_path / "rows.parquet", predicate) == expected
     assert set(ROWS.filter(predicate)["n"] // 100) <= set(expected)
+
+
+@pytest.mark.parametrize(
+    ("ranges", "expected"),
+    [
+        ([KeyRange("n", 199, 300)], [1, 2, 3]),
+        ([KeyRange("n", 199, 300), KeyRange("day", 300, 5000)], [3]),
+        ([KeyRange("time", 899_001, 899_001)], [8]),
+        ([KeyRange("holes", 900, 950)], [0, 1, 2, 3, 4, 9]),
+        ([KeyRange("absent", 0, 0)], EVERY_GROUP),
+    ],
+    ids=str,
+)
+def test_groups_outside_a_joins_keys_are_left_out(tmp_path, ranges, expected):
+    assert kept_groups(tmp_path / "rows.parquet", ranges, keep=groups_that_may_match) == expected
 
 
 def test_all_are_kept_without_statistics_or_with_another_type(tmp_path):

@@ -69,6 +69,41 @@ def test_a_small_left_sides_keys_keep_the_right_from_being_shuffled(how):
     assert max(stage.rows for stage in stages if "key filter > store" in stage.name) < 20_000
 
 
+def test_a_filter_that_drops_no_rows_is_not_applied():
+    def query(every, many):
+        many = many.select(k=c("id") % 500_000, v="id")
+        return every.join(many, left_on="id", right_on="k", how="left").group_by(c("id") % 3).len()
+
+    stages = assert_same(query, numbers(500_000), numbers(3_000_000))
+    assert [stage.name.rpartition(" > ")[2] for stage in stages if "key filter" in stage.name] == [
+        "broadcast",
+        "sample",
+    ]
+
+
+def test_folders_outside_a_joins_keys_are_not_read(tmp_path):
+    pl.DataFrame({"day": [date(2024, 1, at) for at in (1, 2, 3)], "v": [1, 2, 3]}).write_parquet(
+        tmp_path, partition_by="day"
+    )
+    rows = dl.read_parquet(tmp_path)
+    [unwanted] = (tmp_path / "day=2024-01-03").iterdir()
+    unwanted.write_bytes(b"not Parquet")
+    days = dl.from_polars(pl.DataFrame({"day": [date(2024, 1, 1), date(2024, 1, 2)]})).filter(
+        c("day").is_not_null()
+    )
+    assert rows.join(days, on="day").collect()["v"].sort().to_list() == [1, 2]
+
+
+@pytest.mark.parametrize(("repeats", "stores"), [(0, False), (2, False), (20_000, True)])
+def test_a_tiny_side_is_broadcast_by_the_task_that_makes_it_unless_it_grows(repeats, stores):
+    def query(rows, few):
+        few = few.with_columns(v=pl.int_ranges(repeats + 0 * c("id"))).explode("v").drop_nulls()
+        return rows.join(few, on="id").group_by("id").agg(c("v").sum())
+
+    stages = assert_same(query, numbers(500_000), numbers(50))
+    assert any(stage.name.endswith("drop_nulls > store") for stage in stages) == stores
+
+
 def test_a_sample_finds_the_side_that_a_filter_made_small():
     def query(large, medium):
         return large.filter(c("id") % 10_000 == 0).join(medium.with_columns(v=c("id") * 2), on="id")

@@ -46,6 +46,15 @@ def test_every_row_finds_its_partners_in_order(kind, nulls_equal, held):
         assert pairs_of(index, passing.get_columns()) == expected.select("index", "index_right").rows()
 
 
+@pytest.mark.parametrize("least", [-(2**63), -70, 0, 2**63 - 200])
+@pytest.mark.parametrize("span", [1, 63, 64, 65, 128])
+def test_a_narrow_range_of_keys_is_filtered_exactly(least, span):
+    held = np.array([least, least + span // 2, least + span - 1], np.int64).view(np.uint64)
+    passing = held[0] + np.arange(-300, 300).view(np.uint64)  # It wraps around at the type's ends.
+    rows = lookup.filter_of(held).passing(passing)
+    assert set(passing[rows]) == set(held)
+
+
 def test_keys_that_share_a_code_are_told_apart(monkeypatch):
     monkeypatch.setattr(lookup, "key_codes", lambda keys: key_hashes.key_codes([keys[0].str.len_chars()]))
     assert pairs_of(KeyIndex.of([pl.Series(["a", "bb"])], False), [pl.Series(["cc", "bb"])]) == [(1, 1)]
