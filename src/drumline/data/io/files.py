@@ -223,6 +223,11 @@ class FileSource:
         needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
         tests = [] if predicate is None or not self.hive else conjuncts(predicate)
         tests = [test for test in tests if set(test.meta.root_names()) <= self.hive.keys()]
+        tests += [
+            cs.by_name(keys.column).to_physical().is_between(keys.low, keys.high)
+            for keys in options.key_ranges
+            if keys.column in self.hive
+        ]
 
         def origin(piece: Piece) -> tuple[str, str]:
             folder = _folder(piece.file) if self.hive else ""

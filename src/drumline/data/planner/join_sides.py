@@ -21,6 +21,7 @@ SAMPLED_PARTITIONS = 4
 # A side that is guessed to be this small is stored at once, since a sample would take as long.
 TINY_BYTES = 4 * sizes.MIB
 MAX_FILTER_KEYS = 2**23  # Their filter has 16 MiB.
+FEW_ROWS = 2**19  # An executor indexes so many in about the time that one more stage takes.
 USELESS_SHARE = 0.9  # A filter that passes more of a sample's rows is not applied.
 
 
@@ -129,6 +130,8 @@ class SideReducer:
         [key] = self.spec.keys[RIGHT]
         parts = await self._sample("range sample", right, partial(key_sets.note_range, key))
         ends, rows = [int(end) for part, _ in parts for end in part.layout.split()] or [0], _rows(parts)
+        if self.planner.choose("has few keys", 8 * rows <= sizes.MIB):
+            return None
         # At worst, every frame has keys from the whole range.
         frames = right.partitions * (1 + 8 * rows // right.partitions // sizes.FRAME_BYTES)
         merged_bytes = (max(ends) - min(ends)) // key_sets.WORD_BITS * key_sets.ROW_BYTES
@@ -169,7 +172,8 @@ def _rows(parts: list[tuple[Part, float]]) -> int:
 def may_pay_to_broadcast(held: Flow, passing: Flow) -> bool:
     """One task gathers the held side and every executor indexes it, whereas they all share a shuffle."""
     size = held.estimated_bytes
-    cheap_bytes = sizes.BLOCK_BYTES if passing.stored else sizes.FRAME_BYTES  # It saves storing the other.
+    has_few_rows = held.estimated_rows is not None and held.estimated_rows <= FEW_ROWS
+    cheap_bytes = sizes.FRAME_BYTES if has_few_rows else sizes.BLOCK_BYTES
     if size > cheap_bytes and passing.estimated_rows is not None and passing.estimated_bytes < 8 * size:
         return False
     return size <= sizes.BROADCAST_BYTES * (4 if held.stored else 5) // 4  # A sample may be off.
