@@ -14,16 +14,20 @@ _THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 _ALLOCATORS = {
     "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
     "MALLOC_TRIM_THRESHOLD_": str(64 * 2**20),
-    # Polars' and Arrow's jemalloc. A background thread would not survive the fork anyway.
-    "_RJEM_MALLOC_CONF": "background_thread:false,narenas:1,oversize_threshold:0,dirty_decay_ms:5000",
     "ARROW_DEFAULT_MEMORY_POOL": "system",  # Its own mimalloc gives pages back between two tasks.
-    "JE_ARROW_MALLOC_CONF": "background_thread:false",
+    "JE_ARROW_MALLOC_CONF": "background_thread:false",  # A background thread would not survive the fork.
 }
+_POLARS_ALLOCATOR = "background_thread:false,narenas:1,oversize_threshold:0,dirty_decay_ms:5000"
+# Importing Polars sets this, so a cluster that a program starts would take it for the user's choice.
+_POLARS_OWN_OPTIONS = ("dirty_decay_ms:500", "muzzy_decay_ms:1000")
 
 
 def worker_environment(threads: int) -> dict[str, str]:
     counts = dict.fromkeys(_THREAD_COUNTS, str(threads)) | {"POLARS_MAX_THREADS": "1"}
-    return _ALLOCATORS | dict(os.environ) | _REPEATABLE | _PLAIN_OUTPUT | counts
+    inherited = os.environ.get("_RJEM_MALLOC_CONF", "").split(",")
+    chosen = [option for option in inherited if option and option not in _POLARS_OWN_OPTIONS]
+    jemalloc = {"_RJEM_MALLOC_CONF": ",".join([_POLARS_ALLOCATOR, *chosen])}  # Later options win.
+    return _ALLOCATORS | dict(os.environ) | jemalloc | _REPEATABLE | _PLAIN_OUTPUT | counts
 
 
 def driver_environment(

@@ -23,8 +23,9 @@ def _widest(dtype: DataType) -> DataType:
 
 
 def _hash_values(column: pl.Series) -> Hashes:
-    if column.dtype.is_decimal():
-        column = column.cast(pl.String).str.replace(r"\.0*$|(\.\d*?[1-9])0*$", "$1")
+    if isinstance(column.dtype, pl.Decimal):  # As text without trailing zeros, which no scale changes.
+        texts = column.cast(pl.String)
+        column = texts.str.strip_chars_end("0").str.strip_suffix(".") if column.dtype.scale else texts
     column = column.cast(_widest(column.dtype), strict=False, wrap_numerical=True)
     numbers = column if column.dtype == pl.Int64 else column.hash(1)
     return (numbers.fill_null(0) if numbers.has_nulls() else numbers).to_numpy().view(np.uint64)

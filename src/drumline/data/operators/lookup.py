@@ -76,7 +76,6 @@ class KeyIndex:
     def __init__(self, keys: Sequence[pl.Series], nulls_equal: bool) -> None:
         self._keys, self._nulls_equal, self._codes = keys, nulls_equal, key_codes(keys)
         count = len(self._codes)
-        self.filter = filter_of(self._codes)
         self._heads, self._links = np.zeros(_power_of_two(count), np.uint32), np.empty(count, np.uint32)
         firsts = np.empty(count, np.uint32)
         # For each row, the first with its code. None if that is always the row itself.
@@ -94,6 +93,10 @@ class KeyIndex:
             return index
         firsts = pl.Series(index._firsts)
         return index if all(key.eq_missing(key.gather(firsts)).all() for key in keys) else None
+
+    @cached_property
+    def filter(self) -> KeyFilter:
+        return filter_of(self._codes)
 
     @property
     def firsts(self) -> Rows:
