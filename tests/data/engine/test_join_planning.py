@@ -82,12 +82,10 @@ def test_a_filter_that_drops_no_rows_is_not_applied():
 
 
 def test_folders_outside_a_joins_keys_are_not_read(tmp_path):
-    pl.DataFrame({"day": [date(2024, 1, at) for at in (1, 2, 3)], "v": [1, 2, 3]}).write_parquet(
-        tmp_path, partition_by="day"
-    )
+    for at in (1, 2, 3):
+        pl.DataFrame({"v": [at]}).write_parquet(tmp_path / f"day=2024-01-0{at}" / "rows.parquet", mkdir=True)
     rows = dl.read_parquet(tmp_path)
-    [unwanted] = (tmp_path / "day=2024-01-03").iterdir()
-    unwanted.write_bytes(b"not Parquet")
+    (tmp_path / "day=2024-01-03" / "rows.parquet").write_bytes(b"not Parquet")
     days = dl.from_polars(pl.DataFrame({"day": [date(2024, 1, 1), date(2024, 1, 2)]})).filter(
         c("day").is_not_null()
     )
