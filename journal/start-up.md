@@ -71,5 +71,9 @@ carried state and of checking repeated steps. Taking snapshots less often would 
 
 ## 20 jobs
 
-Alone on a cluster, each kind of job took about as long as in 0.2.0. The difference is CPU, on 8 cores that 32 slots and 20 drivers share. A member took 23 ms before its function began, against
+Alone on a cluster, each kind of job took about as long as in 0.2.0. It did take more CPU, which counts on 8 cores that 32 slots and 20 drivers share. A member took 23 ms before its function began, against
 12, and 12 ms more to its first batch, against 5. A third of its profile was the analysis of the function's bytecode, which decoded it five times, and now does so once.
+
+The totals follow the host's load more than the version. With seed 31, the two ran side by side on cores of their own, before that change: 51.6 s against 48.8 at a load of
+30, and 50.5 against 48.4 at a load of 105. In turn, after all the changes and at loads of 16 to 36, three seeds gave 43.8, 46.2 and 46.9 s against 44.1, 46.6 and 45.1.
+The seeds were 31 and the next two with as little work. The earlier gap of 5 to 10% came from seeds 31 to 33, at loads of up to 80. There the median wait was shorter than 0.2.0's on every seed, and here it is longer.
