@@ -81,6 +81,13 @@ def each_day_gets_its_rows(record):
             yield f"{days['run']}: a day got another day's rows or result: {days['totals']}"
 
 
+def metrics_cover_all_rows(record):
+    for run in record["trained"]:
+        right = run["values"][0].get("rmse")
+        if right and not np.isclose(reported := run["history"][-1][1], right, rtol=1e-5):
+            yield f"{run['run']} reported an rmse of {reported}, and its model's is {right}"
+
+
 def no_stale_answers(record):
     """A warm start has the name of an earlier run, but counts its own steps from 0."""
 
@@ -103,7 +110,7 @@ def one_cutoff_for_a_run(record):
 
 @functools.cache
 def polars_answer(name, seed):
-    query = (features.QUERIES | {"written": lambda rows: rows})[name]
+    query = (features.QUERIES | features.IN_FILES)[name]
     return features.answer(query, pl.DataFrame({"id": range(features.ROWS)}), seed)
 
 
@@ -144,6 +151,7 @@ CHECKS = [
     history_is_what_was_trained,
     nothing_is_done_twice,
     each_day_gets_its_rows,
+    metrics_cover_all_rows,
     one_cutoff_for_a_run,
     features_equal_polars,
     secrets_stay_secret,

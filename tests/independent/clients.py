@@ -162,6 +162,7 @@ def feature_queries(record, shared=None):
     queries, table = dict(features.QUERIES), dl.range(features.ROWS, blocks=12)
     if shared:
         queries["written"] = lambda rows: features.through_partitions(rows, Path(shared, "partitions"))
+        queries["empty rows"] = lambda rows: features.through_csv(rows, Path(shared, "late.csv"))
     for seed in itertools.cycle(range(features.SEEDS)):
         for name, query in queries.items():
             ask(

@@ -27,10 +27,11 @@ def fit(gang):
     seen, step_of_row = np.zeros((2, EPOCHS, ROWS), np.int64)
     gang.track(weights=weights, seen=seen, step_of_row=step_of_row)
     for epoch in gang.epochs(EPOCHS):
+        share = 1 / gang.size  # A resize in mid-epoch must not bring the old size's back.
         for batch in epoch.batches(options.batch):
             error = batch["x"] @ weights - batch["y"]
             sums = gang.all_reduce(np.append(error @ batch["x"], [error @ error, len(error)]))
-            weights -= RATE * sums[:-2] / sums[-1]
+            weights -= RATE * (share * gang.size) * sums[:-2] / sums[-1]
             ids = np.concatenate(gang.all_gather(batch["id"]))
             np.add.at(seen[epoch.index], ids, 1)
             step_of_row[epoch.index, ids] = gang.step

@@ -14,6 +14,8 @@ from tests.independent.workload import Workload, command
 
 HERE = Path(__file__).parent
 TRAINERS = ["untracked", "compressed", "steady", "frames", "ddp", "xgboost", "lightgbm", "elastic"]
+TRAINERS += ["sets", "files"]
+LONG = {"steady", "files"}  # These last long enough to move.
 SIZES = [(1, 50), (2, 16), (3, 16), (3, 21), (4, 9)]  # Workers, and the rows in a batch.
 SWEEP_PARTS = ["days", "warm start", "recent", "sweep"]
 
@@ -33,8 +35,8 @@ class Everyday(Workload):
             run.result()
 
     def loads(self):
-        long = [trainer for trainer in self.trainers if trainer == "steady"]
-        short = [trainer for trainer in self.trainers if trainer != "steady"]
+        long = [trainer for trainer in self.trainers if trainer in LONG]
+        short = [trainer for trainer in self.trainers if trainer not in LONG]
         return [
             lambda: self.train_in_turn(long),
             lambda: self.train_in_turn(short),

@@ -5,6 +5,7 @@ from datetime import datetime
 
 import numpy as np
 import polars as pl
+import pyarrow.parquet as pq
 
 import drumline as dl
 
@@ -72,8 +73,28 @@ def split_by_key(rows):
     return whole.group_by("route").agg(pl.len(), row.sum(), pl.col("part").n_unique()).sort("route")
 
 
+def with_pairs(rows, how, **options):
+    """The hot route and the null one have a few partners each, and half of the other routes have none."""
+    is_rare = pl.col("route").str.contains("[13579]$") & (row % 100 == 0)
+    offers = rows.filter(is_rare | (row % 50_021 == 0)).select("route", offer=row)
+    joined = rows.select("id", "route", "fare").join(offers, on="route", how=how, **options)
+    return joined.sort("id", "offer")
+
+
+def only_late(rows):
+    return rows.select(pl.when(delay > 0).then(pl.col("route", "delay")))
+
+
+def through_csv(rows, path):
+    """Polars saves a row of nulls as a line of separators alone."""
+    only_late(rows).collect().write_csv(path)
+    return dl.read_csv(path, empty_rows="keep")
+
+
 def through_partitions(rows, folder):
     rows.write_parquet(folder, partition_by="airport", overwrite=True)
+    for path in folder.rglob("*.parquet"):
+        pq.ParquetFile(path, page_checksum_verification=True).read()
     return pl.read_parquet(f"{folder}/**/*.parquet", hive_partitioning=False).sort("id")
 
 
@@ -128,7 +149,19 @@ QUERIES = {
     "encoded": encoded,
     "sample": sampled,
     "split by key": split_by_key,
+    "full join": lambda rows: with_pairs(rows, "full"),
+    "nulls that match": lambda rows: with_pairs(rows, "left", nulls_equal=True),
+    "ranks by route": lambda rows: (
+        rows.group_by("route")
+        .agg(
+            last=delay.rank("min").last(),
+            worst=row.filter(delay.rank("ordinal", descending=True) <= 3).sum(),
+            agreement=pl.corr(delay, fare, method="spearman").fill_nan(None),
+        )
+        .sort("route")
+    ),
 }
+IN_FILES = {"written": lambda rows: rows, "empty rows": only_late}  # What the files must give back.
 
 
 def answer(query, table, seed):

@@ -8,7 +8,9 @@ import dataclasses
 import functools
 import random
 import sys
+import tempfile
 import zlib
+from pathlib import Path
 
 import numpy as np
 import polars as pl
@@ -100,16 +102,21 @@ def untracked(gang):
     return outcome(gang, np.r_[weights, smoothed, best, STATISTICS["clipped"]], losses, seen)
 
 
+def descend(gang, weights, batch, rate):
+    """Change the weights in place, and return the loss."""
+    error = batch["x"] @ weights - batch["y"]
+    sums = gang.all_reduce(np.append(error @ batch["x"], [error @ error, len(error)]))
+    weights -= rate * sums[:-2] / sums[-1]
+    return float(sums[-2] / sums[-1])
+
+
 def plain(gang, rate=0.05, batch_rows=16, work=20, start=0.0):
     weights, losses, seen = np.zeros(FEATURES) + start, [], np.zeros((EPOCHS, ROWS), np.int64)
     gang.track(weights=weights)
     for epoch in gang.epochs(EPOCHS):
         for batch in epoch.batches(batch_rows):
-            error = batch["x"] @ weights - batch["y"]
-            sums = gang.all_reduce(np.append(error @ batch["x"], [error @ error, len(error)]))
-            weights -= rate * sums[:-2] / sums[-1]
+            losses.append(descend(gang, weights, batch, rate))
             np.add.at(seen[epoch.index], batch["id"], 1)
-            losses.append(float(sums[-2] / sums[-1]))
             gang.report(loss=losses[-1])
             arithmetic(work)
     return outcome(gang, weights, losses, seen)
@@ -159,6 +166,46 @@ def frames(gang):
     return outcome(gang, totals.to_numpy(), log["loss"].to_list(), seen)
 
 
+def sets(gang):
+    """Its losses depend on the order of its sets, which have grown and shrunk."""
+    words, waiting, losses = {f"w{n}" for n in range(100)}, collections.defaultdict(set), []
+    seen = np.zeros((EPOCHS, ROWS), np.int64)
+    for epoch in gang.epochs(EPOCHS):
+        for batch in epoch.batches(16):
+            for row in batch["id"].tolist():
+                words.add(f"w{row % 300}")
+                waiting[row % 3].add(row * 64)
+            words -= set(list(words)[::9])
+            taken = [rows.pop() for rows in waiting.values() for _ in range(min(4, len(rows)))]
+            order = zlib.crc32(repr([taken, list(words)]).encode())
+            np.add.at(seen[epoch.index], batch["id"], 1)
+            losses.append(float(gang.all_reduce(np.array([order]))[0]))
+            gang.report(loss=losses[-1])
+            arithmetic(20)
+    return outcome(gang, np.array(list(words)), losses, seen)
+
+
+def with_files(gang):
+    """A long run that often saves its model and loads it again. After a move it does so under a filter."""
+    weights, losses, seen = np.zeros(FEATURES), [], np.zeros((EPOCHS, ROWS), np.int64)
+    for epoch in gang.epochs(EPOCHS):
+        for batch in epoch.batches(8):
+            losses.append(descend(gang, weights, batch, 0.05))
+            np.add.at(seen[epoch.index], batch["id"], 1)
+            gang.report(loss=losses[-1])
+            arithmetic(15)
+            if gang.step % 50 == 0:
+                weights = through_a_file(weights)
+    return outcome(gang, weights, losses, seen)
+
+
+def through_a_file(weights):
+    with tempfile.TemporaryDirectory() as folder:
+        draft, model = Path(folder, "draft"), Path(folder, "model")
+        pl.DataFrame({"weights": weights}).write_parquet(draft)
+        return pl.read_parquet(draft.rename(model))["weights"].to_numpy(writable=True)
+
+
 def ddp(gang):
     import torch
 
@@ -186,9 +233,10 @@ def ddp(gang):
     return outcome(gang, state, losses, seen)
 
 
-def boosted(gang, rows, model):
+def boosted(gang, rows, model, predicted):
     seen = np.bincount(rows["id"], minlength=ROWS)
-    return outcome(gang, np.frombuffer(model, np.uint8), None, seen[None])
+    squares = gang.all_reduce(np.array([np.square(predicted - rows["y"], dtype=float).sum()]))[0]
+    return outcome(gang, np.frombuffer(model, np.uint8), None, seen[None]) | {"rmse": (squares / ROWS) ** 0.5}
 
 
 def xgboost(gang):
@@ -200,7 +248,7 @@ def xgboost(gang):
     data = xgb.DMatrix(rows["x"], rows["y"])
     params = {"max_depth": 6, "eta": 0.05, "subsample": 0.8, "colsample_bytree": 0.7}
     booster = drumline.xgboost.train(gang, params, data, 200, evals=[(data, "train")])
-    return boosted(gang, rows, booster.save_raw())
+    return boosted(gang, rows, booster.save_raw(), booster.predict(data))
 
 
 def lightgbm(gang):
@@ -211,8 +259,9 @@ def lightgbm(gang):
     rows = gang.share()
     data = lgb.Dataset(rows["x"], rows["y"])
     params = {"objective": "l2", "bagging_fraction": 0.8, "bagging_freq": 5, "feature_fraction": 0.7}
-    booster = drumline.lightgbm.train(gang, params | {"verbose": -1}, data, 200, valid_sets=[data])
-    return boosted(gang, rows, str(booster.dump_model()["tree_info"]).encode())
+    params |= {"metric": "rmse", "verbose": -1}
+    booster = drumline.lightgbm.train(gang, params, data, 200, valid_sets=[data])
+    return boosted(gang, rows, str(booster.dump_model()["tree_info"]).encode(), booster.predict(rows["x"]))
 
 
 def on_table(fn, **options):
@@ -225,6 +274,8 @@ TRAINERS = {
         compressed, dl.range(WIDE_ROWS, blocks=16).map_batches(widen), workers=3, name=name
     ),
     "frames": on_table(frames),
+    "sets": on_table(sets),
+    "files": on_table(with_files, workers=2),
     "ddp": on_table(ddp),
     "xgboost": on_table(xgboost),
     "lightgbm": on_table(lightgbm),
