@@ -92,7 +92,7 @@ class SideReducer:
     async def _filtered(self, flows: list[Flow], side: int, stored: StoredBlocks) -> Flow:
         keys = self.spec.keys[side]
         key_bytes = stored.rows * 8 * len(keys)  # One task reads all that is left here.
-        is_wide = stored.size > min(sizes.BROADCAST_BYTES, sizes.BLOCK_BYTES + 2 * key_bytes)
+        is_wide = stored.size > min(sizes.BROADCAST_BYTES, max(sizes.BLOCK_BYTES, 2 * key_bytes))
         if self.planner.choose("narrows keys", is_wide and key_bytes < sizes.BROADCAST_BYTES):
             only_keys = steps.Operation("join", partial(steps.select_names, keys))
             stored = await self.planner.store("keys", flows[side].fuse(None, only_keys, schema=None))

@@ -54,7 +54,9 @@ def columnar_split_bytes(input_bytes: int, columns_read: int, columns: int) -> i
 
 
 def partition_bytes(total_bytes: int, is_coarse: bool = False) -> int:
-    parts, least = (COARSE_PARTS, 2 * MIB) if is_coarse else (PARTS, MIB)
+    parts, least = PARTS, MIB
+    if is_coarse:  # A task costs as much as passing a few megabytes, so middling data has half as many.
+        parts, least = COARSE_PARTS, min(max(2 * total_bytes // COARSE_PARTS, 2 * MIB), 4 * MIB)
     return max(min(max(total_bytes // parts, least), BLOCK_BYTES), total_bytes // MAX_PARTITIONS)
 
 
