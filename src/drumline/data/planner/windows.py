@@ -44,7 +44,6 @@ Names = tuple[str, ...]
 
 _RESULT_BYTES = 16  # A guess for each row and result, which only sizes partitions.
 _SAMPLED_ROWS = 2**15
-_CUTS = 2 * sizes.COARSE_PARTS
 _NS_PER_TICK = {"ns": 1, "us": 10**3, "ms": 10**6}
 
 
@@ -118,9 +117,7 @@ class WindowPlanner:
         """At the ends of blocks, and within those that the added columns would make too large."""
         heights = [ref.part.rows for ref in stored.refs]
         weights = [ref.part.size + ref.part.rows * added_row_bytes for ref in stored.refs]
-        # Up to a frame, since blocks of a few MB each would otherwise never share a partition.
-        least = max(sizes.partition_bytes(sum(weights), True), min(sum(weights) // _CUTS, sizes.FRAME_BYTES))
-        least = self.planner.choose(f"{role}.partition bytes", least)
+        least = self.planner.choose(f"{role}.partition bytes", sizes.partition_bytes(sum(weights), True))
         most = self.planner.choose(f"{role}.frame bytes", max(2 * sizes.BLOCK_BYTES, least))
         bounds = [0]
         for run in sizes.runs(weights, least):
