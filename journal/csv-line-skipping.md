@@ -36,3 +36,11 @@ arrivals and was not skipped. It is now eight windows spread over the chunk.
   That size decides where blocks are cut, so it is a feature of the plan, and resumed runs of earlier releases parse every line.
 - It helps only a filter on a text with few values, in files whose needed columns are texts and numbers. A column of dates turns
   it off.
+
+## 64 bytes at a time
+
+The byte loop had become the largest single cost of the job, at 17% of the executors' samples. On x86-64 with AVX2, a line is now
+tested in windows of 64 bytes, with a bit for each byte. Any doubt goes to the byte loop, which other processors use for all lines,
+so both drop the same ones. On a busy host, 8 MB of logs took 0.40 to 0.47 ns a byte, against 0.73 to 0.83. I had expected three times
+the speed, but a window takes many instructions, and no one of them stands out in the profile. On an idle host the scan's tasks took
+37.1, 33.1 and 33.4 s, against 40.0, 38.1 and 36.5 s just before each.

@@ -47,3 +47,32 @@ comparisons on a busy host.
 - For anti joins the streaming engine is slower (44 against 29 ms), so they stay in memory.
 
 **Later.** Larger tasks, a native index and filters of a side's keys came with TPC-H: see join-planning.md.
+
+## A third round
+
+The tables had been taken on a busy host, so they were first taken again on an idle one. The gaps were `read_csv` (2.4 times Polars),
+`with_row_index` (2.2), `group_by` (2.2 and 2.0), the large join (2.0), and a window's sum over many keys (4.9). The steps below were timed
+alone, in CPU time on a busy host.
+
+| Cost | Change | Before | After |
+|---|---|---|---|
+| A map sorted its rows by bucket, gathered them, converted and hashed the texts, and called Arrow for each piece | `flat_pieces.py` works out where each buffer of each piece lies, and copies every value straight there. The digest is of those bytes | 78 ns a row, for five columns and 256 buckets | 28 ns |
+| A reducer called Arrow for each piece | The same module reads all headers as one array | 19 ns a row | 14 ns |
+| Polars' ordered `group_by` makes a list of rows for each group | `sums.py` numbers the groups with the join's index, and adds into arrays | 26 ms for 312,000 rows in 78,000 groups, and 14 ms for 600,000 in 1,000 | 6.6 and 6.1 ms |
+| The driver guessed types from ten CSV files in turn, before any task | Five threads | 0.30 s | 0.18 s |
+
+Pieces are still Arrow messages, so either reader takes either writer's. Nulls, booleans, nested columns and very wide rows go the
+old way, and so do runs that an earlier release began. The sums use Kahan's method in the order of the rows, and had Polars' bits in the four
+cases that were compared. Other aggregates stay with Polars. The large join went from 2.55 to 1.70 s, and 5 million sums from 0.97 to 0.77 s.
+
+**Dead ends.**
+
+- A native scatter in place of only the sort and the gather saved 6 of their 14 ns a row. The calls into Arrow and the texts cost more than
+  those, so the whole piece had to be written natively.
+- Sorting rows by group, so that Polars takes its way for sorted keys, was slower with many groups: 27 ms against 25. Its cost is for each group.
+- `np.add.at` and `np.bincount` took the sums to 9.7 ms, and loops in C to 6.6.
+- Threads for Parquet footers took opening a dataset from 2 to 10 ms, so only text formats use them.
+
+**What is left.** Collecting a gigabyte costs the driver about a CPU second, two thirds of it in the kernel, which clears fresh pages and
+copies from sockets. Polars pays neither the copy nor the node's side of it, and logical nodes may share no memory. `with_row_index` decodes
+every column before a later filter can drop rows. `read_csv` with guessed types searches all bytes for leading zeros, which was a quarter of its executors' samples.

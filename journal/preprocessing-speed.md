@@ -110,3 +110,32 @@ eighth of the slots.
 
 The scheduler from before the change was not timed this way. A slow node still serves what it stored while it
 was fast, and nothing works around that unless it falls silent.
+
+## A third round: below one Polars process
+
+These runs are of the `host` size, on 32 idle cores. Before this round, preprocessing took 3.44, 2.93 and 2.82 s, and Polars 2.78, 2.70
+and 2.65 s. It used 61 to 72 CPU seconds, so with every core busy it could have taken 1.9 s. That was the roofline for the work as it
+was. The cores stood idle for a third of the time.
+
+| Change | CPU seconds | Drumline, s | Polars, s |
+|---|---|---|---|
+| [Skip lines with vectors](csv-line-skipping.md#64-bytes-at-a-time) | 61.7, 57.5, 57.1 | 2.94, 2.62, 2.63 | 2.75, 2.55, 2.68 |
+| And [native pieces and sums](operator-speed.md#a-third-round), on another machine of the kind | 55.3, 52.2 | 2.60, 2.45 | 2.82, 2.68 |
+
+The roofline is now 1.65 s. Of the 25 idle core seconds, about 4 pass before the first task, and about 8 between stages and at their
+ends. I took the rest for executors that wait for their node, or for the lock on its arena. Timing those calls showed otherwise: all calls
+to the node took 4.6 s, reads 4.8 s, and writes 3.8 s, of which 3.4 were CPU time. But in the scan, the main thread ran for only 15.6 of
+its 31 s. Even with one thread, Polars works on threads of its own, so each query wakes another core and is woken in turn.
+
+| Executors, with no other change | Seconds | Idle core seconds |
+|---|---|---|
+| As they are | 2.60, 2.45 | 26.3, 24.8 |
+| `SCHED_BATCH` | 2.52, 2.38 | 26.1, 24.1 |
+| That, with time slices of 20 ms | 2.55, 2.54 | 26.7, 25.6 |
+| `SCHED_IDLE` | 2.61, 2.63 | 31.7, 31.2 |
+| Five on each node, so 40 on 32 cores | 2.46 | 21.8 |
+| Each held to a core of its own | 2.32 | 19.2 |
+
+None was kept. `SCHED_BATCH` gains 3%, and its cost beside a gang or on a busy host was not measured. Holding executors to cores gained
+most, in its one run, and is the next thing to try. It needs nodes that share a host to agree on the cores, and it would keep an executor on a
+core that something else has taken.

@@ -47,3 +47,16 @@ its noise. Two cases miss the aim of three times Polars:
 - An aggregate with too many groups to broadcast takes four shuffles. Storing the input and reading it back with the results
   took about 0.75 s in the other windows, which alone is over twice Polars' time for this one. Reading a Parquet input again,
   as smaller aggregates do, would avoid the store, but a split's results have no bound on their size.
+
+## Later: many small groups
+
+The second miss is closed. Two partitions give their first 32,768 keys, and the repeats among those estimate the number of groups.
+If the groups would be too many to broadcast, the rows go through one shuffle by key, Polars evaluates the window there, and the
+results go back by place. That is two shuffles instead of four. A hot key that the sample missed is finished by one task, in bounded
+memory. On an idle host, with [faster pieces](operator-speed.md#a-third-round) too, `sum` over 2.5 million keys went from 1.60 to 0.98 s.
+
+Stored blocks of 4 to 8 MB never share a partition, so 20 million rows made 320 partitions, and a second pass for the results. I expected
+partitions of up to 16 MB to help (9952113). Alternating on a busy host, with 10 million rows, `cum_sum` took 11.8 and 11.3 CPU
+seconds with them and 11.4 and 11.4 without, and `rank` 11.9 and 12.2 against 11.8 and 12.4. So they were removed again.
+
+`rank` still misses. It has 16 stages, of which three read all sorted rows only for their partitions' ends.
