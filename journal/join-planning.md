@@ -139,3 +139,4 @@ were equal. These are medians of three, in seconds, with the worst in brackets.
   and 44 against 74 with 350,000, and changed the result's bits or order. It was not kept.
 - A last run gave a geometric mean of 2.15, and 2.92 and 2.95 for queries 2 and 11. That is no gain: Polars was slower in it, and so were we
   (0.34 and 0.23 s). A rerun of the operators was discarded, because that machine's cores waited for its host for 960 s in 137.
+- What came next is in [small-queries.md](small-queries.md).

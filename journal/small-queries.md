@@ -46,6 +46,33 @@ Beside the store, the largest node held 129 to 140 MB before all these changes, 
 | Query 20 sampled one side three times | A side with few keys is not tried as a bitmap |
 | The optimiser checked each node again after each of its passes, which was three quarters of its 5 to 10 ms | Only if an input's schema is a new one |
 
+## Result
+
+On 16 cores of the quiet machine, with every answer checked. The first two rows took turns, with one run of each query, so queries 2 and 22
+also paid for starting executors. The last two include changes that were made beside these, to the shuffle and to sums by group.
+
+| | Geometric mean | Queries 2 and 11 |
+|---|---|---|
+| Before | 2.30, 2.32, 2.33 | 3.9 to 4.2, and 3.1 to 3.8 |
+| After nearly all of these changes | 2.11, 2.16, 2.14 | 3.2 to 4.3, and 2.9 to 3.5 |
+| **At the end, with medians of three runs of each query** | 1.94, 1.94, 1.93 (2.15 before) | 2.9 to 3.4, and 2.8 to 3.1 |
+| The same at scale 5, from one file a table, on 8 cores | 2.49 (2.66 before) | 3.5 each, as is query 4 |
+
+The aim for the mean is met at scale 10, and that of no query over 3 is missed.
+
+Afterwards I wrote six queries on a star schema of 28 million events with Zipf keys. Old and new took turns three times on 8 cores of a busy host,
+and all answers equalled Polars'. Only the two long queries gained clearly. The nightly job's preprocessing at the `small` size
+took 0.66, 0.66 and 0.80 s before, and 0.63, 0.80 and 0.78 s after.
+
+| Query | Before, s | After, s | Polars at its best, s |
+|---|---|---|---|
+| Two filtered dimensions | 0.23–0.27 | 0.21–0.32 | 0.12 |
+| Ten weeks of a calendar | 0.15–0.17 | 0.15–0.22 | 0.04 |
+| A quarter of the users, by city | 0.38–0.42 | 0.34–0.51 | 0.16 |
+| A join on an integer and a decimal | 1.50–2.81 | 0.41–0.54 | 0.11 |
+| Sums for each user, then a join | 1.18–2.18 | 0.90–1.16 | 0.43 |
+| Users without events in one shop | 0.21–0.31 | 0.21–0.23 | 0.07 |
+
 ## Dead ends
 
 - Telling Polars that a frame's keys are sorted, as `lineitem`'s are, did not speed up grouping: 10.8 ms against 11.0 for a sum,
