@@ -111,4 +111,8 @@ A resume may rightly give other steps, since `fn` may be edited. So a difference
 the values that it refers to, is the same. That digest cannot tell `args.resume` from `args.rate`. With another digest the
 steps are therefore still compared, and a difference is printed.
 
+The digest also missed a module that `fn` imports in its body, so editing one stopped an honest resume. Searching the bytecode for
+imports would miss `importlib`. But every module of the user's reaches the workers through the driver, so the record now holds a
+digest of each one that was served. Any edit to one of them, even of a comment, turns the stop into a printed difference.
+
 [The order of sets](set-order.md) has a page of its own.

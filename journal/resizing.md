@@ -80,4 +80,29 @@ the two values cannot say which case it is, and refusing every difference would 
 
 So where they differ, the bytecode above the loop is read for what the variable was computed from. The size alone gives the
 new value, state alone keeps the old one, and both together are refused. The syntax tree would be more exact, but a worker on
-another host has no source. Only this option was built.
+another host has no source. Only this option was built at first.
+
+The independent check then found it wrong in both directions. It saw only plain variables, so `opt.lr`, a dict's item or a tuple kept
+the old size in silence, and so did a count from `all_reduce`. It also merged the statements of one line, and refused honest values.
+We looked for a design without bytecode. Only the last option was built, and the others have no figures.
+
+| Option | Why not |
+|---|---|
+| Take whatever the code makes now | `anchor = weights.copy()` would silently become the checkpoint's weights |
+| Refuse whatever comes out differently | It refuses `1 / gang.size`, `began_at = gang.step` and every start time |
+| Save the epoch's first state, and run the code from that | It is exact, but doubles every checkpoint for a rare event |
+| Run the code twice from different states, in a fork or a trial generation | Its collectives and side effects repeat, and it cannot show whether a value depends on the size too |
+| Take a value that has changed by the ratio of the sizes | Halving a tracked rate twice looks just like going from 4 workers to 2 |
+| **Observe what differs, and ask the bytecode only which names a statement reads** | Chosen |
+
+Before an epoch's first batch, each rank notes an 8-byte hash of every value that its variables lead to, and checkpoints carry
+these marks. After a resize they show, at any depth, what the loop has left alone, what now comes out differently, and which
+constants of set-up have changed, such as `self.world`. The baseline shows which objects have moved. A value that reads nothing that
+has moved is renewed, so the size need not be recognised for that. The result is more code than before, and not less.
+
+`tests/training/test_epoch_values.py` generates programs that mix nine sources of the size, four of state and seven kinds of place. Two of
+its first 60 stayed stale: with one worker fewer and one step more, `size + step` came out the same. So a value with both origins is
+refused even if it is equal. After that, 100 programs were right, or refused only the value that had both origins.
+
+Without a resize, the marks cost 0.5 ms of CPU time in each epoch for 2 small layers with Adam, and 24 ms for 100, which is about one
+snapshot (five runs on a busy host, before the walk was limited to 5,000 values). They add 0.6 and 16 KB to a rank's state.

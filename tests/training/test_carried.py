@@ -18,7 +18,7 @@ from drumline.training.member.carried.bytecode import site_at
 from drumline.training.member.carried.frames import calls_below
 from drumline.training.member.summaries import sample_of
 from drumline.training.replays import differ
-from tests.training.programs import crash_once_saved
+from tests.training.programs import REPOSITORY, crash_once_saved
 
 TRAINER = """
 class Trainer:
@@ -122,6 +122,37 @@ def test_other_code_or_another_size_may_give_other_steps(connected, tmp_path, ca
     stop_with_hidden_state(tmp_path)
     assert train(failing_with_hidden_state(tmp_path, rate), tmp_path.name, resume=True, **options).steps >= 10
     assert ("than before it was resumed" in capsys.readouterr().err) == is_told
+
+
+def test_an_edited_module_that_the_function_imports_may_give_other_steps(cluster):
+    program = f"""
+import sys
+sys.path.append({str(REPOSITORY)!r})
+import numpy as np
+import drumline as dl
+from tests.training.programs import crash_once_saved
+
+def fit(gang):
+    from lazy_settings import RATE
+    weights = np.zeros(1)
+    gang.track(weights=weights)
+    for epoch in gang.epochs(1):
+        for _ in epoch.batches(5):
+            if RATE == 1:
+                crash_once_saved(gang, "lazy", 4, at=7)
+            weights += RATE
+    return weights[0]
+
+dl.connect()
+options = dict(workers=1, name="lazy", checkpoint_every=4, max_restarts=0, resume=len(sys.argv) > 1)
+print(dl.train(fit, dl.range(50), **options).values[0])
+"""
+    cluster.write("RATE = 1", "lazy_settings.py")
+    assert "GangFailedError" in cluster.run(program, check=False).stderr
+    cluster.write("RATE = 2", "lazy_settings.py")
+    resumed = cluster.run(program, "resume")
+    assert resumed.stdout.split() == ["16.0"]
+    assert "than before it was resumed" in resumed.stderr
 
 
 def test_a_program_that_starts_again_is_checked(cluster):

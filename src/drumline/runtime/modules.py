@@ -17,6 +17,8 @@ from importlib.util import decode_source, find_spec
 from pathlib import Path
 from types import CodeType, ModuleType
 
+import xxhash
+
 from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime.messages import Environment, FindModule, Module
 from drumline.runtime.session_calls import session_sockets
@@ -37,6 +39,7 @@ class ModuleLibrary(MetaPathFinder):
         is_inside = beside.startswith(INSTALLED_FOLDERS) and beside not in INSTALLED_FOLDERS
         self._installed_program = (beside,) if is_inside else ()
         self._modules: dict[str, Module] = {}
+        self.served: dict[str, str] = {}  # A digest of each module that a worker has imported.
         for name, module in list(sys.modules.items()):
             if (
                 name != "__main__"
@@ -70,6 +73,14 @@ class ModuleLibrary(MetaPathFinder):
         if name not in self._modules and (module := self._read(name)):
             self._modules[name] = module
         return self._modules.get(name)
+
+    def serve(self, name: str) -> Module | None:
+        if digest := self.digest(name):
+            self.served[name] = digest
+        return self.find(name)
+
+    def digest(self, name: str) -> str | None:
+        return xxhash.xxh3_64_hexdigest(module.source) if (module := self.find(name)) else None
 
     @contextlib.contextmanager
     def watching_reloads(self) -> Iterator[None]:

@@ -71,6 +71,7 @@ class Session(ClusterLink):
         self.is_shared = worker is not None  # If so, a `with` block did not open it, and leaves it open.
         self._blocks_that_close: list[bool] = []
         self.at_close = contextlib.ExitStack()
+        self.modules: ModuleLibrary | None = None  # Only the program's own session has one.
         self._worker, self._owns_job = worker, caller is None
         self._waits: list[str] = []
         self._server: Server | None = None
@@ -161,9 +162,9 @@ class Session(ClusterLink):
             self.client = Client(
                 gate.address, self.caller.job, self.thread, 1, deliver, self._local_store, manager.references
             )
-            library = ModuleLibrary(lambda: self.client.post(ModulesReloaded()))
+            library = self.modules = ModuleLibrary(lambda: self.client.post(ModulesReloaded()))
             self.workers.environment = library.environment(gate.address)
-            self.routes.add(FindModule, lambda _, request: library.find(request.name))
+            self.routes.add(FindModule, lambda _, request: library.serve(request.name))
             self.at_close.enter_context(library.watching_reloads())
             self.spawn(self._report_progress())
         self._server, self.address = serve(gate, self.routes), gate.address

@@ -24,6 +24,9 @@ class StoredSummaries(msgspec.Struct, frozen=True):
     code: str | None  # A digest of the function and the validation rows.
     workers: int
     summaries: list[StepSummary]
+    modules: dict[
+        str, str
+    ] = {}  # Digests of the user's modules that workers imported, which `code` may miss.
 
     def encode(self) -> bytes:
         return bytes([VERSION]) + zlib.compress(msgspec.msgpack.encode(self), 1)  # The ranks mostly agree.

@@ -33,7 +33,7 @@ class ReplayCheck:
         self._run, self._code = run.id, code
         if run.saved and (data := await self._session.leader.call(GetSummaries(run.saved.artifact.owner))):
             stored = StoredSummaries.decode(data)
-            is_same_code = stored.run == run.id or (code is not None and stored.code == code)
+            is_same_code = stored.run == run.id or self._has_code_of(stored)
             (self.replays if is_same_code else self._of_other_code).adopt(stored)
             self._workers = stored.workers
 
@@ -59,7 +59,9 @@ class ReplayCheck:
     def to_store_with(self, artifact: Artifact) -> bytes:
         summaries = self.replays.after(artifact.step, self._workers)
         self._sent[artifact] = len(summaries)
-        return StoredSummaries(self._run, self._code, self._workers, summaries).encode() if summaries else b""
+        modules = self._session.modules.served if self._session.modules else {}
+        stored = StoredSummaries(self._run, self._code, self._workers, summaries, modules)
+        return stored.encode() if summaries else b""
 
     def on_saved(self, artifact: Artifact) -> None:
         self._saved, self._sent = artifact, {artifact: self._sent.get(artifact, 0)}
@@ -77,6 +79,11 @@ class ReplayCheck:
         if saved and len(self.replays.after(saved.step, self._workers)) > self._sent.get(saved, 0):
             data = self.to_store_with(saved)
             self._session.tell_leader(StoreSummaries(self._session.caller, self._run, saved, data))
+
+    def _has_code_of(self, stored: StoredSummaries) -> bool:
+        library = self._session.modules
+        is_edited = any(not library or library.digest(name) != old for name, old in stored.modules.items())
+        return self._code is not None and stored.code == self._code and not is_edited
 
     def _send_soon(self) -> None:
         self._timer = self._timer or asyncio.get_running_loop().call_later(SEND_AFTER_S, self.send)

@@ -18,7 +18,7 @@ from drumline.training.loader.arrays import join
 from drumline.training.loader.batches import Loader
 from drumline.training.loader.resizing import Resizes
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.epoch_values import settle_epoch_values
+from drumline.training.member.epoch_values import EpochValues
 from drumline.training.member.orders import Orders
 from drumline.training.member.reporter import Reporter
 from drumline.training.member.resizing import Takeover
@@ -217,10 +217,12 @@ class StepController:
         if self._next_batch is None or resizes != self._resizes:
             self.epoch_rows = 0
         self._resizes, self._batch_size, self.reporter.batch_size = resizes, size, size
+        saved = self._resumption.state if self._resumption and self._next_batch is not None else None
+        is_resized = bool(saved) and (bool(self.takeover) or size != self._start.batch_size)
+        values = EpochValues(self._tracker, is_resized)
         self.guarded(self._tracker.enter, "batches", True, epoch._batches)
-        if self._resumption and self._next_batch is not None:
-            is_resized = bool(self.takeover) or size != self._start.batch_size
-            self.guarded(settle_epoch_values, self._tracker, self._resumption.state, is_resized)
+        self.guarded(values.settle, saved)
+        del values  # It holds the variables' old values.
         self._orders.before_steps()
         group.batch = self._next_batch = self._next_batch or 0
         for batch, rows in self._read("data", epoch.index, self.reporter.epochs, size, group.batch, resizes):

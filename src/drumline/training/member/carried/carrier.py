@@ -8,8 +8,6 @@ from itertools import islice
 from types import FrameType, GeneratorType
 from typing import Any
 
-import numpy as np
-
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import Carried, CarriedValue
 from drumline.training.checkpoints.packing import pack, unpack
@@ -19,6 +17,7 @@ from drumline.training.member.carried.baseline import MISSING, Baseline, SeenObj
 from drumline.training.member.carried.changes import ChangeReader, ChangeWriter
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.kinds import (
+    NUMBERS,
     PLAIN,
     Globals,
     contents,
@@ -89,6 +88,8 @@ class Carrier:
         self._holding_numbers: list[SeenObject] = []
         self.made_above: dict[str, Any] = {}  # Plain values that this epoch made before its first batch.
         self.left_as_made: list[str] = []  # Those that the batch loop had not changed, in the state restored.
+        # Of all values as they were before this epoch's first batch, and the same from the state restored.
+        self.marks = self.saved_marks = b""
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
 
     def enter_epochs(self, source: object, tracked: TrackedArrays, saved_labels: list[str]) -> None:
@@ -151,6 +152,7 @@ class Carrier:
         loop = {
             "numbers": self._changed_numbers(outer) if in_epoch else {},
             "left as made": [name for name, made in self.made_above.items() if variables.get(name) is made],
+            "marks": self.marks if in_epoch else b"",
             "batch counts": counts if in_epoch else [],
             "epoch counts": self._epoch_counts(in_epoch) if wrappers else [],
         }
@@ -172,6 +174,7 @@ class Carrier:
         }
         loop = unpack(saved.loop, pieces)
         self.left_as_made = loop.get("left as made", [])
+        self.saved_marks = loop.get("marks", b"")
         values = ChangeReader(self.baseline, streams, data, self.epoch_at).apply(self._variables(calls))
         if not in_epoch:
             values |= loop["numbers"].pop((), {})
@@ -284,8 +287,4 @@ def _holds_numbers(node: SeenObject) -> bool:
 
 
 def _numbers_in(held: Mapping[Any, Any]) -> dict[Any, Any]:
-    return {
-        key: value
-        for key, value in held.items()
-        if type(value) in (bool, float, int, np.float64, np.int64, type(None)) and type(key) in PLAIN
-    }
+    return {key: value for key, value in held.items() if type(value) in NUMBERS and type(key) in PLAIN}

@@ -36,6 +36,7 @@ Kind = Literal[
 
 CONTAINERS = ("mapping", "sequence", "attributes")  # The kinds whose contents can be put back.
 PLAIN = frozenset({bool, bytes, complex, float, int, str, type(None), np.float32, np.float64, np.int64})
+NUMBERS = frozenset({bool, float, int, np.float64, np.int64, type(None)})  # Noted at each epoch's start.
 _VALUES = (
     *(*PLAIN, range, slice, np.generic, np.dtype, enum.Enum, pathlib.PurePath, types.CodeType),
     *(datetime.date, datetime.time, datetime.timedelta, decimal.Decimal, fractions.Fraction),

@@ -19,6 +19,7 @@ from drumline.training.member.carried.baseline import pickle_digest
 from drumline.training.member.carried.kinds import PLAIN, are_plain, behind, contents, kind_of, put_back
 
 MOST_ENTRIES = 256  # A larger container of plain values is compared as a whole.
+MOST_BRIEF = 5000
 
 # By name: a bit for each element of a float array that differs, or None for the whole value.
 Differences = dict[str, bytes | None]
@@ -29,12 +30,15 @@ class Leaf(NamedTuple):
     slot: tuple[Any, Any] | None  # The object and key by which it can be replaced.
 
 
-def leaves_of(variables: dict[str, Any], fixed: Mapping[str, Any]) -> dict[str, Leaf]:
-    """All that the roots lead to, each by its shortest name. Only `variables` can be replaced."""
+def leaves_of(variables: dict[str, Any], fixed: Mapping[str, Any], is_brief: bool = False) -> dict[str, Leaf]:
+    """All that the roots lead to, each by its shortest name. Only `variables` can be replaced.
+
+    A brief walk enters no large container, and ends after the `MOST_BRIEF` leaves nearest the roots.
+    """
     queue = deque((name, Leaf(value, None)) for name, value in fixed.items())
     queue += ((name, Leaf(value, (variables, name))) for name, value in variables.items())
     leaves, seen = {}, set()
-    while queue:
+    while queue and not (is_brief and len(leaves) >= MOST_BRIEF):
         name, leaf = queue.popleft()
         value, kind = leaf.value, kind_of(leaf.value)
         if kind not in ("value", "link", "fixed") and id(value) in seen:
@@ -43,7 +47,7 @@ def leaves_of(variables: dict[str, Any], fixed: Mapping[str, Any]) -> dict[str, 
         leaves[name] = leaf
         if kind == "array" and (autograd := arrays.autograd_of(value)):
             queue.append((f"{name}.grad", Leaf(autograd[2], None)))
-        if _is_flat(value):
+        if (is_brief and _is_large(value)) or _is_flat(value):
             continue
         for index, (key, child) in enumerate(contents(value, kind).items()):
             slot = leaf.slot if kind == "link" else (value, key)
@@ -152,9 +156,11 @@ def _batch_norm_statistics(leaves: Mapping[str, Leaf]) -> set[Hashable]:
 def _is_flat(value: Any) -> bool:
     if isinstance(value, set | frozenset):
         return True
-    if not isinstance(value, dict | list | tuple | deque) or len(value) <= MOST_ENTRIES:
-        return False
-    return are_plain(value.values() if isinstance(value, dict) else value)
+    return _is_large(value) and are_plain(value.values() if isinstance(value, dict) else value)
+
+
+def _is_large(value: Any) -> bool:
+    return isinstance(value, dict | list | tuple | deque) and len(value) > MOST_ENTRIES
 
 
 def _summary(value: Any) -> Any:
