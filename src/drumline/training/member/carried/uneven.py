@@ -37,7 +37,8 @@ def leaves_of(variables: dict[str, Any], fixed: Mapping[str, Any], is_brief: boo
     """
     queue = deque((name, Leaf(value, None)) for name, value in fixed.items())
     queue += ((name, Leaf(value, (variables, name))) for name, value in variables.items())
-    leaves, seen = {}, set()
+    leaves: dict[str, Leaf] = {}
+    seen = set()
     while queue and not (is_brief and len(leaves) >= MOST_BRIEF):
         name, leaf = queue.popleft()
         value, kind = leaf.value, kind_of(leaf.value)
