@@ -121,6 +121,7 @@ was. The cores stood idle for a third of the time.
 |---|---|---|---|
 | [Skip lines with vectors](csv-line-skipping.md#64-bytes-at-a-time) | 61.7, 57.5, 57.1 | 2.94, 2.62, 2.63 | 2.75, 2.55, 2.68 |
 | And [native pieces and sums](operator-speed.md#a-third-round), on another machine of the kind | 55.3, 52.2 | 2.60, 2.45 | 2.82, 2.68 |
+| The same, on logs of another seed and a third machine | Not taken | 2.67, 2.55, 2.53 | 2.90, 2.75, 2.94 |
 
 The roofline is now 1.65 s. Of the 25 idle core seconds, about 4 pass before the first task, and about 8 between stages and at their
 ends. I took the rest for executors that wait for their node, or for the lock on its arena. Timing those calls showed otherwise: all calls
