@@ -106,8 +106,38 @@ temporary folders. The bytecode shows where a variable came from, so those can b
 numbers are compared. That list of volatile sources is incomplete, but a miss only trains an ended run again or refuses an in-place write.
 The same reading finds a loop whose items come from Parquet, which may be the folder that it rewrites, so its items no longer name a new round.
 
-**What is left.** A round that is in no variable, and reaches `fn` only through native code or a server, goes by order. Items that are
-computed from the rewritten folder by something other than the usual Parquet readers are taken at their word.
+### Turning the burden of proof round
+
+The independent check then found `while state["round"] < 3`, `while self.round < 3` and `range(3 - done())`. Each lost an in-place
+write in silence, and 0.2.0 was right on them. The three patches above shared one fault: a round counted as the same unless a
+listed kind of variable differed. Now there are three answers. A loop is blind until something identifies its round, "the same" and
+"another" each need evidence, and all else is in doubt, which trains again or refuses the write.
+
+| Option | Verdict |
+|---|---|
+| A deep digest of all the state, and nothing more | `while pending()` has equal state in every round, and `range(start, 3)` has another `start` in the same round. Kept as the second condition |
+| A program can skip only by what was written after the call, so watch its side effects | Not built. An audit hook misses an open SQLite connection, Polars and servers, so its silence proves nothing |
+| Refuse every in-place write in a loop | Refuses the inbox loop, which 0.2.0 got right |
+| **A key for each loop, which must be shown to identify a round** | Chosen |
+
+An index into what is left to do starts again at 0, and a list may hold one item twice. What skipping does not change is the
+distance from the end. So a `range` counts by its end, and a list by the items that are left. Frames do not show their iterators,
+so these are found through the garbage collector. Describing a round took 30 ms of CPU time in a small program on a busy host.
+
+The generator in `tests/training/rounds` has 50 shapes of loop, with progress kept in a file, a folder or SQLite. It stops each
+program at every point between its calls, and compares the restarted program with one that ran straight through. It found two faults
+in the first draft. A variable that only the first start sets refused 138 of 215 cases. And `map` over a count was wrong: small
+numbers are shared objects, so the search found one of our own iterators.
+
+On the final code, 52 programs gave 299 stops and no wrong result. All 66 with `train` were right. Of the 233 with writes, 85 were
+refused. None of those was in the 22 shapes that name their rounds: the other 28 are chosen to be hard.
+
+`load_checkpoint` had the same fault. It passed over every run that the attempt had not claimed, and so over those of skipped rounds,
+and gave last night's model. Loads are now noted, and pass over only the runs that followed the same load.
+
+**What is left.** A program with no loop and no variable for its round gets the first start's result. A loop that fetches one name
+for two rounds is taken at its word, and so are a pool's items, and items that are computed from the rewritten folder by something other
+than the usual Parquet readers. The code grew, which was not the plan: evidence of a round takes more than a list of suspects.
 
 ## The fingerprint
 

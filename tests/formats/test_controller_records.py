@@ -12,7 +12,7 @@ from drumline.data.replay import PlanNote
 from drumline.data.writes import WriteNote
 from drumline.protocol.types import Artifact
 from drumline.runtime.call_log import FolderVersion
-from drumline.training.driver.calls import TrainNote
+from drumline.training.driver.calls import LoadNote, TrainNote
 
 FIXTURE = Path(__file__).with_name("controller-records-1.bin")
 RUN = schema.RunRecord(
@@ -44,16 +44,14 @@ TRAIN = TrainNote(
 WRITE = WriteNote(folder="s3://logs/clean", stack=[("__main__", 12)], digest="plan", finished=True)
 ROUND = Round(
     key=Values("key", TRAIN.readings),
-    labels=Values("labels"),
-    details=Values("details"),
-    arguments=Values("arguments"),
-    items=Values("items"),
+    labels=["label"],
+    state={"day in main (__main__)": Values("state")},
     is_blind=True,
     interval=TRAIN.interval,
-    variables=Values("variables"),
 )
 IN_A_ROUND = {"round": ROUND, "inputs": {"/data/stage": FolderVersion(3, 1)}}
 FULL_NOTES = [
+    LoadNote("nightly", [("__main__", 13)], ROUND),
     replace(TRAIN, **IN_A_ROUND, stack=[("__main__", 14)], files={"settings.json": "digest"}),
     replace(
         WRITE,
@@ -85,4 +83,4 @@ def test_stored_call_notes_open_whole():
 
 def test_stored_call_notes_keep_their_rounds_inputs_and_files():
     notes = FIXTURE.with_name("call-notes-1.bin").read_bytes()
-    assert msgspec.msgpack.decode(notes, type=list[TrainNote | WriteNote]) == FULL_NOTES
+    assert msgspec.msgpack.decode(notes, type=list[LoadNote | TrainNote | WriteNote]) == FULL_NOTES

@@ -420,13 +420,10 @@ def double(day):
     dl.read_parquet(data).select(c("id") * 2).write_parquet(data, overwrite=True), finish(day)
 
 dl.range(2).write_parquet(data := top / "data", overwrite=True)
-try:
-    answer(*map(double, pending()))
-except dl.ResumeError as error:
-    answer(str(error), pl.read_parquet(data)["id"].sum())
+list(map(double, pending()))
+answer(pl.read_parquet(data)["id"].sum())
 """
-    refusal, total = answer_of(cluster, SETTINGS + program)
-    assert "Nothing was written" in refusal and total == 4
+    assert answer_of(cluster, SETTINGS + program) == [8]
 
 
 ONE_ROUND_PER_START = {
@@ -480,3 +477,14 @@ finish(1), lose_machine(), answer("no refusal", 0)
 """
     refusal, total = answer_of(cluster, SETTINGS + program)
     assert "Nothing was written" in refusal and total == 2
+
+
+def test_a_round_loads_the_checkpoint_of_the_rounds_that_were_skipped(cluster):
+    program = """
+for day in pending():
+    start = dl.load_checkpoint("daily").state["total"].item() if day > 1 else 1
+    dl.train(summing(start), dl.range(3), workers=1, name="daily")
+    finish(day)
+answer(dl.load_checkpoint("daily").state["total"].item())
+"""
+    assert answer_of(cluster, SETTINGS + program) == [27]

@@ -9,10 +9,11 @@ from msgspec import Struct
 
 from drumline.data import actions
 from drumline.data.io.files import FileSource
+from drumline.data.logical.call_sites import user_stack
 from drumline.data.logical.clock_readings import ClockDigester, Interval, Reading, all_follow_clock
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
-from drumline.data.logical.loop_rounds import Round, current_round, user_stack
+from drumline.data.logical.loop_rounds import Round, current_round
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.pinning import Pinned, reads

@@ -3,7 +3,6 @@
 A call is known by its folder, its place in the program, its loops' round and its dataset.
 """
 
-import contextlib
 import hmac
 from collections.abc import Iterator, Mapping
 from functools import partial
@@ -123,15 +122,18 @@ def _candidates(
 ) -> Iterator[tuple[LoggedCall, WriteNote]]:
     """The earlier calls that this one may be, surest first."""
     placed, now = _writes_from_here(log, folder, note), note.round
+    # No program skips what is unfinished, so that needs less evidence.
+    is_clear, has_open_run = len(placed) == 1 or not now.is_blind, _has_open_run(log)
     in_round = [
-        (call, old) for call, old in placed if now.has_key_of(old.round) and now.has_items_of(old.round)
+        (call, old)
+        for call, old in placed
+        if now.is_surely(old.round)
+        or (now.has_key_of(old.round) and (has_open_run and not now.is_blind if old.finished else is_clear))
     ]
-    if not _has_open_run(log):  # Otherwise the last round is unfinished, and no program skips that.
-        in_round = [(call, old) for call, old in in_round if now.has_variables_of(old.round)]
     fed_alike = [(call, old) for call, old in in_round if note.inputs.items() <= old.inputs.items()]
     similar = [(call, old) for call, old in fed_alike if old.outline == note.outline]
     # An open run needs its input files kept. So if this line made only one write, a looser match will do.
-    is_needed = len(placed) == 1 and _has_open_run(log)
+    is_needed = len(placed) == 1 and has_open_run
     alike = [(call, old) for call, old in similar if is_needed or old.digest == note.digest]
     yield from ((call, old) for call, old in alike if old.readings == note.readings)
     for call, old in alike:
@@ -142,12 +144,19 @@ def _candidates(
     yield from (each for each in fed_alike + in_round if each in unrepeatable)
     if not overwrite:  # No other call could write here.
         yield from fed_alike + in_round + placed
-    if any(now.has_labels_of(old.round) for _, old in unrepeatable):
+    version = note.inputs.get(folder.url)
+    if version and version.attempt == note.since_attempt:  # These rows hold no write of an earlier attempt.
+        return
+    if unclear := [old.round for _, old in unrepeatable if not now.is_surely_not(old.round)]:
+        changed = ", ".join(now.changes_since(unclear[0])) or "what its loop goes by"
+        cause = f"{changed} differs, but no loop has reached another name, date or count"
+        if now.is_blind:
+            cause = "no item or tested variable of its loop says which round this is"
         raise ResumeError(
-            f"the program was started again, and its write to {folder.name} at line {note.stack[0][1]} "
-            "may be one that has already replaced its own input, or a later round: its variables have "
-            "other values, but no loop has reached another name, date or count. Nothing was written. "
-            "Loop over the rounds' names, or write each round to a folder of its own"
+            f"the program was started again, and its write to {folder.name} at line {note.stack[-1][1]} "
+            f"may be one that has already replaced its own input, or a later round: {cause}. "
+            "Nothing was written. Loop over the rounds' names or numbers, as in "
+            "`for round in range(done, total)`, or write each round to a folder of its own"
         )
 
 
@@ -169,7 +178,9 @@ def _last_write_to_inputs(log: CallLog, plan: Plan) -> int:
         return version is None or (version.call < index and version.attempt < log.session.caller.attempt)
 
     nodes = nodes_of([plan])
-    ahead = ((call.index, old.folder) for call, old in _all_writes(log) if is_ahead(call.index, old.folder))
+    ahead = (
+        (call.index, old.folder) for call, old in log.notes(WriteNote) if is_ahead(call.index, old.folder)
+    )
     return max((index for index, url in ahead if pinning.reads(nodes, url)), default=-1)
 
 
@@ -191,14 +202,7 @@ def _write(session: Session, pinned: Pinned, folder: publish.Folder, tag: str, o
 
 
 def _writes(log: CallLog, folder: publish.Folder) -> Iterator[tuple[LoggedCall, WriteNote]]:
-    return ((call, note) for call, note in _all_writes(log) if note.folder == folder.url)
-
-
-def _all_writes(log: CallLog) -> Iterator[tuple[LoggedCall, WriteNote]]:
-    for call in log.unclaimed:
-        if call.note and not call.run:
-            with contextlib.suppress(msgspec.ValidationError):  # A call to `train` that opened no run.
-                yield call, msgspec.msgpack.decode(call.note, type=WriteNote)
+    return ((call, note) for call, note in log.notes(WriteNote) if note.folder == folder.url)
 
 
 def _tag(session: Session, index: int) -> str:

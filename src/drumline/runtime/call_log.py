@@ -1,10 +1,13 @@
 """The log by which a submitted program's later attempts recognise the calls of earlier ones."""
 
+import contextlib
 import os
 import secrets
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple, TypeVar
+
+import msgspec
 
 from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall
 from drumline.protocol.types import Caller
@@ -36,6 +39,7 @@ class CallLog:
         self.is_kept = not in_worker() and os.environ.get("DRUMLINE_JOB") == session.caller.job
         self.has_trained_anew = False  # If so, it may hold another model than its predecessors did.
         self.folder_versions: dict[str, FolderVersion] = {}  # By the last write that this attempt came to.
+        self.loads_noted: set[object] = set()
         logged: list[LoggedCall] = []
         if self.is_kept and session.caller.attempt:
             logged = session.run(session.leader.call(ListCalls(session.caller)))
@@ -48,6 +52,13 @@ class CallLog:
     def unclaimed(self) -> list[LoggedCall]:
         """The earlier attempts' calls that this one has not come to, oldest first."""
         return list(self._unclaimed)
+
+    def notes(self, kind: type[T]) -> Iterator[tuple[LoggedCall, T]]:
+        """Those of one kind among the unclaimed calls that opened no run."""
+        for call in self.unclaimed:
+            if call.note and not call.run:
+                with contextlib.suppress(msgspec.ValidationError):  # It is of another kind.
+                    yield call, msgspec.msgpack.decode(call.note, type=kind)
 
     def claim(self, candidates: Iterable[tuple[LoggedCall, T]]) -> tuple[LoggedCall, T] | None:
         """Take the first candidate whose call no other thread has taken."""

@@ -181,7 +181,7 @@ def _read_named(session: Session, name: str, read: Callable[[CheckpointReader], 
             return saved
         raise ResumeError(f"there is no saved checkpoint named {name!r}")
 
-    passed_over = runs_ahead(session)
+    passed_over = runs_ahead(session, name)
     return session.run(read_with_retries(session, find, read))
 
 

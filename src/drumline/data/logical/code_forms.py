@@ -64,7 +64,8 @@ def nodes_around(frame: types.FrameType) -> tuple[list[ast.AST], tuple[int, int]
     line, end_line, column, end_column = (number or 0 for number in next(positions))
     start, end = (line, column), (end_line, end_column)
     tree = _parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))[0]
-    return [node for node in ast.walk(tree) if hasattr(node, "lineno") and _holds(node, start, end)], end
+    held = (node for node in ast.walk(tree) if hasattr(node, "lineno") and _holds(node, start, end))
+    return [tree, *held], end
 
 
 def names_in(tree: ast.AST, use: type) -> set[str]:

@@ -1,35 +1,51 @@
-"""Tells the rounds of a program's loops apart, by the loops' own variables.
+"""Where a program stands at a call: the round of each loop around it, and the state that it read on the way.
 
-Two rounds may make equal calls, and differ only in a file or a table that Drumline does not see.
+Two rounds may make equal calls, and differ only in a file or a table that Drumline does not see. So a loop
+counts as blind unless something shows which round it is in.
 """
 
 import ast
-import contextlib
 import datetime as dt
+import gc
 import inspect
 import numbers
+import operator
 import os
-import sys
-import traceback
-from collections.abc import Iterable, Iterator, Mapping
+import re
+from collections import Counter, deque
+from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
-from itertools import islice
-from types import FrameType
 from typing import Any
 
+import numpy as np
 from msgspec import Struct
 
+from drumline.data.logical import call_sites as sites
 from drumline.data.logical import clock_readings as clock
-from drumline.data.logical.code_forms import is_library, names_in, nodes_around
+from drumline.data.logical.call_sites import CallSite
+from drumline.data.logical.code_forms import is_library, names_in
+from drumline.data.logical.digests import Digester
 from drumline.runtime.origins import Origins
 
-_COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
-_LABELS = str, bytes, dt.date, os.PathLike
-# What is computed from these differs in every attempt, and says nothing about the program's progress.
-_VOLATILE = {"now", "utcnow", "today", "time", "time_ns", "monotonic", "perf_counter", "environ", "getenv"}
-_VOLATILE |= {"getpid", "gethostname", "uuid4", "random", "secrets", "mkdtemp", "TemporaryDirectory"}
-_PARQUET_READERS = {"read_parquet", "scan_parquet", "read_parquet_schema", "read_table", "ParquetFile"}
-_PARTS_SEEN = 100  # Of one variable.
+_NAMES = str, bytes, dt.date, os.PathLike
+_COLLECTIONS = list, tuple, deque, Set, Mapping
+_SEQUENCE_ITERATORS: set[type] = {type(iter([])), type(iter(()))}
+# What is computed from these may differ in every attempt, and says nothing about the program's progress.
+_UNSTEADY = {
+    "now",
+    "utcnow",
+    "today",
+    "time",
+    "time_ns",
+    "monotonic",
+    "perf_counter",
+    "getpid",
+    "gethostname",
+}
+_UNSTEADY |= {"uuid4", "random", "secrets", "mkdtemp", "TemporaryDirectory", "st_size", "getsize"}
+_UNSTEADY |= {"read_parquet", "scan_parquet", "read_parquet_schema", "read_table", "ParquetFile"}
+_RANDOM_TEXT = re.compile(r"/tmp\w{8}\b|\b[0-9a-f]{8}(-?[0-9a-f]{4}){4}[0-9a-f]{8}\b")
+_MOST_LABELS = 256  # Of one value, since notes store them.
 
 
 class Values(Struct, frozen=True, array_like=True):
@@ -38,32 +54,28 @@ class Values(Struct, frozen=True, array_like=True):
 
 
 class Round(Struct, frozen=True):
-    """Where a program stands at a call. Notes of calls store it."""
+    """Notes of calls store it."""
 
-    key: Values = Values()  # The loops' counters, and their other variables where a counter says too little.
-    labels: Values = Values()  # The part of the key that names a round, and is no measure of the data.
-    details: Values = Values()  # The loops' other variables, apart from floats, which may be timings.
-    arguments: Values = Values()  # Of the user's functions on the stack.
-    items: Values = Values()  # Those of the functions that a library called, which may be its loop's items.
-    is_blind: bool = False  # A loop has no variable that tells its rounds apart.
+    key: Values = Values()  # What the loops go by: their items, and what they change and test.
+    labels: list[str] = []  # Digests of the key's names, dates and counts that are no measure of the data.
+    state: dict[str, Values] = {}  # The plain variables that the program read on the way.
+    is_blind: bool = False  # Two rounds of some loop may have the same key.
     interval: clock.Interval = clock.Interval(0, 0)
-    variables: Values = Values()  # The names, dates and counts that it used on the way, in a loop or not.
 
     def has_key_of(self, old: "Round", may_be_rounded: bool = False) -> bool:
         return self._match(self.key, old.key, old, may_be_rounded)
 
-    def has_labels_of(self, old: "Round") -> bool:
-        return self._match(self.labels, old.labels, old)
-
-    def has_items_of(self, old: "Round") -> bool:
-        return self._match(self.items, old.items, old)
-
-    def has_variables_of(self, old: "Round") -> bool:
-        return self._match(self.variables, old.variables, old)
-
     def is_surely(self, old: "Round") -> bool:
-        pairs = (self.key, old.key), (self.details, old.details), (self.arguments, old.arguments)
-        return not self.is_blind and all(self._match(*pair, old) for pair in pairs)
+        return not self.is_blind and self.has_key_of(old) and not self.changes_since(old)
+
+    def changes_since(self, old: "Round") -> list[str]:
+        """A variable that only one attempt has set is from a branch such as a first start's set-up."""
+        shared = sorted(self.state.keys() & old.state.keys())
+        return [name for name in shared if not self._match(self.state[name], old.state[name], old)]
+
+    def is_surely_not(self, old: "Round") -> bool:
+        """Labels that were only added show nothing: work may have arrived in a queue."""
+        return bool(Counter(old.labels) - Counter(self.labels))
 
     def _match(self, new: Values, old: Values, before: "Round", may_be_rounded: bool = False) -> bool:
         return new.digest == old.digest and clock.all_follow_clock(
@@ -71,178 +83,204 @@ class Round(Struct, frozen=True):
         )
 
 
-def user_stack() -> list[tuple[str, int]]:
-    """The user's modules and lines that led here."""
-    return [(str(frame.f_globals.get("__name__")), frame.f_lineno) for frame in _user_frames()]
-
-
 def current_round() -> Round:
-    loops: dict[
-        ast.AST, _EnclosingLoop
-    ] = {}  # Before Python 3.12, a comprehension is spread over two frames.
-    for frame in (frames := _user_frames()):
-        for node, end in _loops_around(frame):
-            loops.setdefault(node, _EnclosingLoop(node, end)).read(frame)
-    origins = Origins(frames[::-1], lambda module: not is_library(module))
-    # The rows may be those that an earlier round has replaced.
-    measured = _computed_from(_PARQUET_READERS, origins)
-    steady = (origins.read & origins.of.keys()) - measured - _computed_from(_VOLATILE, origins)
+    iterations, stack = _iterations(), sites.call_sites()
+    origins = Origins([site.frame for site in stack], lambda module: not is_library(module))
+    unsteady = {name for name, read in origins.of.items() if _UNSTEADY & {each.lstrip(".") for each in read}}
+    unsteady.discard("self")  # Its attributes have origins of their own.
+    loops = [
+        _Loop(node, site, stack[depth + 1 :], iterations)
+        for depth, site in enumerate(stack)
+        for node in site.loops()
+    ]
+    for loop in loops:
+        loop.find_key(origins)
+    # These differ in one round if earlier rounds were skipped, and the items say all that they do.
+    targets = {name for loop in loops if loop.is_told_by_item for name in loop.targets}
+    sources = targets.union(*(origins.of.get(name, ()) for name in targets))
+    skips = {node for loop in loops for node in loop.skips}
+    state = {
+        f"{name} in {site.frame.f_code.co_qualname} ({site.frame.f_globals.get('__name__')})": _values(value)
+        for site in stack
+        for name, value in site.variables_read(sources, skips).items()
+        if _counts(name, value, unsteady)
+    }
     return Round(
-        _values([loop.counters, loop.clues()] for loop in loops.values()),
-        _values(loop.labels(measured) for loop in loops.values()),
-        _values(loop.details() for loop in loops.values()),
-        _values(filter(None, map(_arguments, frames))),
-        _values(filter(None, map(_arguments, filter(_is_called_by_library, frames)))),
-        any(loop.is_blind() for loop in loops.values()),
+        _values([loop.key for loop in loops]),
+        [label for loop in loops for label in loop.labels(unsteady)],
+        state,
+        any(loop.is_blind for loop in loops),
         clock.Interval.until_now(),
-        _values(filter(None, (_labels_in(frame, steady) for frame in frames))),
     )
-
-
-def _computed_from(functions: set[str], origins: Origins) -> set[str]:
-    return {name for name, read in origins.of.items() if functions & {each.lstrip(".") for each in read}}
-
-
-def _labels_in(frame: FrameType, names: set[str]) -> dict[str, Any]:
-    scope = frame.f_locals
-    values = ((name, scope[name]) for name in sorted(names & scope.keys()))
-    return {name: value for name, value in values if isinstance(value, _LABELS) or type(value) is int}
 
 
 @dataclass
-class _EnclosingLoop:
-    """A loop around the call, which ends at `end`, with the values of its variables."""
+class _Loop:
+    """A `for`, a `while`, a comprehension's clause, or a function that recursion or a library repeats."""
 
     node: ast.AST
-    end: tuple[int, int]
-    counters: dict[str, Any] = field(default_factory=dict)  # Its targets, or what its condition tests.
-    others: dict[str, Any] = field(default_factory=dict)  # What it assigns, and reads on the way to the call.
+    site: CallSite
+    inner: list[CallSite]  # Of the functions between the loop and the call.
+    iterations: list[tuple[Any, Any]]  # Shared by the loops, each of which takes its own.
+    key: dict[str, Any] = field(default_factory=dict)  # By expression.
+    moving: dict[str, Any] = field(default_factory=dict)  # The part of the key that each round changes.
+    targets: set[str] = field(default_factory=set)
+    skips: list[ast.AST] = field(default_factory=list)  # Code that only chooses among its items.
+    is_told_by_item: bool = False
+    is_blind: bool = False
 
-    def __post_init__(self) -> None:
-        node = self.node
-        heads: list[Any] = [node] if isinstance(node, ast.For | ast.AsyncFor) else []
-        heads += getattr(node, "generators", ())
-        assigned = names_in(node, ast.Store)
-        self._used = {
-            each.id
-            for each in ast.walk(node)
-            if isinstance(each, ast.Name)
-            and isinstance(each.ctx, ast.Load)
-            and (each.lineno, each.col_offset) < self.end
-        }
-        self._counters = {name for head in heads for name in names_in(_without_index(head), ast.Store)}
-        if isinstance(node, ast.While):
-            self._counters = names_in(node.test, ast.expr_context) & assigned
-        targets = {name for head in heads for name in names_in(head.target, ast.Store)}
-        self._others = (assigned & self._used) - targets - self._counters
-        self._only_counts = all(_is_call_of("range", head.iter) for head in heads)
-        sources = {name for head in heads for name in names_in(head.iter, ast.Load)}
-        self._is_fixed = bool(heads) and sources <= {
-            "range",
-            "enumerate",
-            "zip",
-        }  # Its items are spelled out.
+    def find_key(self, origins: Origins) -> None:
+        node, site = self.node, self.site
+        is_told = False
+        if isinstance(node, ast.For | ast.AsyncFor | ast.comprehension):
+            is_told = self._read_items(node)
+        elif not isinstance(node, ast.While):
+            is_told = self._read_arguments()
+        for guard in site.guards(node):
+            changed = site.changed_reads(guard, node)
+            self.key |= changed
+            self.moving |= changed
+            is_told |= not self.targets and any(_tells(*each, site, node) for each in changed.items())
+            if self.is_told_by_item and names_in(guard, ast.Load) & self.targets and site.only_skips(guard):
+                self.skips.append(guard)
+        # A test that asks the outside world about no round in particular may pass in any of them.
+        own = self.targets | {text.partition("[")[0] for text in self.moving if _is_varied(self.key[text])}
+        own |= {name for name, read in origins.of.items() if read & own}
+        guards = site.guards(node) + [guard for each in self.inner for guard in each.guards(each.function)]
+        self.is_blind = not is_told or any(sites.asks_without(guard, own) for guard in guards)
+        # Beside a value that each round fetches, a count may be only a limit that starts again.
+        fetched = site.fetched_in(node, self.targets) & self.moving.keys()
+        self.moving = {text: self.moving[text] for text in sorted(fetched or self.moving)}
 
-    def read(self, frame: FrameType) -> None:
-        scope = {**frame.f_globals, **frame.f_locals}
-        own = {*frame.f_locals, *frame.f_code.co_names} & scope.keys()
-        for name in sorted(own & self._counters):
-            self.counters.setdefault(name, scope[name])
-        for name in sorted(own & self._others):
-            if _is_plain(scope[name]):
-                self.others.setdefault(name, scope[name])
-
-    def is_told_by_counters(self) -> bool:
-        """A count that the body ignores may start again, as in `for _ in range(len(pending))`."""
-        return any(name in self._used or not (self._only_counts or name == "_") for name in self.counters)
-
-    def is_blind(self) -> bool:
-        """A loop over spelled-out items, such as one of retries, can skip none without an `if`."""
-        may_skip = any(
-            isinstance(each, ast.If) and each.lineno <= self.end[0] for each in ast.walk(self.node)
-        )
-        return (may_skip or not self._is_fixed) and not self.is_told_by_counters() and not self.clues()
-
-    def clues(self) -> dict[str, Any]:
-        if self.is_told_by_counters():
-            return {}
-        return self.details() if self.counters else self.others
-
-    def details(self) -> dict[str, Any]:
-        return {name: value for name, value in self.others.items() if not isinstance(value, float)}
-
-    def labels(self, measured: set[str]) -> list[Any]:
+    def labels(self, unsteady: set[str]) -> list[str]:
         """A number beside a name may be a statistic, as in `for column, nulls in counts.items()`."""
-        named = (value for name, value in self.counters.items() if name not in measured)
-        parts = [part for value in named for part in islice(_parts(value), _PARTS_SEEN)]
-        if self._is_fixed or all(isinstance(part, numbers.Integral) for part in parts):
-            return parts
-        return [part for part in parts if isinstance(part, _LABELS)]
+        steady = {text: value for text, value in self.moving.items() if not unsteady & _names_of(text)}
+        parts = [(text, part) for text, value in steady.items() for part in _parts(value)]
+        is_spelled_out = hasattr(self.node, "iter") and not sites.variables_in(self.node.iter)
+        if not is_spelled_out and not all(isinstance(part, numbers.Integral) for _, part in parts):
+            parts = [(text, part) for text, part in parts if isinstance(part, _NAMES)]
+        return [Digester().digest([text, _plain(part, set())])[:12] for text, part in parts]
+
+    def _read_items(self, node: ast.For | ast.AsyncFor | ast.comprehension) -> bool:
+        target, items = node.target, node.iter
+        if isinstance(target, ast.Tuple) and (counted := sites.arguments_of("enumerate", items)):
+            target, items = target.elts[-1], counted[0]  # Its index shifts when finished items are left out.
+        self._take_targets(names_in(target, ast.Store))
+        self.skips.append(node.iter)
+        if bounds := sites.arguments_of("range", items):
+            items = bounds[min(1, len(bounds) - 1)]  # Wherever a count starts, its end says what it counts.
+            self.is_told_by_item = not sites.variables_in(items)
+        else:
+            is_keyed = isinstance(items, ast.Call) and getattr(items.func, "attr", "") in ("items", "keys")
+            self.is_told_by_item = self._find_item(self.site.value_of(target)) or is_keyed
+        if self.is_told_by_item:
+            self.targets |= names_in(node.target, ast.Store)
+            return True
+        # Equal values give equal items, so those that the items are computed from join the key.
+        inputs = {name: self.site.scope.get(name) for name in sorted(sites.variables_in(items))}
+        inputs = {name: each.tolist() if type(each) is np.ndarray else each for name, each in inputs.items()}
+        self.key |= inputs
+        self.is_told_by_item = bool(bounds)
+        are_known = all(_is_varied(each) or inspect.ismodule(each) for each in inputs.values())
+        return are_known and not sites.asks_without(items, set())
+
+    def _read_arguments(self) -> bool:
+        site = self.site
+        arguments = inspect.getargvalues(site.frame).args
+        self._take_targets({name for name in arguments if name != "self"})
+        items = list(self.key.values())
+        if site.is_recursive:
+            # A depth or a count that starts again shows in the tests. A name or a list that stays does not.
+            self.targets = set()
+            self.moving = {}
+            return False
+        found = [item for item in items if self._find_item(item)]
+        if found:
+            return True
+        # A library keeps its items to itself. Those that the call depends on are taken at their word.
+        used = site.variables_read(set(), set()).keys() & self.targets
+        return site.is_called_by_library and any(_plain(self.key[name], set()) is not None for name in used)
+
+    def _take_targets(self, names: set[str]) -> None:
+        self.targets = names
+        self.moving = {name: self.site.scope.get(name) for name in sorted(names)}
+        self.key = dict(self.moving)
+
+    def _find_item(self, item: Any) -> bool:
+        """Whether an item has a known place. Items may repeat, so the key gets how many are left like it."""
+        found = [index for index, (given, _) in enumerate(self.iterations) if _was_given(item, given)]
+        rests = [self.iterations[index][1] for index in found]
+        # A number may be only an index into what is left to do, so all that follows it counts.
+        left = [sum(isinstance(item, int) or _is_like(item, each) for each in rest) for rest in rests]
+        self.key[f"left {len(self.key)}"] = sorted(left)
+        if found:
+            del self.iterations[found[0]]
+        return bool(found) or isinstance(item, os.PathLike | dt.date)
 
 
-class _RoundDigester(clock.ClockDigester):
-    def form(self, value: Any) -> str:
-        # A dataset counts in the calls that read it.
-        return "ours" if type(value).__module__.partition(".")[0] == "drumline" else super().form(value)
+def _iterations() -> list[tuple[Any, Any]]:
+    """The last item and the rest of each list or tuple in iteration. A frame does not show its iterators."""
+    states = [each.__reduce__() for each in gc.get_objects() if type(each) in _SEQUENCE_ITERATORS]
+    places = [(state[1][0], state[2]) for state in states if len(state) > 2]
+    return [(items[place - 1], items[place:]) for items, place in places if 0 < place <= len(items)]
 
 
-def _values(values: Iterable[Any]) -> Values:
-    digester = _RoundDigester()
-    return Values(digester.digest(list(values)), digester.readings)
+def _was_given(item: Any, given: Any) -> bool:
+    is_unpacked = type(item) is tuple and isinstance(given, tuple | list) and len(given) == len(item)
+    return given is item or (is_unpacked and all(map(operator.is_, given, item)))
 
 
-def _user_frames() -> list[FrameType]:
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-    return [frame for frame in frames if not is_library(frame.f_globals.get("__name__"))]
+def _is_like(item: Any, other: Any) -> bool:
+    return bool(_plain(item, set()) == _plain(other, set()))
 
 
-def _arguments(frame: FrameType) -> list[Any]:
-    """Without `self`, whose attributes change as the program runs."""
-    names, rest, keywords, scope = inspect.getargvalues(frame)
-    values = (scope[name] for name in (*names, rest, keywords) if name in scope and name != "self")
-    return list(filter(_is_plain, values))
+def _tells(text: str, value: Any, site: CallSite, loop: ast.AST) -> bool:
+    """Whether a value that a loop changes and tests is another in each round, which a status is not."""
+    return _is_varied(value) and (not isinstance(value, str | bytes) or site.is_passed_on_below(text, loop))
 
 
-def _is_called_by_library(frame: FrameType) -> bool:
-    if not (caller := frame.f_back) or is_library(caller.f_globals.get("__name__")):
-        return True
-    return any(_is_call_of("map", part) for node in nodes_around(caller)[0][-1:] for part in ast.walk(node))
+def _is_varied(value: Any) -> bool:
+    return not isinstance(value, bool) and _plain(value, set()) is not None
 
 
-def _loops_around(frame: FrameType) -> Iterator[tuple[ast.AST, tuple[int, int]]]:
-    """Those of the frame's own function, each with the place where the frame's call ends."""
-    nodes, end = nodes_around(frame)
-    for inner, node in zip(nodes[::-1], nodes[-2::-1], strict=False):
-        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
-            return
-        is_loop = isinstance(node, ast.For | ast.AsyncFor | ast.While)
-        is_repeated = is_loop and inner not in (getattr(node, "iter", None), *getattr(node, "orelse", ()))
-        if is_repeated or isinstance(node, _COMPREHENSIONS):
-            yield node, end
+def _counts(name: str, value: Any, unsteady: set[str]) -> bool:
+    """A float may be a timing, and a flag such as `is_first_start` names no round."""
+    return name not in unsteady and not isinstance(value, float) and _is_varied(value)
 
 
-def _without_index(head: Any) -> ast.AST:
-    """The index of `enumerate` shifts when finished items are left out."""
-    target: ast.AST = head.target
-    return (
-        target.elts[-1] if isinstance(target, ast.Tuple) and _is_call_of("enumerate", head.iter) else target
-    )
+def _names_of(text: str) -> set[str]:
+    return {text, *re.findall(r"\w+", text)}
 
 
-def _is_call_of(name: str, node: ast.AST) -> bool:
-    return isinstance(node, ast.Call) and isinstance(node.func, ast.Name) and node.func.id == name
-
-
-def _is_plain(value: Any) -> bool:
-    is_data = isinstance(value, (*_LABELS, numbers.Number, tuple, list, dict))
-    return is_data or not is_library(type(value).__module__)
-
-
-def _parts(value: Any) -> Iterator[Any]:
+def _parts(value: Any) -> list[Any]:
     """The items or attributes of a record, or else the value itself."""
-    if not isinstance(value, _LABELS) and not is_library(type(value).__module__):
-        with contextlib.suppress(TypeError):
-            value = vars(value) or value
-    if isinstance(value, Mapping):
-        return iter(value.values())
-    return iter(value if isinstance(value, tuple | list) else [value])
+    if not isinstance(value, (*_NAMES, *_COLLECTIONS)) and not is_library(type(value).__module__):
+        value = getattr(value, "__dict__", None) or value
+    parts = list(value) if isinstance(value, _COLLECTIONS) else [value]
+    parts = list(value.values()) if isinstance(value, Mapping) else parts
+    return parts if len(parts) <= _MOST_LABELS else []
+
+
+def _plain(value: Any, seen: set[int]) -> Any:
+    """A deep copy of the texts, numbers, containers and own objects in a value. Anything else is None."""
+    if isinstance(value, str | os.PathLike):
+        return _RANDOM_TEXT.sub("<random>", os.fsdecode(value))
+    if isinstance(value, (*_NAMES, numbers.Number, range)):
+        return value
+    if id(value) in seen or isinstance(value, type):
+        return None
+    seen = seen | {id(value)}
+    if isinstance(value, Set):
+        return Digester().unordered(_plain(each, seen) for each in list(value))
+    if isinstance(value, dict):
+        return [_plain(pair, seen) for pair in list(value.items())]
+    if isinstance(value, list | tuple | deque):
+        return [_plain(each, seen) for each in list(value)]
+    if is_library(type(value).__module__) and type(value).__name__ not in ("Namespace", "SimpleNamespace"):
+        return None
+    return _plain(object.__getstate__(value), seen) or repr(getattr(value, "_value_", None))
+
+
+def _values(value: Any) -> Values:
+    digester = clock.ClockDigester()
+    return Values(digester.digest(_plain(value, set())), digester.readings)

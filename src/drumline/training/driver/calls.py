@@ -9,6 +9,9 @@ import msgspec
 from msgspec import Struct
 
 from drumline.data import replay
+from drumline.data.logical.call_sites import user_stack
+from drumline.data.logical.loop_rounds import current_round
+from drumline.errors import ResumeError
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.call_log import CallLog, FolderVersion, call_log_of
 from drumline.runtime.session import Session
@@ -29,6 +32,14 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     stack: list[tuple[str, int]] = []
     round: replay.Round = replay.Round()
     files: dict[str, str] = {}  # Once the run has ended, a digest of each file that its function read.
+
+
+class LoadNote(Struct, frozen=True, tag="load 1"):
+    """Marks the place among the calls at which a checkpoint was loaded by name."""
+
+    name: str
+    stack: list[tuple[str, int]]
+    round: replay.Round
 
 
 @contextlib.contextmanager
@@ -61,9 +72,31 @@ def identified(
             log.note(call.index, lambda: msgspec.msgpack.encode(ended))
 
 
-def runs_ahead(session: Session) -> list[str]:
-    """The runs of later calls in an earlier attempt. That attempt could not see them at this point."""
-    return [call.run for call in call_log_of(session).unclaimed if call.run]
+def runs_ahead(session: Session, name: str) -> list[str]:
+    """The runs that an earlier attempt began after it had loaded this checkpoint here, and so could not see.
+
+    If no attempt has come this far, the runs that this one has skipped are all behind it.
+    """
+    log = call_log_of(session)
+    runs = [call for call in log.unclaimed if call.run]
+    if not log.is_kept or threading.current_thread() is not threading.main_thread():
+        return [call.run for call in runs if call.run]
+    now, first = LoadNote(name, user_stack(), current_round()), None
+    loads = [(call, old) for call, old in log.notes(LoadNote) if (old.name, old.stack) == (name, now.stack)]
+    if same := [call for call, old in loads if now.round.is_surely(old.round)]:
+        first = same[0]
+    elif unclear := [call for call, old in loads if not now.round.is_surely_not(old.round)]:
+        first = unclear[0]
+        if any(call.index > first.index and call.name == name and call.state != "open" for call in runs):
+            raise ResumeError(
+                f"the program was started again, and loads {name} in a round that may come before or after "
+                "a run of that name that has ended. Loop over the rounds' names or numbers, or name each run"
+            )
+    elif (place := (name, *now.stack, now.round.key.digest)) not in log.loads_noted:  # It may be polling.
+        log.loads_noted.add(place)
+        log.note(log.new_index(), lambda: msgspec.msgpack.encode(now))
+    # Releases 0.1.0 and 0.2.0 kept no notes.
+    return [call.run for call in runs if call.run and (not call.note or (first and call.index > first.index))]
 
 
 def _begin(log: CallLog, spec: TrainSpec, note: TrainNote) -> LoggedCall:
@@ -101,6 +134,9 @@ def _candidates(
         call, old = similar[0]
         if _are_in_order(old, note) and (call.name or call.state == "open"):
             alike = similar
+    ended = [old.round for call, old in alike if call.state != "open" and old.stack == note.stack]
+    if note.round.is_blind and ended:
+        alike = []  # It may be one of those rounds again, or the unfinished one.
     alike = [(call, old) for call, old in alike if _is_same_round(call, old, note, spec)]
     yield from ((call, old) for call, old in alike if old.readings == note.readings)
     for call, old in alike:
@@ -119,9 +155,10 @@ def _is_same_round(call: LoggedCall, old: TrainNote, new: TrainNote, spec: Train
         return new.round.has_key_of(old.round, may_be_rounded=_are_in_order(old, new))
     if _are_in_order(old, new) and old.stack != new.stack:
         return False
-    if old.stack == new.stack and not new.round.has_variables_of(old.round):
-        return False
-    if not new.round.is_surely(old.round) or is_any_rewritten(old.files, new.interval.start):
+    now = new.round
+    if old.stack != new.stack and not (old.round.labels or old.round.is_blind):
+        now = msgspec.structs.replace(now, key=old.round.key)  # A pool has taken over a single call.
+    if not now.is_surely(old.round) or is_any_rewritten(old.files, new.interval.start):
         return False
     return not replay.reads_new_files(spec.plans.values(), new.interval.start)
 
