@@ -129,7 +129,7 @@ program at every point between its calls, and compares the restarted program wit
 in the first draft. A variable that only the first start sets refused 138 of 215 cases. And `map` over a count was wrong: small
 numbers are shared objects, so the search found one of our own iterators.
 
-On the final code, 52 programs gave 299 stops and no wrong result. All 66 with `train` were right. Of the 233 with writes, 85 were
+Two further sweeps of 102 programs gave 586 stops and no wrong result. All 90 with `train` were right. Of the 496 with writes, 174 were
 refused. None of those was in the 22 shapes that name their rounds: the other 28 are chosen to be hard.
 
 `load_checkpoint` had the same fault. It passed over every run that the attempt had not claimed, and so over those of skipped rounds,

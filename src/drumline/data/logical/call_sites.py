@@ -172,6 +172,8 @@ class CallSite:
             return True
         if not isinstance(node, ast.Call) or callee.is_called_by_library:
             return False
+        if isinstance(node.func, ast.Subscript):  # A table of commands.
+            return True
         called = self.value_of(node.func)
         called = called.func if isinstance(called, functools.partial) else called
         return not is_library(getattr(called, "__module__", None) or "builtins")
