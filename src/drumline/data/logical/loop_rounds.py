@@ -85,7 +85,7 @@ class Round(Struct, frozen=True):
 
 def current_round() -> Round:
     iterations, stack = _iterations(), sites.call_sites()
-    origins = Origins([site.frame for site in stack], lambda module: not is_library(module))
+    origins = Origins([site.frame for site in stack], lambda module: not is_library(module), ["self"])
     unsteady = {name for name, read in origins.of.items() if _UNSTEADY & {each.lstrip(".") for each in read}}
     unsteady.discard("self")  # Its attributes have origins of their own.
     loops = [
