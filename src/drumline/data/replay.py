@@ -21,7 +21,7 @@ from drumline.data.logical.plan import Plan, Scan, walk
 from drumline.runtime.call_log import FolderVersion
 from drumline.runtime.serialization import dumps
 
-__all__ = ["Interval", "PlanNote", "Reading", "Round"]
+__all__ = ["Interval", "PlanNote", "Reading", "Round", "current_round", "user_stack"]
 __all__ += ["as_before", "describe", "keep", "reads_new_files", "request_form", "times_follow"]
 
 MAX_KEPT_BYTES = 64 << 10  # Of settings and pins for one call, since a note is a record of the controller.

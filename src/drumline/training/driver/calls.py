@@ -9,8 +9,6 @@ import msgspec
 from msgspec import Struct
 
 from drumline.data import replay
-from drumline.data.logical.call_sites import user_stack
-from drumline.data.logical.loop_rounds import current_round
 from drumline.errors import ResumeError
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.call_log import CallLog, FolderVersion, call_log_of
@@ -81,7 +79,7 @@ def runs_ahead(session: Session, name: str) -> list[str]:
     runs = [call for call in log.unclaimed if call.run]
     if not log.is_kept or threading.current_thread() is not threading.main_thread():
         return [call.run for call in runs if call.run]
-    now, first = LoadNote(name, user_stack(), current_round()), None
+    now, first = LoadNote(name, replay.user_stack(), replay.current_round()), None
     loads = [(call, old) for call, old in log.notes(LoadNote) if (old.name, old.stack) == (name, now.stack)]
     if same := [call for call, old in loads if now.round.is_surely(old.round)]:
         first = same[0]
