@@ -79,6 +79,12 @@ def each_day_gets_its_rows(record):
     for days in record["days"]:
         if days["totals"] != [4950, 9900, 14850] * 2:
             yield f"{days['run']}: a day got another day's rows or result: {days['totals']}"
+    for table in record["doubled"]:
+        if table["total"] != 4950 * 2**9:
+            yield f"{table['run']}: nine doublings in place gave {table['total'] / 4950} times the table"
+    for regions in record["regions"]:
+        if set(regions["outcomes"]) != {"finished"}:
+            yield f"{regions['run']}: the models of its finished rounds loaded as {regions['outcomes']}"
 
 
 def metrics_cover_all_rows(record):

@@ -17,7 +17,7 @@ TRAINERS = ["untracked", "compressed", "steady", "frames", "ddp", "xgboost", "li
 TRAINERS += ["sets", "files"]
 LONG = {"steady", "files"}  # These last long enough to move.
 SIZES = [(1, 50), (2, 16), (3, 16), (3, 21), (4, 9)]  # Workers, and the rows in a batch.
-SWEEP_PARTS = ["days", "warm start", "recent", "sweep"]
+SWEEP_PARTS = ["days", "warm start", "in place", "regions", "recent", "sweep"]
 
 
 class Everyday(Workload):

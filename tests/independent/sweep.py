@@ -5,6 +5,7 @@ It updates a table in place, sweeps over learning rates, improves an earlier mod
 
 import argparse
 import functools
+import json
 import os
 import signal
 import threading
@@ -21,6 +22,7 @@ from trainers import note_result, plain, table
 import drumline as dl
 
 RATES = 0.01, 0.03, 0.1
+REGIONS = "north", "south"
 TICK = timedelta(milliseconds=100)
 RECENT_ROWS = 10_000
 
@@ -35,9 +37,9 @@ record, run, began = options.record, options.run, options.began
 quick = functools.partial(plain, batch_rows=64, work=20)
 
 
-def die_once():
+def die_once(place=""):
     """Stands for the loss of this program's machine."""
-    if not (marker := Path(record, f"{run}.killed")).exists():
+    if not (marker := Path(record, f"{run}{place}.killed")).exists():
         marker.touch()
         os.kill(os.getpid(), signal.SIGKILL)
 
@@ -94,6 +96,57 @@ def day_by_day(folder):
     note(record, "days", run=run, totals=totals)
 
 
+def compare_regions(folder):
+    """Trains a model for each region that has none, and then loads them all."""
+    for region in REGIONS:
+        if not (done := folder / region).exists():
+            fit_with(RATES[0], f"{run}-{region}")
+            done.touch()
+            die_once(region)
+    note(
+        record, "regions", run=run, outcomes=[dl.load_checkpoint(f"{run}-{each}").outcome for each in REGIONS]
+    )
+
+
+def double_daily(folder):
+    """Three loops that each double a table in place on three days, and skip the days that they have done."""
+    progress = folder / "doubled"
+
+    def done():
+        return json.loads(progress.read_text()) if progress.exists() else {"days": 0}
+
+    def double(days):
+        table = dl.read_parquet(folder / "doubling")
+        table.with_columns(pl.col("id") * 2).write_parquet(folder / "doubling", overwrite=True)
+        (folder / "draft").write_text(json.dumps({"days": days}))
+        (folder / "draft").rename(progress)
+        if days % 3 == 1:
+            die_once(f"day{days}")
+
+    def by_target():
+        for day in 1, 2, 3:
+            if day > done()["days"]:
+                double(day)
+
+    def by_counter():
+        day = done()["days"]
+        while day < 6:
+            day += 1
+            double(day)
+
+    def by_dict():
+        state = done()
+        while state["days"] < 9:
+            state["days"] += 1
+            double(state["days"])
+
+    dl.range(100).write_parquet(folder / "doubling")
+    by_target()
+    by_counter()
+    by_dict()
+    note(record, "doubled", run=run, total=pl.read_parquet(folder / "doubling" / "*.parquet")["id"].sum())
+
+
 connect()
 note(record, "attempt", run=run)
 if options.shared:
@@ -104,6 +157,10 @@ if options.shared:
         ledger.write_parquet(folder / "ledger", overwrite=True)
     if options.die_in == "days":
         day_by_day(folder)
+    if options.die_in == "in place":
+        double_daily(folder)
+    if options.die_in == "regions":
+        compare_regions(folder)
 
 kill_me_in("sweep", f"{run}-{RATES[1]}")
 for rate in RATES:

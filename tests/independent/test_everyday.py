@@ -48,6 +48,7 @@ DOCTORED = {
     "a write made twice": ("nothing_is_done_twice", lambda r: r["ledger"][0].update(nights=[3])),
     "a run made twice": ("nothing_is_done_twice", start_a_run_twice),
     "another day's rows": ("each_day_gets_its_rows", lambda r: r["days"].append({"run": "", "totals": []})),
+    "a lost round": ("each_day_gets_its_rows", lambda r: r["doubled"].append({"run": "", "total": 4950})),
     "one rank's metric": ("metrics_cover_all_rows", lambda r: value(r).update(rmse=1e9)),
     "a cutoff that moved": ("one_cutoff_for_a_run", lambda r: shift(r["recent"][0]["epochs"][2], 0)),
     "a wrong window": ("features_equal_polars", lambda r: lags(r)["before"].update(exact=[])),
