@@ -183,3 +183,20 @@ CPU times are of the reader alone, in three alternating runs, in which each fram
 The ordinary file takes neither path. Three more pairs, in the other order, gave 0.61–0.65 before and 0.56–0.62 after, so that is noise. On a node of one slot the first case takes 7 to 11 s,
 where it took 2.7 on a quieter host. My first version was 15 MB larger, because Arrow imports pandas when it is given a NumPy array.
 Data pages are still held whole. On S3, a dictionary stored in under 1.25 MiB is taken to be small, since to read its header would cost most files a request.
+
+## The pairs of a hot key
+
+Once workers had their [allocator settings](worker-allocators.md) in benchmarks too, `growth.py`'s joins with pairs held up to 254 MB beside the store.
+I suspected those settings. But with jemalloc keeping nothing, the executor still held 129 MB, so most of it was live: a join made 32 MiB of pairs at once,
+and the aggregate after it made its own copies. Memory is from single runs of "hot pairs, small sides" with 40 columns, on two nodes of one slot and a busy host.
+CPU times are of the join and an aggregate alone, in three runs that alternated with 32 MiB, whose range is in brackets.
+
+| Pairs made at once | MB beside the store | CPU s, 4 columns a side | 40 columns a side |
+|---|---|---|---|
+| 32 MiB | 213 | | |
+| The same, and jemalloc keeps nothing | 182 | not measured | not measured |
+| **16 MiB** | 156 | 0.38–0.52 (0.42–0.45) | 0.56–0.59 (0.49–0.55) |
+| 8 MiB | 158 | 0.50–0.59 (0.43–0.48) | 0.81–0.89 (0.45–0.47) |
+
+Smaller frames saved no more, and wide ones pay for each column in each frame. Only joins through an index with repeated keys changed, which records of
+0.2.0 and earlier never use.

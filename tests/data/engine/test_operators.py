@@ -70,6 +70,19 @@ def test_many_to_many_join_comes_in_bounded_frames(how):
     assert max(sizes_seen) <= 2 * sizes.FRAME_BYTES
 
 
+def test_the_step_after_a_join_gets_its_pairs_a_frame_at_a_time():
+    def height(column):
+        return pl.repeat(len(column), len(column), dtype=pl.Int64, eager=True)
+
+    side = dl.range(1500).with_columns(k=c("id") // 1500)
+    pairs = side.join(side, on="k").select(
+        seen=(c("id") + c("id_right")).map_batches(height, pl.Int64, is_elementwise=True)
+    )
+    count, most = pairs.select(pl.len(), c("seen").max()).collect().row(0)
+    assert count == 1500**2
+    assert most * 32 <= sizes.FRAME_BYTES + 1500 * 32  # Both keys count, and one row's pairs stay together.
+
+
 def test_a_small_left_side_is_broadcast():
     small, large = both(100, 1, k=c("id") * 3), both(700_000, 9, k=c("id") % 1000, pad=wide(c("id")))
     got, expected = (a.join(b, on="k") for a, b in zip(small, large, strict=True))

@@ -167,23 +167,20 @@ class IndexedSide:
         if self._index is None or [key.dtype for key in ours] != [key.dtype for key in theirs]:
             yield from self.held.join(passing)
             return
-        allowed_rows = self.held.rows_at_once(passing)
         if not passing.height:
             yield empty
             return
-        pieces = handed_over(list(passing.iter_slices(allowed_rows)))
+        pieces = handed_over(list(passing.iter_slices(self.held.rows_at_once(passing))))
         del passing, theirs
-        yield from flat_map(partial(self._join_piece, self._index, empty.columns, allowed_rows), pieces)
+        yield from flat_map(partial(self._join_piece, self._index, empty.columns), pieces)
 
-    def _join_piece(
-        self, index: KeyIndex, names: list[str], allowed_rows: int, piece: pl.DataFrame
-    ) -> Frames:
+    def _join_piece(self, index: KeyIndex, names: list[str], piece: pl.DataFrame) -> Frames:
         rows, firsts = index.find(self._keys(1 - self._side, piece))
         if not self._spec.makes_pairs:
             matched = as_mask(piece.height, rows)
             return handed_over([piece.filter(matched if self._spec.how == "semi" else ~matched)])
         if index.repeats_keys:
-            pairs = self._many_partners(index, piece, rows, firsts, allowed_rows)
+            pairs = self._many_partners(index, piece, rows, firsts)
             return transform(lambda pair: self._side_by_side(*pair, names), pairs)
         return handed_over([self._side_by_side(*self._one_partner(piece, rows, firsts), names)])
 
@@ -213,8 +210,10 @@ class IndexedSide:
         )
 
     def _many_partners(
-        self, index: KeyIndex, passing: pl.DataFrame, rows: Rows, firsts: Rows, allowed_rows: int
+        self, index: KeyIndex, passing: pl.DataFrame, rows: Rows, firsts: Rows
     ) -> Iterator[_Pair]:
+        """One frame's worth at a time, since both sides stay in memory while later steps copy the pairs."""
+        allowed_rows = max(int(sizes.FRAME_BYTES / self.held.pair_bytes(passing)), 1)
         counts, matched = index.counts(firsts), None
         if self._spec.how != "inner" and len(rows) < passing.height:
             # A row without a partner takes the first held row, which is then made null.
