@@ -219,6 +219,7 @@ def main() -> None:
         if not (folder := (args.data or Path(scratch)) / str(args.rows)).exists():
             write_inputs(folder, args.rows)
         leaders = [node["pid"] for node in status()["nodes"]]
+        dl.range(1000, blocks=4 * args.nodes).collect()  # So that no case pays for the first query.
         for name, (run, expected) in cases(folder, args.rows).items():
             if any(part in name for part in args.only):
                 with peak_memory(leaders) as peaks:

@@ -2,12 +2,15 @@
 
     python -m benchmarks.preprocessing.growth [--rows 3000000] [--columns 4] [--only join]
 
-Each answer is checked against Polars. Memory is the largest node's, store included, as in `awkward_inputs`.
+A case first runs untimed, so that no size pays for starting executors. The first size is short, so it is the
+median of three runs. Each answer is checked against Polars. Memory is measured as in `awkward_inputs`.
 """
 
 import argparse
+import contextlib
 import time
 from functools import partial
+from operator import itemgetter
 
 import polars as pl
 import psutil
@@ -100,22 +103,48 @@ def summary(rows, **options):
 
 def cpu_seconds(leaders):
     """Of the nodes' processes, with those that have ended. A busy host sways it less than the clock."""
-    time.sleep(1.5)  # The executors end.
-    trees = (each for top in map(psutil.Process, leaders) for each in [top, *top.children(recursive=True)])
-    return sum(sum(process.cpu_times()[:4]) for process in trees)
+    seconds = 0
+    for top in map(psutil.Process, leaders):
+        for process in [top, *top.children(recursive=True)]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                seconds += sum(process.cpu_times()[:4])
+    return seconds
 
 
 def measure(case, rows, columns, leaders):
     cpu_before = cpu_seconds(leaders)
     with peak_memory(leaders) as peaks:
         started = time.perf_counter()
-        found = summary(case(lambda count=rows: dl.range(count), columns))
+        answer = summary(case(lambda count=rows: dl.range(count), columns))
         seconds = time.perf_counter() - started
-    cpu = cpu_seconds(leaders) - cpu_before
+    return {"answer": answer, "seconds": seconds, "cpu": cpu_seconds(leaders) - cpu_before, **peaks}
+
+
+def check(answer, case, rows, columns):
     in_polars = case(lambda count=rows: pl.LazyFrame().select(id=pl.int_range(count)), columns)
-    expected = summary(in_polars, engine="streaming")
-    assert_frame_equal(found, expected, rel_tol=1e-9)
-    return seconds, cpu, peaks["node_mb"]
+    assert_frame_equal(answer, summary(in_polars, engine="streaming"), rel_tol=1e-9)
+
+
+def growth(case, rows, columns, leaders):
+    run = partial(measure, case, leaders=leaders)
+    run(rows, columns)
+    first = sorted((run(rows, columns) for _ in range(3)), key=itemgetter("seconds"))[1]
+    sizes = {"rows": (10 * rows, columns), "columns": (rows, 10 * columns)}
+    grown = {name: run(*size) for name, size in sizes.items()}
+
+    # Only now, because executors would end while Polars works.
+    check(first["answer"], case, rows, columns)
+    figures = {name: first[name] for name in ("seconds", "node_mb", "beside_store_mb")}
+    for name, more in grown.items():
+        check(more["answer"], case, *sizes[name])
+        figures |= {
+            f"{name}_time_ratio": more["seconds"] / first["seconds"],
+            f"{name}_cpu_ratio": more["cpu"] / first["cpu"],
+            f"{name}_busy_cores": more["cpu"] / more["seconds"],
+            f"{name}_node_mb": more["node_mb"],
+            f"{name}_beside_store_mb": more["beside_store_mb"],
+        }
+    return figures
 
 
 def main() -> None:
@@ -128,18 +157,7 @@ def main() -> None:
     with local_cluster(args.nodes, 1, "64MB"), dl.connect():
         leaders = [node["pid"] for node in status()["nodes"]]
         for name in [name for name in CASES if any(part in name for part in args.only)]:
-            run = partial(measure, CASES[name], leaders=leaders)
-            seconds, cpu, node_mb = run(args.rows, args.columns)
-            figures = {"case": name, "seconds": seconds, "cpu_seconds": cpu, "node_mb": node_mb}
-            for grown, size in {"rows": (10, 1), "columns": (1, 10)}.items():
-                more_seconds, more_cpu, more_mb = run(args.rows * size[0], args.columns * size[1])
-                figures |= {
-                    f"{grown}_time_ratio": more_seconds / seconds,
-                    f"{grown}_cpu_ratio": more_cpu / cpu,
-                    f"{grown}_busy_cores": more_cpu / more_seconds,
-                    f"{grown}_node_mb": more_mb,
-                }
-            print_figures(figures)
+            print_figures({"case": name, **growth(CASES[name], args.rows, args.columns, leaders)})
 
 
 if __name__ == "__main__":
