@@ -200,3 +200,9 @@ CPU times are of the join and an aggregate alone, in three runs that alternated 
 
 Smaller frames saved no more, and wide ones pay for each column in each frame. Only joins through an index with repeated keys changed, which records of
 0.2.0 and earlier never use.
+
+## A mode that comes late
+
+The same check found a hot key's `mode` at 198 and 215 MB beside the store, and at 207 with jemalloc keeping nothing. The commonest values so far were held in memory,
+and until the part with the true mode came, every value tied with one row. So the peak grew with the key, and depended on where the mode's hash fell. Now each part's
+commonest values go to the store, and only those with the highest count are read back. That took 143 MB, and 32 s against 27 and 31, in single runs on a busy host.

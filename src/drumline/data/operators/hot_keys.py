@@ -184,11 +184,15 @@ def _modes(share: ReducerInput, column: str) -> pl.DataFrame:
             places = pl.int_range(start, start := start + frame.height, eager=True).alias(_PLACE)
             yield tallied(frame[[column]].with_columns(pl.lit(1, pl.Int64).alias(_COUNT), places))
 
-    with ExitStack() as cleanup:
-        copy = _kept(share.context, tallies(), cleanup)
-        best = pl.DataFrame(schema=copy.schema)
+    def leaders(copy: ReducerInput) -> Frames:
         for [part] in subdivide([copy], [(column,)], lambda sides: sides[0].size <= sizes.BLOCK_BYTES):
-            best = codec.detached(pl.concat([best, tallied(part.whole())]).filter(count == count.max()))
+            yield tallied(part.whole()).filter(count == count.max())
+
+    with ExitStack() as cleanup:
+        # Stored, because all values of a part may tie and still lose to one in a later part.
+        kept = _kept(share.context, leaders(_kept(share.context, tallies(), cleanup)), cleanup)
+        most = max(frame.select(count.max().fill_null(0)).item() for frame in kept.frames())
+        best = pl.concat(codec.detached(frame.filter(count == most)) for frame in kept.frames())
     return best.sort(place)[[column]]
 
 
