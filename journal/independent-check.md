@@ -100,3 +100,56 @@ The nightly job repartitions by key, which takes another path, so no number of r
   the job's stream. The job goes on and ends well. This is unchanged.
 - By mistake, the replacement machine ran a later commit, with another heartbeat message and the same version number.
   It joined and was dropped twice a second, with a log line that blamed a malformed message. Every promise held meanwhile.
+
+## The first check of 0.3.0
+
+The promises were listed again from the README, the changelog and `docs/`. Five runs under faults, on 94f8828 and 27e2af3, were
+joined by small programs that each try one promise. The first load held twice, and so did the everyday load as it then stood.
+Every finding came from a newly written program, and only then from a load that had been widened to include it.
+
+| Finding | Now |
+|---|---|
+| A write in place was lost, with exit code 0, if its loop kept the round in a dict, an attribute or a list that it popped. Nine doublings under faults gave 256 times the table, where 0.2.0 was right | Right. `while pending():` and `range(3 - done())` raise `ResumeError`, and the changelog has the upgrade step |
+| `load_checkpoint` and `init_from` passed over the run of a skipped round, and gave last night's model | Right |
+| After a resize, an attribute, dict, tuple, array or all-reduced count from above the batch loop kept the old size's value | Right |
+| `lr *= 0.5; rate = lr * gang.size` was refused as depending on the model | Goes on |
+| A resume was stopped if `fn` imported an edited module inside itself | Goes on, with a warning |
+| Writes in place were refused in a loop over an inbox or `range(start, 3)`, or after a printed count | Go on |
+
+The everyday load gained the doublings, a named run for each region, and trainers that depend on sets and write files.
+
+## The second check of 0.3.0
+
+Everything ran again on 38f9d81, after those fixes. [Promises](../docs/promises.md#running-the-long-checks) has the figures. Both
+loads held every check, on one host and on six machines. The first check's 24 programs that start again each ran clean and with
+up to four points of death, 92 deaths in all. Of them, 22 always gave the clean answer, and the other two were refused as documented.
+
+**A wrong refusal.** In seed 13 of `--resizes`, a node is lost for good. The gang went on with 6 of its 7 workers, refused that size,
+and waited for a seventh until the test gave up. The refusal said that a module's constant was computed from the size and from
+`randbelow`. The function only reads that constant. No fault is needed: this set-up code, resumed with another size, is refused too.
+
+```python fragment
+token = 1 + secrets.randbelow(LIMIT - 1)
+sent = np.zeros(2 * gang.size)
+sent[gang.rank] = token
+```
+
+The other 15 seeds passed. A gang that refuses a smaller size waits for its full one, so a seed whose nodes all return can pass
+without ever training at another size. The summary counts the refused generation as a change of size.
+
+**Moves on real machines.** In earlier rounds no gang there had tried a move. The likely cause is the load. Its long runs have two
+members, which are placed on one node, so a network delay does not slow their all-reduce, and no round had slowed a processor.
+In this round such runs also lasted only about 10 s. So a trainer of four members and 3,004 steps was added for the round, and
+14 busy loops were started three times on the machine of its last rank.
+
+| Busy loops began | What happened |
+|---|---|
+| With 5 s left | A step went from 8.0 to 13.0 ms. The gang moved within 4 s, to 6.4 ms a step, and ended with the clean run's bits |
+| With 15 s left, on a machine with one member | Its pace fell by under 5%, and it stayed |
+| With 1 s left | It ended first |
+
+Both network delays fell on machines that held no member of it, so a move away from a distant machine was not tried.
+
+**Changed tests.** The tests of moves skipped wherever the kernel rejected the guard's own seccomp filter. With the filter's last
+instruction removed, a test of the guard skipped instead of failing. The probe now installs a filter of its own that allows every
+call, and the same defect fails that test. Each other change to a fault test in these two checks had a second reading, and is as strict as before.
