@@ -134,7 +134,8 @@ sent = np.zeros(2 * gang.size)
 sent[gang.rank] = token
 ```
 
-The other 15 seeds passed. A gang that refuses a smaller size waits for its full one, so a seed whose nodes all return can pass
+The comparison took the word `<globals>` in a value's path for its variable, so every module-level value seemed to be built by every
+item assignment. It now takes the name after that word. The other 15 seeds passed. A gang that refuses a smaller size waits for its full one, so a seed whose nodes all return can pass
 without ever training at another size. The summary counts the refused generation as a change of size.
 
 **Moves on real machines.** In earlier rounds no gang there had tried a move. The likely cause is the load. Its long runs have two

@@ -56,7 +56,7 @@ class Causes:
 
     def needs_renewal(self, name: str, differs: bool) -> bool:
         """Not if the cause is state that has moved. Refuses if it may be both that and the size."""
-        variable, *keys = name.split(".")[1:]
+        variable, *keys = name.partition(".")[2].rpartition("<globals>.")[2].split(".")
         origins = self._origins(variable, keys)
         is_vague = origins is None or variable in self._passed or (variable in self._old and not keys)
         if is_vague and not differs:
@@ -78,7 +78,8 @@ class Causes:
         of = self._traced.of
         if not keys:
             return of.get(variable)
-        is_whole = variable not in self._old and variable not in of.get("", ())  # No call has changed it.
+        # The epoch has made it, and no call has changed it.
+        is_whole = variable in of and variable not in self._old and variable not in of.get("", ())
         assigned = of.get(variable, set()) if is_whole else set()
         targets = [name for name in of if any(name.endswith((f".{key}", f"[{key}]")) for key in keys)]
         assigned = assigned.union(*(of[name] for name in targets))
