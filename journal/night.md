@@ -176,3 +176,23 @@ With the variable unset, NumPy chooses its SkylakeX kernel, and the matrix produ
 
 This is the machines' setting and no gain of ours: 0.2.0 profits too. Drumline does not override it, since an operator may have set it to get equal bits
 from unequal processors. Comparisons between releases keep the image as it is. Aligning arrays to cache lines made no clear difference with either kernel.
+
+## The last runs, and what they could not show
+
+The final code ran on 48 fresh machines with the kernel set free. We hoped for about 9 ms, and [got 16](../docs/machines.md#in-a-slow-spell), with a first step after
+65 to 71 s in place of 41 to 47. The shuffle had changed since the earlier rounds, so this could have been a regression.
+
+| Check | Earlier code (2be1250) | Final code |
+|---|---|---|
+| Four machines with the same logs for each as in `night`, preprocessing only, in turn | 45.3 and 44.1 s | 42.1 and 42.4 s |
+| The same machines on the terabyte's splits of 110 MB, for 25 s | 15.0 M rows/s | 16.5 M rows/s |
+| That for each core | 0.47 M | 0.52 M |
+| For each core of the 48 machines | | 0.16 to 0.21 M |
+
+So the code had not become slower for a machine. We take it that the hosts were short of cores, but a cost that shows only among 48 machines is not ruled out:
+the earlier code was not run on those. With a sixteenth of the logs, the same gang took 12.1 ms with rows and 11.9 without, of which the last member's
+arithmetic was 3.9 and its wait for the sum 5.4. Why the full size took 4 ms more was not profiled. The faster kernel did shorten the slowest arithmetic from
+about 5.8 ms to 3.9, and the network took it back.
+
+Two mistakes cost runs. We gave the three-epoch run a time limit from the earlier pace, and it struck during the final checkpoint, so that run was never checked. And the
+repeat of `machines` was sized for a step of 6 ms. It took 8 to 18, and the machines' budget ended before the run did, with 0.2.0 not yet started.
