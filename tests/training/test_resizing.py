@@ -304,18 +304,21 @@ def test_an_edited_constant_reaches_the_function_that_runs_the_saved_epoch():
 
 
 def test_a_modules_constant_is_not_blamed_for_an_item_that_set_up_code_assigns():
-    def fit(gang):
-        token = secrets.randbelow(ROWS)
-        sent = np.zeros(gang.size)
-        sent[gang.rank] = token
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                stop_once_saved(gang, "token", 3)
-                width = gang.all_reduce(sent).size
-        return width
+    def make(stop):
+        def fit(gang):
+            token = secrets.randbelow(ROWS)
+            sent = np.zeros(gang.size)
+            sent[gang.rank] = token
+            for epoch in gang.epochs(1):
+                for _ in epoch.batches(10):
+                    stop_once_saved(gang, "token", stop)
+                    width = gang.all_reduce(sent).size
+            return width
 
-    stopped(fit, "token", 2)
-    assert train(fit, "token", 3, resume=True).values == [3] * 3
+        return fit
+
+    stopped(make(3), "token", 2)
+    assert train(make(None), "token", 3, resume=True).values == [3] * 3
 
 
 def test_a_value_of_both_the_size_and_the_epochs_start_is_refused():
