@@ -1,6 +1,6 @@
 # Figures of earlier releases, and what they taught
 
-The manual keeps one current table for each subject. These are the runs that it held for 0.1.0 and 0.2.0, and that say
+The manual keeps one current table for each subject. These are the runs that it held earlier, and that say
 something which a single table cannot.
 
 - A ratio to a peer belongs to one machine on one day. The same code was 3.9 times as fast as Ray on one virtual machine and 2.5
@@ -32,6 +32,26 @@ That is **2.2x Spark and 2.5x Ray, short of both targets**, and the MPI script f
 in all-reduces here, against over 100 s above, so the lead depends on what gloo costs on the machine. Of Drumline's step, 41% was in
 the all-reduce, which includes waiting for the slowest core, and 4% in making batches.
 
+### All-reduce and tasks beside the peers
+
+The table gives milliseconds for a float32 sum, from three rounds, with the worst round's median in brackets. 64 ranks share the 32 cores.
+
+| Ranks | Size | Drumline | p99 | MPICH over TCP | p99 | gloo | p99 |
+|---|---|---|---|---|---|---|---|
+| 16 | 42 KB | 0.175 (0.191) | 0.442 | 0.405 (0.418) | 0.823 | 15 (16.1) | 28.7 |
+| 16 | 1 MB | 1.72 (1.8) | 2.65 | 2.28 (2.29) | 2.98 | 25.7 (25.9) | 34.9 |
+| 16 | 16 MB | 32.9 (35.9) | 36.1 | 47.3 (48.9) | 52.6 | 46.2 (49.7) | 52.1 |
+| 11 | 42 KB | 0.15 (0.188) | 0.352 | 0.352 (0.368) | 0.546 | 8.23 (9.02) | 18.4 |
+| 11 | 1 MB | 2.04 (2.1) | 2.61 | 2.48 (2.64) | 3.9 | 11.3 (12.1) | 20.9 |
+| 11 | 16 MB | 32.1 (35.1) | 36.1 | 47.8 (50.9) | 55.1 | 35.4 (36) | 40.3 |
+| 64 | 42 KB | 1.98 (3.39) | 4.2 | 3.34 (3.97) | 7.63 | not run | |
+| 64 | 1 MB | 9.08 (9.75) | 15 | 10.5 (11.2) | 19.7 | not run | |
+| 64 | 16 MB | 139 (142) | 150 | 169 (175) | 205 | not run | |
+
+With 16 ranks that is 2.3 times MPICH's speed at 42 KB (2.1 in the worst round), and 1.3 and 1.4 times the better peer's at 1 MB and 16 MB.
+
+Tasks ran at 8.4 times Ray's rate one at a time and 9.3 times in bulk, and actor calls at 3.9 and 17 times. The worst rounds gave 7.5, 9.0, 3.2 and 14.
+
 ## Version 0.2.0 beside the first release
 
 Release 0.2.0 changed how rows are read, for the sake of real networks.
@@ -48,6 +68,46 @@ Times are medians, with the range in brackets. A ratio is new over old: the geom
 | `tight` | 3 | `3114938` | 28 | 13.4 (11.5-17.3) | 13.5 (11.9-17.4) | 1.01 (0.99-1.03) | 1.00 (0.98-1.03) | 1.02 (0.99-1.05) |
 
 No difference is larger than the noise, but a loss of a few percent is not ruled out.
+
+## One host during 0.3.0
+
+Commit 2559dd3 ran in turn with 0.2.0 and the MPI script, on logs that gave 16.0 M rows.
+[`one-host-2559dd3.jsonl`](../benchmarks/results/one-host-2559dd3.jsonl) has the runs.
+
+| | 2559dd3 | 0.2.0 | MPI script |
+|---|---|---|---|
+| `host`, s | 48.6, 50.8, 51.0 | 55.5, 52.7, 50.7 | 48.4, 45.9 |
+| With a slow machine, s | 53.1, 56.3, 64.4 | | |
+| Preprocessing, s | 2.70, 2.61, 2.66 | 3.31, 3.18, 3.08 | 3.00, 3.06 |
+| `tight`, 6 epochs, s | 18.2, 17.9, 17.3 | 17.1, 19.0, 17.9 | |
+| `rough`, 6 epochs, s | 37.7 | 37.3 | |
+| All-reduce of 42 KB, 1 MB and 16 MB, ms | 0.161, 1.58, 30.3 | 0.157, 1.85, 32.1 | |
+| Tasks a second, one at a time and in bulk | 2,440 and 52,600 | 2,410 and 45,500 | |
+| Actor calls a second, the same | 2,900 and 52,200 | 2,790 and 49,800 | |
+
+`tight` took 0.96 times as long as `host` at 6 epochs, against a target of 1.25. The gang with a slow machine was back at its pace after 7.2 s,
+and 11.0 s at worst. In that worst run the step already took 1.38 ms before the fault.
+
+The job took 1.08 times the MPI script's time here, and 1.01 times at beafbb8, where single rounds went from 0.96 to 1.37. Alternating runs of a
+minute each does not cancel a drift that is as quick as the runs.
+
+### Before and after the refactoring
+
+Commits 2be1250 and beafbb8 ran in turn for three rounds, to check that the refactoring between them cost at most 3%. The runs do not show that.
+[`one-host.jsonl`](../benchmarks/results/one-host.jsonl) has them.
+
+| | 2be1250 | beafbb8 | Ratio of medians |
+|---|---|---|---|
+| All-reduce of 42 KB, ms | 0.177, 0.183, 0.175 | 0.187, 0.183, 0.174 | 1.04 |
+| 1 MB | 1.85, 1.88, 1.82 | 1.78, 1.80, 1.90 | 0.97 |
+| 16 MB | 33.9, 32.6, 31.2 | 33.4, 39.7, 34.9 | 1.07 |
+| Tasks a second, one at a time | 2,570, 2,660, 2,510 | 2,260, 2,350, 2,310 | **0.90** |
+| 2,000 at once | 59,000, 65,700, 64,800 | 44,000, 57,800, 51,600 | **0.80** |
+| Actor calls a second, one at a time | 2,790, 3,310, 2,740 | 2,670, 2,580, 2,970 | 0.96 |
+| 2,000 at once | 61,900, 69,300, 50,400 | 49,200, 61,200, 53,200 | 0.86 |
+
+Only the two rows of tasks were worse in every round, and their cause was not found. On a cluster of two nodes the driver used less CPU for
+a task than before, 13 µs against 15 in bulk, and its main thread made the same 19 function calls.
 
 ## Real machines, 0.2.0
 
