@@ -108,6 +108,7 @@ Commits 2be1250 and beafbb8 ran in turn for three rounds, to check that the refa
 
 Only the two rows of tasks were worse in every round, and their cause was not found. On a cluster of two nodes the driver used less CPU for
 a task than before, 13 µs against 15 in bulk, and its main thread made the same 19 function calls.
+Four more runs on a host with other work settled nothing: the bulk rate of 2be1250 alone went from 47,000 to 91,000.
 
 ## Real machines, 0.2.0
 
