@@ -54,3 +54,12 @@ The salt is a column of two bytes, because a second pass must put a row within t
 `unique(keep="none")` shuffled all rows of a hot key to one task. Its maps now keep each key's first and last row. `sort` breaks ties by
 row number, and an as-of join cuts its sorted rows anywhere, so neither has such a task. A hot key's median, `n_unique` or `skew` still ends
 [in one task](hot-keys.md), and kept about 2.3 of 4 cores busy.
+
+## A cold start hid the growth
+
+`growth.py` timed its first size on a new cluster. That took 1.9 to 3.7 s, where the same queries take 0.2 to 2.3 s warm, so nearly every ratio
+looked to be within the target of 12. With a warm-up, [seven cases miss it](../docs/datasets.md#growth) for ten times the rows in both of two runs. The cause is not isolated.
+The first size may gain from fitting in the stores and in the memory that executors keep.
+
+One earlier run of the benchmark timed out, and I looked for a hang. Polars' reference and the chain of 100 joins both grow linearly, and every case ended in
+two full runs. Each of eight parts took up to 100 s, so for all cases in turn a limit of a few minutes is the likely cause.
