@@ -88,7 +88,7 @@ host, three runs took [1.09, 1.11 and 1.26 times the clean run](earlier-figures.
 A later pair took [1.18 times](../docs/performance.md#a-slow-machine).
 
 With nothing wrong, 70 s on the 32 machines had no trial. Nor had 19 minutes of four members on the busy host, which cost
-eight probes. A whole hour has run only against the state machine.
+eight probes.
 
 Forty runs of `random_runs --moves` met 65 faults, 43 of them in mid-move, and broke no promise. Nor did 4,000 seeds of the
 simulator, with over 10,000 moves at the controller.
@@ -106,3 +106,24 @@ A second reading found two ways in which the filter could fail a run that had mo
 `ENOSYS`, which counted as the function's own error. The member now keeps the listener open, so such a call waits, and the kernel kills the
 member when the supervisor's pipe closes. And a handled signal ends the wait for the supervisor with `EINTR`, which Python's `os.rename`
 raises: 132 of 5,000 renames failed under a timer of 1 ms. `SA_RESTART` would avoid that but break timeouts by `SIGALRM`, so a gang that handles a recurring signal stays.
+
+## An hour with no fault
+
+Eight members of the nightly model ran for 3,628 s and a million steps, on four of six shared machines of 2 cores. We slowed nothing, but the
+machines were not steady: the step drifted between 2.3 and 6 ms. There were four trials, and each became a move. The figures are mean steps, in ms.
+
+| Blamed | A minute before | The last 4 s | The minute after | Five minutes after | Training stood still, s |
+|---|---|---|---|---|---|
+| One node 2.7 ms farther | 4.2 | 5.9 | 4.7 | 4.7 | About 1.2 |
+| Two nodes 1.8 and 1.9 times slower | 4.4 | 4.7 | 3.3 | 3.3 | 0.9 |
+| One node 1.8 times slower and 4.8 ms farther | 2.6 | 4.8 | 3.4 | 3.5 | 0.3 |
+| One node 4.1 ms farther | 4.3 | 4.9 | 4.1 | 4.3 | 1.5 |
+
+The pauses took a thousandth of the hour, and the gang did not flap. **But only the second move is sure to have paid.** The others answered a spell of a few seconds.
+They paid if it went on, and we cannot see what the old machines did next. After the third, the step stayed a third longer than it had been before the spell.
+
+A trial is judged against the slow pace, and not against the usual one, so a gang can settle for machines that are worse than its old ones will be again. Waiting 5 s
+in place of 2 would pass over more such spells. It would also lengthen a run with a really slow machine, which already misses its target, so we did not try it.
+
+One move in a run of 64 members on 32 machines was followed by steps of 18 ms, against 14.7 before it. The whole cluster was slowing at the time. Its second trial
+took twice as long as its first, and only a first trial's pace is judged. Judging both is the next thing to try.
