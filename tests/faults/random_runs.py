@@ -42,7 +42,7 @@ class Outcome:
     problems: dict[str, list[str]] = field(default_factory=dict)
     faults: list[tuple[str, str]] = field(default_factory=list)  # What landed, and in which phase.
     generations: int = 0
-    sizes: list[int] = field(default_factory=list)  # Of each generation, if the gang may be resized.
+    sizes: list[int] = field(default_factory=list)  # Of each generation that took a step, with `RESIZING`.
     longest_stall_s: float = 0  # From a step, fault or cure to the next step.
     spilled: bool = False
     seconds: float = 0
@@ -85,7 +85,8 @@ def _count(record, cured_at, job, outcome):
         if (phase := _phase(record, job, fault)) != TOO_LATE:
             outcome.faults.append((f"{fault.kind}: {fault.target}", phase))
     outcome.generations = len({began.generation for began in record[Began]})
-    outcome.sizes = [began.size for began in record[Began] if began.size and not began.rank]
+    stepped = {entry.generation for entry in record[Stepped]}  # One that refuses its size begins too.
+    outcome.sizes = [b.size for b in record[Began] if b.size and not b.rank and b.generation in stepped]
     outcome.spilled = any(any(sample.spilled_bytes.values()) for sample in record[Sampled])
     steps = {entry.at for entry in record[Stepped] + record[Trained][:1]}
     times = sorted([*steps, *cured_at, *(entry.at for entry in record[Called][:1] + record[Injected])])
@@ -150,7 +151,7 @@ def _summarise(outcomes, schedules, seconds):
     print(f"{len(faults)} of {sum(len(s.faults) for s in schedules)} faults landed while the job ran.")
     print(f"{sum(outcome.generations for outcome in outcomes)} generations began.")
     if resized := [outcome.seed for outcome in outcomes if len(set(outcome.sizes)) > 1]:
-        print(f"The gang changed size in {len(resized)} seeds: {sorted(resized)}")
+        print(f"The gang took steps at more than one size in {len(resized)} seeds: {sorted(resized)}")
     print(f"The longest stall was {max(outcome.longest_stall_s for outcome in outcomes):.1f} s.")
     print(
         f"{len(outcomes) - len(failed)} of {len(outcomes)} seeds passed in {seconds:.0f} s. Failed: {failed}"
