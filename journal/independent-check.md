@@ -120,7 +120,7 @@ The everyday load gained the doublings, a named run for each region, and trainer
 
 ## The second check of 0.3.0
 
-Everything ran again on 38f9d81, after those fixes. [Promises](../docs/promises.md#running-the-long-checks) has the figures. Both
+Everything ran again on 38f9d81, after those fixes. [Promises](../docs/promises.md#running-the-long-checks) has the figures of the six machines. Both
 loads held every check, on one host and on six machines. The first check's 24 programs that start again each ran clean and with
 up to four points of death, 92 deaths in all. Of them, 22 always gave the clean answer, and the other two were refused as documented.
 
@@ -136,7 +136,7 @@ sent[gang.rank] = token
 
 The comparison took the word `<globals>` in a value's path for its variable, so every module-level value seemed to be built by every
 item assignment. It now takes the name after that word. The other 15 seeds passed. A gang that refuses a smaller size waits for its full one, so a seed whose nodes all return can pass
-without ever training at another size. The summary counts the refused generation as a change of size.
+without ever training at another size. The summary counted the refused generation as a change of size.
 
 **Moves on real machines.** In earlier rounds no gang there had tried a move. The likely cause is the load. Its long runs have two
 members, which are placed on one node, so a network delay does not slow their all-reduce, and no round had slowed a processor.
@@ -154,3 +154,9 @@ Both network delays fell on machines that held no member of it, so a move away f
 **Changed tests.** The tests of moves skipped wherever the kernel rejected the guard's own seccomp filter. With the filter's last
 instruction removed, a test of the guard skipped instead of failing. The probe now installs a filter of its own that allows every
 call, and the same defect fails that test. Each other change to a fault test in these two checks had a second reading, and is as strict as before.
+
+## The third check of 0.3.0
+
+Three fixes followed, to a join's pairs, a hot key's modes and that refusal, so the checks on one host ran once more on 62c8cc4, apart from the generated loops.
+All 232 random-fault runs, 100,000 simulated seeds and both loads passed at the first try; [Promises](../docs/promises.md#running-the-long-checks) has the figures.
+The summary of `--resizes` now counts only sizes at which steps were taken: 7 of its 16 seeds trained at more than one, and seed 13 was among them.
