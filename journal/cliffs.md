@@ -80,3 +80,14 @@ The semi join's 17.7 times was a change of plan. The small size broadcast a bitm
 because the planner assumed that every frame has keys from the whole range. Where that guess fails and the merged bitmap would be
 under 8 MiB, it now packs a sample and weighs the words. The next run gave 5.0 times. Keys that span more than 33 million values still
 get the shuffle, which is linear too, at a higher price for each row.
+
+With the cold start taken out of the first size, seven cases miss 12 times for rows. We then tested the guess about spilling, in single runs on a busy host.
+
+| CPU time for ten times the rows | Null left join | As-of join | `unique(keep="none")` |
+|---|---|---|---|
+| From 3 million rows, with 64 MB stores | 16.7 | 15.8 | 16.9 |
+| The same with 2 GB stores | 15.6 | 14.2 | 23.3 |
+| From 15 million rows of two columns, with 64 MB stores | 14.8 | | 13.8 |
+
+**Spilling is not the cause.** Nor is the growth quadratic, or the ratio would rise with the first size. Something costs about half as much again for each row
+with every tenfold step. Shuffle pieces, which grow more numerous and smaller, are the next suspect. We have no profile of that.

@@ -67,7 +67,7 @@ to them, so its first resize was refused. They are now known by their memory.
 - 6 million rows of 72 bytes, read once through three stores of 64 MB, went from 4 workers and 512 rows to 3 and 700, and then to 5
   and 300. The count and two sums of the ids were exact. Both examples went on at other sizes with their `fit` unchanged, and
   so did a run that 0.2.0 had stopped in mid-epoch.
-- `random_runs --resizes --seeds 0:32 --epochs 3`, run in two halves, passed every seed, with 116 faults. The gang changed size in 18 seeds.
+- `random_runs --resizes --seeds 0:32 --epochs 3`, run in two halves, passed every seed, with 116 faults. A generation of another size began in 18 seeds, though that count includes any that refused its size.
 - The simulator's resizing cluster passed seeds 0 to 1,233.
 - A step gained one test and one addition. An empty step's median CPU time, in eight alternating runs on a crowded host, fell in two
   groups: 4.41 to 4.53 and 6.57 to 7.23 µs before, and 4.53 to 4.59 and 6.23 to 6.96 µs after.
