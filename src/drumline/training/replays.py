@@ -24,9 +24,8 @@ class StoredSummaries(msgspec.Struct, frozen=True):
     code: str | None  # A digest of the function and the validation rows.
     workers: int
     summaries: list[StepSummary]
-    modules: dict[
-        str, str
-    ] = {}  # Digests of the user's modules that workers imported, which `code` may miss.
+    # Digests of the user's modules that workers imported, which `code` may miss.
+    modules: dict[str, str] = {}
 
     def encode(self) -> bytes:
         return bytes([VERSION]) + zlib.compress(msgspec.msgpack.encode(self), 1)  # The ranks mostly agree.

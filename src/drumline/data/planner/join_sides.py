@@ -149,7 +149,7 @@ class SideReducer:
 
     def _may_use_key_set(self, flows: list[Flow]) -> bool:
         spec, right = self.spec, flows[RIGHT]
-        if spec.how not in ("semi", "anti") or spec.nulls_equal or right.estimated_bytes <= sizes.BLOCK_BYTES:
+        if spec.makes_pairs or spec.nulls_equal or right.estimated_bytes <= sizes.BLOCK_BYTES:
             return False
         types = [
             (flow.schema or pl.Schema()).get(key)

@@ -133,7 +133,7 @@ class JoinPlanner:
         note = skewed_joins.NoteCuts(join, planner.choose("pair bytes", sizes.PAIR_BYTES))
         counting = planner.reread(stored, "to cut").then(None, note, needs)
         stage = await planner.run("cuts", counting, blocks.count_rows, "count pairs")
-        notes = (part.layout for output in stage.outputs if output for part in output.parts)
+        notes = (part.layout for part in stage.parts)
         ends = itertools.accumulate((int(rows) for note in notes for rows in note.split()), initial=0)
         return stored.between(list(itertools.pairwise(ends)))
 
@@ -157,7 +157,7 @@ def _for_shuffle(spec: joins.JoinSpec, side: int, flow: Flow) -> Flow:
         flow = flow.then(None, steps.DropNullKeys(keys))
     if not spec.nulls_equal and spec.how == "full":
         flow = flow.then(None, exchange.SaltNullKeys(keys))
-    if side == RIGHT and spec.how in ("semi", "anti"):
+    if side == RIGHT and not spec.makes_pairs:
         distinct = partial(pl.LazyFrame.unique, subset=keys, keep="first", maintain_order=True)
         shrink = steps.Fused((steps.Operation("join", distinct),))
         flow = flow.then(None, groups.Combine(keys, shrink, steps.Fused(())))

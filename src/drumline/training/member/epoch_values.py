@@ -50,10 +50,8 @@ class EpochValues:
 
     def _renew(self) -> None:
         carrier, variables = self._carrier, self._carrier.live_variables()
-        leaves, first = (
-            leaves_of(variables, {}, is_brief=True),
-            set(np.frombuffer(carrier.marks, "<u8").tolist()),
-        )
+        leaves = leaves_of(variables, {}, is_brief=True)
+        first = set(np.frombuffer(carrier.marks, "<u8").tolist())
         marks = marks_of(leaves)
         causes = Causes(self._tracker, {name: leaves[name] for name in marks if marks[name] not in first})
         renewed = [
