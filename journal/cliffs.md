@@ -36,8 +36,8 @@ have needed no copy, but stays quadratic. Partial sums still go by the original 
 `skew` of a hot key took a node from 242 to 800 MB for ten times the rows. Inner aggregates are now computed first and put
 in as constants, and moments are written in those terms, which gives 206 and 241 MB. That also covers
 `(x - x.mean()).abs().mean()`. Of 31 such aggregates of mixed types, 30 matched Polars. The skew of values near 10⁹ with a
-spread of 1 differed by 5 × 10⁻⁷, about the rounding of their mean. `rank` and the like still hold the key's values, and `mode`
-[no longer does](executor-memory.md#two-allocators-and-frames-that-nobody-needed).
+spread of 1 differed by 5 × 10⁻⁷, about the rounding of their mean. `mode` and `rank` held the key's values then, and
+[no longer do](executor-memory.md#ranks-inside-agg).
 
 ## Broadcast joins
 

@@ -129,7 +129,7 @@ were equal. These are medians of three, in seconds, with the worst in brackets.
 - Queries that Polars ends in a few dozen milliseconds. Query 2 is a chain of about ten stages, and each costs 3 to 5 ms however small.
   Storing and broadcasting a one-task side could be one stage.
 - A shuffle's rows are copied into one chunk, into bucket order, into pieces and into the store. Kept blocks now skip the third of those.
-- An executor that has grown by 96 MB trims its heap, and then faults the pages in again. Without trimming, a large join took 17% less CPU
+- An executor that has grown past its limit (96 MB then) trims its heap, and then faults the pages in again. Without trimming, a large join took 17% less CPU
   time, and executors held 190 MB instead of 145. Promise 5 wins.
 - A later profile of executors found nothing large that is ours. Over 14 queries, testing keys took 8% of the samples, building indexes 6%, and
   digests and footers 2.5% each. In queries 2 and 11, the first stage began after 22 and 29 ms of planning, and the scan of `partsupp` took

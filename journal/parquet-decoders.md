@@ -15,7 +15,7 @@ reference either: it clamps far INT96 times to 2262, reads no rows if the footer
 These were compared by reasoning. The property test holds each route to the rows that were written, not to another
 decoder. It runs 120 seeds; 1,180 more passed once on the three local routes. Files from DuckDB, pandas and PyArrow with
 unusual types then found what the generator could not: Polars renames a column called `""` when it takes an Arrow table,
-and both routes turn the time 24:00:00 into null. The first is fixed. The second is refused where the file's statistics show it.
+and both routes turn the time 24:00:00 into null. The first is fixed. The second is now refused.
 
 ## INT96
 
