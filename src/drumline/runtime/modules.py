@@ -6,9 +6,7 @@ So nothing is scanned or bundled, and lazy imports need no special care.
 import contextlib
 import linecache
 import os
-import site
 import sys
-import sysconfig
 import time
 from collections.abc import Callable, Iterator, Sequence
 from importlib.abc import MetaPathFinder
@@ -21,12 +19,8 @@ import xxhash
 
 from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime.messages import Environment, FindModule, Module
+from drumline.runtime.ownership import PYTHONS_FOLDERS, is_installed
 from drumline.runtime.session_calls import session_sockets
-
-INSTALLED_FOLDERS = tuple(
-    os.path.join(folder, "")
-    for folder in (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
-)
 
 
 class ModuleLibrary(MetaPathFinder):
@@ -36,7 +30,7 @@ class ModuleLibrary(MetaPathFinder):
         self._on_reload = on_reload
         # A program that is itself installed, as the demo is, still owns the modules beside it.
         beside = os.path.join(sys.path[0], "")
-        is_inside = beside.startswith(INSTALLED_FOLDERS) and beside not in INSTALLED_FOLDERS
+        is_inside = is_installed(beside) and beside not in PYTHONS_FOLDERS
         self._installed_program = (beside,) if is_inside else ()
         self._modules: dict[str, Module] = {}
         self.served: dict[str, str] = {}  # A digest of each module that a worker has imported.
@@ -105,7 +99,7 @@ class ModuleLibrary(MetaPathFinder):
         return path.endswith(".py") and not self._is_installed(path)
 
     def _is_installed(self, path: str) -> bool:
-        return path.startswith(INSTALLED_FOLDERS) and not path.startswith(self._installed_program)
+        return is_installed(path) and not path.startswith(self._installed_program)
 
     def _read(self, name: str) -> Module | None:
         if name in sys.modules:

@@ -11,7 +11,8 @@ from itertools import takewhile
 from types import FrameType, FunctionType
 from typing import Any
 
-from drumline.data.logical.code_forms import READS_GLOBAL, is_library, names_in, names_used, nodes_around
+from drumline.data.logical.code_forms import READS_GLOBAL, names_in, names_used, nodes_around
+from drumline.runtime.ownership import is_users
 
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
 _REFERENCES = ast.Name, ast.Attribute, ast.Subscript
@@ -39,7 +40,7 @@ def call_sites() -> list["CallSite"]:
     """Outermost first. Of a recursion only the last level is left, since its depth starts again at 0."""
     sites: list[CallSite] = []
     for frame, _ in reversed(list(traceback.walk_stack(sys._getframe()))):
-        if is_library(frame.f_globals.get("__name__")):
+        if not is_users(frame.f_globals.get("__name__")):
             continue
         site = CallSite(frame, sites[-1] if sites else None)
         same = [depth for depth, each in enumerate(sites) if each.function is site.function]
@@ -176,7 +177,7 @@ class CallSite:
             return True
         called = self.value_of(node.func)
         called = called.func if isinstance(called, functools.partial) else called
-        return not is_library(getattr(called, "__module__", None) or "builtins")
+        return is_users(getattr(called, "__module__", None) or "builtins")
 
     def _names_reached(self, node: ast.AST) -> set[str]:
         """The functions that some code calls, directly or through the user's other functions."""

@@ -10,24 +10,12 @@ from functools import lru_cache
 from itertools import islice
 from typing import Any
 
-from drumline.runtime.modules import INSTALLED_FOLDERS
 from drumline.runtime.origins import nested_code
 
 READS_GLOBAL, READS_ATTRIBUTE = ("LOAD_GLOBAL", "LOAD_NAME"), ("LOAD_ATTR", "LOAD_METHOD")
 # What does not change a result. Decorators have been applied, and are described as values.
 _IGNORED_FIELDS = {"annotation", "returns", "type_comment", "type_params", "kind", "ctx", "decorator_list"}
 _Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
-
-
-def is_library(module_name: str | None) -> bool:
-    """Whether a module is Python's, Drumline's or an installed package's, and so not the user's own."""
-    if module_name is None or module_name == "__main__":
-        return False
-    if module_name.partition(".")[0] == "drumline":
-        return True
-    if (path := getattr(sys.modules.get(module_name), "__file__", None)) is None:
-        return module_name.partition(".")[0] in sys.stdlib_module_names
-    return bool(path.startswith(INSTALLED_FOLDERS))
 
 
 def code_form(function: types.FunctionType) -> Any:

@@ -26,11 +26,11 @@ from drumline.data.logical.code_forms import (
     READS_GLOBAL,
     assignments,
     code_form,
-    is_library,
     names_used,
 )
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
+from drumline.runtime.ownership import is_users
 from drumline.runtime.tasks.remote import ActorClass, RemoteFunction
 
 _PICKLE_START = b"\x80\x05"
@@ -126,7 +126,7 @@ class Digester:
 
     def _code(self, value: Any) -> tuple[Any, ...] | None:
         if isinstance(value, types.ModuleType):
-            return "module", value.__name__ if is_library(value.__name__) else None
+            return "module", value.__name__ if _counts_by_name(value.__name__) else None
         if isinstance(value, RemoteFunction | ActorClass):
             return "remote", value._code.target
         if isinstance(value, types.MethodType):
@@ -142,14 +142,14 @@ class Digester:
         if isinstance(value, types.FunctionType):
             return "function", *self._function(value)
         if isinstance(value, type):
-            if is_library(value.__module__):
+            if _counts_by_name(value.__module__):
                 return "class", _public_name(value.__module__, value.__qualname__)
             return "class", value.__bases__, dict(_class_content(value))
         return None
 
     def _function(self, function: types.FunctionType) -> Iterator[Any]:
         code, module = function.__code__, function.__globals__.get("__name__")
-        if is_library(module):
+        if _counts_by_name(module):
             yield _public_name(module or "", code.co_qualname)
             if not _is_sent(function):
                 return
@@ -172,6 +172,13 @@ class Digester:
             return "global", _public_name(getattr(value, "__module__", None) or "", parts)
         build, arguments, state, items, entries = (*parts, None, None, None)[:5]
         return "object", kind, build, arguments, state, list(items or ()), list(entries or ())
+
+
+def _counts_by_name(module: str | None) -> bool:
+    """A library's code does. Stored fingerprints describe those of its modules that have no file in full."""
+    package = (module or "").partition(".")[0]
+    has_file = getattr(sys.modules.get(module or ""), "__file__", None) is not None
+    return not is_users(module) and (has_file or package == "drumline" or package in sys.stdlib_module_names)
 
 
 def _public_name(module: str, name: str) -> str:
@@ -202,7 +209,7 @@ def _globals(function: types.FunctionType) -> Iterator[tuple[str, Any]]:
         yield name, value if is_sent else _imported(namespace, name, set())
         modules = [(name, value)]
         for path, module in modules:
-            if isinstance(module, types.ModuleType) and not is_library(module.__name__):
+            if isinstance(module, types.ModuleType) and not _counts_by_name(module.__name__):
                 for each in sorted(vars(module).keys() & names_used(code, READS_ATTRIBUTE)):
                     yield f"{path}.{each}", _imported(vars(module), each, set())
                     if all(vars(module)[each] is not seen for _, seen in modules):

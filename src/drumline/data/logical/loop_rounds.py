@@ -23,9 +23,10 @@ from msgspec import Struct
 from drumline.data.logical import call_sites as sites
 from drumline.data.logical import clock_readings as clock
 from drumline.data.logical.call_sites import CallSite
-from drumline.data.logical.code_forms import is_library, names_in
+from drumline.data.logical.code_forms import names_in
 from drumline.data.logical.digests import Digester
 from drumline.runtime.origins import Origins
+from drumline.runtime.ownership import is_users
 
 _NAMES = str, bytes, dt.date, os.PathLike
 _COLLECTIONS = list, tuple, deque, Set, Mapping
@@ -85,7 +86,7 @@ class Round(Struct, frozen=True):
 
 def current_round() -> Round:
     iterations, stack = _iterations(), sites.call_sites()
-    origins = Origins([site.frame for site in stack], lambda module: not is_library(module), ["self"])
+    origins = Origins([site.frame for site in stack], is_users, ["self"])
     unsteady = {name for name, read in origins.of.items() if _UNSTEADY & {each.lstrip(".") for each in read}}
     unsteady.discard("self")  # Its attributes have origins of their own.
     loops = [
@@ -254,7 +255,7 @@ def _names_of(text: str) -> set[str]:
 
 def _parts(value: Any) -> list[Any]:
     """The items or attributes of a record, or else the value itself."""
-    if not isinstance(value, (*_NAMES, *_COLLECTIONS)) and not is_library(type(value).__module__):
+    if not isinstance(value, (*_NAMES, *_COLLECTIONS)) and is_users(type(value).__module__):
         value = getattr(value, "__dict__", None) or value
     parts = list(value) if isinstance(value, _COLLECTIONS) else [value]
     parts = list(value.values()) if isinstance(value, Mapping) else parts
@@ -276,7 +277,7 @@ def _plain(value: Any, seen: set[int]) -> Any:
         return [_plain(pair, seen) for pair in list(value.items())]
     if isinstance(value, list | tuple | deque):
         return [_plain(each, seen) for each in list(value)]
-    if is_library(type(value).__module__) and type(value).__name__ not in ("Namespace", "SimpleNamespace"):
+    if not is_users(type(value).__module__) and type(value).__name__ not in ("Namespace", "SimpleNamespace"):
         return None
     return _plain(object.__getstate__(value), seen) or repr(getattr(value, "_value_", None))
 

@@ -7,9 +7,10 @@ from typing import Any, NoReturn
 
 from drumline.errors import ResumeError
 from drumline.runtime.origins import Origins
+from drumline.runtime.ownership import is_users
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import MISSING, is_same, pickle_digest
-from drumline.training.member.carried.kinds import CONTAINERS, NUMBERS, Globals, contents, is_users, kind_of
+from drumline.training.member.carried.kinds import CONTAINERS, NUMBERS, Globals, contents, kind_of
 from drumline.training.member.carried.uneven import Leaf, leaves_of
 from drumline.training.member.tracking import Tracker
 

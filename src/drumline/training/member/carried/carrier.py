@@ -9,6 +9,7 @@ from types import FrameType, GeneratorType
 from typing import Any
 
 from drumline.errors import ResumeError
+from drumline.runtime.ownership import is_users
 from drumline.training.checkpoints.format import Carried, CarriedValue
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried import arrays, frames
@@ -22,7 +23,6 @@ from drumline.training.member.carried.kinds import (
     Globals,
     contents,
     count_as_users,
-    is_users,
     put_back,
 )
 

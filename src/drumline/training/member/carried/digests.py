@@ -7,10 +7,11 @@ from collections.abc import Collection, Iterator, Mapping
 from types import ModuleType
 from typing import Any
 
+from drumline.runtime.ownership import is_users
 from drumline.storage.artifact_client import digest_of
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import MISSING, Baseline, pickle_digest
-from drumline.training.member.carried.kinds import are_plain, behind, contents, is_users, kind_of
+from drumline.training.member.carried.kinds import are_plain, behind, contents, kind_of
 
 # Mappings and objects get a digest for each entry, within these bounds. A clock reading in one entry then
 # does not excuse a difference in another.

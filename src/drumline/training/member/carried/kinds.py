@@ -19,7 +19,7 @@ from typing import Any, Literal
 import numpy as np
 import polars as pl
 
-from drumline.runtime.modules import INSTALLED_FOLDERS
+from drumline.runtime.ownership import adopt, is_users
 from drumline.training.member.carried.bytecode import global_names
 
 Kind = Literal[
@@ -50,7 +50,6 @@ _OF_ONE_PROCESS = frozenset(
     {"reducer", "logger", "_has_rebuilt_buckets", "_lazy_init_ran", "_static_graph_delay_allreduce_enqueued"}
     | {"modules_buffers", "named_module_buffers"}
 )
-_users_packages: set[str] = set()
 
 
 @dataclass(frozen=True, eq=False)
@@ -111,18 +110,8 @@ def _has_plain_memory(array: Any) -> bool:
 def count_as_users(module: str) -> None:
     """The package that runs the training loop is part of the program, even if it is installed."""
     if not is_users(module) and not module.startswith("drumline."):
-        _users_packages.add(module.partition(".")[0])
-        is_users.cache_clear()
+        adopt(module)
         _kind_of_instances.cache_clear()
-
-
-@functools.cache
-def is_users(module: str | None) -> bool:
-    """Say whether a module is part of the program, rather than of Python or of an installed library."""
-    if module == "__main__" or module not in sys.modules or module.partition(".")[0] in _users_packages:
-        return True
-    path = getattr(sys.modules[module], "__file__", None)
-    return bool(path) and not str(path).startswith(INSTALLED_FOLDERS) and module.split(".")[0] != "drumline"
 
 
 def contents(obj: Any, kind: Kind) -> dict[Any, Any]:

@@ -1,0 +1,83 @@
+"""Whose code a module is. The user's travels to workers, counts in fingerprints, and has its state saved.
+
+A module is a library's if Python or an installed distribution put its file there. An editable install puts
+none of its source anywhere, so it is the user's.
+"""
+
+import functools
+import os
+import re
+import site
+import sys
+import sysconfig
+from pathlib import Path
+
+# System package managers install here without leaving a record.
+PYTHONS_FOLDERS = tuple(
+    os.path.join(folder, "")
+    for folder in (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
+)
+# An install has its version in the name. What a build leaves in a source tree has none.
+_METADATA = re.compile(r"([^-]+)-.+\.(?:dist|egg)-info")
+_TOP_LEVEL = re.compile(rb"^\w+(?=[/.\r\n]|$)", re.MULTILINE)
+_adopted: set[str] = set()
+
+
+def is_users(module: str | None) -> bool:
+    """Say whether the module of this name is part of the program. One with no file goes with its package."""
+    name = module or "__main__"
+    package = name.partition(".")[0]
+    if package == "drumline":
+        return False
+    if name == "__main__" or package in _adopted:
+        return True
+    while name:
+        path = getattr(sys.modules.get(name), "__file__", None)
+        # `torch.ops` and its like claim a bare file name.
+        if isinstance(path, str) and (name == package or os.sep in path):
+            return not is_installed(path)
+        name = name.rpartition(".")[0]
+    return package not in sys.stdlib_module_names
+
+
+def adopt(module: str) -> None:
+    """Count a module's package as the user's in this process, though it is installed."""
+    _adopted.add(module.partition(".")[0])
+
+
+@functools.cache
+def is_installed(path: str) -> bool:
+    """Say whether a module's file, or a package's folder, belongs to Python or to a distribution."""
+    if path.startswith(PYTHONS_FOLDERS):
+        return True
+    try:
+        path, roots = os.path.abspath(path), [os.path.join(os.path.abspath(entry), "") for entry in sys.path]
+    except OSError:  # The working folder is gone.
+        roots = [os.path.join(entry, "") for entry in sys.path]
+    below = ((root, path.removeprefix(root)) for root in roots if path.startswith(root))
+    return any(_is_recorded(root, re.split(r"[/.]", rest)[0]) for root, rest in below)
+
+
+@functools.cache
+def _is_recorded(root: str, package: str) -> bool:
+    """Reads one record if the distribution is named like the package. `importlib.metadata` parses all."""
+    named_alike_first = sorted(_distributions(root), key=lambda each: each[0] != package.lower())
+    return any(package in _packages(name, os.path.join(root, folder)) for name, folder in named_alike_first)
+
+
+@functools.cache
+def _distributions(root: str) -> list[tuple[str, str]]:
+    try:
+        return [(found[1].lower(), found[0]) for found in map(_METADATA.fullmatch, os.listdir(root)) if found]
+    except OSError:
+        return []
+
+
+@functools.cache
+def _packages(name: str, metadata: str) -> set[str]:
+    for listing in "RECORD", "top_level.txt":
+        try:
+            return set(map(bytes.decode, set(_TOP_LEVEL.findall(Path(metadata, listing).read_bytes()))))
+        except OSError:
+            continue
+    return {name}
