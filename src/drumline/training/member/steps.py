@@ -188,11 +188,25 @@ class StepController:
         if self._is_summarised():
             self._summariser.on_reduced(result)
 
-    def epochs(self, count: int) -> Iterator[Epoch]:
-        self._begin_loop(whole_number(count, "the number of epochs", 0))
+    def epochs(self, count: int, is_open: bool = False) -> Iterator[Epoch]:
+        """An open loop is a trainer's, whose end depends on its state. It always yields a first epoch, and
+        the trainer then calls `expect_epochs` and, below the loop, `end_if_unchanged`."""
+        if is_open:
+            self.reporter.epochs = max(count, self._start.epoch + 1)
+        else:
+            self.reporter.epochs = whole_number(count, "the number of epochs", 0)
+        self._begin_loop(is_open)
         epochs = self._epochs(self.reporter.epochs)
         self._epochs_iterator = weakref.ref(epochs)  # Weakly, so that `break` closes it.
         return epochs
+
+    def expect_epochs(self, count: int) -> None:
+        self.reporter.epochs = count
+
+    def end_if_unchanged(self) -> None:
+        """A finished run that was resumed, and has taken no further step, keeps its result."""
+        if self._had_finished and self.step == self._start.step:
+            self._link.halt(NoEpochsLeft(self._link.sender))
 
     def rounds(self, count: int, rows: int, watch: Callable[[], Batch], top: FrameType) -> Iterator[int]:
         """The steps that remain of a library's loop, each of which uses this rank's `rows` rows again.
@@ -201,7 +215,8 @@ class StepController:
         `watch` stands for the model in the check of repeated steps. A round is shown as an epoch, but the
         saved position stays in epoch 0, whose rows a restart reads.
         """
-        self._begin_loop(count)
+        self.reporter.epochs = count
+        self._begin_loop()
         self._tracker.watch = watch
         rounds = self._rounds(count, rows, top)
         self._epochs_iterator = weakref.ref(rounds)
@@ -289,15 +304,15 @@ class StepController:
     def _epoch_at(self, index: int) -> Epoch:
         return self._epoch if self._epoch and self._epoch.index == index else Epoch(self, index)
 
-    def _begin_loop(self, count: int) -> None:
+    def _begin_loop(self, is_open: bool = False) -> None:
         if self._epochs_called:
             raise RuntimeError(
                 "epochs() may be called once, or a booster trained once in its place: a checkpoint could not "
                 "say which loop it is in"
             )
-        self.reporter.epochs, self._epochs_called = count, True
-        if self._had_finished and count <= (self._start.epochs or self._start.epoch):
-            self._link.halt(NoEpochsLeft(self._link.sender))
+        self._epochs_called = True
+        if not is_open and self.reporter.epochs <= (self._start.epochs or self._start.epoch):
+            self.end_if_unchanged()
 
     def _rounds(self, count: int, rows: int, top: FrameType) -> Generator[int, None, None]:
         carrier = self._tracker.carrier
@@ -322,7 +337,8 @@ class StepController:
         end_set_up()
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
         self.guarded(tracker.enter, "epochs", was_saved_here, self._epochs_iterator())
-        for index in range(self._start.epoch, count):
+        index = self._start.epoch
+        while index < self.reporter.epochs:
             self._group.epoch, self._group.batch = index, 0
             self._epoch = Epoch(self, index)
             tracker.carrier.begin_epoch()
@@ -334,7 +350,8 @@ class StepController:
             self._check_restored()
             self._epoch = self.batch_rows = None
             self.collective(self._group.mark, "epoch end")
-            self._next_epoch, self._next_batch = index + 1, None
+            index += 1
+            self._next_epoch, self._next_batch = index, None
             if self._snapshots.is_put_off:
                 self._take_snapshot()
         self._leave_epochs()
