@@ -217,7 +217,7 @@ def test_constants_and_writers_are_not_stored(connected):
 
 def test_a_loop_with_hidden_progress_is_saved_between_epochs(connected, capsys):
     def fit(gang):
-        began_at, seen = gang.step, []
+        began_at, seen = gang.start_step, []
         for epoch in gang.epochs(2):
             for number, _ in zip(itertools.count(), epoch.batches(5)):
                 crash_once_saved(gang, "zipped", 10, at=17)

@@ -19,13 +19,17 @@ Op = Literal["sum", "mean", "min", "max"]
 
 
 class Gang:
-    """One member's view of the gang. `rank` runs from 0 to `size` - 1, and `generation` counts restarts."""
+    """One member's view of the gang. `rank` runs from 0 to `size` - 1, and `generation` counts restarts.
+
+    `start_step` is the step from which this generation goes on.
+    """
 
     def __init__(
         self, launch: Launch, group: CollectiveGroup, tracker: Tracker, steps: StepController
     ) -> None:
         self.rank, self.size = launch.sender.rank, len(launch.peers)
         self.generation = launch.sender.generation
+        self.start_step = launch.resumption.position.step if launch.resumption else 0
         data = launch.spec.tickets.get("data")
         self._weighs_last_batch = data is not None and data.rules.version == 1  # As that run began.
         self._group, self._tracker, self._steps = group, tracker, steps
