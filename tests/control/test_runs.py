@@ -157,3 +157,23 @@ def test_records_stay_bounded_and_a_last_checkpoint_stays_until_deleted():
     bench.register("n0")
     assert bench.send(messages.FindCheckpoint("nightly")).result() is None
     assert steps_on_disk(bench) == []
+
+
+@pytest.mark.parametrize("ending", ["failed", "cancelled", None])
+@pytest.mark.parametrize("has_finished_one", [False, True])
+def test_a_name_passes_over_half_trained_runs_only_for_a_finished_one(ending, has_finished_one):
+    bench = Bench()
+    if has_finished_one:
+        program, run = start(bench)
+        program.commit(run, 100, final=True).result()
+    program, run = start(bench)
+    program.commit(run, 7).result()
+    if ending:
+        program.call(messages.CloseJob(program.caller, ending))
+
+    def step(name, **options):
+        return bench.send(messages.FindCheckpoint(name, **options)).result().artifact.step
+
+    assert step("nightly") == (100 if has_finished_one and ending else 7)
+    assert step("nightly", prefers_finished=True) == (100 if has_finished_one else 7)
+    assert step(run.id, prefers_finished=True) == 7

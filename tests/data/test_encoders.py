@@ -44,6 +44,32 @@ def test_a_scaler_is_not_spoiled_by_nans_or_a_constant():
     assert (scaler.mean, scaler.std) == ({"x": 3, "same": 0.1}, {"x": 2, "same": 1})
 
 
+def test_a_scaler_takes_rounding_noise_for_a_constant_and_scales_small_real_differences():
+    noise = {"sum": [0.1 + 0.2, 0.3], "single": np.float32([0.3, 0.30000004]), "vanishing": [0, 1e-200]}
+    real = {"tiny": [1e-20, 3e-20], "seconds": [1.8e9, 1.8e9 + 0.01], "id": [2**50, 2**50 + 2]}
+    frame = pl.DataFrame(noise | real, strict=False)
+    scaled = dl.Scaler.fit(dl.from_polars(frame), frame.columns).transform(frame)
+    assert np.abs(scaled[list(noise)].to_numpy()).max() < 1e-7
+    assert scaled[list(real)].row(1) == pytest.approx([0.5**0.5] * 3, rel=1e-3)
+    with pytest.raises(dl.PlanError, match="too large"):
+        dl.Scaler.fit(dl.from_polars(pl.DataFrame({"x": [1e200, -1e200]})), "x")
+
+
+def test_a_vocabulary_that_extends_another_keeps_all_its_codes(rows):
+    earlier = dl.Vocabulary({"city": ["gone", "a"], "other": [1]})
+
+    def values(**options):
+        return dl.Vocabulary.fit(rows, ["city", "user"], extends=earlier, **options).values
+
+    assert values() == {"city": ["gone", "a", "b", "", "é\0"], "user": [7, 300, 2**64 - 1]}
+    assert values(min_count=2)["city"] == values(max_size=3)["city"] == ["gone", "a", "b"]
+    assert values(max_size=1)["city"] == ["gone", "a"]
+    with pytest.raises(dl.PlanError, match="fitted on values like 'gone'"):
+        dl.Vocabulary.fit(rows.select(city="km"), "city", extends=earlier)
+    with pytest.raises(dl.PlanError, match="from_state_dict"):
+        dl.Vocabulary.fit(rows, "city", extends=earlier.state_dict())
+
+
 def test_a_vocabulary_counts_from_the_commonest_and_gives_the_rest_zero(rows):
     vocabulary = dl.Vocabulary.fit(rows, ["city", "user"])
     assert vocabulary.values == {"city": ["b", "", "a", "é\0"], "user": [7, 300, 2**64 - 1]}

@@ -15,21 +15,24 @@ from drumline.protocol.control_messages import (
     OldRunError,
     OpenRun,
     OtherDataError,
-    has_raised,
 )
 
 
 def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
     """The newest run of a name that has a checkpoint, or else the run with that id.
 
-    A run whose code raised may have saved a ruined model, so an earlier run that finished is preferred.
+    A run that failed or was cancelled leaves a half-trained model, so an earlier finished one is preferred.
     """
     named = [gang for gang in reversed(runs.values()) if gang.record.name == request.name]
     named = [gang for gang in named if gang.record.saved and gang.record.id not in request.without]
-    while any(gang.record.state == "finished" for gang in named):
-        if not has_raised(runs.get(named[0].checkpoint_owner, named[0]).record.error):
-            break
-        del named[0]
+    if any(gang.record.state == "finished" for gang in named):
+        wanted = {"finished"} if request.prefers_finished else {"finished", "open"}
+        # A resumed run has another's checkpoint until it saves its own.
+        named = [
+            gang
+            for gang in named
+            if {gang.record.state, runs.get(gang.checkpoint_owner, gang).record.state} <= wanted
+        ] or named
     return named[0] if named else runs.get(request.name)
 
 

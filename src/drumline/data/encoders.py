@@ -1,6 +1,7 @@
 """Feature encoders that are fitted on a dataset, saved with a model, and applied again at scoring."""
 
 import json
+import math
 from collections.abc import Iterable, Mapping
 from typing import Any, ClassVar, Self, TypeVar
 
@@ -16,6 +17,8 @@ STATE_VERSION = 1
 MAX_VOCABULARY = 1_000_000  # Values of one column. Each executor holds them all.
 
 _COUNT = "__drumline_count"
+# The widest range, as a share of the values' size, that is put down to rounding. See journal/warm-starts.md.
+_NOISE: dict[pl.DataType, float] = {pl.Float64(): 2.0**-42, pl.Float32(): 2.0**-21}
 
 
 class _Encoder:
@@ -49,6 +52,12 @@ class _Encoder:
         self._json = text
 
     @classmethod
+    def is_state(cls, state: object) -> bool:
+        """Whether `state_dict` of this class gave it."""
+        text = state.get("json") if isinstance(state, dict) else None
+        return isinstance(text, str) and text.startswith(json.dumps({"kind": cls._KIND}).rstrip("}"))
+
+    @classmethod
     def from_state_dict(cls, state: Mapping[str, Any]) -> Self:
         """The encoder that was saved, as in `from_state_dict(dl.load_checkpoint(name).state["scaler"])`."""
         encoder = cls({})
@@ -63,7 +72,10 @@ class Scaler(_Encoder):
 
     @classmethod
     def fit(cls, data: Dataset, columns: str | pl.Expr | Iterable[str]) -> Self:
-        """Reads `data` once. Nulls, NaNs and infinities do not count. A constant column gets a `std` of 1."""
+        """Reads `data` once. Nulls, NaNs and infinities do not count.
+
+        A column that is constant, or differs only by the rounding of its floats, gets a `std` of 1.
+        """
         schema = _chosen("Scaler.fit", data, columns)
         figures = {}
         for name, dtype in schema.items():
@@ -72,11 +84,17 @@ class Scaler(_Encoder):
             for figure in ("mean", "std", "min", "max"):
                 figures[f"{figure} {name}"] = getattr(finite, figure)()
         found, fitted = data.select(**figures).collect().row(0, named=True), {}
-        for name in schema:
+        for name, dtype in schema.items():
             low, high = found[f"min {name}"], found[f"max {name}"]
             if low is None:
                 raise PlanError(f"Scaler.fit: {name!r} has no finite value.")
-            mean, std = (low, 1.0) if low == high else (found[f"mean {name}"], found[f"std {name}"])
+            mean, std = found[f"mean {name}"], found[f"std {name}"]
+            if not std or high - low <= _NOISE.get(dtype, 0) * max(abs(low), abs(high)):
+                mean, std = low, 1.0
+            if not math.isfinite(std):
+                raise PlanError(
+                    f"Scaler.fit: the values of {name!r} are too large to square. Divide them first."
+                )
             fitted[name] = {"mean": mean, "std": std}
         return cls(fitted)
 
@@ -120,25 +138,38 @@ class Vocabulary(_Encoder):
         *,
         min_count: int = 1,
         max_size: int | None = None,
+        extends: "Vocabulary | None" = None,
     ) -> Self:
-        """Keeps each column's `max_size` commonest values that occur `min_count` times. Ties go by value."""
+        """Keeps each column's `max_size` commonest values that occur `min_count` times. Ties go by value.
+
+        With `extends`, all of that vocabulary's values keep their codes, and new ones follow them.
+        """
+        if not isinstance(extends, Vocabulary | None):
+            raise PlanError(
+                f"Vocabulary.fit: extends must be a Vocabulary, not a {type(extends).__name__}. "
+                "See Vocabulary.from_state_dict."
+            )
         check_count("Vocabulary.fit", "min_count", min_count, least=1)
         if max_size is not None:
             check_count("Vocabulary.fit", "max_size", max_size, least=1, most=MAX_VOCABULARY)
         schema, fitted = _chosen("Vocabulary.fit", data, columns), {}
+        earlier = extends.values if extends else {}
+        for name, dtype in schema.items():
+            _check_kind("Vocabulary.fit", name, dtype, earlier.get(name, []))
         data = data.select(_labels("Vocabulary.fit", name, dtype) for name, dtype in schema.items())
         if len(schema) > 1:
             data = data.materialize()
         for name in schema:
             counts = data.group_by(name).len(_COUNT).drop_nulls().filter(pl.col(_COUNT) >= min_count)
             commonest = counts.sort(_COUNT, name, descending=[True, False])
-            values = commonest.head(max_size or MAX_VOCABULARY + 1)[name]
+            kept, most = earlier.get(name, []), max_size or MAX_VOCABULARY + 1
+            values = list(dict.fromkeys([*kept, *commonest.head(most)[name]]))[: max(most, len(kept))]
             if len(values) > MAX_VOCABULARY:
                 raise PlanError(
                     f"Vocabulary.fit: {name!r} has more than {MAX_VOCABULARY:,} values. "
                     "Pass max_size= or min_count=, or hash the column into buckets."
                 )
-            fitted[name] = values.to_list()
+            fitted[name] = values
         return cls(fitted)
 
     @property
@@ -164,17 +195,19 @@ class Vocabulary(_Encoder):
 
 
 def _code_table(name: str, dtype: pl.DataType, values: list[Any]) -> pl.DataFrame:
-    _labels("Vocabulary.transform", name, dtype)
+    _check_kind("Vocabulary.transform", name, dtype, values)
     if dtype == pl.Null:
         values = []
-    if values and dtype.is_integer() != isinstance(values[0], int):
-        raise PlanError(
-            f"Vocabulary.transform: {name!r} is {dtype}, but was fitted on values like {values[0]!r}."
-        )
     # A narrower integer type cannot hold all that was fitted.
     column = pl.Series("value", values, pl.Int128 if dtype.is_integer() else pl.String)
     column = column.cast(dtype, strict=False) if dtype.is_integer() else column
     return column.to_frame().with_row_index("code", 1).drop_nulls()
+
+
+def _check_kind(operator: str, name: str, dtype: pl.DataType, values: list[Any]) -> None:
+    _labels(operator, name, dtype)
+    if values and dtype != pl.Null and dtype.is_integer() != isinstance(values[0], int):
+        raise PlanError(f"{operator}: {name!r} is {dtype}, but was fitted on values like {values[0]!r}.")
 
 
 def _chosen(operator: str, data: Dataset, columns: str | pl.Expr | Iterable[str]) -> pl.Schema:

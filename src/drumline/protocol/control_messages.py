@@ -353,6 +353,7 @@ class FindCheckpoint(Request[SavedCheckpoint | None], id=123):
 
     name: str
     without: list[str] = []  # Runs to pass over.
+    prefers_finished: bool = False  # Also to a newer run that is still going.
 
 
 # From the command line.

@@ -151,7 +151,7 @@ def train(
 def load_checkpoint(name: str) -> Checkpoint:
     """Return the newest saved checkpoint of a name, or of a run's id.
 
-    A name passes over a run whose code raised, if an earlier run of that name finished.
+    A name passes over a run that failed or was cancelled, if an earlier run of that name finished.
     Raises `ResumeError` if there is none, and `DataLostError` if no copy of it can be reached.
     """
 
@@ -170,14 +170,19 @@ def _initial_state(name: str) -> InitialState | ResumeError | DataLostError:
     """Read once and kept here, since that checkpoint may be replaced before this run has one of its own."""
     try:
         with session_for_run(name, is_new=False) as session:
-            return _read_named(session, name, CheckpointReader.initial_state)
+            return _read_named(session, name, CheckpointReader.initial_state, prefers_finished=True)
     except (ResumeError, DataLostError) as error:
         return error
 
 
-def _read_named(session: Session, name: str, read: Callable[[CheckpointReader], Awaitable[T]]) -> T:
+def _read_named(
+    session: Session,
+    name: str,
+    read: Callable[[CheckpointReader], Awaitable[T]],
+    prefers_finished: bool = False,
+) -> T:
     async def find() -> SavedCheckpoint:
-        if saved := await session.leader.call(FindCheckpoint(name, passed_over)):
+        if saved := await session.leader.call(FindCheckpoint(name, passed_over, prefers_finished)):
             return saved
         raise ResumeError(f"there is no saved checkpoint named {name!r}")
 

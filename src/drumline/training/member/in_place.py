@@ -30,25 +30,25 @@ def is_restorable(obj: object) -> bool:
 
 
 def find_anchors(obj: object, _parents: frozenset[int] = frozenset()) -> Anchors:
-    children = _children(obj)
-    if id(obj) in _parents or are_plain(children.values()):
+    inside = children(obj)
+    if id(obj) in _parents or are_plain(inside.values()):
         return {}
     parents = _parents | {id(obj)}
     return {
         key: (child, find_anchors(child, parents))
-        for key, child in children.items()
+        for key, child in inside.items()
         if is_restorable(child) or isinstance(child, tuple | deque) or _is_plain_instance(child)
     }
 
 
 def find_kept(obj: object, anchors: Anchors) -> Kept:
-    children = _children(obj) if anchors else {}
-    return {key: find_kept(was, below) for key, (was, below) in anchors.items() if children.get(key) is was}
+    inside = children(obj) if anchors else {}
+    return {key: find_kept(was, below) for key, (was, below) in anchors.items() if inside.get(key) is was}
 
 
 def misfit(target: Any, saved: Any) -> str | None:
     """Say why `saved` cannot be put into `target`, if it cannot."""
-    if _is_array(target) and _is_array(saved):
+    if is_array(target) and is_array(saved):
         if (target.shape, target.dtype) != (saved.shape, saved.dtype):
             return (
                 f"it is {target.dtype}{list(target.shape)}, and was saved as {saved.dtype}{list(saved.shape)}"
@@ -64,11 +64,11 @@ def overwrite(target: Any, saved: Any, kept: Kept) -> None:
     elif isinstance(target, np.ndarray):
         if target.flags.writeable:
             target[...] = saved
-    elif _is_torch(target, "Tensor"):
+    elif is_torch(target, "Tensor"):
         target.detach().copy_(saved.detach())
     elif isinstance(target, np.random.Generator):
         target.bit_generator.state = saved.bit_generator.state
-    elif isinstance(target, np.random.RandomState) or _is_torch(target, "Generator"):
+    elif isinstance(target, np.random.RandomState) or is_torch(target, "Generator"):
         target.set_state(saved.get_state())
     elif isinstance(target, random.Random):
         target.setstate(saved.getstate())
@@ -79,7 +79,7 @@ def overwrite(target: Any, saved: Any, kept: Kept) -> None:
 
 
 def _overwrite_container(target: Any, saved: Any, kept: Kept) -> None:
-    live, contents = _children(target), dict(_children(saved))
+    live, contents = children(target), dict(children(saved))
     for key, below in kept.items():
         if key in live and key in contents and not misfit(live[key], contents[key]):
             overwrite(live[key], contents[key], below)
@@ -90,7 +90,7 @@ def _overwrite_container(target: Any, saved: Any, kept: Kept) -> None:
         put_back(target if isinstance(target, dict) else vars(target), "mapping", contents)
 
 
-def _children(obj: object) -> Mapping[Any, Any]:
+def children(obj: object) -> Mapping[Any, Any]:
     if type(obj) in PLAIN or _is_leaf(obj):
         return {}
     if isinstance(obj, dict):
@@ -111,12 +111,12 @@ def _is_plain_instance(obj: object) -> bool:
 
 
 def _is_leaf(obj: object) -> bool:
-    return kind_of(obj) == "generator" or _is_array(obj) or isinstance(obj, set) or has_state_dict(obj)
+    return kind_of(obj) == "generator" or is_array(obj) or isinstance(obj, set) or has_state_dict(obj)
 
 
-def _is_array(obj: object) -> bool:
-    return isinstance(obj, np.ndarray) or _is_torch(obj, "Tensor")
+def is_array(obj: object) -> bool:
+    return isinstance(obj, np.ndarray) or is_torch(obj, "Tensor")
 
 
-def _is_torch(obj: object, kind: str) -> bool:
+def is_torch(obj: object, kind: str) -> bool:
     return "torch" in sys.modules and isinstance(obj, getattr(sys.modules["torch"], kind))

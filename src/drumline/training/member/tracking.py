@@ -8,7 +8,7 @@ from typing import Any, Literal
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import STATELESS, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
-from drumline.training.member import in_place
+from drumline.training.member import in_place, warm_start
 from drumline.training.member.carried.arrays import Path, arrays_in, is_dense, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.digests import StateDigests
@@ -65,6 +65,7 @@ class Tracker:
         self.carrier.top = top
 
     def track(self, objects: dict[str, object]) -> None:
+        new = [name for name in objects if name not in self.objects]
         for name, obj in objects.items():
             if not in_place.is_restorable(obj):
                 raise TypeError(
@@ -75,13 +76,15 @@ class Tracker:
             if self._saved and name not in self._owed:
                 known = ", ".join(self._saved.tracked)
                 raise ResumeError(f"{name!r} is tracked now, but the checkpoint holds only: {known}")
-            is_first, self.objects[name] = name not in self.objects, obj
+            self.objects[name] = obj
             self._holders[name] = Holders(self.carrier.top, name, obj)
             if not self._has_looped:  # Before restoring, so that every generation sees the same.
                 saved_anyway = {memory_of(array) for _, array in arrays_in(_state_of(obj))}
                 self.carrier.baseline.add({name: obj}, saved_anyway)
-            if self._initial and is_first:
-                _initialise(name, obj, self._initial)
+        if initial := self._initial:
+            kept = unpack(initial.anchors, initial.pieces)
+            for name, saved in warm_start.initial_states(new, self.objects, initial).items():
+                _load(name, objects[name], saved, kept.get((name, "track"), {}))
         for name in objects:
             self._pass(name, "track", restore=name in self._owed)
             if not self._saved:
@@ -208,17 +211,6 @@ def _load(name: str, obj: Any, saved: Any, kept: in_place.Kept) -> None:
         raise ResumeError(f"tracked {name!r} does not fit the checkpoint: {problem}")
     else:
         in_place.overwrite(obj, saved, kept)
-
-
-def _initialise(name: str, obj: Any, initial: InitialState) -> None:
-    if name not in initial.tracked:
-        raise ResumeError(
-            f"{name!r} is tracked now, but run {initial.run}, which init_from names, tracked only: "
-            f"{', '.join(initial.tracked) or 'nothing'}. Leave {name!r} untracked to start it afresh: it is "
-            "still saved and restored"
-        )
-    kept = unpack(initial.anchors, initial.pieces).get((name, "track"), {})
-    _load(name, obj, unpack(initial.tracked[name], initial.pieces), kept)
 
 
 def _state_of(obj: Any) -> Any:

@@ -1,0 +1,140 @@
+"""What `init_from` puts into tracked objects. See journal/warm-starts.md.
+
+An encoder is never replaced, since it shaped this run's rows. A vocabulary must keep the earlier run's codes,
+and arrays that have a place for each code grow with it.
+"""
+
+import copy
+import sys
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from drumline.data.api import Scaler, Vocabulary
+from drumline.errors import ResumeError
+from drumline.training.checkpoints.packing import unpack
+from drumline.training.member.in_place import children, has_state_dict, is_array, is_torch
+from drumline.training.messages import InitialState
+
+Growth = set[tuple[int, int]]  # The earlier and the present size of each column that has gained codes.
+
+
+def initial_states(names: Iterable[str], tracked: Mapping[str, Any], initial: InitialState) -> dict[str, Any]:
+    """What to load for these names. `tracked` has all objects so far, with those of `names`."""
+    for name in (names := list(names)):
+        if name not in initial.tracked:
+            raise ResumeError(
+                f"{name!r} is tracked now, but run {initial.run}, which init_from names, tracked only: "
+                f"{', '.join(initial.tracked) or 'nothing'}. Leave {name!r} untracked to start it afresh: "
+                "it is still saved and restored"
+            )
+    saved = {name: unpack(initial.tracked[name], initial.pieces) for name in tracked}
+    growth = {
+        sizes
+        for name, obj in tracked.items()
+        for now, before in _vocabularies(obj, saved[name], set())
+        for sizes in _sizes(now, before, f"tracked {name!r}", initial.run)
+    }
+    return {name: _fitted(tracked[name], saved[name], growth, set()) for name in names}
+
+
+def _encoder(value: Any) -> Scaler | Vocabulary | None:
+    """The encoder that it is, or whose `state_dict` it is."""
+    if isinstance(value, Scaler | Vocabulary):
+        return value
+    return next((kind.from_state_dict(value) for kind in (Scaler, Vocabulary) if kind.is_state(value)), None)
+
+
+def _state(value: Any) -> Any:
+    return value.state_dict() if has_state_dict(value) else value
+
+
+def _vocabularies(live: Any, saved: Any, seen: set[int]) -> Iterator[tuple[Vocabulary, Any]]:
+    """Each one in `live`, with what the earlier run had in its place."""
+    if id(live) in seen:
+        return
+    if isinstance(encoder := _encoder(live), Vocabulary):
+        yield encoder, _encoder(saved)
+    before = children(_state(saved))
+    for key, child in children(_state(live)).items():
+        if key in before:
+            yield from _vocabularies(child, before[key], seen | {id(live)})
+
+
+def _sizes(now: Vocabulary, before: Any, what: str, run: str) -> Iterator[tuple[int, int]]:
+    earlier = before.values if isinstance(before, Vocabulary) else {}
+    for column, values in now.values.items():
+        if (kept := earlier.get(column)) is None or values[: len(kept)] != kept:
+            raise ResumeError(
+                f"the vocabulary in {what} does not keep the codes that {column!r} had in run {run}, so that "
+                "run's weights would stand for other values. Fit it with Vocabulary.fit(..., extends=the "
+                "vocabulary in that run's checkpoint), or leave out init_from"
+            )
+        if len(values) > len(kept):
+            yield len(kept) + 1, len(values) + 1
+
+
+def _fitted(live: Any, saved: Any, growth: Growth, seen: set[int]) -> Any:
+    """`saved` itself, or a copy with the encoders of `live` and the shapes that it has grown to."""
+    if _encoder(live):
+        return live if has_state_dict(saved) else _state(live)
+    if is_array(live) and is_array(saved):
+        return _grown(live, saved, growth)
+    if id(live) in seen:
+        return saved
+    if has_state_dict(live) and has_state_dict(saved):  # Inside a container, the object itself was saved.
+        state = saved.state_dict()
+        if (fitted := _fitted(live, state, growth, seen)) is not state:
+            (saved := copy.deepcopy(live)).load_state_dict(fitted)
+        return saved
+    now = children(_as_if_stepped(live, saved) if growth and _is_optimizer(live) else _state(live))
+    changes = {
+        key: fitted
+        for key, child in children(saved).items()
+        if key in now and (fitted := _fitted(now[key], child, growth, seen | {id(live)})) is not child
+    }
+    return _with(saved, changes) if changes else saved
+
+
+def _with(container: Any, changes: Mapping[Any, Any]) -> Any:
+    if isinstance(container, tuple):
+        items = [changes.get(at, item) for at, item in enumerate(container)]
+        return getattr(type(container), "_make", type(container))(items)
+    container = copy.copy(container)
+    for key, value in changes.items():
+        (container if hasattr(container, "__setitem__") else vars(container))[key] = value
+    return container
+
+
+def _grown(live: Any, saved: Any, growth: Growth) -> Any:
+    """The earlier codes get their saved values, and the new ones keep those that set-up gave them."""
+    if live.shape == saved.shape or (live.ndim, live.dtype) != (saved.ndim, saved.dtype):
+        return saved
+    if not all(old == new or (old, new) in growth for old, new in zip(saved.shape, live.shape, strict=True)):
+        return saved  # Loading it reports the misfit.
+    known = tuple(map(slice, saved.shape))
+    if isinstance(live, np.ndarray):
+        (grown := live.copy())[known] = saved
+        return grown
+    (grown := live.detach().clone())[known] = saved.detach().to_dense()
+    return grown.to_sparse(saved.sparse_dim()) if saved.is_sparse else grown
+
+
+def _is_optimizer(obj: Any) -> bool:
+    return "torch" in sys.modules and isinstance(obj, sys.modules["torch"].optim.Optimizer)
+
+
+def _as_if_stepped(optimizer: Any, saved: Any) -> dict[str, Any]:
+    """Its state, with zeros for what it makes only at its first step, as for a code that was never seen."""
+    state = optimizer.state_dict()["state"]
+    parameters = [each for group in optimizer.param_groups for each in group["params"]]
+    for at, parameter in enumerate(parameters):
+        for name, value in saved["state"].get(at, {}).items():
+            if is_torch(value, "Tensor") and value.ndim == parameter.ndim:
+                shape = [
+                    new if old > 1 else old for old, new in zip(value.shape, parameter.shape, strict=True)
+                ]
+                zeros = sys.modules["torch"].zeros(shape, dtype=value.dtype)
+                state[at] = {name: zeros} | state.get(at, {})
+    return {"state": state}

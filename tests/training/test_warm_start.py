@@ -1,0 +1,107 @@
+"""`init_from` keeps this run's encoders, and gives weights only to the codes that they were trained for."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.training.checkpoints.packing import pack
+from drumline.training.member.warm_start import initial_states
+from drumline.training.messages import InitialState
+
+MINUTES = {"A": 10.0, "B": 50.0, "C": 30.0}
+OLD, NEW = dl.Vocabulary({"stop": ["A", "B"]}), dl.Vocabulary({"stop": ["A", "B", "C"]})
+
+
+def night(stops, km, epochs, earlier=None, init_from=None):
+    rows = dl.from_polars(pl.DataFrame({"stop": list(stops), "y": [MINUTES[s] for s in stops], "km": km}))
+    vocabulary, scaler = dl.Vocabulary.fit(rows, "stop", extends=earlier), dl.Scaler.fit(rows, "km")
+
+    def fit(gang):
+        table = np.full(vocabulary.sizes["stop"], -1.0)
+        gang.track(table=table, vocabulary=vocabulary, scaler=scaler)
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                table[batch["stop"]] = batch["y"]
+
+    dl.train(fit, vocabulary.transform(scaler.transform(rows)), workers=1, name="stops", init_from=init_from)
+    return dl.load_checkpoint("stops").state
+
+
+def test_a_night_keeps_its_own_encoders_and_the_weights_of_earlier_codes(connected):
+    first = night("AAB", km=1.0, epochs=1)
+    with pytest.raises(dl.ResumeError, match=r"codes that 'stop' had in run .*extends="):
+        night("ABB", km=2.0, epochs=1, init_from="stops")
+    earlier = dl.Vocabulary.from_state_dict(first["vocabulary"])
+    second = night("CCB", km=2.0, epochs=1, earlier=earlier, init_from="stops")
+    assert dl.Vocabulary.from_state_dict(second["vocabulary"]).values == {"stop": ["A", "B", "C"]}
+    assert dl.Scaler.from_state_dict(second["scaler"]).mean == {"km": 2.0}
+    assert second["table"].tolist() == [-1, 10, 50, 30]
+
+
+def started(before, now):
+    pieces = {}
+    states = {name: obj.state_dict() if hasattr(obj, "state_dict") else obj for name, obj in before.items()}
+    tracked = {name: pack(state, name, pieces) for name, state in states.items()}
+    anchors = pack({}, "anchors", pieces)
+    initial = InitialState("r1", tracked, anchors, {digest: bytes(piece) for digest, piece in pieces.items()})
+    return initial_states(now, now, initial)
+
+
+def test_encoders_and_tables_are_found_inside_containers():
+    def state(vocabulary, mean, fill):
+        size, scaler = vocabulary.sizes["stop"], dl.Scaler({"km": {"mean": mean, "std": 1}})
+        tables = SimpleNamespace(pair=(np.full((2, size), fill), np.full(3, fill)))
+        return {"all": {"coders": [vocabulary, scaler.state_dict()], "tables": tables, "loss": fill}}
+
+    loaded = started(state(OLD, 1, fill=7), state(NEW, 2, fill=0))["all"]
+    assert loaded["coders"][0].values == NEW.values
+    assert dl.Scaler.from_state_dict(loaded["coders"][1]).mean == {"km": 2}
+    assert [each.tolist() for each in loaded["tables"].pair] == [[[7, 7, 7, 0]] * 2, [7, 7, 7]]
+    assert loaded["loss"] == 7
+
+
+@pytest.mark.parametrize("columns", [{"stop": ["B", "A"]}, {"stop": ["A"]}, {"halt": ["A", "B"]}])
+def test_changed_codes_are_refused(columns):
+    with pytest.raises(dl.ResumeError, match="vocabulary in tracked 'state' does not keep the codes"):
+        started({"state": [OLD]}, {"state": [dl.Vocabulary(columns)]})
+
+
+def test_an_array_does_not_grow_to_another_size_than_its_vocabulary():
+    assert started({"v": OLD, "w": np.ones(3)}, {"v": NEW, "w": np.zeros(5)})["w"].shape == (3,)
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("kind", ["SGD", "AdamW", "Adagrad", "RMSprop", "Adafactor", "SparseAdam"])
+def test_a_grown_table_trains_as_if_it_had_always_had_the_new_codes(kind, is_nested):
+    torch = pytest.importorskip("torch")
+    options = {"SGD": {"momentum": 0.9}, "AdamW": {"weight_decay": 0}}.get(kind, {})
+    options = {"initial_accumulator_value": 0.5} if kind == "Adagrad" else options
+
+    def made(size):
+        rows = torch.arange(size * 3.0).reshape(size, 3)
+        table = torch.nn.Embedding.from_pretrained(rows, freeze=False, sparse=kind == "SparseAdam")
+        return {"table": table, "optimiser": getattr(torch.optim, kind)(table.parameters(), 0.1, **options)}
+
+    def step(objects, codes):
+        objects["optimiser"].zero_grad()
+        objects["table"](torch.tensor(codes)).square().sum().backward()
+        objects["optimiser"].step()
+
+    before, now, always = made(3), made(4), made(4)
+    for objects in before, always:
+        step(objects, [1, 2])
+    if is_nested:
+        loaded = started({"v": OLD, "all": before}, {"v": NEW, "all": now})["all"]
+        loaded = {name: obj.state_dict() for name, obj in loaded.items()}
+    else:
+        loaded = started({"v": OLD, **before}, {"v": NEW, **now})
+    for name, obj in now.items():
+        obj.load_state_dict(loaded[name])
+    assert torch.equal(now["table"].weight[:3], before["table"].weight)
+    for objects in now, always:
+        step(objects, [1, 3])
+    if kind != "Adafactor":  # Its steps depend on means over the whole table.
+        assert torch.equal(now["table"].weight, always["table"].weight)
