@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from drumline.control.effects import RequestId
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
-from drumline.control.placement import GangNeeds, place
+from drumline.control.placement import GangNeeds, left_out, place
 from drumline.control.pools import TURN_S, Pools
 from drumline.control.slots import Machine, SlotTable
 from drumline.control.step_model import TYPICAL_LOAD
@@ -19,6 +19,7 @@ OVERTAKING_S = 15.0  # Smaller gangs may pass one that does not fit, until it ha
 PLACE_KEPT_S = 5.0
 NODE_RETURN_S = 300.0
 MAX_BATCH_TURN_S = 60.0
+LINKS_NAMED = 4
 
 
 @dataclass(eq=False, slots=True)
@@ -34,7 +35,7 @@ class Ticket:
     previous: frozenset[str] = frozenset()  # The nodes of its last generation.
     calls: list[RequestId] = field(default_factory=list)
     machines: list[Machine] = field(default_factory=list)  # By rank, while it is reserving.
-    lacking: str | None = None  # What dead nodes keep from it.
+    lacking: str | None = None  # What dead nodes or broken links keep from it.
     lacking_since: float = 0
     awaited_workers: int = 0  # How many must fit before it starts.
 
@@ -44,6 +45,12 @@ class Ticket:
 
     def misfit(self, nodes: list[NodeInfo]) -> str | None:
         return misfit(self.workers, self.slots_per_worker, nodes)
+
+    def in_reach(self, room: list[tuple[NodeInfo, int]]) -> list[tuple[NodeInfo, int]]:
+        """Those of the nodes, with their slots, that can talk to each other and to its driver."""
+        slots = {node.id: count for node, count in room if count >= self.slots_per_worker}
+        cut_off = left_out(self.request.unreachable, self.request.links_down, slots)
+        return [(node, count) for node, count in room if node.id not in cut_off]
 
 
 class GangQueue:
@@ -68,6 +75,12 @@ class GangQueue:
         self._places_kept.pop(ticket.run, None)
         self._assess(ticket)
         self._examined_firm = None
+
+    def update(self, ticket: Ticket, request: AdmitGang) -> None:
+        """Its driver has asked again, perhaps with news of links."""
+        if request.after >= ticket.request.after and request != ticket.request:
+            ticket.request = request
+            self.add(ticket)
 
     def remove(self, run: str) -> Ticket | None:
         self._places_kept.pop(run, None)
@@ -162,14 +175,19 @@ class GangQueue:
 
     def _assess(self, ticket: Ticket) -> None:
         live, lacking = self._membership.infos(), None
+        usable = [node for node, _ in ticket.in_reach([(node, node.slots) for node in live])]
         # A new gang waits until it can be as large as the live nodes allow. A restart takes what is free.
-        held = 0 if ticket.restarting else sum(node.slots // ticket.slots_per_worker for node in live)
+        held = 0 if ticket.restarting else sum(node.slots // ticket.slots_per_worker for node in usable)
         ticket.awaited_workers = max(ticket.workers, min(ticket.most_workers, held))
         if ticket.misfit(live):
             alive = sum(node.slots for node in live)
             lacking = f"dead nodes to return: the gang needs {ticket.slots} slots, and {alive} are alive"
         elif len(live) < self._membership.copies_required:
             lacking = "a dead node to return or be removed: a checkpoint needs two machines, and one is alive"
+        elif ticket.misfit(usable) or len(usable) < self._membership.copies_required:
+            links = [*ticket.request.links_down, *(("the program", id) for id in ticket.request.unreachable)]
+            named = "; ".join(f"{one} cannot talk to {other}" for one, other in links[:LINKS_NAMED])
+            lacking = f"links to be repaired: {named}"
         if not ticket.lacking:
             ticket.lacking_since = self._outbox.now
         ticket.lacking = lacking
@@ -182,6 +200,7 @@ class GangQueue:
             if self._places_kept and not ticket.restarting:
                 return
             room = self.room(ticket.slots_per_worker, Counter()) if ticket.slots <= table.firm else []
+            room = ticket.in_reach(room)
             fitting = sum(slots // ticket.slots_per_worker for _, slots in room)
             if fitting >= ticket.awaited_workers:
                 if ticket.restarting or not self._is_batch_turn():

@@ -99,6 +99,7 @@ class Generations:
             if reason := ticket.misfit(self._membership.could_return()):
                 raise GangRefusedError(reason)
             self._queue.add(ticket)
+        self._queue.update(ticket, request)
         ticket.calls.append(call)
 
     def start_ready(self, runs: dict[str, GangRun]) -> None:

@@ -7,7 +7,7 @@ nodes times the landmarks, and never with pairs of nodes.
 
 import heapq
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -43,7 +43,7 @@ class _Option(NamedTuple):
 
 def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
     """A node for each rank, or none at all if the gang does not fit. Earlier candidates win ties."""
-    shunned = _shunned(needs, {node.id for node in candidates})
+    shunned = left_out(needs.avoid, needs.avoid_pairs, {node.id: node.room for node in candidates})
     for usable in [node for node in candidates if node.id not in shunned], candidates:
         if _room(usable) >= needs.workers:
             options = [option for nodes in _alike(needs, usable) for option in _options(needs, nodes)]
@@ -61,15 +61,16 @@ def _room(nodes: Sequence[Candidate]) -> int:
     return sum(node.room for node in nodes)
 
 
-def _shunned(needs: GangNeeds, usable: Collection[str]) -> set[str]:
+def left_out(nodes: Collection[str], links: Collection[tuple[str, str]], room: Mapping[str, int]) -> set[str]:
+    """The nodes, and one end of each link between those that have room."""
     # Members may find a machine silent before the controller does. That says nothing against their own.
-    pairs = [pair for pair in needs.avoid_pairs if pair[0] in usable and pair[1] in usable]
+    pairs = [pair for pair in links if pair[0] in room and pair[1] in room]
     # A node with a broken link tends to appear in many pairs, so it is the one to leave out.
     blame = Counter(node for pair in pairs for node in pair)
-    shunned = set(needs.avoid)
+    shunned = set(nodes)
     for pair in pairs:
         if pair[0] != pair[1] and shunned.isdisjoint(pair):
-            shunned.add(max(pair, key=lambda node: blame[node]))
+            shunned.add(max(pair, key=lambda node: (blame[node], -room[node])))
     return shunned
 
 

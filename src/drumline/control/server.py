@@ -7,6 +7,7 @@ import logging
 import os
 import secrets
 import time
+from collections import deque
 from functools import partial
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -36,7 +37,11 @@ _MESSAGE_MODULES = call_messages, control_messages, move_messages, status_messag
 
 
 class ControllerServer:
-    """Owns the controller's connections and each term's state machine, and performs all of its I/O."""
+    """Owns the controller's connections and each term's state machine, and performs all of its I/O.
+
+    A leader whose term is in doubt acts as if it were paused. Its nodes then look for a successor in time,
+    and it does not take those that leave for dead, which would end their gangs on the other nodes.
+    """
 
     def __init__(self, config: ControllerConfig, records: Records) -> None:
         self._config, self._records = config, records
@@ -44,6 +49,7 @@ class ControllerServer:
         self._peer_numbers = itertools.count(1)
         self._links: dict[int, Connection] = {}  # Those that have spoken in this term.
         self._machine: Controller | None = None
+        self._unfed: deque[Input] = deque()
         self._writes: asyncio.Queue[Write] = asyncio.Queue()
         self._broken: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.routes = Routes()
@@ -79,7 +85,7 @@ class ControllerServer:
         nonce = secrets.token_hex(8)
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
         machine.board.controllers = self._controllers
-        self._machine, self._writes = machine, asyncio.Queue()
+        self._machine, self._writes, self._unfed = machine, asyncio.Queue(), deque()
         duties = [self._tick(machine), self._write(term), term.lost.wait()]
         tasks = BackgroundTasks()
         running: list[asyncio.Future[Any]] = [tasks.spawn(duty, is_awaited=True) for duty in duties]
@@ -96,7 +102,7 @@ class ControllerServer:
         last = time.monotonic()
         while not (machine.stale and machine.is_settled):
             now = time.monotonic()
-            self._feed(effects.TimePassed(now - last))
+            self._feed(effects.TimePassed(0 if self._records.is_in_doubt() else now - last))
             last = now
             await asyncio.sleep(TICK_S)
         log.error("%s", machine.stale)
@@ -124,10 +130,14 @@ class ControllerServer:
             self._feed(effects.Answered(peer, order, succeeded=error is None))
 
     def _feed(self, event: Input) -> None:
-        if not self._machine:
-            return
+        if self._machine:
+            self._unfed.append(event)
+        while self._machine and self._unfed and not self._records.is_in_doubt():
+            self._decide(self._machine, self._unfed.popleft())
+
+    def _decide(self, machine: Controller, event: Input) -> None:
         try:
-            decided = self._machine.handle(event)
+            decided = machine.handle(event)
         except Exception as error:  # Its state can no longer be trusted; the records can.
             self._machine = None
             return self._broken.set_exception(error)

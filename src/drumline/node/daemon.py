@@ -29,8 +29,10 @@ from drumline.protocol.control_messages import (
     Register,
 )
 from drumline.protocol.node_messages import (
+    ECHO_TIMEOUT_S,
     Assign,
     CopyArtifact,
+    Echo,
     HoldArtifact,
     ListParts,
     NoteCommit,
@@ -104,6 +106,9 @@ class NodeDaemon:
         membership.obey(CopyArtifact, self._checkpoints.copy)
         membership.obey(PruneArtifacts, self._checkpoints.prune)
         self._routes = Routes()
+        self._routes.add(
+            Echo, lambda _, echo: pool.ask(echo.via, Echo(), ECHO_TIMEOUT_S) if echo.via else echo.padding
+        )
         self._routes.add(HoldArtifact, self._hold_artifact)
         self._routes.add(ReadPart, lambda _, request: self._checkpoints.read(request))
         self._routes.add(ListParts, lambda _, request: self._checkpoints.list_parts(request.artifact))

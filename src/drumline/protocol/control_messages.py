@@ -273,10 +273,13 @@ class AdmitGang(Request[Placement], id=116):
     run: str
     after: int  # Generations up to this one are aborted first; -1 at the start.
     queue_timeout_s: float | None
-    avoid_pairs: list[tuple[str, str]] = []  # Nodes that could not talk to each other.
-    avoid: list[str] = []  # Nodes that the driver cannot reach. Both are used only as a last resort.
+    avoid_pairs: list[tuple[str, str]] = []  # Nodes that once could not talk to each other.
+    avoid: list[str] = []  # Nodes that have given trouble. Both are used only as a last resort.
     lent: bool = False  # Start with the slots lent, so that batch work in them need not end first.
     sizes: tuple[int, int] | None = None  # The fewest and most members, if not the run's `workers`.
+    # These two are never used. The driver asks again when they change.
+    unreachable: list[str] = []
+    links_down: list[tuple[str, str]] = []
 
 
 class AbortGeneration(Request[None], id=117):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 
 from drumline.errors import ClusterUnavailableError, Error
@@ -9,13 +10,15 @@ from drumline.protocol.build import BUILD, build_mismatch
 from drumline.protocol.control_messages import FindLeader, Leader, NotLeaderError
 from drumline.rpc.auth import WrongKeyError
 from drumline.rpc.background import BackgroundTasks
-from drumline.rpc.connection import Connection, Routes, connect
+from drumline.rpc.connection import Connection, Routes, connect, may_go_unread
 from drumline.rpc.frames import ConnectionLostError, R, Request
 
 PING_INTERVAL_S = 0.5
 PING_TIMEOUT_S = 1.5
 RETRY_INTERVAL_S = 0.1
 LEADER_TIMEOUT_S = 120.0
+
+Ping = asyncio.Future[Leader] | None  # On a connection that may be broken.
 
 
 async def _find_leader(connection: Connection) -> float:
@@ -27,7 +30,8 @@ class LeaderLink:
     """Finds the leader, and finds the next one when it goes.
 
     `greet` runs on each new connection before any call uses it. A silent leader is kept until another
-    answers with a higher term: hanging up on one that is merely slow would end the caller's job.
+    answers with a higher term. If it answers a new connection and still not the old one, the old one is
+    broken and is replaced, unless the link `never_hangs_up`: that would end a program's job or its leases.
     `ping` returns the seconds to add to the usual wait before the next one.
     """
 
@@ -38,7 +42,9 @@ class LeaderLink:
         routes: Routes | None = None,
         greet: Callable[[Connection, Leader], Awaitable[None]] | None = None,
         ping: Callable[[Connection], Coroutine[None, None, float]] = _find_leader,
+        never_hangs_up: bool = False,
     ) -> None:
+        self._never_hangs_up = never_hangs_up
         self._addresses, self._key, self._routes, self._greet = addresses, key, routes, greet
         self.connection: Connection | None = None
         self._ready = asyncio.Event()
@@ -63,7 +69,7 @@ class LeaderLink:
             raise ClusterUnavailableError(f"the cluster at {where} is down: {self._problem}") from None
         return self.connection
 
-    async def call(self, request: Request[R], timeout_s: float | None = LEADER_TIMEOUT_S) -> R:
+    async def call(self, request: Request[R], timeout_s: float | None = None) -> R:
         """Repeat the request until a leader answers it."""
         while True:
             connection = await self.wait(timeout_s)
@@ -116,16 +122,20 @@ class LeaderLink:
                 return self._refuse(error)
 
     async def _follow(self, connection: Connection, leader: Leader) -> tuple[Connection, Leader] | None:
-        """Use the connection until it closes, or until a successor answers, which is returned."""
+        """Use the connection until it closes, or until a better one is found, which is returned."""
         closed = asyncio.Event()
         connection.on_close(closed.set)
         with BackgroundTasks() as tasks:
             exchange: asyncio.Future[float | None]
             exchange = tasks.spawn(self._introduce(connection, leader), is_awaited=True)
             while not closed.is_set():
-                while not (await asyncio.wait([exchange], timeout=PING_TIMEOUT_S))[0]:
-                    if successor := await self._search(above_term=leader.term):
-                        return successor
+                due = time.monotonic() + PING_TIMEOUT_S
+                while not (await asyncio.wait([exchange], timeout=due - time.monotonic()))[0]:
+                    due = time.monotonic() + PING_TIMEOUT_S
+                    # The exchange may wait for a write, but this is answered at once if it gets through.
+                    echo = None if self._never_hangs_up else may_go_unread(connection.call(FindLeader(BUILD)))
+                    if better := await self._search(leader.term, echo):
+                        return better
                 self._leave_standbys()
                 rest_s = exchange.result() or 0
                 with contextlib.suppress(TimeoutError):
@@ -139,9 +149,9 @@ class LeaderLink:
         self.connection = connection
         self._ready.set()
 
-    async def _search(self, above_term: int) -> tuple[Connection, Leader] | None:
+    async def _search(self, above_term: int, echo: Ping = None) -> tuple[Connection, Leader] | None:
         """Ask all controllers at once, so that a paused one costs no time."""
-        probes = [asyncio.create_task(self._probe(address, above_term)) for address in self._addresses]
+        probes = [asyncio.create_task(self._probe(address, above_term, echo)) for address in self._addresses]
         found = None
         try:
             for probe in asyncio.as_completed(probes):
@@ -155,7 +165,7 @@ class LeaderLink:
                     other[0].abort()
         return found
 
-    async def _probe(self, address: str, above_term: int) -> tuple[Connection, Leader] | None:
+    async def _probe(self, address: str, above_term: int, echo: Ping) -> tuple[Connection, Leader] | None:
         connection, found = self._standbys.pop(address, None), None
         try:
             async with asyncio.timeout(PING_TIMEOUT_S):
@@ -164,7 +174,10 @@ class LeaderLink:
                 leader = await connection.call(FindLeader(BUILD))
             if leader.build != BUILD:
                 raise ClusterUnavailableError(build_mismatch(leader.build, BUILD))
-            found = (connection, leader) if leader.term > above_term else None
+            is_better = leader.term > above_term
+            if echo and leader.term == above_term:
+                is_better = not (await asyncio.wait([echo], timeout=PING_TIMEOUT_S))[0]
+            found = (connection, leader) if is_better else None
         except WrongKeyError:
             raise
         except (ConnectionLostError, NotLeaderError) as error:

@@ -155,6 +155,17 @@ class ReadLog(Request[LogChunk], id=514):
     offset: int
 
 
+class Echo(Request[bytes], id=516):
+    """Returns the bytes. With `via`, they first go to the node at that address and back."""
+
+    # A link with a wrong MTU passes small packets, so this fills even a jumbo frame.
+    padding: bytes = bytes(9000)
+    via: str | None = None
+
+
+ECHO_TIMEOUT_S = 2.0  # For the node at `via`.
+
+
 class ListParts(Request[list[ArtifactPart]], id=515):
     """The digest and size of each part of an artifact. Raises `DataLostError` if it is not here."""
 

@@ -97,7 +97,7 @@ class Connection(asyncio.Protocol):
 
     @property
     def idle(self) -> bool:
-        return not self._calls
+        return all(future.done() for _, future in self._calls.values())
 
     @property
     def local_host(self) -> str:

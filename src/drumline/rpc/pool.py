@@ -7,6 +7,7 @@ from drumline.rpc.connection import Connection, connect
 from drumline.rpc.frames import ConnectionLostError, R, Request
 
 MAX_IDLE_CONNECTIONS = 256
+RETIRED_S = 60.0  # For the other calls on a connection that has been silent.
 
 
 class ConnectionPool:
@@ -32,6 +33,9 @@ class ConnectionPool:
             async with asyncio.timeout(timeout_s):
                 return await self.call(address, request)
         except TimeoutError:
+            # TCP may wait minutes to try it again, so later calls get a new connection.
+            if silent := self._open.pop(address, None):
+                asyncio.get_running_loop().call_later(0 if silent.idle else RETIRED_S, silent.abort)
             raise ConnectionLostError(f"{address} did not answer") from None
 
     def drop(self, address: str) -> None:

@@ -27,8 +27,8 @@ NodesCallback = Callable[[list[NodeInfo], list[NodeInfo]], None]
 class ClusterLink:
     """Owns the event loop's thread, the connection to each new leader, and the list of live nodes.
 
-    Everything async belongs to that loop. Once the job is ended from outside, or the cluster has had no
-    leader for minutes, every wait on the thread raises.
+    Everything async belongs to that loop. Once the job is ended from outside, every wait on the thread
+    raises. So it does after minutes without a leader, unless a node runs the program and answers for it.
     """
 
     caller: Caller
@@ -72,15 +72,15 @@ class ClusterLink:
     async def _attach(self, addresses: Sequence[str]) -> str:
         """Open or join the job, and return this machine's address as the nodes can reach it."""
         is_new = isinstance(self._job, OpenJob)
-        self.leader = LeaderLink(addresses, self.key, self.routes, self._greet)
+        self.leader = LeaderLink(addresses, self.key, self.routes, self._greet, never_hangs_up=True)
         if is_new:
             try:
                 await self.leader.wait(REFUSED_TIMEOUT_S)
             except ClusterUnavailableError:
                 if all(await asyncio.gather(*map(_refuses, addresses))):
                     raise
-        connection = await self.leader.wait(CONNECT_TIMEOUT_S if is_new else LEADER_TIMEOUT_S)
-        self.spawn(self._watch_cluster())
+        connection = await self.leader.wait(CONNECT_TIMEOUT_S if is_new else None)
+        self.spawn(self._watch_cluster(LEADER_TIMEOUT_S if is_new else None))
         # The leader may be on this machine's loopback while the nodes are elsewhere.
         for node in self.nodes.values():
             if split_address(node.address)[0] != LOOPBACK:
@@ -124,10 +124,10 @@ class ClusterLink:
     def _on_job_ended(self, reason: str) -> None:
         self.thread.fail(ClusterUnavailableError(f"job {self.caller.job} was ended: {reason}"))
 
-    async def _watch_cluster(self) -> None:
+    async def _watch_cluster(self, patience_s: float | None) -> None:
         try:
             async for _ in every(WATCH_INTERVAL_S):
-                await self.leader.wait()
+                await self.leader.wait(patience_s)
         except Error as error:
             self.thread.fail(error)
 

@@ -1,5 +1,6 @@
 """Groups of leases that are granted all at once, and end all at once."""
 
+import asyncio
 import contextlib
 from typing import Self
 
@@ -7,14 +8,18 @@ from msgspec.structs import replace
 
 from drumline.errors import Error
 from drumline.protocol.control_messages import AdmitGang, FinishUnchanged, OpenRun, Placement
+from drumline.rpc.background import BackgroundTasks
 from drumline.runtime.call_log import unlogged_index
 from drumline.runtime.session import Session
 
 
 def admission(session: Session, run: str, after: int, timeout_s: float | None, lent: bool) -> AdmitGang:
     """Asks for a place away from the nodes and links that have given trouble."""
-    avoided = session.health.broken_links, sorted(session.health.avoided)
-    return AdmitGang(session.caller, run, after, timeout_s, *avoided, lent)
+    health = session.health
+    request = AdmitGang(
+        session.caller, run, after, timeout_s, health.broken_links, sorted(health.avoided), lent
+    )
+    return replace(request, unreachable=sorted(health.unreachable), links_down=sorted(health.links_down))
 
 
 async def admit(
@@ -26,10 +31,20 @@ async def admit(
     lent: bool = False,
     sizes: tuple[int, int] | None = None,
 ) -> Placement:
-    """Wait for the run's next generation."""
-    with session.waiting_for(f"{slots} slots for the gang"):
-        request = admission(session, run, after, timeout_s, lent)
-        return await session.leader.call(replace(request, sizes=sizes))
+    """Wait for the run's next generation, and ask again whenever a link fails or is repaired."""
+    changed = asyncio.Event()
+    session.health.on_change.append(changed.set)
+    try:
+        while True:
+            changed.clear()
+            request = replace(admission(session, run, after, timeout_s, lent), sizes=sizes)
+            with session.waiting_for(f"{slots} slots for the gang"), BackgroundTasks() as tasks:
+                asking = tasks.spawn(session.leader.call(request), is_awaited=True)
+                await asyncio.wait([asking, tasks.spawn(changed.wait())], return_when=asyncio.FIRST_COMPLETED)
+                if asking.done():
+                    return asking.result()
+    finally:
+        session.health.on_change.remove(changed.set)
 
 
 class Group:

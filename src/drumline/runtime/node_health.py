@@ -1,6 +1,9 @@
 """A program's one record of trouble with nodes that the controller counts as alive. No I/O."""
 
 from collections.abc import Callable, Collection
+from typing import TypeVar
+
+T = TypeVar("T")
 
 # A read may fail once: a pause just short of being declared dead looks the same as a broken link.
 SAME_FAILURE_S = 1.0
@@ -8,13 +11,17 @@ MEMORY_S = 120.0
 
 
 class NodeHealth:
-    """Lease pools and gangs are placed away from `avoided` nodes, and gangs away from `broken_links`."""
+    """Lease pools and gangs are placed away from `avoided` nodes, and gangs away from `broken_links`.
+
+    A gang never uses an `unreachable` node, nor both ends of one of `links_down`. Probes keep those current.
+    """
 
     def __init__(self) -> None:
         self.unreachable: set[str] = set()  # From this program.
         self.shunned: set[str] = set()  # Their objects cannot be read, so they are treated as lost for now.
-        self.broken_links: list[tuple[str, str]] = []  # Pairs whose workers could not talk.
-        self.on_change: list[Callable[[], None]] = []  # Of the avoided nodes.
+        self.broken_links: list[tuple[str, str]] = []  # Pairs whose workers could not talk once.
+        self.links_down: set[tuple[str, str]] = set()  # Those of them whose nodes still cannot.
+        self.on_change: list[Callable[[], None]] = []  # Of the avoided nodes, or of the links that are down.
         self._read_failed_at: dict[tuple[str | None, str], float] = {}
 
     @property
@@ -26,6 +33,9 @@ class NodeHealth:
 
     def set_shunned(self, node: str, is_shunned: bool) -> None:
         self._set(self.shunned, node, is_shunned)
+
+    def set_link_down(self, pair: tuple[str, str], is_down: bool) -> None:
+        self._set(self.links_down, pair, is_down)
 
     def note_broken_link(self, pair: tuple[str, str]) -> None:
         if pair not in self.broken_links:
@@ -49,8 +59,8 @@ class NodeHealth:
     def _failures(self, node: str) -> int:
         return sum(node in pair for pair in self._read_failed_at)
 
-    def _set(self, nodes: set[str], node: str, is_in: bool) -> None:
-        if is_in != (node in nodes):
-            nodes ^= {node}
+    def _set(self, among: set[T], item: T, is_in: bool) -> None:
+        if is_in != (item in among):
+            among ^= {item}
             for callback in self.on_change:
                 callback()

@@ -1,12 +1,13 @@
-"""Connections to the nodes that a program uses, probed so that it learns when it is cut off from one."""
+"""Connections to the nodes that a program uses, probed so that it learns which links are down."""
 
 import asyncio
 from collections.abc import Callable
 
-from drumline.protocol.store_messages import ListObjects
+from drumline.protocol.node_messages import Echo
 from drumline.protocol.types import NodeInfo
-from drumline.rpc.connection import Connection, connect, may_go_unread
+from drumline.rpc.connection import Connection, connect
 from drumline.rpc.frames import ConnectionLostError, R, Request
+from drumline.rpc.retry import every
 from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.node_health import NodeHealth
 
@@ -36,9 +37,31 @@ class NodeLinks:
             raise ConnectionLostError(f"node {node_id} is out of reach")
         return await connection.call(request)
 
+    async def check_link(self, pair: tuple[str, str]) -> None:
+        """Workers on these nodes could not talk. If the nodes cannot either, watch for the link's repair."""
+        self._health.note_broken_link(pair)
+        if pair not in self._health.links_down and await self._is_down(pair):
+            self._health.set_link_down(pair, True)
+            self._cluster.spawn(self._await_repair(pair))
+
     def close(self) -> None:
         for node_id in list(self._openings):
             self._drop(node_id, "the program ended")
+
+    async def _is_down(self, pair: tuple[str, str]) -> bool:
+        """A link to a dead node is not: the controller deals with that."""
+        nodes = self._cluster.nodes
+        try:
+            if pair[1] in nodes:
+                await self.call(pair[0], Echo(b"", via=nodes[pair[1]].address))
+        except ConnectionLostError:
+            return all(node in nodes for node in pair)
+        return False
+
+    async def _await_repair(self, pair: tuple[str, str]) -> None:
+        async for _ in every(RETRY_INTERVAL_S):
+            if not await self._is_down(pair):
+                return self._health.set_link_down(pair, False)
 
     async def _open(self, node: NodeInfo) -> Connection | None:
         opening = asyncio.current_task()
@@ -46,6 +69,7 @@ class NodeLinks:
         def on_lost() -> None:
             if self._openings.get(node.id) is opening:
                 self._drop(node.id, "its machine is out of reach")
+                self._cluster.pool.drop(node.address)
                 self._health.set_reachable(node.id, False)
                 asyncio.get_running_loop().call_later(RETRY_INTERVAL_S, self.watch, node.id)
 
@@ -55,14 +79,18 @@ class NodeLinks:
             asyncio.get_running_loop().call_soon(on_lost)
             return None
         connection.on_close(on_lost)
-        self._cluster.spawn(self._probe(connection))
-        self._health.set_reachable(node.id, True)
+        self._cluster.spawn(self._probe(node.id, connection))
         return connection
 
-    async def _probe(self, connection: Connection) -> None:
+    async def _probe(self, node_id: str, connection: Connection) -> None:
         """Count missed probes, not seconds, so that a pause of this process is not taken for the node's."""
+
+        def on_answer(answer: asyncio.Future[bytes]) -> None:
+            if not answer.exception() and not connection.closed:
+                self._health.set_reachable(node_id, True)
+
         while not connection.closed:
-            answer = may_go_unread(connection.call(ListObjects(f"{self._cluster.caller.job}/probe")))
+            (answer := connection.call(Echo())).add_done_callback(on_answer)
             for _ in range(SILENT_PROBES):
                 await asyncio.sleep(PROBE_INTERVAL_S)
                 if answer.done():

@@ -79,9 +79,9 @@ class Session(ClusterLink):
         self._loans = Loans(lambda leases, lent: self.tell_leader(Lend(self.caller, leases, lent)))
         self.on_new_leader.append(self._loans.tell_again)
         self.health, self.collector = NodeHealth(), ObjectCollector(self)
-        self._node_links = NodeLinks(self, self.health)
-        self._local_store = LocalStore(self, self.health, self._node_links)
-        self.workers = WorkerLinks(self, self._node_links, self._loans, self.print)
+        self.node_links = NodeLinks(self, self.health)
+        self._local_store = LocalStore(self, self.health, self.node_links)
+        self.workers = WorkerLinks(self, self.node_links, self._loans, self.print)
         self.lease_pools = LeasePools(self, self.health, self.workers)
         if worker:
             self.client = worker_client()
@@ -181,7 +181,7 @@ class Session(ClusterLink):
         for pool in list(self.lease_pools.open.values()):
             pool.close()
         await self.workers.close()
-        self._node_links.close()
+        self.node_links.close()
         if isinstance(self._job, Caller) and not self._worker and not ended_outside:
             self.leader.notify(ReportProgress(self.caller, self.progress))
             if self._owns_job:  # A submitted job ends by its driver's exit code.

@@ -6,7 +6,7 @@ from drumline import errors
 from drumline.errors import Error, GangFailedError
 from drumline.rpc.failure import Failure
 
-PAUSE_STEP_S, LONGEST_PAUSE_S = 0.1, 1.0
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 5.0
 
 
 def describe_error(error: Error) -> str:
@@ -38,9 +38,10 @@ class Restarts:
 
     limit: int
     in_a_row: int = 0
+    pause_s: float = 0
 
     def on_saved(self) -> None:
-        self.in_a_row = 0
+        self.in_a_row = self.pause_s = 0
 
     def on_lost(self, loss: GenerationLostError) -> float:
         """Return the seconds to wait first. Raises `GangFailedError` if there is to be no restart."""
@@ -51,4 +52,5 @@ class Restarts:
             ) from None
         self.in_a_row += 1
         # A generation can fail in milliseconds, so without pauses one brief outage could use up the limit.
-        return min(PAUSE_STEP_S * (self.in_a_row - 1), LONGEST_PAUSE_S)
+        pause_s, self.pause_s = self.pause_s, min(2 * self.pause_s or FIRST_PAUSE_S, LONGEST_PAUSE_S)
+        return pause_s

@@ -1,7 +1,5 @@
 """Links that stay cut, one way or both, while every machine lives on."""
 
-import time
-
 import pytest
 
 from tests.faults.hosts import CLIENT
@@ -47,20 +45,15 @@ def test_a_cut_in_a_shuffle(make_hosts, gated_job, name):
         trial.finish().check()
 
 
-@pytest.mark.parametrize("is_mended", [True, False])
-def test_a_gang_that_needs_both_ends_of_a_cut_link(make_hosts, gated_job, is_mended):
+def test_a_gang_that_needs_both_ends_of_a_cut_link_waits_for_it(make_hosts, gated_job):
     hosts = make_hosts(slots=1)
     with Trial(hosts, gated_job, holds=[250], every=100) as trial:
         trial.start().reach(250)
         nodes = [moves.node_of(trial, pid) for pid in moves.members(trial)]
         cut(trial, CUTS["two members"], nodes)
         trial.release(250)
-        if is_mended:
-            trial.program.wait_for_output("could not talk")
-            time.sleep(10)
-            hosts.mend(nodes[0], nodes[1]), hosts.mend(nodes[1], nodes[0])
-            trial.note_healed(nodes[:2])
-            trial.finish().check()
-        else:
-            error = trial.finish(check=False).program.stderr.splitlines()[-1]
-            assert "GangFailedError" in error and nodes[0] in error and nodes[1] in error
+        awaited = "links to be repaired: {} cannot talk to {}".format(*sorted(nodes[:2]))
+        trial.wait_for(lambda: awaited in [job["waiting_for"] for job in hosts.status()["jobs"]], awaited)
+        hosts.mend(nodes[0], nodes[1]), hosts.mend(nodes[1], nodes[0])
+        trial.note_healed(nodes[:2])
+        trial.finish().check()

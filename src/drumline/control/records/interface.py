@@ -83,6 +83,10 @@ class Records(ABC):
         """What the running controllers have announced, as last seen."""
         return self.announced
 
+    def is_in_doubt(self) -> bool:
+        """Whether another controller may be about to lead, since no quorum has answered of late."""
+        return False
+
     def _end_term(self) -> None:
         if self._term:
             self._term.lost.set()

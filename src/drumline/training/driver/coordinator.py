@@ -160,7 +160,7 @@ class Coordinator:
                 loss = self._keep_saved_size(start, workers, error)
                 continue
             if loss.silent_pair:
-                self._session.health.note_broken_link(loss.silent_pair)
+                await self._session.node_links.check_link(loss.silent_pair)
             if loss.checkpoint_unreadable:
                 await self._read_newest(CheckpointReader.verify)
             await asyncio.sleep(self._state.restarts.on_lost(loss))
@@ -217,7 +217,8 @@ class Coordinator:
 
     async def _open_start(self, number: int, saved: SavedCheckpoint | None) -> CheckpointReader | None:
         try:
-            return await open_checkpoint(self._session, saved) if saved else None
+            with self._session.waiting_for("a copy of the checkpoint"):
+                return await open_checkpoint(self._session, saved) if saved else None
         except DataLostError as error:
             abort = AbortGeneration(self._session.caller, self._progress.run, number, str(error))
             await self._session.leader.call(abort)

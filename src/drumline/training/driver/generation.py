@@ -51,7 +51,7 @@ class Generation:
         self._roll_called = asyncio.Event()
         self._members: list[ActorHandle] = []
         self._tasks = BackgroundTasks(lambda error: self._handle(state.DriverFailed(error)))
-        self._stall_shown = contextlib.ExitStack()
+        self._wait_shown = contextlib.ExitStack()
         self._recorder, self._check = owner.recorder, owner.check
         self._trial_metrics: list[tuple[int, Mapping[str, bytes]]] = []
 
@@ -69,6 +69,7 @@ class Generation:
                 placed = member.options(lease=lease, label=f"rank {rank}")
                 self._members.append(placed.remote(key))
                 self._tasks.spawn(self._follow_member(rank))
+            self._tasks.spawn(self._tick())
             return await self._outcome
         except GenerationLostError:
             output_wait_s = 0
@@ -108,6 +109,8 @@ class Generation:
                     asyncio.get_running_loop().call_later(after_s, self._handle, later)
                 case state.ShowStall(description):
                     self._show_stall(description)
+                case state.ShowStart(awaited):
+                    self._show_wait(None if self._is_on_trial else awaited)
                 case state.AbortAtController(reason):
                     self._abort(reason)
                 case state.End(Artifact() as artifact):
@@ -129,7 +132,6 @@ class Generation:
         for rank in range(len(self._members)):
             self._tasks.spawn(self._run_member(rank, peers))
         self._tasks.spawn(self._save())
-        self._tasks.spawn(self._tick())
 
     async def _run_member(self, rank: int, peers: list[Peer]) -> None:
         sender = Sender(self._run, self.number, rank)
@@ -201,11 +203,15 @@ class Generation:
         return answer
 
     def _show_stall(self, description: str | None) -> None:
-        self._stall_shown.close()
         self._progress.stall = description
+        self._show_wait(description)
         if description:
             self._owner.warn_once(f"stall {self.number}", f"is waiting for {description}")
-            self._stall_shown.enter_context(self._session.waiting_for(description))
+
+    def _show_wait(self, description: str | None) -> None:
+        self._wait_shown.close()
+        if description:
+            self._wait_shown.enter_context(self._session.waiting_for(description))
 
     def _show_progress(self, report: MemberProgress) -> None:
         progress, rank = self._progress, report.sender.rank

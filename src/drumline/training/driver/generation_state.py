@@ -13,7 +13,7 @@ from drumline.protocol.types import Artifact
 from drumline.runtime.api import ActorExit
 from drumline.training import messages
 from drumline.training.collectives.group import Peer
-from drumline.training.driver.stalls import StallDetector
+from drumline.training.driver.stalls import RANKS_NAMED, TICK_S, StallDetector
 from drumline.training.failures import AlreadyFinishedError, GenerationLostError, rebuild_error
 from drumline.training.messages import FromMember, MemberCutOff, MemberFailed
 
@@ -23,6 +23,8 @@ DETAIL_WAIT_S = 0.05
 CAUSE_WAIT_S = 2.0
 # A member that holds the interpreter's lock cannot answer a roll call. A lost one is reported sooner.
 ROLL_CALL_S = 5.0
+# Counted from when a member last started or connected. The limit allows for imports from a slow disk.
+START_SHOWN_S, START_TIMEOUT_S = 2.0, 120.0
 
 
 class Phase(Enum):
@@ -65,6 +67,7 @@ class DriverFailed(DriverEvent):
 
 class NoBetterCause(DriverEvent):
     reason: str
+    pair: tuple[str, str] | None = None
 
 
 class RollCallOver(DriverEvent):
@@ -96,6 +99,10 @@ class ShowStall(Instruction):
     description: str | None  # None once the stall is over.
 
 
+class ShowStart(Instruction):
+    awaited: str | None  # None once all members have connected.
+
+
 class AbortAtController(Instruction):
     reason: str
 
@@ -117,6 +124,8 @@ class GenerationState:
         self.phase = Phase.STARTING
         self._nodes = nodes
         self._peers: dict[int, Peer] = {}
+        self._awaited = set(range(len(nodes)))  # To start, and after the launch to connect.
+        self._awaited_s = 0.0
         self._stalls = StallDetector(nodes, step_timeout_s)
         self._is_stalled = False
         self._failure: MemberFailed | None = None  # The first.
@@ -133,6 +142,9 @@ class GenerationState:
                 self._stalls.on_step(event.sender.rank, event.step)
             case messages.MemberHeartbeat():
                 self._stalls.on_heartbeat(event.sender.rank, event.activity, event.line, event.has_advanced)
+                return self._on_connected(event.sender.rank)
+            case Ticked() if self._awaited and not self._failure:
+                return self._on_start_tick()
             case Ticked() if self.phase is Phase.RUNNING and not self._failure:
                 return self._on_tick()
             case FinalSnapshotTaken():
@@ -157,16 +169,34 @@ class GenerationState:
                 return self._on_cut_off(event)
             case GenerationAborted():
                 return self._lose_after(DETAIL_WAIT_S, event.reason)
-            case NoBetterCause(reason):
-                return self._lose(reason)
+            case NoBetterCause(reason, pair):
+                return self._lose(reason, pair)
         return []
 
     def _on_started(self, rank: int, peer: Peer) -> list[Instruction]:
         self._peers[rank] = peer
+        self._awaited.discard(rank)
+        self._awaited_s = 0
         if len(self._peers) < len(self._nodes):
             return []
-        self.phase = Phase.RUNNING
+        self.phase, self._awaited = Phase.RUNNING, set(self._peers)
         return [LaunchMembers([self._peers[rank] for rank in range(len(self._nodes))])]
+
+    def _on_connected(self, rank: int) -> list[Instruction]:
+        if rank not in self._awaited:
+            return []
+        self._awaited.remove(rank)
+        self._awaited_s = 0
+        return [] if self._awaited else [ShowStart(None)]
+
+    def _on_start_tick(self) -> list[Instruction]:
+        self._awaited_s += TICK_S
+        names = ", ".join(map(self._name, sorted(self._awaited)[:RANKS_NAMED]))
+        more = f" and {len(self._awaited) - RANKS_NAMED} more" if len(self._awaited) > RANKS_NAMED else ""
+        awaited = f"{names}{more} to {'start' if self.phase is Phase.STARTING else 'connect'}"
+        if self._awaited_s > START_TIMEOUT_S:
+            return self._lose(f"it waited {START_TIMEOUT_S:g} s for {awaited}")
+        return [ShowStart(awaited)] if self._awaited_s >= START_SHOWN_S else []
 
     def _on_tick(self) -> list[Instruction]:
         stall, was_stalled = self._stalls.tick(), self._is_stalled
@@ -204,15 +234,17 @@ class GenerationState:
         rank, peer = message.sender.rank, message.peer
         if peer is None:
             return self._lose_after(DETAIL_WAIT_S, f"{self._name(rank)} was cut off: {message.detail}")
-        if not message.silent:
-            return self._lose_after(CAUSE_WAIT_S, f"{self._name(peer)} was lost: {message.detail}")
         one, other = sorted((self._nodes[rank], self._nodes[peer]))
-        reason = f"{self._name(rank)} could not talk to {self._name(peer)}"
-        return self._lose(reason, (one, other) if one != other else None)
+        pair = (one, other) if one != other else None
+        if not message.silent:  # If no end of the peer explains it, the link has reset the connection.
+            return self._lose_after(CAUSE_WAIT_S, f"{self._name(peer)} was lost: {message.detail}", pair)
+        return self._lose(f"{self._name(rank)} could not talk to {self._name(peer)}", pair)
 
-    def _lose_after(self, wait_s: float, reason: str) -> list[Instruction]:
+    def _lose_after(
+        self, wait_s: float, reason: str, pair: tuple[str, str] | None = None
+    ) -> list[Instruction]:
         self._has_sign_of_loss = True
-        return [SetTimer(wait_s, NoBetterCause(reason))]
+        return [SetTimer(wait_s, NoBetterCause(reason, pair))]
 
     def _lose(self, reason: str, silent_pair: tuple[str, str] | None = None) -> list[Instruction]:
         # The final commit ends the members, so their exits are then expected. The saver reports a real loss.

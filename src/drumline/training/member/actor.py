@@ -21,7 +21,7 @@ from drumline.training.member.orders import Orders
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
-from drumline.training.messages import CheckpointUnreadable, FilesRead, Launch, MemberCutOff
+from drumline.training.messages import CheckpointUnreadable, FilesRead, Launch, MemberCutOff, MemberHeartbeat
 from drumline.training.read_files import watch_reads
 
 
@@ -43,6 +43,7 @@ class Member:
             return MemberCutOff(launch.sender, str(error))
         try:
             group = CollectiveGroup(self._listener, rank, launch.peers, launch.sender.generation)
+            link.notify(MemberHeartbeat(launch.sender, "drumline", "", True))  # It has connected.
             tracker = self._load_state(launch, link)
             snapshots = Snapshots(launch, link, group, self._worker.store, tracker)
             orders = Orders(launch, link, group, tracker, self._worker.key)

@@ -47,6 +47,7 @@ class EtcdMember:
     ) -> None:
         self.standing: Standing | None = None
         self.head: KeyValue | None = None  # As read in the last round, if a quorum answered.
+        self.answered_at = 0.0  # When a quorum last did.
         self.leads_raft = False
         self.has_served = False
         self.votes = False  # The running process has caught up, whether or not it has a quorum now.
@@ -143,7 +144,7 @@ class EtcdMember:
                 self.leads_raft = state.raft_leader_id == state.member_id
                 if state.is_learner:  # A learner answers only once it has caught up.
                     await self._seek_promotion(state.member_id, contacts)
-                self.head = await self.client.get(HEAD_KEY)
+                self.head, self.answered_at = await self.client.get(HEAD_KEY), time.monotonic()
             except EtcdError:
                 self.head, self.leads_raft = None, False
                 self.standing = await self._inspect()

@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
+import time
 from collections import ChainMap
 from collections.abc import Sequence
 from pathlib import Path
 
 from drumline.control.records.etcd.disk_watch import DiskWatch
-from drumline.control.records.etcd.member import EtcdMember, current_standings
-from drumline.control.records.etcd.peer_status import INTERVAL_S, PeerReport, PeerStatus
+from drumline.control.records.etcd.member import CALM_INTERVAL_S, EtcdMember, current_standings
+from drumline.control.records.etcd.peer_status import ANSWER_TIMEOUT_S, INTERVAL_S, PeerReport, PeerStatus
 from drumline.control.records.etcd.term import QUORUM_TIMEOUT_S, EtcdTerm, Head, begin_term
 from drumline.control.records.interface import ControllerPeer, Records
 from drumline.rpc.background import BackgroundTasks
@@ -56,6 +57,10 @@ class EtcdRecords(Records):
 
     def announcements(self) -> dict[str, bytes]:
         return dict(ChainMap(self.announced, *(report.announcements for report in self._reports().values())))
+
+    def is_in_doubt(self) -> bool:
+        late_s = time.monotonic() - self._member.answered_at - INTERVAL_S - ANSWER_TIMEOUT_S
+        return late_s > 0 and (late_s > CALM_INTERVAL_S or not self._is_calm())
 
     async def close(self) -> None:
         self._end_term()
