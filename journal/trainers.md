@@ -86,3 +86,29 @@ and the carried state saves that like any variable. Three things went wrong on t
 - A module caches its metrics' names by `id`. The restored cache made `self.log` raise, so it is dropped after every step.
 - Lightning asks any backend but gloo for the mean of an integer count of rows, which the gang refused. The group now rounds it
   towards zero. That would inflate logged means over uneven batches, so the strategy takes this mean in floats.
+
+## Lightning's own steps
+
+Four programs gave wrong results, and three of them without a word. We had tested our loop only against itself, with and without a restart.
+`tests/training/test_lightning_alone.py` now records each step's rows, gives the joined batches to Lightning's own trainer, and compares every hook's
+position, the logged values and the weights. Each of its 24 settings also restarts once.
+
+| Fault | Cause | Rule now |
+|---|---|---|
+| It stopped short of `max_steps` | The number of epochs was worked out once, and a callback then raised the accumulation | The loop is open. The trainer corrects its estimate in each epoch, and Lightning alone says when it is done |
+| A resume with a higher limit took no step | The gang compared numbers of epochs, and the saved `should_stop` stayed set | The limits are saved as the run ends. If they differ, Lightning is asked again |
+| A resume began from averaged weights | `on_train_end` overwrites the tracked model, and a finished run goes on from its tracked state | The weights are copied before that hook. Equal parts are stored once, so this is free without averaging |
+| An empty batch made a mean NaN | Lightning adds NaN times zero rows | Such a batch's additions are undone, and a step's synchronised mean is weighted by rows |
+| `ReduceLROnPlateau` parted the ranks | Each judged its own validation loss | An epoch's values are joined over the ranks |
+| An unfrozen backbone parted them | DDP knows only what was trainable at first | The strategy averages the others itself |
+
+Options that lost, none of which was built:
+
+- **`max_steps` epochs as a bound** needs no open loop, but the time left and the rows read ahead would be wrong.
+- **Forcing `sync_dist`** makes a collective call for each name, which hangs if one rank logs a name that another does not. One gather by name cannot.
+- **A subclass of Lightning's result collection** would be Drumline's object, which checkpoints do not look into, and would change the types in stored ones.
+- **Wrapping the model again when it is unfrozen** replaces an object that checkpoints find by its place.
+
+A run that stops within an epoch now leaves the gang's loops first, and calls Lightning's epoch-end hooks afterwards. The saved state is then that of a
+longer run at the same step, so 8 steps and 2 more give the bits of 10. Our first version made the fit loop its own loader, and Lightning's
+checkpoint callback then asked it for its state without end.

@@ -15,10 +15,10 @@ pytestmark = pytest.mark.skipif(not importlib.util.find_spec("lightning"), reaso
 ROWS = 53  # Seven batches of four for each of two ranks.
 
 
-def fit(gang, crash=None, averages=False, **options):
+def fit(gang, crash=None, replaces=False, **options):
     import lightning
     import torch
-    from lightning.pytorch.callbacks import EarlyStopping, StochasticWeightAveraging
+    from lightning.pytorch.callbacks import EarlyStopping, LambdaCallback
     from torchmetrics import MeanMetric
 
     from drumline.lightning import Trainer
@@ -58,8 +58,14 @@ def fit(gang, crash=None, averages=False, **options):
             return [optimiser], [torch.optim.lr_scheduler.ExponentialLR(optimiser, 0.5)]
 
     model, callbacks = Model(), [EarlyStopping("flat", patience=3)]
-    if averages:
-        callbacks.append(StochasticWeightAveraging(0.1, swa_epoch_start=2))
+    if replaces:
+
+        def replace(trainer, _):
+            trainer.lr_scheduler_configs[0].scheduler = torch.optim.lr_scheduler.StepLR(
+                trainer.optimizers[0], 1
+            )
+
+        callbacks.append(LambdaCallback(on_train_epoch_start=replace))
     Trainer(gang, 4, accumulate_grad_batches=3, callbacks=callbacks, **options).fit(model)
     weights = {name: tensor.numpy() for name, tensor in model.state_dict().items()}
     return {"seen": model.seen, "ends": model.ends, "weights": weights}
@@ -137,7 +143,7 @@ def test_a_run_goes_on_with_other_workers(connected):
 
 def test_a_callback_that_replaces_the_scheduler_is_refused(connected):
     with pytest.raises(dl.TaskError, match="scheduler was replaced"):
-        train(max_epochs=3, averages=True)
+        train(max_epochs=3, replaces=True)
 
 
 def test_max_steps_ends_the_run_in_mid_epoch(clean):

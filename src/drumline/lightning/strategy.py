@@ -1,0 +1,62 @@
+"""Lightning's DDP strategy, over a gang."""
+
+from typing import Any
+
+import torch
+from lightning.fabric.utilities.distributed import _sync_ddp_if_available
+from lightning.pytorch.plugins.environments import LightningEnvironment
+from lightning.pytorch.strategies import DDPStrategy
+
+from drumline.lightning.logs import batch_rows
+from drumline.torch import average_gradients, weigh_by_rows
+from drumline.training.member.handle import Gang
+
+
+class _Strategy(DDPStrategy):
+    def __init__(self, gang: Gang, ddp: dict[str, Any]) -> None:
+        super().__init__(cluster_environment=_Environment(gang.rank), **ddp)
+        self._gang = gang
+        self._frozen: list[torch.nn.Parameter] = []
+
+    def _setup_model(self, model: torch.nn.Module) -> torch.nn.parallel.DistributedDataParallel:
+        self._frozen = [each for each in model.parameters() if not each.requires_grad]
+        wrapped = super()._setup_model(model)
+        wrapped.register_comm_hook(self._gang, weigh_by_rows)
+        return wrapped
+
+    def post_backward(self, closure_loss: torch.Tensor) -> None:
+        """DDP averages only the parameters that were trainable when it wrapped the model."""
+        thawed = [each for each in self._frozen if each.requires_grad]
+        if thawed and self.model.require_backward_grad_sync:
+            average_gradients(self._gang, torch.nn.ParameterList(thawed))
+
+    @staticmethod  # Logged metrics keep it, and a checkpoint could not hold a method of this object.
+    def reduce(tensor: Any, group: object = None, reduce_op: object = "mean") -> Any:
+        if not isinstance(tensor, torch.Tensor):
+            return tensor
+        if reduce_op != "mean":
+            return _sync_ddp_if_available(tensor, group, reduce_op)
+        # In floats, or Lightning would round the ranks' mean count of rows down, and inflate logged means.
+        tensor = tensor if tensor.is_floating_point() else tensor.float()
+        weight = 1 if (rows := batch_rows.get()) is None else rows
+        terms = tensor.double().flatten() * weight if weight else torch.zeros(tensor.numel())
+        sums = _sync_ddp_if_available(torch.cat([terms, torch.tensor([weight]).double()]), group, "sum")
+        return (sums[:-1] / sums[-1]).to(tensor.dtype).reshape(tensor.shape)
+
+
+class _Environment(LightningEnvironment):
+    """Each member is a node with one process, which is already running."""
+
+    def __init__(self, rank: int) -> None:
+        super().__init__()
+        self._rank = rank
+
+    @property
+    def creates_processes_externally(self) -> bool:
+        return True
+
+    def local_rank(self) -> int:
+        return 0
+
+    def node_rank(self) -> int:
+        return self._rank
