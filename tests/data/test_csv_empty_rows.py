@@ -17,22 +17,19 @@ FILLED = ROWS.filter(pl.col("riders").is_not_null())
 @pytest.mark.parametrize("pack", [bytes, gzip.compress])
 @pytest.mark.parametrize("eol", ["\n", "\r\n"])
 @pytest.mark.parametrize("split_bytes", SPLITS)
-def test_empty_rows_between_values_are_refused_and_both_options_work(tmp_path, pack, eol, split_bytes):
+def test_they_are_rows_of_nulls_unless_they_are_to_be_skipped(tmp_path, pack, eol, split_bytes):
     path = write(tmp_path / "a.csv", pack(ROWS.write_csv(line_terminator=eol).encode()))
     for options in ({}, {"schema": ROWS.schema}):
-        for columns in (None, ["riders"]):
-            with pytest.raises(dl.InputError, match=r"line 3: .*empty_rows='keep'.*empty_rows='skip'"):
-                read(dl.read_csv(path, **options), split_bytes, columns)
-        assert_frame_equal(read(dl.read_csv(path, empty_rows="keep", **options), split_bytes), ROWS)
+        assert_frame_equal(read(dl.read_csv(path, **options), split_bytes), ROWS)
+        assert_frame_equal(read(dl.read_csv(path, **options), split_bytes, ["riders"]), ROWS[["riders"]])
         assert_frame_equal(read(dl.read_csv(path, empty_rows="skip", **options), split_bytes), FILLED)
 
 
-@pytest.mark.parametrize("split_bytes", SPLITS)
-def test_empty_rows_below_the_table_are_left_out_with_a_message(tmp_path, caplog, split_bytes):
-    paths = [write(tmp_path / name, FILLED.write_csv() + ",\n\n,\n,") for name in ("a.csv", "b.csv")]
-    assert read(dl.read_csv(paths, empty_rows="skip"), split_bytes).height == 4 and not caplog.text
-    assert_frame_equal(read(dl.read_csv(paths), split_bytes), pl.concat([FILLED, FILLED]))
-    assert "a.csv" in caplog.text and "empty_rows='keep'" in caplog.text
+def test_the_program_is_told_unless_it_has_chosen(tmp_path, caplog):
+    path = write(tmp_path / "a.csv", ROWS.write_csv())
+    assert read(dl.read_csv(path, empty_rows="keep")).height == ROWS.height and not caplog.text
+    read(dl.read_csv(path))
+    assert "a.csv" in caplog.text and "empty_rows='skip'" in caplog.text
 
 
 @pytest.mark.parametrize("split_bytes", SPLITS)

@@ -53,6 +53,21 @@ def test_a_partition_may_begin_with_an_underscore(tmp_path):
     assert read(dl.read_csv(tmp_path)).rows() == [(1, 3)]
 
 
+@pytest.mark.parametrize("pattern", ["", "*", "*/*.parquet", "**/*.parquet"])
+def test_a_partitions_value_may_end_like_a_leftover(tmp_path, pattern):
+    states = ["a.tmp", "b.csv.part", "c~", "upload.partial"]
+    pl.DataFrame({"state": states, "n": range(4)}).write_parquet(tmp_path, partition_by="state")
+    assert read(dl.read_parquet(tmp_path / pattern))["state"].to_list() == states
+
+
+@pytest.mark.parametrize("names", [["city=Ulm", "city=Ulm.tmp"], ["day=2027-01-05", "day=2027-01-06.tmp"]])
+def test_a_folder_that_may_be_an_unfinished_partition_is_refused(tmp_path, names):
+    folders = [write(tmp_path / name / "a.csv", "n\n1\n").parent for name in names]
+    with pytest.raises(dl.InputError, match=rf"{names[1]} may be a partition.*list of the folders"):
+        dl.read_csv(tmp_path)
+    assert read(dl.read_csv(folders, hive_partitioning=True)).shape == (2, 2)
+
+
 @pytest.mark.parametrize("log", LOGS)
 @pytest.mark.parametrize("source", [".", "table", "table/data", "table/data/day=1", "table/**/*.parquet"])
 def test_a_table_is_refused_by_name_from_above_or_within(tmp_path, log, source):

@@ -5,9 +5,11 @@ import socket
 from types import SimpleNamespace
 
 import pytest
+from botocore.credentials import Credentials
+from botocore.session import Session
 
 import drumline as dl
-from drumline.data.io import s3_client
+from drumline.data.io import s3_client, s3_credentials
 from drumline.data.io.source import Tally
 from tests.data.reading import read
 
@@ -102,6 +104,60 @@ def test_an_endpoint_that_never_answered_is_given_up_soon(s3, pauses):
     with pytest.raises(dl.InputError, match="check the endpoint"):
         numbers(s3.options(aws_endpoint_url="http://127.0.0.1:1"))
     assert sum(pauses) < 30
+
+
+def test_an_outage_as_a_new_call_begins_is_ridden_out(s3, pauses, monkeypatch):
+    numbers(s3.options())
+    real, unreachable = (
+        s3_client._botocore_client,
+        s3_client.S3Endpoint("http://127.0.0.1:1", "us-east-1", False),
+    )
+    monkeypatch.setattr(
+        s3_client,
+        "_botocore_client",
+        lambda place, keys: real(unreachable if sum(pauses) < 300 else place, keys),
+    )
+    assert read(numbers(s3.options())).height == 4
+    assert sum(pauses) >= 300
+
+
+@pytest.fixture
+def instance_role(s3, pauses, monkeypatch):
+    """Stands in for botocore's search of the host, which finds nothing while the look-up is throttled."""
+    role = SimpleNamespace(key="evening", throttled_until=0)
+
+    def search(session):
+        return Credentials(role.key, "secret") if sum(pauses) >= role.throttled_until else None
+
+    monkeypatch.setattr(Session, "get_credentials", search)
+    for name, value in {
+        "_held": {},
+        "_found_here": set(),
+        "_searched": set(),
+        "time": s3_client.time,
+    }.items():
+        monkeypatch.setattr(s3_credentials, name, value)
+    s3.refuse = lambda request: {role.key: None, None: DENIED}.get(request.signer, EXPIRED)
+    return role
+
+
+def test_a_throttled_renewal_of_a_hosts_keys_is_tried_again(s3, instance_role):
+    dataset = numbers({"endpoint_url": s3.url, "region": "us-east-1"})
+    instance_role.key, instance_role.throttled_until = "morning", 120
+    assert read(dataset).height == 4
+    assert s3.requests[-1].signer == "morning"
+
+
+def test_a_throttled_first_look_up_is_not_taken_for_having_no_keys(s3, instance_role):
+    instance_role.throttled_until = 2
+    assert read(numbers({"endpoint_url": s3.url, "region": "us-east-1"})).height == 4
+
+
+def test_a_host_without_keys_is_refused_soon(s3, instance_role, pauses):
+    instance_role.throttled_until = float("inf")
+    with pytest.raises(dl.InputError, match="AccessDenied"):
+        numbers({"endpoint_url": s3.url, "region": "us-east-1"})
+    assert sum(pauses) < 5
 
 
 def test_a_cluster_reads_and_writes_though_each_request_is_throttled_at_first(s3, connected):

@@ -43,7 +43,7 @@ SAVED_AS = {
     "spaces around numbers": CLEAN.replace(",12,", ", 12 ,").replace("1.5", "1.5 "),
     "trailing separator": CLEAN.replace("\n", ",\n"),
     "trailing separator in rows": CLEAN.replace("\n", ",\n").replace("km,", "km"),
-    "empty rows below": CLEAN + ",,,\n\n , , , \n\n",
+    "blank lines below": CLEAN + "\n \n,\n",
     "empty rows in a sheet with a title": "Counts,,,\n" + CLEAN.replace("\n42", "\n,,,\n42") + ",,,\n",
     "header again": CLEAN.replace("\n42", "\n\ufeffstop,name,riders,km\r\n42"),
     "header again in capitals": CLEAN.replace("\n42", "\nSTOP,Name,Riders,KM\n42"),
@@ -103,6 +103,9 @@ def test_a_row_of_totals_below_texts_is_refused_unless_the_sum_is_wrong(tmp_path
 def test_a_single_column_of_lists_keeps_its_header(tmp_path):
     path = write(tmp_path / "a.csv", "tags\n\na|b\nc|d\na|b\n")
     assert read(dl.read_csv(path)).to_dict(as_series=False) == {"tags": [None, "a|b", "c|d", "a|b"]}
+    for tags in (["a", None, "b|c", "d|e", "f|g"], [None, "a;b", "c;d", "e;f;g", "h;i"]):
+        rows = pl.DataFrame({"tags": tags})
+        assert_frame_equal(read(dl.read_csv(write(path, rows.write_csv()))), rows)
 
 
 @pytest.mark.parametrize("header", ["name,riders", "name,2027"])
@@ -114,10 +117,84 @@ def test_files_that_were_joined_lose_their_repeated_headers(tmp_path, header, ti
     assert read(dataset).rows() == [("Quay", 1), ("Mill", 2)] * 2
 
 
-def test_a_table_of_texts_loses_its_repeated_header_wherever_it_is_split(tmp_path):
-    path = write(tmp_path / "a.csv", "from,to\nQuay,Mill\nFrom,To\nfrom,town\n")
-    for split_bytes in (7, 1 << 20):
-        assert read(dl.read_csv(path), split_bytes).rows() == [("Quay", "Mill"), ("from", "town")]
+@pytest.mark.parametrize("has_header", [None, True])
+@pytest.mark.parametrize("split_bytes", [7, 1 << 20])
+def test_a_row_that_resembles_the_header_is_a_row(tmp_path, caplog, has_header, split_bytes):
+    path = write(tmp_path / "a.csv", "from,to\nQuay,Mill\nFrom,To\nfrom,to\n")
+    rows = read(dl.read_csv(path, has_header=has_header), split_bytes).rows()
+    assert rows == [("Quay", "Mill"), ("From", "To"), ("from", "to")]
+    assert "equals the header" in caplog.text
+
+
+@pytest.mark.parametrize("split_bytes", [7, 1 << 20])
+def test_a_skipped_row_comes_again_only_below_a_header(tmp_path, split_bytes):
+    def rows(text):
+        return read(
+            dl.read_csv(write(tmp_path / "a.csv", text), skip_rows_after_header=1), split_bytes
+        ).rows()
+
+    assert rows("a,b\nx,y\nv,w\nx,y\n") == [("v", "w"), ("x", "y")]
+    assert rows("a,b\nx,NA\nv,1\nx,NA\n") == [("v", 1), ("x", None)]
+    assert rows("a,b\nx,none\nv,one\nx,none\n") == [("v", "one"), ("x", "none")]
+    assert rows("a,b\nx,some\nv,1\nx,some\n") == [("v", "1"), ("x", "some")]
+    assert rows("a,b\nname,km\nv,1\n" * 2) == [("v", 1)] * 2
+
+
+@pytest.mark.parametrize("separator", ",;")
+def test_a_header_of_a_megabyte_is_read(tmp_path, separator):
+    rows = pl.DataFrame({f"{index}" + "é" * 2500: ["yes", "no"] for index in range(200)})
+    assert_frame_equal(
+        read(dl.read_csv(write(tmp_path / "a.csv", rows.write_csv(separator=separator)))), rows
+    )
+
+
+def test_a_title_above_texts_that_may_be_one_column_is_refused(tmp_path):
+    path = write(tmp_path / "a.csv", "Stops\n\nname;zone\nQuay;north\n")
+    with pytest.raises(dl.InputError, match=r"line 1: .*has_header=True.*separator=';' and skip_rows=2"):
+        dl.read_csv(path)
+    assert read(dl.read_csv(path, has_header=True))["Stops"].to_list() == [None, "name;zone", "Quay;north"]
+    assert read(dl.read_csv(path, separator=";", skip_rows=2)).rows() == [("Quay", "north")]
+
+
+GROUPED, UNCLEAR, POINTS = "km;n\n1.200;1\n2.500,5;2\n", "km;n\n1.200;3\n", "km;n\n1.200;3\n0.5;4\n"
+
+
+def kilometres(tmp_path, *texts, **options):
+    paths = [write(tmp_path / f"{index}.csv", text) for index, text in enumerate(texts)]
+    return read(dl.read_csv(paths, **options))["km"].to_list()
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"schema": {"km": pl.Float64, "n": pl.Int64}}, {"decimal_comma": True}]
+)
+def test_a_file_that_shows_no_notation_has_the_datasets(tmp_path, options):
+    assert kilometres(tmp_path, UNCLEAR, GROUPED, **options) == [1200, 1200, 2500.5]
+    assert kilometres(tmp_path, GROUPED, UNCLEAR, **options) == [1200, 2500.5, 1200]
+    assert kilometres(tmp_path, GROUPED, UNCLEAR + "0,5;4\n", **options) == [1200, 2500.5, 1200, 0.5]
+
+
+@pytest.mark.parametrize("sampled", [1, 10])
+@pytest.mark.parametrize(
+    "texts",
+    [
+        (GROUPED, POINTS),
+        (POINTS, GROUPED),
+        (GROUPED, "km,n\n1.200,1\n"),
+        (GROUPED + "0.5;3\n",),
+        ('km,n\n"1,200",1\n"2,500.5",2\n', "km;n\n1,200;1\n0,5;2\n"),
+        ("km;n\n0,5;2\n1,200;1\n", 'km,n\n"1,200",1\n"2,500.5",2\n'),
+        (UNCLEAR, "km;n\n0,5;1\n"),
+        ("km;n\n1.200;1\n35;2\n",),
+    ],
+)
+def test_one_text_never_has_two_values(tmp_path, texts, sampled):
+    with pytest.raises(dl.InputError, match=r"1[.,]200.*(decimal_comma|schema_overrides)="):
+        kilometres(tmp_path, *texts, infer_schema_files=sampled)
+
+
+def test_a_remark_shows_no_notation(tmp_path):
+    assert kilometres(tmp_path, "km;note\n2.125;1.200,5\n3.375;paid\n") == [2.125, 3.375]
+    assert kilometres(tmp_path, "km;note\n2.125;1.200,5\n", schema_overrides={"note": pl.String}) == [2.125]
 
 
 @pytest.mark.parametrize("sampled", [1, 2])
@@ -172,6 +249,8 @@ def test_a_value_past_the_sample_of_a_large_file_is_never_changed(tmp_path, earl
         ("a,b\n1,2\nTotal,2\n", "comment_prefix='Total'", {"comment_prefix": "Total"}, (1, 2)),
         ("a,b\nkm,min\n1,2\n3,4\n", "skip_rows_after_header=1", {"skip_rows_after_header": 1}, (3, 4)),
         ("```csv\na,b\n1,2\n3,4\n```\n", "comment_prefix='```'", {"comment_prefix": "```"}, (3, 4)),
+        ("Counts,,\na,b,c\nx,y,z\n", "skip_rows=", {"skip_rows": 1}, ("x", "y", "z")),
+        ("a;b\n1;1.125\n2;3\n", "decimal_comma=False", {"decimal_comma": False}, (2, 3.0)),
         ("1,5\n3,4\n", "has_header=False", {"has_header": False}, (3, 4)),
         ('a,b\n1,5" disk\n', "quote_char=None", {"quote_char": None}, (1, '5" disk')),
         ("a,b\n1,Zoë\n".encode("cp1252"), "'windows-1252'", {"encoding": "windows-1252"}, (1, "Zoë")),

@@ -18,6 +18,7 @@ from drumline.data.io.files import FileSource, SchemaOptions
 from drumline.data.io.listing import Listing, Paths
 from drumline.data.io.memory import FrameSource, RangeSource
 from drumline.data.io.ndjson import NdjsonFormat
+from drumline.data.io.numbers import is_text
 from drumline.data.io.parquet import ParquetFormat
 from drumline.data.io.text import Decoder, SampledRows
 from drumline.data.logical.plan import Scan
@@ -73,8 +74,8 @@ def read_csv(
 ) -> Dataset:
     """Reads CSV files, compressed or not, from a path, folder, glob, list or `s3://` URL.
 
-    While `has_header`, `separator` and `decimal_comma` are left alone, each file's first lines decide
-    them, and a title above the header is skipped. A file that can be read in two ways raises `InputError`.
+    A file that is valid as it stands is read so. While `has_header`, `separator` and `decimal_comma` are left
+    alone, the first lines decide them, and a title is skipped. Where that is unclear, it raises `InputError`.
     """
     _refuse("read_csv", unsupported)
     for option, count in (("skip_lines", skip_lines), ("skip_rows", skip_rows)):
@@ -106,6 +107,7 @@ def read_csv(
             skip_rows_after_header=skip_rows_after_header,
             decimal_comma=decimal_comma,
             is_lossy=decoder.is_lossy,
+            text_columns=tuple(folded(name) for name in chosen if is_text(chosen[name])),
         ),
         decoder=decoder,
         rules=CsvColumnRules(missing_columns, extra_columns),

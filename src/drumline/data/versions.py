@@ -13,6 +13,7 @@ class Version(IntEnum):
     V0_1 = 1
     V0_2 = 2
     V0_3 = 3
+    V0_4 = 4
 
     @property
     def is_old(self) -> bool:

@@ -1,9 +1,11 @@
 """Reads CSV: finds each file's header, checks the records' structure, and has Polars parse the values."""
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+import logging
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -11,15 +13,17 @@ import polars as pl
 import polars.selectors as cs
 
 from drumline.data.io import csv_advice as advice
-from drumline.data.io import csv_empty_rows
+from drumline.data.io import csv_empty_rows, csv_repeats
 from drumline.data.io import csv_values as values
-from drumline.data.io.csv_empty_rows import EmptyRows, TableEnds
+from drumline.data.io.csv_empty_rows import EmptyRows
 from drumline.data.io.csv_header import HeaderOptions
 from drumline.data.io.csv_layout import Layout, Names, cells, is_unnamed
+from drumline.data.io.csv_notation import DatasetNotation, Evidence
 from drumline.data.io.csv_skipping import LineSkipper
+from drumline.data.io.csv_syntax import SEARCHED_BYTES
 from drumline.data.io.csv_values import CsvColumnRules, Example, Kind
 from drumline.data.io.drift import folded
-from drumline.data.io.files import ReadRequest
+from drumline.data.io.files import SAMPLING_THREADS, ReadRequest
 from drumline.data.io.listing import Listing, Piece
 from drumline.data.io.numbers import is_text, may_be_rounded
 from drumline.data.io.source import Tally
@@ -39,6 +43,8 @@ from drumline.data.io.text import (
     on_changed_value,
     sample,
 )
+
+log = logging.getLogger(__name__)
 
 # Polars takes bytes that begin like this for a compressed file, or drops them as a byte-order mark.
 _MAGIC = (b"x^", b"x\x01", b"x\x9c", b"x\xda", b"\x1f\x8b", b"\x28\xb5", b"\xef\xbb\xbf")
@@ -81,9 +87,6 @@ class CsvFormat:
     def _layout(self, text: Text, expected: Collection[str]) -> tuple[int, Layout]:
         return self.header.read(text, expected, dict(self.renames))
 
-    def _doubts_empty_rows(self, layout: Layout) -> bool:
-        return self.empty_rows == "auto" and not layout.has_title and len(layout.names) > 1
-
     # In the driver
 
     def first_header(self, listing: Listing) -> Names:
@@ -92,6 +95,18 @@ class CsvFormat:
                 if names := self._layout(text, ())[1].names:
                     return names
         return ()
+
+    def suited_to(self, storage: Storage, files: Sequence[File], declared: Collection[str]) -> "CsvFormat":
+        def evidence(file: File) -> Evidence | None:
+            # A bad header is reported when the file is sampled or read.
+            with self.decoder.open(storage, file) as text, suppress(RecordError):
+                if (layout := self._layout(text, declared)[1]).names:
+                    return self.header.evidence(text, layout)
+            return None
+
+        with ThreadPoolExecutor(SAMPLING_THREADS) as pool:
+            notation = DatasetNotation.of([each for each in pool.map(evidence, files) if each])
+        return replace(self, header=replace(self.header, notation=notation))
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         """For each column the kinds of its texts, from which the rules choose a type."""
@@ -113,6 +128,8 @@ class CsvFormat:
                 if found[name].keys() - {Kind.MISSING} or f"type of {folded(name)}" in self.stated:
                     break
                 del found[name]  # It is only a separator at the end of each line.
+            if len(found) > 2 and (doubt := advice.on_unnamed(list(found), self.stated)):
+                raise RecordError(offset, doubt)
             if self.sampled_rows == 0:
                 return dict.fromkeys(found, frozenset())
             types = {name: values.type_of(name, kinds) for name, kinds in found.items()}
@@ -124,9 +141,9 @@ class CsvFormat:
             return {name: frozenset(kinds) for name, kinds in found.items()}
 
     def _sample_rows(self, data: bytes, layout: Layout) -> _Rows:
-        """Empty rows say nothing of types, so they are left for the read to judge."""
+        """Empty rows and repeats of the header say nothing of types, so the read judges them."""
         lenient = replace(self, empty_rows="skip") if len(layout.names) > 1 else self
-        return lenient._rows(layout.syntax.tidy(data), layout, Tally(), drops_header=True)
+        return lenient._rows(layout.syntax.tidy(data), layout, Tally(), lambda line: False, set())
 
     def _check_chosen_dates(self, text: Text, layout: Layout, names: Sequence[str]) -> None:
         if not (data := text.ahead(layout.syntax, SMALL_FILE_BYTES)):
@@ -149,6 +166,9 @@ class CsvFormat:
             self._check_first_row(texts, found, layout, int(rows.starts[0]))
         if self.sampled_rows != 0 and (doubt := advice.on_last_row(texts, layout.notation, self.stated)):
             raise RecordError(int(rows.starts[-1]), doubt)
+        for name in self._with_doubtful_points(found, layout):
+            if point := advice.on_points(texts[name]):
+                raise RecordError(int(rows.starts[point[0]]), point[1])
         worded = [name for name, kinds in found.items() if Kind.WORD in kinds] if self.try_parse_dates else []
         for name, dtype in values.time_types(texts[worded]).items() if worded else ():
             if f"type of {folded(name)}" not in self.stated:
@@ -164,6 +184,16 @@ class CsvFormat:
             for name, kinds in found.items()
         }
 
+    def _with_doubtful_points(self, found: Mapping[str, Mapping[Any, Example]], layout: Layout) -> list[str]:
+        """Spreadsheets save semicolons where a point marks thousands."""
+        is_assumed = self.header.notation and self.header.notation.assumes_point
+        if not is_assumed or layout.syntax.separator != b";" or self.sampled_rows == 0:
+            return []
+        names = (
+            name for name in found if {f"type of {folded(name)}", "decimal_comma"}.isdisjoint(self.stated)
+        )
+        return [n for n in names if Kind.INTEGER in found[n] and values.type_of(n, found[n]) == pl.Float64]
+
     def _check_first_row(
         self, texts: pl.DataFrame, found: Mapping[str, Mapping[Any, Example]], layout: Layout, offset: int
     ) -> None:
@@ -178,12 +208,13 @@ class CsvFormat:
     def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
         nulls = self.null_values
         skipper = LineSkipper(request, list(nulls.values()) if isinstance(nulls, Mapping) else nulls)
+        notes: set[str] = set()
 
         def parse_wanted(data: bytes, layout: Layout) -> pl.DataFrame:
             if (fewer := skipper.without_rejected(data, layout)) is not data:
                 with suppress(RecordError):  # Only the whole chunk tells the error's line.
-                    return self._parse(fewer, layout, request)
-            return self._parse(data, layout, request)
+                    return self._parse(fewer, layout, request, notes)
+            return self._parse(data, layout, request, notes)
 
         def parse(data: bytes, layout: Layout) -> pl.DataFrame:
             rows = parse_wanted(layout.syntax.tidy(data), layout).lazy()
@@ -191,12 +222,13 @@ class CsvFormat:
                 rows = rows.with_columns(pl.lit(None, request.schema[name]).alias(name) for name in absent)
             return request.finish(rows).collect(engine="in-memory")
 
-        ends = TableEnds()
-        chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request, ends))
+        chunks = (chunk for piece in pieces for chunk in self._chunks(piece, request))
         yield from self.decoder.parse(request.storage, chunks, parse)
-        ends.report()
+        more = " or a file beside it" if len(pieces) > 1 else ""
+        for note in sorted(notes):
+            log.warning("read_csv: in %s%s, %s", pieces[0].file.path, more, note)
 
-    def _chunks(self, piece: Piece, request: ReadRequest, ends: TableEnds) -> Iterator[Chunk[Layout]]:
+    def _chunks(self, piece: Piece, request: ReadRequest) -> Iterator[Chunk[Layout]]:
         with self.decoder.open(request.storage, piece.file) as text:
             offset, layout = self._layout(text, request.schema)
             syntax, width = layout.syntax, len(layout.names)
@@ -208,15 +240,12 @@ class CsvFormat:
                 raise RecordError(offset, advice.on_other_columns(names, request.schema, syntax) or complaint)
             boundary = partial(syntax.boundary, text, text.offset, width=width)
             stop = text.enter(piece, None if syntax.comment else boundary)
-            chunks = text.chunks(syntax, stop)
-            if self._doubts_empty_rows(layout):
-                chunks = ends.chunks(text, layout, stop, piece.file.path)
-            for start, data in chunks:
+            for start, data in text.chunks(syntax, stop):
                 if (end := syntax.last_end(data)) < len(data):
                     raise RecordError(start + end, syntax.unending())
                 yield Chunk(piece.file, start, data, layout)
 
-    def _parse(self, data: bytes, layout: Layout, request: ReadRequest) -> pl.DataFrame:
+    def _parse(self, data: bytes, layout: Layout, request: ReadRequest, notes: set[str]) -> pl.DataFrame:
         names, syntax = layout.names, layout.syntax
         padding = _padding(layout, request.schema) if self.rules.extra == "raise" else []
         needed = [name for name in names if name in request.needed or name in padding] or names[:1]
@@ -243,9 +272,9 @@ class CsvFormat:
             frame = quickly(data, names)
             if frame is not None and _is_whole(frame, data, layout):
                 return frame
-        # A single column of texts may hold its own name.
-        drops_header = len(names) > 1 or not is_text(request.schema.get(names[0], pl.String()))
-        rows = self._rows(data, layout, request.tally, drops_header)
+        rows = self._rows(
+            data, layout, request.tally, cache(partial(self._fits, layout, request.schema)), notes
+        )
         if not rows.data:
             return pl.DataFrame(schema=types)
         if is_plain and not (is_tried and rows.data is data):
@@ -253,6 +282,16 @@ class CsvFormat:
         if frame is None:
             frame = self._converted(rows, layout, {name: types[name] for name in needed}, guessed, request)
         return frame
+
+    def _fits(self, layout: Layout, schema: Mapping[str, Any], line: bytes) -> bool:
+        """Whether each field is a value of its column's type, whichever columns the query needs."""
+        typed = [name for name in layout.names if not is_text(schema.get(name, pl.String()))]
+        record = layout.syntax.tidy(line + layout.syntax.eol)
+        rows = _Rows(record, np.array([0]), np.array([len(record)]))
+        return not typed or not any(
+            values.parse(texts, schema[texts.name], layout.notation)[1].any()
+            for texts in self._texts(rows, layout, typed)
+        )
 
     def _converted(
         self, rows: _Rows, layout: Layout, types: Mapping[str, Any], guessed: list[str], request: ReadRequest
@@ -269,7 +308,7 @@ class CsvFormat:
                 problems.append((row, on_changed_value(texts[row], name, dtype)))
             if is_lost.any() and not self.ignore_errors:
                 text = texts[row := is_lost.arg_true()[0]]
-                cause = advice.on_value(text, name, dtype, name in request.guessed)
+                cause = advice.on_value(text, name, dtype, name in request.guessed, layout.notation)
                 problems.append((row, advice.on_unnamed_value(text) if name in padding else cause))
             columns.append(column)
             is_bad.append(is_lost)
@@ -278,20 +317,24 @@ class CsvFormat:
         request.tally.bad_records += pl.select(pl.any_horizontal(is_bad).sum()).item()
         return pl.DataFrame({column.name: column for column in columns})
 
-    def _rows(self, data: bytes, layout: Layout, tally: Tally, drops_header: bool) -> _Rows:
-        """Leaves out comments, empty rows and the header where it comes again. Refuses unsound records."""
+    def _rows(
+        self, data: bytes, layout: Layout, tally: Tally, can_be_row: Callable[[bytes], bool], notes: set[str]
+    ) -> _Rows:
+        """Leaves out comments, and lines that are no rows. Refuses unsound records."""
         syntax, names = layout.syntax, layout.names
         records = syntax.records(data)
         if not len(records.ends):
             raise RecordError(0, syntax.unending())
         is_empty = csv_empty_rows.find(data, records, layout)
-        if is_empty.any() and self._doubts_empty_rows(layout):
-            raise RecordError(int(records.starts[is_empty][0]), csv_empty_rows.AMBIGUOUS)
-        if self.empty_rows == "keep":
+        if self.empty_rows == "keep" or (self.empty_rows == "auto" and not layout.has_title):
+            if self.empty_rows == "auto" and (records.fields[is_empty] == len(names)).any():
+                notes.add(advice.EMPTY_ROWS_KEPT)
             is_empty &= records.fields != len(names)
         is_row = (records.fields != 0) & ~is_empty
-        if drops_header:
-            is_row[syntax.find(data, records, layout.header_lines)] = False
+        repeats = csv_repeats.find(data, records, layout, can_be_row)
+        is_row[repeats.no_rows] = False
+        if repeats.has_header_as_row and len(names) > 1:
+            notes.add(advice.HEADER_KEPT)
         kept = is_row & (records.fields > 0 if self.ragged else records.fields == len(names))
         bad = np.flatnonzero(is_row & ~kept)
         # Past a stray quote there is no telling where records end, so that one cannot be skipped.
@@ -382,7 +425,7 @@ def _is_whole(frame: pl.DataFrame, data: bytes, layout: Layout) -> bool:
         return False
     for line in layout.header_lines:
         words = {at for at, cell in enumerate(cells(line, layout.syntax)) if values.is_word(cell)}
-        pattern = "(?i)" + pl.escape_regex(line.decode(errors="replace"))
+        pattern = "(?i)" + pl.escape_regex(line[:SEARCHED_BYTES].decode(errors="ignore"))
         if words.isdisjoint(numbers) and may_contain(data, pattern):
             return False
     return True

@@ -11,8 +11,9 @@ from typing import Any
 import polars as pl
 
 from drumline.data.io.csv_layout import Layout, is_number, is_sparse
+from drumline.data.io.csv_notation import TWO_WAYS, Notation
 from drumline.data.io.csv_syntax import SEPARATORS, CsvSyntax
-from drumline.data.io.csv_values import Example, Kind, Notation, parse, type_of
+from drumline.data.io.csv_values import Example, Kind, parse, type_of
 from drumline.data.io.drift import folded
 from drumline.data.io.numbers import DAY_OR_MONTH
 from drumline.data.io.text import another_type
@@ -20,6 +21,27 @@ from drumline.data.io.text import another_type
 _TITLE = "If there is a title above the header, pass skip_rows= with the number of lines to skip."
 _TOTAL = re.compile(r"(?i)(grand )?(totals?|sum):?")
 _AS_TEXT = "To keep the column as text, say so in schema_overrides=."
+_ONE_NOTATION = "If all files have a decimal comma, pass decimal_comma=True. Otherwise read them apart."
+LATE_DECIMAL_COMMA = (
+    "it has a decimal comma, but numbers such as 1.200 in other files were taken for fractions. "
+    f"{_ONE_NOTATION}"
+)
+EMPTY_ROWS_KEPT = (
+    "lines of separators alone were read as rows of nulls. If they are a spreadsheet's empty rows, pass "
+    "empty_rows='skip'. empty_rows='keep' keeps them without this message."
+)
+HEADER_KEPT = (
+    "a line that equals the header was read as a row, since it fits the columns' types. If files were "
+    "joined, leave it out with filter()."
+)
+
+
+def on_title_or_column(syntax: CsvSyntax, title_lines: int) -> str:
+    return (
+        "this is the header of a single column, or a title above a table. For the first, pass "
+        f"has_header=True. For the second, pass separator={syntax.separator.decode()!r} and "
+        f"skip_rows={title_lines}."
+    )
 
 
 def on_header_bytes(header: bytes, syntax: CsvSyntax) -> str | None:
@@ -35,6 +57,10 @@ def on_header_bytes(header: bytes, syntax: CsvSyntax) -> str | None:
 def on_header(names: Sequence[str], syntax: CsvSyntax, stated: Collection[str]) -> str | None:
     if "separator" not in stated and (advice := _other_separator(names, syntax)):
         return advice
+    return on_unnamed(names, stated)
+
+
+def on_unnamed(names: Sequence[str], stated: Collection[str]) -> str | None:
     if "has_header" not in stated and is_sparse(names):
         return f"many columns have no name. {_TITLE} If this is the header, pass has_header=True."
     return None
@@ -80,13 +106,36 @@ def on_record(record: bytes, fields: int, names: Sequence[str], syntax: CsvSynta
     return f"the record has {fields} fields, and the header {len(names)}: {shown!r}. {remedy}"
 
 
-def on_value(text: str, name: str, dtype: Any, is_guessed: bool) -> str:
+def on_value(text: str, name: str, dtype: Any, is_guessed: bool, notation: Notation) -> str:
+    if notation.is_doubted(text):
+        return _on_two_meanings(text, name)
     remedy = (
         "If it has a decimal comma, pass decimal_comma=True. " if re.fullmatch(r"-?\d+,\d+", text) else ""
     )
     return (
         f"`{text[:80]}` in the column {name!r} is no {dtype}. {remedy}{another_type(is_guessed)}, "
         "add the value to null_values=, or pass ignore_errors=True to read it as null."
+    )
+
+
+def _on_two_meanings(text: str, name: str) -> str:
+    return (
+        f"{text!r} in the column {name!r} may be thousands or a fraction, which the files do not settle. "
+        f"{_ONE_NOTATION} More files are consulted with infer_schema_files=. {_AS_TEXT}"
+    )
+
+
+def on_points(texts: pl.Series) -> tuple[int, str] | None:
+    """`1.200` beside `35`, and no other number with a point. A writer of fractions would give `35.000`."""
+    texts = texts.str.strip_chars()
+    has_point = texts.str.contains(".", literal=True)
+    is_grouped = texts.str.contains("^" + TWO_WAYS % r"\." + "$")
+    if not is_grouped.any() or not is_grouped.equals(has_point) or texts.str.contains("[0-9]{4}").any():
+        return None
+    row = is_grouped.arg_true()[0]
+    return row, (
+        f"{texts[row]!r} in the column {texts.name!r} may have a decimal point or a thousands separator. For "
+        f"the first, pass decimal_comma=False. The second can be taken out with str.replace_all. {_AS_TEXT}"
     )
 
 
@@ -139,6 +188,8 @@ def on_kinds(
         doubt = f"is no number, though the other values are. {_odd_remedy(text, name == layout.names[0])}"
     elif Kind.SEPARATED in kinds and (layout.notation.decimal_comma or "decimal_comma" not in stated):
         row, text = kinds[Kind.SEPARATED]
+        if layout.notation.is_doubted(text):
+            return row, _on_two_meanings(text, name)
         if re.fullmatch(r"-?\d+,\d+", text.strip()):
             doubt = (
                 "may have a decimal comma or a thousands separator. For the first, pass decimal_comma=True."

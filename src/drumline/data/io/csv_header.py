@@ -7,8 +7,10 @@ from dataclasses import dataclass, replace
 from drumline.data.io import csv_advice as advice
 from drumline.data.io import csv_layout
 from drumline.data.io.csv_layout import TITLE_LINES, Layout, Names, cells, header_names, is_number
+from drumline.data.io.csv_notation import DatasetNotation, Evidence, Head, Notation
 from drumline.data.io.csv_syntax import CsvSyntax
-from drumline.data.io.drift import spelled_as
+from drumline.data.io.drift import folded, spelled_as
+from drumline.data.io.storage import BUFFER_BYTES
 from drumline.data.io.text import Lines, RecordError, Text, check_utf8, errors_from
 
 _SEPARATOR_LINE = re.compile(rb'"?sep=([ -~\t])"?[\s,;]*')
@@ -27,6 +29,8 @@ class HeaderOptions:
     skip_rows_after_header: int
     decimal_comma: bool | None
     is_lossy: bool
+    text_columns: Names  # Those that the user made texts, folded.
+    notation: DatasetNotation | None = None  # Until it is known, each file has its own.
 
     def read(self, text: Text, expected: Collection[str], renames: Mapping[str, str]) -> tuple[int, Layout]:
         """Moves to the first row. Returns the header's offset and the layout. An empty file has no names."""
@@ -55,12 +59,49 @@ class HeaderOptions:
             names, lines = tuple(expected) if expected and not renames else numbered, []
         else:
             syntax = syntax.as_in(record, len(names))
-        for _ in range(self.skip_rows_after_header):
-            lines.append(_next_record(text, syntax))
+        skipped = [_next_record(text, syntax) for _ in range(self.skip_rows_after_header)]
         if renames:
             names = tuple(renames.get(name, name) for name in spelled_as(names, renames))
         names = spelled_as(names, expected) if expected else names
-        return offset, self._layout(text.ahead(syntax, _NOTATION_BYTES), syntax, names, lines, above > 0)
+        head = text.ahead(syntax, _NOTATION_BYTES)
+        width = csv_layout.record_width(head, syntax, names)
+        names = (*names[:width], *(f"_duplicated_{index}" for index in range(len(names), width)))
+        with errors_from(offset):
+            notation = self._notation(head, syntax, names)
+        quotes_nulls = csv_layout.quotes_nulls(head, syntax)
+        return offset, Layout(
+            syntax, names, _worded(lines, syntax), notation, quotes_nulls, above > 0, _worded(skipped, syntax)
+        )
+
+    def evidence(self, text: Text, layout: Layout) -> Evidence:
+        """Of a file that has been read as far as its first row."""
+        own, head = self._own_notation(
+            text.ahead(layout.syntax, _NOTATION_BYTES), layout.syntax, layout.names
+        )
+        shows_point = head.separator == "," or bool(own.thousands) or head.has_fraction(".")
+        return Evidence(own, shows_point and not own.decimal_comma, head.has_point_of_two_meanings())
+
+    def _notation(self, data: bytes, syntax: CsvSyntax, names: Names) -> Notation:
+        own, head = self._own_notation(data, syntax, names)
+        if self.notation is None or self.decimal_comma is False:
+            return own
+        if own.decimal_comma and self.notation.assumes_point:
+            raise RecordError(0, advice.LATE_DECIMAL_COMMA)
+        return self.notation.for_file(own, head, self.decimal_comma)
+
+    def _own_notation(self, data: bytes, syntax: CsvSyntax, names: Names) -> tuple[Notation, Head]:
+        separator = syntax.separator.decode()
+        if self.decimal_comma is False or (separator == "," and not syntax.has_quotes(data)):
+            return Notation(bool(self.decimal_comma)), Head("", separator)
+        head = Head(data.decode(errors="replace"), separator)
+        if not (own := head.notation(self.decimal_comma)).thousands:
+            return own, head
+        # A remark that looks like a number proves nothing.
+        rows = [cells(record, syntax) for record in syntax.split(data, len(data))]
+        head = head.of_numbers(
+            rows, [at for at, name in enumerate(names) if folded(name) in self.text_columns]
+        )
+        return head.notation(self.decimal_comma), head
 
     def _check(self, header: bytes, syntax: CsvSyntax) -> None:
         if not self.is_lossy:
@@ -81,7 +122,7 @@ class HeaderOptions:
         for other in csv_layout.separators(syntax) if finds_separator and expected else ():
             if self._fits(first, other, expected):
                 return other, 0
-        records = syntax.split(text.ahead(syntax), 2 * TITLE_LINES)[above:]
+        records = syntax.split(text.ahead(syntax, max(BUFFER_BYTES, 2 * len(first))), 2 * TITLE_LINES)[above:]
         sniffed = csv_layout.sniff_separator(records, syntax) if finds_separator else None
         for tried in (sniffed, syntax) if sniffed else (syntax,):
             rows = [cells(record, tried) for record in records]
@@ -93,6 +134,8 @@ class HeaderOptions:
             # A separator that the header lacks is only a frequent character in the values.
             if rows and len(rows[top]) > 1:
                 break
+        if top and tried != syntax and _is_one_column(records, syntax, tried, rows[top:], expected):
+            return syntax, 0
         return tried, above + top
 
     def _fits(self, record: bytes, syntax: CsvSyntax, expected: Collection[str]) -> bool:
@@ -101,24 +144,29 @@ class HeaderOptions:
             return len(names) == len(expected) or len(expected) == 1
         return {*spelled_as(names, expected)} >= {*expected}
 
-    def _layout(
-        self, head: bytes, syntax: CsvSyntax, names: Names, lines: list[bytes], has_title: bool
-    ) -> Layout:
-        width = csv_layout.record_width(head, syntax, names)
-        padding = (f"_duplicated_{index}" for index in range(len(names), width))
-        return Layout(
-            syntax,
-            (*names[:width], *padding),
-            tuple(line.rstrip(b"\r\n") for line in lines if _has_words(line, syntax)),
-            csv_layout.find_notation(head, syntax, self.decimal_comma),
-            csv_layout.quotes_nulls(head, syntax),
-            has_title,
-        )
+
+def _is_one_column(
+    records: list[bytes],
+    syntax: CsvSyntax,
+    other: CsvSyntax,
+    table: list[list[str]],
+    expected: Collection[str],
+) -> bool:
+    """Whether what looks like a title above a table with the `other` separator is a column of texts."""
+    if len(expected) > 1 or not any(cells(records[0], other)):
+        return False
+    if any(len(cells(record, syntax)) > 1 for record in records) or csv_layout.values_below(table) > 1:
+        return False
+    # Reports with titles are not saved with bars, and lists often are.
+    if other.separator == b"|" or any(len(row) != len(table[0]) for row in table if any(row)):
+        return True
+    raise RecordError(0, advice.on_title_or_column(other, len(records) - len(table)))
 
 
-def _has_words(line: bytes, syntax: CsvSyntax) -> bool:
-    """A header without any, such as pandas' `0,1`, may well equal a row."""
-    return any(cell and not is_number(cell) for cell in cells(line, syntax))
+def _worded(lines: list[bytes], syntax: CsvSyntax) -> tuple[bytes, ...]:
+    """A header without words, such as pandas' `0,1`, may well equal a row."""
+    kept = (line for line in lines if any(cell and not is_number(cell) for cell in cells(line, syntax)))
+    return tuple(line.rstrip(b"\r\n") for line in kept)
 
 
 def _next_record(text: Text, syntax: CsvSyntax) -> bytes:

@@ -10,8 +10,8 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
 
+from drumline.data.io.csv_notation import Notation
 from drumline.data.io.csv_syntax import SEPARATORS, CsvSyntax
-from drumline.data.io.csv_values import Notation
 from drumline.data.io.drift import folded
 from drumline.data.io.numbers import MISSING
 
@@ -20,7 +20,6 @@ TITLE_LINES = 30
 _SNIFFED_LINES = 10
 _NUMBER = re.compile(r"[+-]?[.,]?[0-9][0-9.,]*([eE][+-]?[0-9]+)?")
 _VALUE = re.compile(r"[+-]?[.,]?[0-9][0-9.,:/ TZ+eE-]*|(?i:true|false)")
-_GROUPED = r"-?[1-9]\d{0,2}(?P<thousands>[,.' \u00a0\u202f])\d{3}(?:(?P=thousands)\d{3})*(?!(?P=thousands))"
 
 
 @dataclass(frozen=True)
@@ -31,6 +30,7 @@ class Layout:
     notation: Notation = field(default_factory=Notation)
     quotes_nulls: bool = False  # Every field is quoted, so `""` is the only way to write a null.
     has_title: bool = False  # Or a `sep=` line.
+    skipped_lines: tuple[bytes, ...] = ()  # Below the header.
 
 
 def cells(record: bytes, syntax: CsvSyntax) -> list[str]:
@@ -108,11 +108,17 @@ def header_index(rows: Sequence[Sequence[str]], expected: Collection[str]) -> in
     if rows[at] in rows[at + 1 :] and first not in rows[at + 1 :]:
         return 0  # A header comes again only with its title, so this is a value.
     is_set_apart = not any(rows[at - 1])
-    below = [row for row in rows[at + 1 :] if len(row) == width and any(row)]
-    heads_values = any(_holds_values([row[column] for row in below]) for column in used)
+    heads_values = values_below(rows[at:]) > 0
     is_short = len(first) < len(rows[at]) or is_sparse([first[column] for column in used])
     is_title = (is_short and (is_set_apart or heads_values)) or (is_set_apart and heads_values)
     return at if is_title else 0
+
+
+def values_below(table: Sequence[Sequence[str]]) -> int:
+    """The most values in any column that has only numbers, dates or Booleans below the first row."""
+    rows = (row for row in table[1:] if len(row) == len(table[0]))
+    columns = ([cell for cell in column if cell not in MISSING] for column in zip(*rows, strict=True))
+    return max((len(column) for column in columns if all(map(_VALUE.fullmatch, column))), default=0)
 
 
 def is_sparse(names: Sequence[str]) -> bool:
@@ -127,11 +133,6 @@ def _is_full(row: Sequence[str], used: Sequence[int]) -> bool:
     return any(row) and all(row[column] for column in used if column)
 
 
-def _holds_values(column: Sequence[str]) -> bool:
-    present = [cell for cell in column if cell not in MISSING]
-    return bool(present) and all(map(_VALUE.fullmatch, present))
-
-
 def record_width(head: bytes, syntax: CsvSyntax, names: Names) -> int:
     """The header's, unless only the header or only the rows end in a separator."""
     if head.count(syntax.separator, 0, head.find(syntax.eol)) + 1 == len(names) or not head.strip():
@@ -142,27 +143,6 @@ def record_width(head: bytes, syntax: CsvSyntax, names: Names) -> int:
     width = widths.pop()
     is_padding = all(map(is_unnamed, names[width:])) and not any(any(row[len(names) :]) for row in rows)
     return width if is_padding else len(names)
-
-
-def find_notation(head: bytes, syntax: CsvSyntax, decimal_comma: bool | None) -> Notation:
-    """Only a number that can be read in no other way, such as `1.234,5`, shows how thousands are marked."""
-    if decimal_comma is False or (syntax.separator == b"," and not syntax.has_quotes(head)):
-        return Notation(bool(decimal_comma))
-    separator = re.escape(syntax.separator.decode())
-    text = "\n" + head.decode(errors="replace")
-    # Where commas separate fields, a number that holds one is quoted.
-    edge = '"' if separator == "," else f'[{separator}"\r\n]'
-
-    def find(number: str) -> re.Match[str] | None:
-        return re.search(f"{edge} *{number} *{edge}", text)
-
-    if (decimal_comma or separator != ",") and (grouped := find(_GROUPED + r",\d+")):
-        return Notation(True, grouped["thousands"])
-    if not decimal_comma and (grouped := find(_GROUPED + r"\.\d+")):
-        return Notation(False, grouped["thousands"])
-    if decimal_comma is None and separator == ";":
-        decimal_comma = bool(find(r"-?(?![1-9]\d{0,2},\d{3}\b)\d+,\d+") and not find(r"-?\d+\.\d+"))
-    return Notation(bool(decimal_comma))
 
 
 def quotes_nulls(head: bytes, syntax: CsvSyntax) -> bool:

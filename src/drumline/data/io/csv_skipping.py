@@ -92,7 +92,7 @@ class LineSkipper:
 
 def _is_plain(layout: Layout) -> bool:
     syntax, notation = layout.syntax, layout.notation
-    has_habits = syntax.comment or syntax.is_spaced or notation.decimal_comma or notation.thousands
+    has_habits = syntax.comment or syntax.is_spaced or not notation.is_plain
     is_usual = syntax.separator in SEPARATORS.encode() and syntax.quote in (b'"', b"'", None)
     return syntax.eol == b"\n" and is_usual and not has_habits
 

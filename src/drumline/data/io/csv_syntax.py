@@ -20,6 +20,7 @@ from drumline.data.io.text import Lines, Text
 
 LOOKAHEAD_BYTES = 1 << 20
 SEPARATORS = ",;\t|"
+SEARCHED_BYTES = 200  # Of a header, in the search for its repeats.
 _CACHED_BYTES = 256 << 10
 Bits = NDArray[Any]  # Words of 64.
 
@@ -139,7 +140,7 @@ class CsvSyntax(Lines):
         array, found = np.frombuffer(data, np.uint8), []
         for line in (mark + line for line in lines for mark in (b"", codecs.BOM_UTF8)):
             indexes = np.flatnonzero(records.ends - records.starts > len(line))
-            for step, byte in enumerate(line):
+            for step, byte in enumerate(line[:SEARCHED_BYTES]):
                 if not len(indexes := indexes[array[records.starts[indexes] + step] | 32 == byte | 32]):
                     break
             for index in indexes.tolist():

@@ -8,10 +8,10 @@ from typing import Any, NamedTuple
 
 import polars as pl
 
+from drumline.data.io.csv_notation import Notation
 from drumline.data.io.drift import ColumnRules, widen
 from drumline.data.io.numbers import MISSING, is_rounded, is_text, zero_padded
 
-_TYPOGRAPHY = {"\u2212": "-"} | {chr(ord(sign) + 0xFEE0): sign for sign in "0123456789+-."}  # Full width.
 _GLANCED_ROWS = 64
 
 
@@ -46,34 +46,6 @@ NO_NUMBERS = {Kind.WORD, Kind.ODD, Kind.SEPARATED}
 class Example(NamedTuple):
     row: int
     text: str
-
-
-@dataclass(frozen=True)
-class Notation:
-    """How a file writes its numbers."""
-
-    decimal_comma: bool = False
-    thousands: str = ""
-
-    def suits_polars(self, data: bytes) -> bool:
-        """Polars takes `1.250` for a fraction even when it is told of the decimal comma."""
-        return not (self.decimal_comma and b"." in data)
-
-    def plain(self, text: pl.Expr) -> pl.Expr:
-        """Numbers as Python writes them. One that could be read in two ways gets a comma, so it is none."""
-        text = text.str.strip_chars().str.replace_many(_TYPOGRAPHY)
-        if self.thousands:
-            point = "," if self.decimal_comma else r"\."
-            grouped = rf"^[+-]?[1-9][0-9]{{0,2}}([{self.thousands}][0-9]{{3}})+({point}[0-9]+)?$"
-            bare = text.str.replace_all(self.thousands, "", literal=True)
-            text = pl.when(text.str.contains(grouped)).then(bare).otherwise(text)
-        if not self.decimal_comma:
-            return text
-        return (
-            pl.when(text.str.contains(r"^[+-]?[1-9][0-9]{0,2}\.[0-9]{3}$"))
-            .then(text.str.replace(".", ",", literal=True))
-            .otherwise(text.str.replace(r"^([+-]?[0-9]*),([0-9]+([eE][+-]?[0-9]+)?)$", "${1}.${2}"))
-        )
 
 
 @dataclass(frozen=True)
@@ -120,7 +92,9 @@ def _survey(texts: pl.DataFrame, notation: Notation) -> dict[str, dict[Any, Exam
         return cells
 
     # Nearly all numbers are plain already, and are spared the rewriting.
-    quick = [Kind.INTEGER] if notation.decimal_comma else [Kind.INTEGER, Kind.WHOLE, Kind.FRACTION]
+    quick = [Kind.INTEGER] + (
+        [] if notation.decimal_comma or notation.doubted else [Kind.WHOLE, Kind.FRACTION]
+    )
     cells = sift(cells.with_columns(plain="text"), quick)
     sift(cells.with_columns(plain=notation.plain(pl.col("text"))), Kind)
     return dict(zip(texts.columns, found, strict=True))

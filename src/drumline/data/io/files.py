@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
-from itertools import groupby, islice
+from itertools import chain, groupby, islice
 from typing import Any, Protocol, Self
 
 import polars as pl
@@ -59,6 +59,9 @@ class Format(Protocol):
     @property
     def unknown_type(self) -> Any:
         """For a column of which the samples show only nulls."""
+
+    def suited_to(self, storage: Storage, files: Sequence[File], declared: Collection[str]) -> "Format":
+        """With what these few files show of the whole dataset."""
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         """The file's columns, with Null where their type does not show. An empty file has none."""
@@ -132,7 +135,10 @@ class FileSource:
         """The files' columns. A declared one that comes from the folder names has None for a type."""
         in_files = declared and {name: dtype for name, dtype in declared.items() if name not in hive}
         count = 1 if declared else options.sampled_files
-        samples = self._samples(_spread(files, options.sampled_files), count, in_files)
+        others = _spread(files, options.sampled_files)
+        spread = list(islice(others, options.sampled_files))
+        self.format = self.format.suited_to(self.storage, spread, in_files or ())
+        samples = self._samples(chain(spread, others), count, in_files)
         first = next(iter(samples.values()), {})
         if declared:
             return {name: None if name in hive and name not in first else declared[name] for name in declared}

@@ -2,7 +2,7 @@
 
 import contextlib
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from fnmatch import translate
 from posixpath import basename
 
@@ -34,6 +34,25 @@ def is_leftover(name: str) -> bool:
     return _LEFTOVER.search(name) is not None
 
 
+def _is_left_out(folder: str, siblings: Collection[str]) -> bool:
+    """A partition's value may end in anything, as `state=upload.partial` does."""
+    if not is_leftover(name := basename(folder)):
+        return False
+    if not is_partition(name):
+        return True
+    stem = folder[: -len(name)] + _LEFTOVER.sub("", name)
+    if stem in siblings or re.fullmatch("[0-9-]+", basename(stem).partition("=")[2]):
+        raise InputError(
+            f"{folder} may be a partition, or what a writer has not finished of {basename(stem)}. Pass a "
+            "list of the folders to read, with hive_partitioning=True."
+        )
+    return False
+
+
+def is_partition(name: str) -> bool:
+    return "=" in name[1:] and not name.startswith(".")
+
+
 class FolderSearch:
     """One look at a storage, in which no folder is listed twice."""
 
@@ -46,7 +65,7 @@ class FolderSearch:
         while pending:
             found = self._list(pending.pop(), is_tree_wanted=True)
             files += [file for file in found.files if not is_leftover(basename(file.path))]
-            pending += [path for path in found.folders if not is_leftover(basename(path))]
+            pending += [path for path in found.folders if not _is_left_out(path, found.folders)]
         return files
 
     def matching(self, folder: str, pattern: list[str]) -> list[File]:
@@ -58,21 +77,24 @@ class FolderSearch:
             return self.matching(f"{folder}/{part}", rest)
         fits, wants_leftovers = re.compile(translate(part)).match, is_leftover(part)
 
-        def matches(path: str) -> bool:
-            return fits(name := basename(path)) is not None and (wants_leftovers or not is_leftover(name))
+        def matches(name: str) -> bool:
+            return fits(name) is not None and (wants_leftovers or not is_leftover(name))
 
         files, folders = self._list(folder, is_tree_wanted=part == "**")
         if part == "**":
             found, rest = self.matching(folder, rest), pattern
         else:
-            found = [] if rest else [file for file in files if matches(file.path)]
-        return found + [file for below in filter(matches, folders) for file in self.matching(below, rest)]
+            found = [] if rest else [file for file in files if matches(basename(file.path))]
+        for below in folders:
+            if fits(basename(below)) and (wants_leftovers or not _is_left_out(below, folders)):
+                found += self.matching(below, rest)
+        return found
 
     def refuse_tables(self, files: Iterable[File], root: str) -> None:
         """A table's folder keeps replaced and uncommitted files, which only its log tells from live ones."""
         checked: set[str] = set()
         for folder in sorted({_parent(file.path) for file in files}):
-            while folder not in checked and not is_leftover(name := basename(folder)):
+            while folder not in checked and (is_partition(name := basename(folder)) or not is_leftover(name)):
                 checked.add(folder)
                 self._refuse_table(folder)
                 # The search may have begun inside the table: in a partition, or in Iceberg's `data`.

@@ -1,11 +1,11 @@
 """Reads files with one JSON object on each line."""
 
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import accumulate
-from typing import Any
+from typing import Any, Self
 
 import msgspec
 import polars as pl
@@ -50,6 +50,9 @@ class NdjsonFormat:
     is_columnar = False
     rules = ColumnRules(missing="insert", extra="raise")
     unknown_type = pl.Null()
+
+    def suited_to(self, storage: Storage, files: Sequence[File], declared: Collection[str]) -> Self:
+        return self
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         rows = TRUSTED_ROWS if declared else self.sampled_rows

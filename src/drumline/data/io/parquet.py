@@ -5,12 +5,12 @@ Polars decodes what it can, since it is the faster. Arrow decodes the rest, to t
 
 import io
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import groupby, islice
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 import polars as pl
 import polars.selectors as cs
@@ -46,6 +46,9 @@ class ParquetFormat:
     operator = "read_parquet"
     is_columnar = True
     unknown_type = pl.Null()
+
+    def suited_to(self, storage: Storage, files: Sequence[File], declared: Collection[str]) -> Self:
+        return self
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         with blamed(file), storage.open(file) as stream:

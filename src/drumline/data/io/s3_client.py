@@ -10,7 +10,7 @@ from datetime import datetime
 from functools import cache, lru_cache
 from typing import Any, TypeVar
 
-from drumline.data.io.s3_credentials import AccessKeys, current_keys
+from drumline.data.io.s3_credentials import AccessKeys, current_keys, look_again
 from drumline.data.io.s3_errors import BadKeysError, BusyError, NoAnswerError, NotFoundError, as_s3_errors
 from drumline.data.io.s3_options import S3Endpoint, settings_of
 from drumline.data.io.storage import File
@@ -26,6 +26,7 @@ _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.1, 20
 _TELL_AFTER_S = 10
 _SILENCE_S = 10
 _RENEWALS = 3  # The driver may lend keys that have expired as well.
+_answered: set[S3Endpoint] = set()
 _creation_lock = threading.Lock()  # A botocore session is not safe for threads, though its clients are.
 
 
@@ -38,7 +39,7 @@ class S3Client:
 
     def __init__(self, options: Mapping[str, Any]) -> None:
         self._settings = settings_of(options)
-        self._has_answered = False
+        self._has_answered = self._settings.endpoint in _answered  # It travels to executors.
         self._has_given_up = False  # Then cleaning up does not wait as long again.
 
     def find(self, path: str) -> File | None:
@@ -101,8 +102,11 @@ class S3Client:
                 with as_s3_errors():
                     result = request(_botocore_client(self._settings.endpoint, keys))
                 self._has_answered, self._has_given_up = True, False
+                _answered.add(self._settings.endpoint)
                 return result
             except BadKeysError:
+                if keys is None and login and look_again(login):
+                    continue
                 if keys in (None, refused) or (renewals := renewals + 1) > _RENEWALS:
                     raise
                 refused = keys

@@ -6,10 +6,11 @@ and a thousand of them must not each call STS. If it names nothing, a host's own
 
 import os
 import threading
+import time
 from dataclasses import dataclass, field
 from typing import Any
 
-from drumline.data.io.s3_errors import S3Error, as_s3_errors
+from drumline.data.io.s3_errors import BusyError, S3Error, as_s3_errors
 from drumline.runtime.context import in_worker
 from drumline.runtime.session_calls import call_in_session
 
@@ -41,7 +42,10 @@ class Login:
 
 
 _held: dict[Login, AccessKeys | None] = {}
+_found_here: set[Login] = set()  # Those for which this host has had keys of its own.
+_searched: set[Login] = set()
 _lock = threading.Lock()
+_SEARCH_PAUSES_S = (0.5, 1, 2)
 
 
 def keys_in_variables() -> AccessKeys | None:
@@ -56,6 +60,21 @@ def current_keys(login: Login, refused: AccessKeys | None = None) -> AccessKeys 
         if login not in _held or (refused and refused == _held[login]):
             _held[login] = _obtain(login, refused)
         return _held[login]
+
+
+def look_again(login: Login) -> bool:
+    """For a store that refuses unsigned requests: whether there are keys after all.
+
+    botocore reports a throttled look-up as a host without keys. So a process's first search is patient.
+    """
+    with _lock:
+        pauses_s = (0,) if login in _searched else _SEARCH_PAUSES_S
+        _searched.add(login)
+        for pause_s in pauses_s:
+            if _held.get(login) is None:
+                time.sleep(pause_s)
+                _held[login] = _obtain(login, None)
+        return _held[login] is not None
 
 
 def _obtain(login: Login, refused: AccessKeys | None) -> AccessKeys | None:
@@ -91,7 +110,10 @@ def _resolve(login: Login, refused: AccessKeys | None) -> AccessKeys | None:
     if login.role:
         return _assume(session, login.role)
     if (credentials := session.get_credentials()) is None:
+        if login in _found_here:
+            raise BusyError("the look-up that gave this host its keys now gives none")
         return None
+    _found_here.add(login)
     frozen = credentials.get_frozen_credentials()
     return AccessKeys(frozen.access_key, frozen.secret_key, frozen.token)
 

@@ -54,6 +54,7 @@ def as_s3_errors() -> Iterator[None]:
         exceptions.HTTPClientError,
         exceptions.IncompleteReadError,
         exceptions.CredentialRetrievalError,
+        exceptions.MetadataRetrievalError,
         parsers.ResponseParserError,
         HTTPError,
     ) as error:
