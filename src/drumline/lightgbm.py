@@ -1,21 +1,24 @@
 """LightGBM on a gang: each rank has a share of the rows, and each boosting round is a step."""
 
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 import lightgbm as lgb
 import numpy as np
-from lightgbm.basic import _ConfigAliases, _InnerPredictor
+from lightgbm.basic import _InnerPredictor
 
-from drumline.boosting.curves import area
+from drumline.boosting import lightgbm_rows
+from drumline.boosting.lightgbm_metrics import Evaluation
 from drumline.boosting.lightgbm_network import connect
-from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_ranking
+from drumline.boosting.lightgbm_settings import boosting_of, by_main_name, is_on, objective_of, settle
+from drumline.boosting.ranks import SAME_VALUE, check_queries, count_rows, gathered, require_same
+from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_stopping_dart
+from drumline.errors import ResumeError
 from drumline.training.api import Checkpoint, Gang
 
 __all__ = ["load_booster", "train"]
 
-# These are arguments of `train`, or the gang's to settle.
-REFUSED = ("num_iterations", "early_stopping_round", "machines", "machine_list_filename", "num_machines")
 # With any other value for one of these, LightGBM has state that a model does not hold and no seed resets.
 CONTINUABLE = {
     "boosting": ("gbdt", "gbrt"),
@@ -26,8 +29,7 @@ CONTINUABLE = {
     "cegb_penalty_feature_lazy": (),
     "cegb_penalty_feature_coupled": (),
 }
-UNMERGEABLE_METRICS = ("auc_mu", "r2")
-RANDOM_OBJECTIVES = ("rank_xendcg", "xendcg", "xe_ndcg", "xe_ndcg_mart", "xendcg_mart")
+OWN_TO_A_RANK = ("num_threads", "verbosity")
 
 
 def train(
@@ -50,39 +52,27 @@ def train(
         raise ValueError(
             "pass each Dataset before it is constructed, so that all ranks can agree on its bins"
         )
-    if train_set.group is not None:
-        refuse_ranking(gang)
+    if groups := [each.group for each in (train_set, *valid_sets) if each.group is not None]:
+        check_queries(gang, len(groups[0]))
     names = valid_names or [f"valid_{index}" for index in range(len(valid_sets))]
-    settled, objective = _settle(params, gang.size), None
-    if callable(settled.get("objective")):
-        objective, settled["objective"] = settled["objective"], "none"
+    given, objective = by_main_name(params), None
+    if callable(given.get("objective")):
+        objective, given["objective"] = given["objective"], "none"
+    # The booster takes these from the Dataset too.
+    settled = settle(by_main_name(train_set.get_params()) | given, gang.size)
+    if boosting_of(settled) == "dart":
+        refuse_stopping_dart(early_stopping_rounds)
+    shared = {name: value for name, value in settled.items() if name not in OWN_TO_A_RANK}
+    shared |= {"valid_sets": list(names), "having an init_score": train_set.init_score is None}
+    require_same(gang, shared, SAME_VALUE)
     trainer = _LightGBMTrainer(gang, settled, train_set, dict(zip(names, valid_sets, strict=True)))
-    return boost(gang, trainer, num_boost_round, early_stopping_rounds, objective, feval)
+    min_delta = float(settled.get("early_stopping_min_delta", 0))
+    return boost(gang, trainer, num_boost_round, early_stopping_rounds, objective, feval, min_delta)
 
 
 def load_booster(checkpoint: Checkpoint) -> lgb.Booster:
     """The model in a checkpoint from `dl.load_checkpoint`, as `train` would return it."""
     return _LightGBMTrainer.load(Saved.of(checkpoint, _LightGBMTrainer.library))
-
-
-def _settle(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
-    """The parameters by their main names, with those that the gang needs."""
-    main_names = {
-        alias: name for name, all in _ConfigAliases._get_all_param_aliases().items() for alias in all
-    }
-    settled = {main_names.get(name, name): value for name, value in params.items()}
-    if refused := [name for name in params if main_names.get(name, name) in REFUSED]:
-        raise ValueError(
-            f"leave {refused[0]!r} out of the parameters: the gang sets up the machines, and num_boost_round "
-            "and early_stopping_rounds are arguments of train"
-        )
-    # LightGBM would otherwise choose between rows and columns by timing them, and their sums differ.
-    settled |= {"deterministic": True, "force_row_wise": not settled.get("force_col_wise")}
-    if ranks > 1:
-        if settled.setdefault("tree_learner", "data") not in ("data", "data_parallel"):
-            raise ValueError("each rank has its own rows, so tree_learner must be 'data'")
-        settled |= {"num_machines": ranks, "pre_partition": True}
-    return {"verbosity": -1} | settled
 
 
 class _LightGBMTrainer:
@@ -99,9 +89,10 @@ class _LightGBMTrainer:
     ) -> None:
         self._gang, self._params = gang, params
         self._train_set, self._valid_sets = train_set, valid_sets
+        self._follows_first_only = is_on(params, "first_metric_only")
 
     def begin(self, saved: Saved, rounds_done: int, objective: Callback) -> int:
-        connect(self._gang)
+        counts = {name: self._count(rows, name) for name, rows in self._valid_sets.items()}
         repeated = 0 if self._is_continuable() else rounds_done
         if not rounds_done:
             model = self.load(saved) if saved.model else None
@@ -109,11 +100,12 @@ class _LightGBMTrainer:
             model = _first_rounds(saved.model, saved.first_round) if repeated else _first_rounds(saved.model)
         predictor = _InnerPredictor.from_booster(model, self._params) if model else None
         self._train_set._update_params(self._params)._set_predictor(predictor)
+        self._construct(model, is_version_1=saved.version == 1)
         self._booster = lgb.Booster(self._params, self._train_set)
-        for name, rows in self._valid_sets.items():
-            if rows is not self._train_set:
-                rows._update_params(self._params).set_reference(self._train_set)
-                self._booster.add_valid(rows, name)
+        self._evaluations = [
+            Evaluation(self._gang, self._booster, name, rows._update_params(self._params), counts[name])
+            for name, rows in self._valid_sets.items()
+        ]
         first_round = saved.first_round if rounds_done else model.current_iteration() if model else 0
         for step in range(repeated):
             self._update(first_round + step, objective)
@@ -125,31 +117,13 @@ class _LightGBMTrainer:
 
     def boost(self, number: int, objective: Callback, metric: Callback) -> list[Score]:
         self._update(number, objective)
-        scores = []
-        for name, rows in self._valid_sets.items():
-            results = self._booster.eval(rows, name, metric)  # Of this rank's rows only.
-            built_in = self._booster._Booster__name_inner_eval
-            for index, (_, kind, value, is_higher_better, *_) in enumerate(results):
-                value = self._over_all_ranks(rows, kind if index < len(built_in) else "custom", value)
-                scores.append(Score(f"{name}-{kind}", value, is_higher_better))
+        scores, first = [], None
+        for each in self._evaluations:
+            for kind, value, is_higher_better in each.results(metric):
+                first = first or kind
+                is_followed = not each.is_training and (kind == first or not self._follows_first_only)
+                scores.append(Score(f"{each.name}-{kind}", value, is_higher_better, is_followed))
         return scores
-
-    def _over_all_ranks(self, rows: lgb.Dataset, kind: str, value: float) -> float:
-        gang = self._gang
-        weights = np.ones(rows.num_data(), np.float32) if rows.get_weight() is None else rows.get_weight()
-        if gang.size > 1 and kind in ("auc", "average_precision"):
-            index = 0 if rows is self._train_set else 1 + self._booster.valid_sets.index(rows)
-            own = self._booster._Booster__inner_predict(data_idx=index), rows.get_label(), weights
-            return area(kind, *map(np.concatenate, zip(*gang.all_gather(own), strict=True)))
-        if gang.size > 1 and kind in UNMERGEABLE_METRICS:
-            raise ValueError(
-                f"the metric {kind} cannot be put together from ranks' rows, so it needs workers=1"
-            )
-        if kind == "gamma_deviance":  # A sum, unlike the others.
-            return float(gang.all_reduce(np.array([value]))[0])
-        power, weight = 2 if kind == "rmse" else 1, np.sum(weights, dtype=np.float64)
-        total, total_weight = gang.all_reduce(np.array([value**power * weight, weight]))
-        return float((total / total_weight) ** (1 / power))
 
     def predictions(self) -> np.ndarray:
         return np.asarray(self._booster._Booster__inner_predict(data_idx=0))
@@ -157,17 +131,55 @@ class _LightGBMTrainer:
     def dump(self) -> bytes:
         return str(self._booster.model_to_string()).encode()
 
+    def trees(self, model: bytes) -> bytes:
+        # A tree without splits counts its own rank's rows, and the parameters name the rank's threads.
+        return re.sub(rb"(?m)^(tree_sizes|leaf_count)=.*|^parameters:(?s:.*)^end of parameters", b"", model)
+
     @staticmethod
     def load(saved: Saved) -> lgb.Booster:
         model = _first_rounds(saved.model, saved.best_rounds)
         assert model
         return model
 
+    def _count(self, rows: lgb.Dataset, name: str) -> list[int]:
+        """One rank leaves its rows to LightGBM, which takes more kinds of them than can be counted here."""
+        gang = self._gang
+        return count_rows(gang, lightgbm_rows.table_of(rows).shape[0], name) if gang.size > 1 else [1]
+
+    def _construct(self, model: lgb.Booster | None, is_version_1: bool) -> None:
+        gang, rows, params = self._gang, self._train_set, self._params
+        network, counts = connect(gang), self._count(rows, "train_set")
+        if not all(counts):
+            raise ValueError(
+                f"rank {counts.index(0)} has no rows to train on, and LightGBM needs some on each: "
+                "use fewer workers, or filter the rows before dl.train"
+            )
+        if sum(counts) > lightgbm_rows.MOST_ROWS:
+            raise ValueError(
+                f"LightGBM cannot count the {sum(counts):,} rows of all ranks: train on a sample of at most "
+                f"{lightgbm_rows.MOST_ROWS:,}"
+            )
+        if is_version_1:
+            if len(set(map(repr, gathered(gang, rows.construct().pandas_categorical)))) > 1:
+                raise ResumeError("each rank coded the categories of this run for itself, so train it anew")
+            return
+        lightgbm_rows.share_categories(gang, rows, model.pandas_categorical if model else None)
+        if gang.size == 1:
+            return
+        if rows.reference is not None:
+            raise ValueError(
+                "leave out the train_set's `reference`, since all ranks choose the bins together"
+            )
+        lightgbm_rows.construct(gang, rows, params, counts)
+        lightgbm_rows.check_labels(gang, rows, params)
+        if rows.init_score is None and is_on(params, "boost_from_average", default=True):
+            network.starting_score = lightgbm_rows.starting_score(gang, rows, params)
+
     def _is_continuable(self) -> bool:
         params, rows = self._params, self._train_set
         return (
             all(params[name] in values for name, values in CONTINUABLE.items() if name in params)
-            and params.get("objective") not in RANDOM_OBJECTIVES
+            and objective_of(params) != "rank_xendcg"
             and rows.position is None
             # A model's predictions would take the place of these.
             and all(each.init_score is None for each in (rows, *self._valid_sets.values()))

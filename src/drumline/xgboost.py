@@ -4,22 +4,31 @@ import contextlib
 import io
 from collections.abc import Mapping, Sequence
 from functools import cache
-from itertools import product
 from typing import Any
 
 import numpy as np
 import xgboost as xgb
 from xgboost.tracker import RabitTracker
 
-from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_ranking
+from drumline.boosting import xgboost_settings
+from drumline.boosting.ranks import (
+    SAME_COLUMNS,
+    SAME_VALUE,
+    check_queries,
+    count_rows,
+    mean_of_ranks,
+    require_same,
+    without_rows,
+)
+from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_stopping_dart
 from drumline.boosting.tunnel import Tunnel, address_of
-from drumline.storage.artifact_client import digest_of
 from drumline.training.api import Checkpoint, Gang
 
 __all__ = ["connect", "load_booster", "train"]
 
 NEVER_S = 20 * 24 * 3600  # XGBoost's own time limit. `step_timeout` decides when a rank is hung.
 HIGHER_IS_BETTER = ("auc", "aucpr", "map", "ndcg", "pre", "interval-regression-accuracy")
+OWN_TO_A_RANK = ("nthread", "n_jobs", "verbosity")
 SAMPLING = ("subsample", "colsample_bytree", "colsample_bylevel", "colsample_bynode", "rate_drop", "one_drop")
 
 
@@ -59,24 +68,48 @@ def train(
     It tracks the model as "booster", and reports each metric as "NAME-METRIC". After a restart it goes on
     from the saved round. Every rank gets the same model, which under early stopping ends at the best round.
     """
-    if "updater" in params or params.get("booster") == "gblinear":
-        raise ValueError("only trees that `tree_method` grows can be continued after a restart")
-    if str(params.get("objective")).startswith("rank:") or len(dtrain.get_group()):
-        refuse_ranking(gang)
+    params = {name: value for name, value in params.items() if value is not None}
+    matrices = [dtrain, *(matrix for matrix, _ in evals)]
+    queries = [count for each in matrices if (count := len(each.get_group()))]
+    if queries or str(params.get("objective")).startswith("rank:"):
+        check_queries(gang, len(dtrain.get_group()))
+    xgboost_settings.check(params, gang.size)
+    if xgboost_settings.drops_trees(params):
+        refuse_stopping_dart(early_stopping_rounds)
+    shared = {name: value for name, value in params.items() if name not in OWN_TO_A_RANK}
+    require_same(gang, shared | {"evals": [name for _, name in evals], "maximize": maximize}, SAME_VALUE)
     connect(gang)
-    if isinstance(dtrain, xgb.QuantileDMatrix):
-        cuts = digest_of(b"".join(each.tobytes() for each in dtrain.get_quantile_cut()))
-        if len(set(gang.all_gather(cuts))) > 1:
-            raise ValueError(
-                "the ranks' bins differ: call drumline.xgboost.connect(gang) before making a QuantileDMatrix"
-            )
-    trainer = _XGBoostTrainer(gang, params, dtrain, evals, maximize)
+    _check_matrices(gang, dtrain, evals)
+    trainer = _XGBoostTrainer(gang, params, dtrain, evals, maximize, early_stopping_rounds is not None)
     return boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric)
 
 
 def load_booster(checkpoint: Checkpoint) -> xgb.Booster:
     """The model in a checkpoint from `dl.load_checkpoint`, as `train` would return it."""
     return _XGBoostTrainer.load(Saved.of(checkpoint, _XGBoostTrainer.library))
+
+
+def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.DMatrix, str]]) -> None:
+    columns = {"the number of columns": dtrain.num_col(), "the columns' names": dtrain.feature_names}
+    require_same(gang, columns | {"the columns' types": dtrain.feature_types}, SAME_COLUMNS)
+    if gang.size > 1 and "c" in (dtrain.feature_types or ()):
+        categories = dtrain.get_categories(export_to_arrow=True).to_arrow() or ()
+        require_same(
+            gang,
+            {
+                f"the categories of {name!r}": each.to_pylist()
+                for name, each in categories
+                if each is not None
+            },
+            "list them all on every rank, with pd.Categorical(..., categories=[...]) or pl.Enum([...])",
+        )
+    if isinstance(dtrain, xgb.QuantileDMatrix):
+        advice = "call drumline.xgboost.connect(gang) before making a QuantileDMatrix"
+        require_same(gang, {"their bins": [each.tobytes() for each in dtrain.get_quantile_cut()]}, advice)
+    count_rows(gang, dtrain.num_row(), "dtrain")
+    for matrix, name in evals:
+        if isinstance(matrix, xgb.QuantileDMatrix) and matrix is not dtrain and matrix.ref is None:
+            raise ValueError(f"make the QuantileDMatrix of {name} with ref=dtrain, or its scores are wrong")
 
 
 class _XGBoostTrainer:
@@ -89,11 +122,13 @@ class _XGBoostTrainer:
         dtrain: xgb.DMatrix,
         evals: Sequence[tuple[xgb.DMatrix, str]],
         maximize: bool | None,
+        stops_early: bool,
     ) -> None:
         self._gang, self.rows = gang, dtrain.num_row()
         self._params = {**params, "seed_per_iteration": True}
         self._dtrain, self._evals = dtrain, list(evals)
-        self._maximize = maximize
+        self._maximize, self._stops_early = maximize, stops_early
+        self._counts = {id(matrix): count_rows(gang, matrix.num_row(), name) for matrix, name in evals}
         self._samples = any(name in params for name in SAMPLING)
 
     def begin(self, saved: Saved, rounds_done: int, objective: Callback) -> int:
@@ -106,26 +141,50 @@ class _XGBoostTrainer:
         if self._samples:
             self._renew_updater()
         self._booster.update(self._dtrain, number, objective)
-        if not self._evals:
-            return []
-        line = self._booster.eval_set(self._evals, number, metric, objective is not None)
-        names, values = zip(*(each.rsplit(":", 1) for each in line.split("\t")[1:]), strict=True)
-        numbers = np.array(values, np.float64)
-        if metric and (ranks := xgb.collective.get_world_size()) > 1:  # It saw only this rank's rows.
-            numbers = xgb.collective.allreduce(numbers, xgb.collective.Op.SUM) / ranks
+        values = {
+            (name, kind): value
+            for matrix, name in self._evals
+            for kind, value in self._evaluate(matrix, number, metric, objective is not None).items()
+        }
+        scores = []
+        for index, ((name, kind), value) in enumerate(values.items(), 1):
+            is_followed = self._stops_early and index == len(values)
+            scores.append(
+                Score(f"{name}-{kind}", value, is_followed and self._is_maximised(kind), is_followed)
+            )
+        return scores
+
+    def _evaluate(
+        self, matrix: xgb.DMatrix, number: int, metric: Callback, is_margin: bool
+    ) -> dict[str, float]:
+        gang, rows = self._gang, matrix.num_row()
+        line = self._booster.eval_set([(matrix, "")], number)
+        pairs = (each.removeprefix("-").rsplit(":", 1) for each in line.split("\t")[1:])
+        values = {kind: float(value) for kind, value in pairs}
         # Of these two, XGBoost averages the ranks' own areas.
-        areas = {"auc", "aucpr"}.intersection(np.ravel(self._params.get("eval_metric", ())))
-        for (matrix, name), kind in product(self._evals, sorted(areas) if self._gang.size > 1 else ()):
-            numbers[names.index(f"{name}-{kind}")] = self._over_all_rows(matrix, kind)
-        return [
-            Score(name, value, self._is_maximised(name)) for name, value in zip(names, numbers, strict=True)
-        ]
+        for kind in ("auc", "aucpr") if gang.size > 1 else ():
+            if kind in values:
+                values[kind] = self._over_all_rows(matrix, kind)
+        if not metric:
+            return values
+        own, predictions = [], self._booster.predict(matrix, output_margin=is_margin)
+        with contextlib.nullcontext() if rows else without_rows():
+            own = found if isinstance(found := metric(predictions, matrix), list) else [found]
+        if not all(counts := self._counts[id(matrix)]):
+            lent = gang.broadcast(own, int(np.argmax(counts)))
+            own = own if rows else lent
+        weight = float(np.sum(weights, dtype=np.float64)) if len(weights := matrix.get_weight()) else rows
+        # XGBoost rounds these, which decides whether early stopping sees an improvement.
+        return values | {kind: round(mean_of_ranks(gang, float(value), weight), 6) for kind, value in own}
 
     def predictions(self) -> np.ndarray:
         return np.asarray(self._booster.predict(self._dtrain, output_margin=True))
 
     def dump(self) -> bytes:
         return bytes(self._booster.save_raw())
+
+    def trees(self, model: bytes) -> bytes:
+        return model
 
     @staticmethod
     def load(saved: Saved) -> xgb.Booster:
@@ -151,7 +210,16 @@ class _XGBoostTrainer:
             self._booster.set_param("tree_method", each)
             self._booster.save_config()  # This applies the change.
 
-    def _is_maximised(self, name: str) -> bool:
+    def _is_maximised(self, metric: str) -> bool:
         if self._maximize is not None:
             return self._maximize
-        return name.partition("@")[0].rstrip("-").endswith(tuple(f"-{each}" for each in HIGHER_IS_BETTER))
+        if (kind := metric.partition("@")[0].rstrip("-")) in HIGHER_IS_BETTER:
+            return True
+        # XGBoost guesses from how a name begins, and so would maximise "prediction_error".
+        if kind != "mape" and (
+            kind.startswith(HIGHER_IS_BETTER) or kind.rpartition("-")[2] in HIGHER_IS_BETTER
+        ):
+            raise ValueError(
+                f"say whether a higher {metric!r} is better, with maximize=True or maximize=False"
+            )
+        return False

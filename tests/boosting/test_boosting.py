@@ -98,7 +98,8 @@ def test_a_gang_learns_as_the_library_does_from_all_rows(connected, library):
 def test_early_stopping_outlasts_a_restart_and_keeps_the_best_round(connected, library):
     options = {"params": {"learning_rate": 0.9}, "rounds": 100, "patience": 6}
     clean, _ = run(library, train={"name": f"early-{library}"}, **options)
-    best = int(np.argmin(clean["metrics"]["held-own"])) + 1
+    followed = ["held-own", "held-l2"] if library == "lightgbm" else ["held-own"]
+    best = min(int(np.argmin(clean["metrics"][name])) for name in followed) + 1
     assert (clean["model"][0], clean["steps"]) == (best, best + 6)
     assert run(library, crash_at=best + 5, **options)[0] == clean
     saved = getattr(dl, library).load_booster(dl.load_checkpoint(f"early-{library}"))

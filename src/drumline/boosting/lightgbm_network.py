@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import io
 from ctypes import CFUNCTYPE, POINTER, c_int, c_void_p
+from dataclasses import dataclass
 from functools import cache
 from typing import Any
 
@@ -24,9 +25,16 @@ AllGather = CFUNCTYPE(None, c_void_p, c_int, Sizes, Sizes, c_int, c_void_p, c_in
 WORD_BYTES = 8
 
 
+@dataclass
+class Network:
+    callbacks: object = None
+    # Sent in place of the next single double, which before the first tree is this rank's own starting score.
+    starting_score: float | None = None
+
+
 @cache  # Which also keeps the callbacks alive.
-def connect(gang: Gang) -> object:
-    rank = gang.rank
+def connect(gang: Gang) -> Network:
+    rank, network = gang.rank, Network()
 
     def gather(source: int, count: int, starts: Any, total: int) -> np.ndarray:
         """Each rank adds its bytes to the others' zeros."""
@@ -35,6 +43,8 @@ def connect(gang: Gang) -> object:
         return gang.all_reduce(words, out=words)
 
     def all_gather(source: int, count: int, starts: Any, _: Any, __: int, target: int, total: int) -> None:
+        if network.starting_score is not None and count == WORD_BYTES:
+            array_at(source, count, np.float64)[0], network.starting_score = network.starting_score, None
         words = gather(source, count, starts, total)
         ctypes.memmove(target, words.ctypes.data, total)
 
@@ -59,10 +69,13 @@ def connect(gang: Gang) -> object:
         for other in range(1, gang.size):
             Reducer(reducer[0])(first + other * total, target, width, count)
 
-    callbacks = ReduceScatter(halting(gang, reduce_scatter)), AllGather(halting(gang, all_gather))
+    network.callbacks = callbacks = (
+        ReduceScatter(halting(gang, reduce_scatter)),
+        AllGather(halting(gang, all_gather)),
+    )
     with contextlib.redirect_stdout(io.StringIO()):  # Each rank would announce itself.
         _safe_call(_LIB.LGBM_NetworkInitWithFunctions(gang.size, rank, *callbacks))
-    return callbacks
+    return network
 
 
 @cache

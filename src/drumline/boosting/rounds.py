@@ -1,14 +1,14 @@
 """The loop that both libraries share: a round is a step, and the trees so far are the tracked state."""
 
-import math
 import sys
 from collections.abc import Callable
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from typing import Any, Generic, Protocol, TypeVar
 
 import numpy as np
 
-from drumline.errors import ResumeError
+from drumline.boosting.ranks import SAME_VALUE, first_difference, require_same
+from drumline.errors import Error, ResumeError
 from drumline.runtime.arguments import whole_number
 from drumline.training.api import Checkpoint, Gang
 
@@ -16,7 +16,8 @@ B = TypeVar("B", covariant=True)
 Callback = Callable[..., Any] | None
 
 TRACKED_NAME = "booster"
-VERSION = 1
+VERSION = 2
+LAST_SCORE = ""  # Version 1 followed the last score, and did not store its name.
 
 
 @dataclass
@@ -27,8 +28,8 @@ class Saved:
     model: bytes = b""  # In the library's own format.
     first_round: int = 0  # This run's.
     best_rounds: int | None = None  # Under early stopping, the length of the best model.
-    best_loss: float = math.inf
-    version: int = VERSION
+    bests: dict[str, tuple[int, float]] = field(default_factory=dict)  # By score: its best length and loss.
+    version: int = VERSION  # A run that began with version 1 keeps it, and that version's bins and stopping.
 
     @classmethod
     def read(cls, state: object, library: str) -> "Saved":
@@ -36,7 +37,10 @@ class Saved:
             raise ResumeError(f"the checkpoint holds no model from drumline.{library}.train")
         if state["version"] > VERSION:
             raise ResumeError("the checkpoint's model was saved by a later release of Drumline")
-        return cls(**state)
+        fields = dict(state)
+        if (loss := fields.pop("best_loss", None)) is not None and state["best_rounds"]:
+            fields["bests"] = {LAST_SCORE: (state["best_rounds"], loss)}
+        return cls(**fields)
 
     @classmethod
     def of(cls, checkpoint: Checkpoint, library: str) -> "Saved":
@@ -48,6 +52,7 @@ class Score:
     name: str
     value: float  # The same on every rank.
     is_higher_better: bool
+    is_followed: bool  # By early stopping.
 
 
 class RoundTrainer(Protocol[B]):
@@ -68,6 +73,9 @@ class RoundTrainer(Protocol[B]):
         """For this rank's training rows."""
 
     def dump(self) -> bytes: ...
+
+    def trees(self, model: bytes) -> bytes:
+        """The part of a dump that predictions depend on."""
 
     def load(self, saved: Saved) -> B:
         """A booster for predictions, up to the best round."""
@@ -91,9 +99,25 @@ class _State(Generic[B]):
             self.saved = Saved.read(state, self._trainer.library)
 
 
-def refuse_ranking(gang: Gang) -> None:
-    if gang.size > 1:
-        raise ValueError("the rows of one query may be on several ranks, so ranking needs workers=1")
+def refuse_stopping_dart(patience: int | None) -> None:
+    if patience is not None:
+        raise ValueError(
+            "DART rescales earlier trees, so the best round's model is gone when training stops: leave out "
+            "early_stopping_rounds, and set num_boost_round"
+        )
+
+
+def _follow(saved: Saved, scores: list[Score], rounds: int, min_delta: float) -> None:
+    """Note each followed score's best round. Until one of them stalls, the first one's is the model's."""
+    if not scores:
+        raise ValueError("early_stopping_rounds needs rows to evaluate on, and a metric")
+    followed = {each.name: each for each in scores if each.is_followed}
+    earlier, saved.bests = saved.bests, {}
+    for name, score in (followed if saved.version > 1 else {LAST_SCORE: scores[-1]}).items():
+        loss = -score.value if score.is_higher_better else score.value
+        is_best = name not in earlier or loss < earlier[name][1] - min_delta
+        saved.bests[name] = (rounds, loss) if is_best else earlier[name]
+    saved.best_rounds = next((best for best, _ in saved.bests.values()), None)
 
 
 def boost(
@@ -103,31 +127,35 @@ def boost(
     patience: int | None,
     objective: Callback,
     metric: Callback,
+    min_delta: float = 0,
 ) -> B:
-    """Run the rounds that remain, until the last score has not improved for `patience` of them.
+    """Run the rounds that remain, until a followed score has not improved for `patience` of them.
 
     The user's two functions are variables of this frame, so that checkpoints carry whatever they change.
     """
     count = whole_number(count, "num_boost_round", 1)
     if patience is not None:
         patience = whole_number(patience, "early_stopping_rounds", 1)
+    require_same(gang, {"num_boost_round": count, "early_stopping_rounds": patience}, SAME_VALUE)
     gang.track(**{TRACKED_NAME: (state := _State(trainer))})
     saved = state.saved
+    if not gang.step:
+        saved.version = VERSION
     saved.first_round, state.has_begun = trainer.begin(saved, gang.step, objective), True
     if not gang.step or not patience:  # Another run's best score says nothing about this one's.
-        saved.best_rounds, saved.best_loss = None, math.inf
+        saved.best_rounds, saved.bests = None, {}
     for step in gang._steps.rounds(count, trainer.rows, state.watch, sys._getframe(1)):
         number = saved.first_round + step
-        if patience and saved.best_rounds and number - saved.best_rounds >= patience:
+        oldest = min((best for best, _ in saved.bests.values()), default=number)
+        if patience and number - oldest >= patience:
+            saved.best_rounds = oldest
             break
         scores = trainer.boost(number, objective, metric)
         gang.report(**{score.name: score.value for score in scores})
         if patience:
-            if not scores:
-                raise ValueError("early_stopping_rounds needs rows to evaluate on, and a metric")
-            loss = -scores[-1].value if scores[-1].is_higher_better else scores[-1].value
-            if loss < saved.best_loss:
-                saved.best_rounds, saved.best_loss = number + 1, loss
+            _follow(saved, scores, number + 1, min_delta)
     state.state_dict()
     state.has_begun = False  # The model is final, and the caller may free the rows.
+    if difference := first_difference(gang, {"their trees": trainer.trees(saved.model)}):
+        raise Error(f"{difference}, so {trainer.library} did not grow one model from all rows: set workers=1")
     return trainer.load(saved)

@@ -1,0 +1,72 @@
+"""What the ranks' shares must have in common for their trees to be those of all rows."""
+
+import contextlib
+import warnings
+from collections.abc import Iterator, Mapping
+from typing import TypeVar
+
+import numpy as np
+
+from drumline.storage.artifact_client import digest_of
+from drumline.training.api import Gang
+
+T = TypeVar("T")
+
+SAME_COLUMNS = "give every rank the same columns, and encode them before dl.train, as with dl.Vocabulary"
+SAME_VALUE = "compute it before dl.train, or from all ranks' rows with gang.all_reduce"
+
+
+def gathered(gang: Gang, own: T) -> list[T]:
+    return gang.all_gather(own) if gang.size > 1 else [own]
+
+
+def first_difference(gang: Gang, values: Mapping[str, object]) -> str | None:
+    """Says which value is not the same on all ranks. Values are compared by their `repr`."""
+    with np.printoptions(threshold=2**62, floatmode="unique"):
+        first, *others = gathered(
+            gang, {name: digest_of(repr(each).encode()) for name, each in values.items()}
+        )
+    for rank, other in enumerate(others, 1):
+        for name in first | other:
+            if first.get(name) != other.get(name):
+                return f"ranks 0 and {rank} differ in {name}"
+    return None
+
+
+def require_same(gang: Gang, values: Mapping[str, object], advice: str) -> None:
+    if difference := first_difference(gang, values):
+        raise ValueError(f"{difference}: {advice}")
+
+
+def count_rows(gang: Gang, own: int, name: str) -> list[int]:
+    """Each rank's rows of one set, which some rank must have."""
+    if not any(counts := gathered(gang, own)):
+        raise ValueError(f"no rank has any rows of {name}")
+    return counts
+
+
+def check_queries(gang: Gang, count: int) -> None:
+    """The libraries take each run of adjacent rows for a query, and cannot tell if it is none."""
+    if gang.size > 1:
+        raise ValueError(
+            "the rows of one query may be on several ranks, so ranking needs workers=1 and shuffle=False"
+        )
+    loader = gang._steps.loaders.get("data")
+    if count > 1 and loader and loader._recipient.ticket.rules.shuffle:
+        raise ValueError("the rows of each query must stay together, so pass shuffle=False to dl.train")
+
+
+def mean_of_ranks(gang: Gang, value: float, weight: float) -> float:
+    """A rank without weight is left out, since its own mean is not a number."""
+    total, total_weight = gang.all_reduce(np.array([value * weight if weight else 0, weight], np.float64))
+    return float(total / total_weight)
+
+
+@contextlib.contextmanager
+def without_rows() -> Iterator[None]:
+    """Around a user's metric on a rank that has nothing to evaluate.
+
+    It is called since it may take part in a collective. Its result is not used, and many fail on no rows.
+    """
+    with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+        yield

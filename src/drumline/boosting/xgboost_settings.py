@@ -1,0 +1,66 @@
+"""The parameters of XGBoost that several workers accept."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from drumline.boosting.accepted import Accepted
+
+_AVERAGED = "each leaf would be the mean of the ranks' own quantiles, which is biased"
+ACCEPTED = Accepted(
+    "XGBoost",
+    free="""
+        eta learning_rate gamma min_split_loss max_depth max_leaves min_child_weight max_delta_step
+        lambda reg_lambda alpha reg_alpha grow_policy monotone_constraints interaction_constraints
+        max_bin max_cat_to_onehot max_cat_threshold num_parallel_tree multi_strategy
+        seed random_state seed_per_iteration subsample colsample_bytree colsample_bylevel colsample_bynode
+        sample_type normalize_type rate_drop one_drop skip_drop
+        base_score boost_from_average num_class num_target scale_pos_weight huber_slope
+        tweedie_variance_power quantile_alpha aft_loss_distribution aft_loss_distribution_scale
+        disable_default_eval_metric nthread n_jobs verbosity validate_parameters max_cached_hist_node
+    """,
+    choices={
+        "objective": """
+            reg:squarederror reg:linear reg:squaredlogerror reg:logistic reg:pseudohubererror reg:gamma
+            reg:tweedie count:poisson binary:logistic binary:logitraw binary:hinge multi:softmax
+            multi:softprob survival:aft
+        """,
+        "eval_metric": """
+            rmse rmsle mae mape mphe logloss error merror mlogloss auc aucpr poisson-nloglik gamma-nloglik
+            gamma-deviance tweedie-nloglik quantile aft-nloglik interval-regression-accuracy
+        """,
+        "booster": "gbtree dart",
+        "tree_method": "auto hist approx",
+        "sampling_method": "uniform gradient_based",
+        "process_type": "default",
+        "device": "cpu",
+    },
+    reasons={
+        "objective=reg:absoluteerror": f"{_AVERAGED}. Use the objective 'reg:pseudohubererror'",
+        "objective=reg:quantileerror": f"{_AVERAGED}. Write a smooth quantile loss as your own objective",
+        "objective=survival:cox": "each row would be compared only with its rank's. Use 'survival:aft'",
+    },
+)
+
+
+def metrics_of(params: Mapping[str, Any]) -> list[str]:
+    return [str(each) for each in np.ravel(params.get("eval_metric", ()))]
+
+
+def drops_trees(params: Mapping[str, Any]) -> bool:
+    return float(params.get("rate_drop", 0)) > 0 or str(params.get("one_drop", 0)).lower() not in (
+        "0",
+        "false",
+    )
+
+
+def check(params: Mapping[str, Any], ranks: int) -> None:
+    if "updater" in params or params.get("booster") == "gblinear":
+        raise ValueError(
+            "leave out `updater` and booster='gblinear': only trees that `tree_method` grows can be "
+            "continued after a restart"
+        )
+    if ranks > 1:
+        ACCEPTED.check(each for each in params.items() if each[0] != "eval_metric")
+        ACCEPTED.check(("eval_metric", each.partition("@")[0]) for each in metrics_of(params))
