@@ -16,7 +16,7 @@ TRAIN = """
     import drumline as dl
 
     def fit(gang):
-        first, weights = gang.start_step, np.zeros(1)
+        first, weights = gang.step, np.zeros(1)
         gang.track(weights=weights)
         for epoch in gang.epochs(int(sys.argv[1])):
             for batch in epoch.batches(5):

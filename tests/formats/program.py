@@ -23,7 +23,7 @@ def fail_once_saved():
 
 
 def fit(gang):
-    began_at = gang.start_step
+    began_at = gang.step
     table = np.zeros(2**17, np.int64)  # Large enough for a file of its own on each holder.
     rng, seen = np.random.default_rng(gang.rank), {"ids": []}
     gang.track(table=table, rng=rng, seen=seen)

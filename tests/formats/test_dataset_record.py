@@ -161,7 +161,7 @@ def test_an_old_run_on_materialized_rows_resumes(monkeypatch, version):
     old = f"old {version}"
 
     def fit(gang, stops):
-        began_at, state = gang.start_step, np.zeros(1, np.int64)
+        began_at, state = gang.step, np.zeros(1, np.int64)
         gang.track(state=state)
         for epoch in gang.epochs(1):
             for batch in epoch.batches(500_000):

@@ -21,7 +21,7 @@ PROGRAM = """
     def fit(gang):
         total = np.zeros(1)
         gang.track(total=total)
-        began = gang.start_step
+        began = gang.step
         for epoch in gang.epochs(int(epochs)):
             for batch in epoch.batches(10):
                 total += gang.all_reduce(np.ones(1))

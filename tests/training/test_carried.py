@@ -217,7 +217,7 @@ def test_constants_and_writers_are_not_stored(connected):
 
 def test_a_loop_with_hidden_progress_is_saved_between_epochs(connected, capsys):
     def fit(gang):
-        began_at, seen = gang.start_step, []
+        began_at, seen = gang.step, []
         for epoch in gang.epochs(2):
             for number, _ in zip(itertools.count(), epoch.batches(5)):
                 crash_once_saved(gang, "zipped", 10, at=17)
@@ -263,7 +263,7 @@ def test_more_epochs_go_on_from_the_loops_end_with_edited_constants(connected):
 def test_passing_over_the_saved_epoch_is_an_error(connected):
     def fit(gang):
         for epoch in gang.epochs(2):
-            if gang.step > 2:
+            if gang.generation:
                 break
             for _ in epoch.batches(5):
                 crash_once_saved(gang, "passed", 4)

@@ -17,7 +17,7 @@ def lose_machine():
 
 def summing(factor=1):
     def fit(gang):
-        began_at, total = gang.start_step, np.zeros(1)
+        began_at, total = gang.step, np.zeros(1)
         gang.track(total=total)
         with open(top / "begun", "a") as begun:
             print(factor, file=begun)

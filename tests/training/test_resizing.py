@@ -114,7 +114,7 @@ def test_scratch_values_and_generators_are_no_obstacle():
 
 
 def add_to_a_number(state, ids):
-    state.number += float(ids.sum())
+    state.number += int(ids.sum())
 
 
 def add_to_floats(state, ids):
@@ -153,7 +153,7 @@ def assert_finite(state, ids):
 def test_state_that_differs_by_rank_is_refused_by_name_and_the_checkpoint_stays(step, named):
     def make(stop):
         def fit(gang):
-            state = SimpleNamespace(number=0.0, floats=np.zeros(2), integers=np.zeros(2, int), history=[])
+            state = SimpleNamespace(number=0, floats=np.zeros(2), integers=np.zeros(2, int), history=[])
             state.gang = gang
             for epoch in gang.epochs(1):
                 for batch in epoch.batches(50):
@@ -321,17 +321,20 @@ def test_a_modules_constant_is_not_blamed_for_an_item_that_set_up_code_assigns()
     assert train(make(None), "token", 3, resume=True).values == [3] * 3
 
 
-def test_a_value_of_both_the_size_and_the_epochs_start_is_refused():
-    def fit(gang):
-        for epoch in gang.epochs(1):
-            ends_at = gang.step + len(epoch.batches(10))
-            for _ in epoch.batches(10):
-                stop_once_saved(gang, "both", 3)
-                assert gang.step < ends_at
+def test_a_value_of_both_the_size_and_the_epochs_start_is_right():
+    def make(stop):
+        def fit(gang):
+            for epoch in gang.epochs(2):
+                ends_at = gang.step + len(epoch.batches(10))
+                for _ in epoch.batches(10):
+                    stop_once_saved(gang, "both", stop)
+            return ends_at
 
-    stopped(fit, "both", 2)
-    with pytest.raises(dl.ResumeError, match=r"fit\.ends_at is computed .* from gang\.step"):
-        train(fit, "both", 3, resume=True)
+        return fit
+
+    stopped(make(24), "both", 2)
+    result = train(make(None), "both", 3, resume=True)
+    assert result.values == [21 + 3 + 12] * 3 and result.steps == 36
 
 
 def test_init_from_starts_at_step_0_from_the_tracked_state():

@@ -18,7 +18,7 @@ def test_every_kind_of_state_returns_at_its_point_in_the_loop(step):
 
     def make(name, crash_at):
         def fit(gang):
-            began_at = gang.start_step
+            began_at = gang.step
             weights, rng = np.zeros(4), np.random.default_rng(gang.rank)
             totals, history = {"rows": 0}, []
             gang.track(weights=weights, rng=rng, totals=totals, history=history)
@@ -49,7 +49,7 @@ def test_every_kind_of_state_returns_at_its_point_in_the_loop(step):
 
 def test_the_default_interval_saves_along_the_way():
     def fit(gang):
-        began_at, count = gang.start_step, np.zeros(1)
+        began_at, count = gang.step, np.zeros(1)
         gang.track(count=count)
         for epoch in gang.epochs(10**9):
             for _ in epoch.batches(1):
@@ -90,7 +90,7 @@ def test_a_rebound_model_comes_back_whatever_is_tracked(tracks):
     name = f"rebinds {tracks}"
 
     def fit(gang):
-        began_at, w = gang.start_step, np.zeros(1)
+        began_at, w = gang.step, np.zeros(1)
         constant, count = np.ones(1), np.zeros(1)
         names = ("w", "constant", "count")
         gang.track(

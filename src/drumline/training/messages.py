@@ -38,6 +38,7 @@ class MemberSpec(Struct, frozen=True):
     threads: int = 1  # In each member's BLAS and PyTorch.
     initial: InitialState | None = None  # Only for a generation that starts at step 0.
     reports_reads: bool = False
+    may_shrink: bool = False  # Whether `min_workers` is below `workers`.
 
 
 class Sender(Struct, frozen=True):
@@ -123,6 +124,8 @@ class SnapshotTaken(FromMember[float], id=1006):
     parts: list[ArtifactPart]  # Of a large piece that several ranks have, only one of them sends a part.
     cost_s: float
     waited_s: float  # For the other ranks and the network, apart from that cost.
+    lasting: list[ArtifactPart] = []  # Further parts, which stay in the store for later snapshots.
+    notices: list[str] = []  # For the program to print.
 
 
 class ValueSample(Struct, frozen=True):

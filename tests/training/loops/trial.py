@@ -51,7 +51,7 @@ def train(seed, name, kills=(), driver_step=None, resume=False):
 
     def run(gang):
         warnings.simplefilter("ignore")
-        return gang.start_step, exactly(fit(gang))
+        return gang.step, exactly(fit(gang))
 
     every = random.Random(seed).choice([1, 2, 3, 4, 5, 8])
     rows, workers = dl.range(generated.ROWS), generated.WORKERS

@@ -51,7 +51,7 @@ class StagedCheckpoint:
         """Return the artifact and its parts, in which equal pieces appear once."""
         inline: dict[str, bytes] = {}
         parts: dict[str, ArtifactPart] = {}
-        for part in (part for rank in self.ranks for part in rank.parts):
+        for part in (part for rank in self.ranks for part in (*rank.lasting, *rank.parts)):
             if part.inline is not None:
                 inline[part.digest] = part.inline
             else:

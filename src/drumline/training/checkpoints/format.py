@@ -11,7 +11,7 @@ from drumline.durable import Versioned
 from drumline.errors import ResumeError
 from drumline.training.loader.resizing import Resize, Resizes
 
-VERSION = 2
+VERSION = 3
 # Smaller pieces travel in messages and lie in the manifest, which saves a file and an fsync for each.
 MAX_INLINE_BYTES = 16 * 2**10
 # These cannot be saved, but between two steps they hold nothing that set-up does not give them again.
@@ -76,6 +76,25 @@ class Carried(Struct, frozen=True):
             yield from (value.changes, value.arrays)
 
 
+class Origin(Struct, frozen=True):
+    """The tracked state that `init_from` filled in. A run keeps it, since the other run's may be deleted."""
+
+    run: str
+    tracked: dict[str, Packed]
+    anchors: Packed
+
+    def digests(self) -> Iterator[str]:
+        for packed in (*self.tracked.values(), self.anchors):
+            yield from packed.digests()
+
+
+class EpochStart(Struct, frozen=True):
+    """What the code above the batch loop saw."""
+
+    step: int
+    state: "RankState"
+
+
 class RankState(Struct, frozen=True):
     tracked: dict[str, Packed]
     anchors: Packed  # Which nested objects are restored in place: see `tracking`.
@@ -84,12 +103,23 @@ class RankState(Struct, frozen=True):
     carried: Carried | None = None  # None in format 1, and if the function had no loop.
     threads: int = 1  # In its BLAS and PyTorch. Releases that wrote format 1 gave every member one.
     rows: int | None = None  # Finished in this epoch since its last resize. Format 1 has only full batches.
+    # The rest are new in format 3.
+    fills_at_track: bool = True  # Set if the run began in an earlier format, or has had no loop.
+    origin: Origin | None = None
+    epoch_start: EpochStart | None = None  # In mid-epoch, unless the checkpoint is final.
+    marks: Packed | None = None  # Of the values as they were before an epoch's first batch.
+    shapes: Packed | None = None  # Of the tracked arrays, as set-up made them.
+    batch_count: int | None = None  # The last answer to `len(batches)`.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()
-        for packed in (*self.tracked.values(), self.anchors, self.generators, self.value, *carried):
+        others = self.anchors, self.generators, self.value, self.marks, self.shapes
+        for packed in (*self.tracked.values(), *others, *carried):
             if packed:
                 yield from packed.digests()
+        for earlier in (self.origin, self.epoch_start and self.epoch_start.state):
+            if earlier:
+                yield from earlier.digests()
 
 
 class Manifest(Struct, frozen=True):

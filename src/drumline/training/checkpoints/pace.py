@@ -30,7 +30,7 @@ class CheckpointPace:
         self.last_s = cost_s + saving_s
         needed_s = max(cost_s / SNAPSHOT_SHARE, saving_s / MAX_SAVING_SHARE)
         self._needed_s.append(needed_s if self._needed_s else needed_s / COLD_FACTOR)
-        sizes = {part.digest: part.size for rank in staged.ranks for part in rank.parts}
+        sizes = {part.digest: part.size for rank in staged.ranks for part in (*rank.lasting, *rank.parts)}
         self._new_bytes = sum(size for digest, size in sizes.items() if digest not in self._last_digests)
         self._last_digests = set(sizes)
 

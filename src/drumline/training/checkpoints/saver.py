@@ -51,9 +51,14 @@ class Saver:
         self._stalled = False
         self._retry_at = self._retry_delay_s = 0.0
         self._holders: list[str] = []
+        self._lasting: dict[tuple[str, str], int] = {}  # By node and object: the last snapshot to use it.
 
     def add(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
         """Returns the answer for the member. Raises `GangFailedError` if the ranks disagree."""
+        for notice in taken.notices:
+            self._owner.warn_once(notice, notice)
+        node = self._member_nodes[taken.sender.rank]
+        self._lasting |= {(node, name): taken.serial for part in taken.lasting for _, name in part.objects}
         if staged := self._assembler.add(taken):
             if not self._waiting.empty():
                 self._delete(self._waiting.get_nowait())
@@ -77,6 +82,7 @@ class Saver:
                 self._owner.pace.on_saved(staged, time.monotonic() - began)
                 self._answer(staged.serial)
                 self._delete(staged)
+                self._delete_lasting_before(staged.serial)
         except FencedError as error:
             raise GenerationLostError(str(error)) from None
 
@@ -159,3 +165,8 @@ class Saver:
         for node, rank in zip(self._member_nodes, staged.ranks, strict=True):
             if names := [name for part in rank.parts for _, name in part.objects]:
                 self._session.collector.delete(node, names)
+
+    def _delete_lasting_before(self, serial: int) -> None:
+        for node, name in [place for place, used_in in self._lasting.items() if used_in < serial]:
+            del self._lasting[node, name]
+            self._session.collector.delete(node, [name])

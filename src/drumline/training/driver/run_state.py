@@ -76,6 +76,7 @@ class RunState:
             tickets=self.inputs.tickets,
             threads=min(threads, spec.slots_per_worker),
             initial=spec.initial if not start and isinstance(spec.initial, InitialState) else None,
+            may_shrink=spec.min_workers < spec.workers,
             reports_reads=self.call.files_read is not None,
         )
 

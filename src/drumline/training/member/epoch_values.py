@@ -1,109 +1,122 @@
-"""Chooses between the saved and the new values of what an epoch computes above its batch loop."""
+"""Chooses between the saved and the new values of what an epoch makes above its batch loop."""
 
 import copy
-from collections.abc import Iterable
+from time import monotonic
 from typing import Any
 
-import numpy as np
-
-from drumline.training.checkpoints.format import RankState
+from drumline.errors import ResumeError
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.kinds import CONTAINERS, contents, kind_of, put_back
-from drumline.training.member.carried.marks import is_sampled, marks_of
-from drumline.training.member.carried.uneven import Leaf, leaves_of
-from drumline.training.member.causes import Causes, refuse
+from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_of
+from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.tracking import Tracker
+from drumline.training.messages import Resumption
 
 
 class EpochValues:
-    """Make it when an epoch asks for its first batch, and `settle` it once any checkpoint is restored.
+    """Marks what the code above each batch loop has made, and merges it with a checkpoint's step.
 
-    Values that the batch loop has left alone keep their saved values, since the code above the loop now saw
-    the checkpoint's state and not that of the epoch's start. An edited constant takes its new value. After a
-    resize, each such value that came out differently, at any depth, is renewed, kept or refused.
+    That code runs again from the same state as the first time. So what comes out differently does so because
+    of a new size, or an edit. It takes the new value, unless the batch loop had changed it.
     """
 
-    def __init__(self, tracker: Tracker, is_resized: bool) -> None:
-        self._tracker, self._carrier = tracker, tracker.carrier
-        leaves = leaves_of(self._carrier.live_variables(), {}, is_brief=True) if is_resized else {}
-        self._marks = marks_of(leaves)
-        self._made = {name: _copy_of(leaves[name].value) for name in self._marks}
+    def __init__(self, tracker: Tracker, snapshots: Snapshots, resumption: Resumption | None) -> None:
+        self._tracker, self._snapshots = tracker, snapshots
+        self.saved_marks = tracker.marks_in(resumption.state) if resumption else ()
+        self.remade: Marks = {}  # What that code changed, in the last epoch that was watched.
+        self._at_epoch_start: Marks | None = None
 
-    def settle(self, saved: RankState | None) -> None:
-        carrier = self._carrier
-        if not saved:
-            carrier.marks = _packed(marks_of(leaves_of(carrier.live_variables(), {}, is_brief=True)).values())
-            return
-        changed, made = saved.carried.values.keys() if saved.carried else (), carrier.made_above
-        carrier.marks, variables = carrier.saved_marks, carrier.live_variables()
-        kept = [name for name in carrier.left_as_made if name in made and name in variables]
-        # Those that set-up code made, and that a function for one epoch is passed or closes over.
-        constants = {
-            (_short(name), id(value)) for name, value in carrier.baseline.roots.items() if name not in changed
-        }
-        carrier.assign({name: made[name] for name in kept if (_short(name), id(made[name])) in constants})
-        if self._made:
-            self._renew()
-        # The next checkpoint must know the restored values as unchanged too.
-        variables = carrier.live_variables()
-        made |= {name: variables[name] for name in kept}
+    def watch_epoch(self) -> None:
+        self._at_epoch_start, self.remade = marks_of(self._tracker.leaves()), {}
 
-    def _renew(self) -> None:
-        carrier, variables = self._carrier, self._carrier.live_variables()
-        leaves = leaves_of(variables, {}, is_brief=True)
-        first = set(np.frombuffer(carrier.marks, "<u8").tolist())
-        marks = marks_of(leaves)
-        causes = Causes(self._tracker, {name: leaves[name] for name in marks if marks[name] not in first})
-        renewed = [
-            name
-            for name, mark in marks.items()
-            if mark in first and causes.needs_renewal(name, differs=mark != self._marks.get(name, mark))
-        ]
-        for name in renewed:
-            if not _replace(leaves[name], self._made[name]):
-                refuse(name, "cannot be replaced. Compute it inside the batch loop and not above it")
+    def note(self, is_needed: bool = False) -> tuple[dict[str, Leaf], Marks]:
+        """Call before an epoch's first batch. It costs nothing unless the epoch may be saved."""
+        snapshots, before, began = self._snapshots, self._at_epoch_start, monotonic()
+        if not (is_needed or snapshots.start or before is not None):
+            return {}, {}
+        marks = marks_of(leaves := self._tracker.leaves())
+        if before is not None:
+            self.remade = {name: mark for name, mark in marks.items() if mark != before.get(name)}
+        self._at_epoch_start, snapshots.marks = None, list(marks.values())
+        snapshots.start_cost_s += monotonic() - began
+        return leaves, marks
+
+    def restore(
+        self,
+        resumption: Resumption,
+        leaves: dict[str, Leaf],
+        marks: Marks,
+        is_resized: bool,
+        is_resumed: bool,
+    ) -> None:
+        """Call after `note`, in the checkpoint's epoch."""
+        saved, first, made = resumption.state, self.saved_marks, {}
+        if saved.carried and not (first or resumption.saved.artifact.final):
+            self._snapshots.marks = None
+            if is_resized:
+                _refuse("its epoch", "began under release 0.3.0. Change the size in a later epoch")
+        elif saved.epoch_start and (is_resized or is_resumed):
+            made = {name: _copy_of(leaves[name]) for name, mark in marks.items() if mark not in first}
+        elif saved.epoch_start:
+            self._snapshots.marks = first  # They describe the values that are now restored.
+        self._tracker.restore("batches", True)
+        if made:
+            self._renew(made, is_resized)
+
+    def _renew(self, made: dict[str, tuple[Any, Any]], is_resized: bool) -> None:
+        carrier = self._tracker.carrier
+        leaves = leaves_of(variables := carrier.live_variables(), self._tracker.objects)
+        for name, mark in marks_of({name: leaves[name] for name in made if name in leaves}).items():
+            value, new = leaves[name].value, made[name][0]
+            if mark in self.saved_marks:
+                if not _replace(leaves[name], *made[name]) and is_resized:
+                    _refuse(name, "cannot be replaced. Compute it inside the batch loop")
+            elif is_resized and type(value) is int is type(new) and value != new:
+                _refuse(name, "counts on from a number that depends on it. Count from 0 instead")
         carrier.assign(variables)
-        # A further resize in this epoch must know these as made above the loop.
-        carrier.marks += _packed(self._marks[name] for name in renewed)
 
 
-def _replace(leaf: Leaf, made: Any) -> bool:
+def _copy_of(leaf: Leaf) -> tuple[Any, Any]:
+    """The value, which the restore may overwrite in place, and what is in its slot."""
+    value, kind = leaf.value, kind_of(leaf.value)
+    in_slot = contents(leaf.slot[0], kind_of(leaf.slot[0])).get(leaf.slot[1]) if leaf.slot else None
+    if kind == "array":
+        value = arrays.copy_of(value)
+    elif kind in CONTAINERS:
+        value = contents(value, kind)
+    elif kind == "generator":
+        value = copy.deepcopy(value)
+    return value, value if in_slot is leaf.value else in_slot
+
+
+def _replace(leaf: Leaf, made: Any, in_slot: Any) -> bool:
     value, slot = leaf
-    if is_sampled(value):  # The loop may have changed the rest.
+    kind = kind_of(value)
+    if kind in CONTAINERS and type(made) is dict:  # Its keys differ. Named entries have their own turn.
+        held = {} if is_flat(value) else contents(value, kind)
+        put_back(value, kind, {key: held.get(key, child) for key, child in made.items()})
+        return True
+    if kind == "array" == kind_of(made) and not arrays.is_read_only(value) and arrays.fill(value, made):
+        return True
+    if not slot or (holder := kind_of(slot[0])) not in CONTAINERS:
         return False
-    if (
-        kind_of(value) == "array" == kind_of(made)
-        and not arrays.is_read_only(value)
-        and arrays.fill(value, made)
-    ):
+    held = contents(slot[0], holder)
+    if slot[1] not in held:  # Its container has become shorter.
         return True
-    if type(value) is list is type(made):
-        value[:] = made
-        return True
-    if not slot or (kind := kind_of(slot[0])) not in CONTAINERS:
-        return False
-    held = contents(slot[0], kind)
-    if held.get(slot[1], made) is made:  # Its list has been replaced.
-        return True
-    if held[slot[1]] is not value:  # It lies in a tuple, which is replaced whole if it is flat.
-        return isinstance(held[slot[1]], tuple) and any(item is made for item in held[slot[1]])
-    put_back(slot[0], kind, held | {slot[1]: made})
+    if (held[slot[1]] is not value or kind == "link") and not _is_constant(in_slot):
+        return False  # A tuple is replaced whole, which would undo what the loop did to its other items.
+    put_back(slot[0], holder, held | {slot[1]: in_slot})
     return True
 
 
-def _copy_of(value: Any) -> Any:
-    """The restore may overwrite it in place."""
-    if is_sampled(value):
-        return value
-    if kind_of(value) == "array":
-        return arrays.copy_of(value)
-    return copy.copy(value) if isinstance(value, list) else value
+def _is_constant(value: Any) -> bool:
+    kind = kind_of(value)
+    return kind in ("value", "fixed") or (
+        kind == "link" and all(map(_is_constant, contents(value, kind).values()))
+    )
 
 
-def _packed(marks: Iterable[int]) -> bytes:
-    return np.fromiter(marks, "<u8").tobytes()
-
-
-def _short(name: str) -> str:
-    """The variable of a `function.variable`."""
-    return name.rpartition(".")[2]
+def _refuse(name: str, why: str) -> None:
+    raise ResumeError(
+        f"the run's size has changed, and {name} {why}, or resume at the old size. The checkpoint is kept"
+    )

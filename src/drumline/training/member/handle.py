@@ -19,25 +19,22 @@ Op = Literal["sum", "mean", "min", "max"]
 
 
 class Gang:
-    """One member's view of the gang. `rank` runs from 0 to `size` - 1, and `generation` counts restarts.
-
-    `start_step` is the step from which this generation goes on.
-    """
+    """One member's view of the gang. `rank` runs from 0 to `size` - 1, and `generation` counts restarts."""
 
     def __init__(
         self, launch: Launch, group: CollectiveGroup, tracker: Tracker, steps: StepController
     ) -> None:
         self.rank, self.size = launch.sender.rank, len(launch.peers)
         self.generation = launch.sender.generation
-        self.start_step = launch.resumption.position.step if launch.resumption else 0
         data = launch.spec.tickets.get("data")
         self._weighs_last_batch = data is not None and data.rules.version == 1  # As that run began.
         self._group, self._tracker, self._steps = group, tracker, steps
 
     @property
     def step(self) -> int:
-        """The batches finished, over all epochs."""
-        return self._steps.step
+        """The batches finished, over all epochs. In set-up, those that this generation goes on from."""
+        steps = self._steps
+        return steps.step if steps.shown_step is None else steps.shown_step
 
     @property
     def batch_rows(self) -> int | None:
@@ -47,8 +44,8 @@ class Gang:
     def track(self, **objects: object) -> None:
         """Name the state that `load_checkpoint` returns.
 
-        After a restart, each object gets its saved contents back in place, here. Whatever the loop carries
-        comes back at the point where it was saved, whether or not it is tracked.
+        With `init_from`, each object is filled here, in every generation. Whatever the loop changes comes
+        back inside the loop, whether or not it is tracked.
         """
         self._steps.guarded(self._tracker.track, objects)
 
@@ -104,6 +101,8 @@ class Gang:
     def report(self, **numbers: SupportsFloat) -> None:
         """Record these numbers in the run's history, and show them. Cheap enough for every step."""
         steps, reporter = self._steps, self._steps.reporter
+        if steps.shown_step is not None:  # This code has run before, and the history has its numbers.
+            return
         is_in_step = steps.batch_rows is not None and not steps.is_validating
         step = steps.step + is_in_step  # Its own step counts, as it will in the next checkpoint.
         for name, number in numbers.items():

@@ -2,14 +2,18 @@
 
 import math
 import time
+from collections import deque
+from collections.abc import Iterable, Mapping
 
+import numpy as np
 from msgspec.structs import replace
 
 from drumline.protocol.node_messages import ArtifactPart
 from drumline.protocol.store_messages import Keep
 from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Store
-from drumline.training.checkpoints.format import MAX_INLINE_BYTES, Position
+from drumline.training.checkpoints.format import MAX_INLINE_BYTES, EpochStart, Position
+from drumline.training.checkpoints.packing import pack
 from drumline.training.checkpoints.sharing import Upload, uploads_of
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.driver_link import DriverLink
@@ -17,10 +21,16 @@ from drumline.training.member.tracking import NO_VALUE, Tracker
 from drumline.training.messages import Launch, SnapshotTaken
 
 POLL_INTERVAL_S = 0.02
+START_SHARE = 0.005  # An epoch is short if copying its first state would take more of its time than this.
+Pieces = Mapping[str, bytes | memoryview]
 
 
 class Snapshots:
-    """Owns a member's snapshots until the driver has them. Only rank 0 keeps the time between them."""
+    """Owns a member's snapshots until the driver has them. Only rank 0 keeps the time between them.
+
+    A snapshot in mid-epoch also holds the epoch's first state, and any holds what `init_from` filled in.
+    These lasting pieces are handed over once, and later snapshots refer to them.
+    """
 
     def __init__(
         self, launch: Launch, link: DriverLink, group: CollectiveGroup, store: Store, tracker: Tracker
@@ -34,7 +44,47 @@ class Snapshots:
         self.is_put_off = False  # Whether a rank could not be saved in mid-epoch, so that all try at its end.
         self.every_steps = launch.spec.checkpoint_steps
         self.ask_at = math.inf  # Until then there is no need to call `is_due`.
+        self.marks: Iterable[int] | None = (
+            None  # Of the values before the first batch of the last epoch kept.
+        )
+        self.batch_count = launch.resumption.state.batch_count if launch.resumption else None
+        self._notices: list[str] = []
+        self.start: EpochStart | None = None  # Of this epoch, if it is kept.
+        self.start_cost_s = 0.0
+        self._epochs: deque[tuple[int, float]] = deque(maxlen=2)  # The last ones' steps and seconds.
+        self._waiting: dict[str, Pieces] = {"origin": tracker.initial.pieces} if tracker.initial else {}
+        self._lasting: dict[str, tuple[set[str], list[ArtifactPart]]] = {}  # Digests, and this rank's parts.
         self._schedule()
+
+    def tell(self, notice: str) -> None:
+        """Have the program print it with the next snapshot."""
+        if self._paces:
+            self._notices.append(notice)
+
+    def wants_start(self, step: int, epoch_steps: int, epoch_s: float) -> bool:
+        """After an epoch, rank 0 says whether to keep the next one's first state. Others say no.
+
+        Without it, a snapshot waits for the epoch's end. Short epochs would otherwise pay for a copy each.
+        """
+        self._epochs.append((epoch_steps, epoch_s))
+        if not self._paces or len(self._epochs) < 2:
+            return self._paces
+        steps, seconds = max(each[0] for each in self._epochs), max(each[1] for each in self._epochs)
+        if self.every_steps:
+            return seconds * START_SHARE > self.start_cost_s or -(step + 1) % self.every_steps < 2 * steps
+        return bool(steps and seconds > min(self._interval_s, self.start_cost_s / START_SHARE))
+
+    def keep_start(self, step: int) -> None:
+        began = time.monotonic()
+        state, pieces = self._tracker.capture(in_epoch=False)
+        self.start = EpochStart(step, replace(state, origin=None))
+        self._waiting["start"] = {digest: bytes(piece) for digest, piece in pieces.items()}
+        self.start_cost_s = time.monotonic() - began
+
+    def drop_start(self) -> None:
+        self.start = None
+        self._waiting.pop("start", None)
+        self._lasting.pop("start", None)
 
     def is_due(self) -> bool:
         """Never blocks. Once it says yes, it need not be asked again until the snapshot is taken."""
@@ -72,26 +122,61 @@ class Snapshots:
         began, tracker = time.monotonic(), self._tracker
         self._serial += 1
         state, pieces = tracker.capture(value, in_epoch=position.batch is not None)
-        state = replace(state, threads=self._threads, rows=rows)
+        start = self.start if value is NO_VALUE else None
+        marks = (
+            None if self.marks is None else pack(np.fromiter(self.marks, "<u8").tobytes(), "marks", pieces)
+        )
+        state = replace(
+            state,
+            threads=self._threads,
+            rows=rows,
+            epoch_start=start,
+            marks=marks,
+            batch_count=self.batch_count,
+        )
+        if start and (before := start.state.carried) and before.obstacle and state.carried:
+            state = replace(state, carried=replace(state.carried, obstacle=before.obstacle))
+        if not start:
+            self.drop_start()
+        if not state.origin:
+            self._waiting.pop("origin", None)
         has_obstacle = bool(value is NO_VALUE and state.carried and state.carried.obstacle)
         waited_s = self._group.waited_s
-        uploads = self._link.guarded(self._share_out, pieces, has_obstacle)
-        parts = [self._link.guarded(self._place, upload, pieces[upload.digest]) for upload in uploads or ()]
+        parts = self._link.guarded(self._hand_over, pieces, has_obstacle)
         waited_s = self._group.waited_s - waited_s
         times = time.monotonic() - began - waited_s, waited_s
-        self.is_put_off = uploads is None and position.batch is not None
-        return SnapshotTaken(self._link.sender, self._serial, position, state, parts, *times)
+        self.is_put_off = parts is None and position.batch is not None
+        lasting = [part for _, own in self._lasting.values() for part in own]
+        notices, self._notices = self._notices, []
+        return SnapshotTaken(
+            self._link.sender, self._serial, position, state, parts or [], *times, lasting, notices
+        )
 
-    def _share_out(self, pieces: dict[str, memoryview], has_obstacle: bool) -> list[Upload] | None:
-        """Agree on who hands over each large piece. Returns None if any rank cannot be saved."""
-        large = [digest for digest, piece in pieces.items() if len(piece) > MAX_INLINE_BYTES]
-        small = [Upload(digest, 1) for digest, piece in pieces.items() if len(piece) <= MAX_INLINE_BYTES]
+    def _hand_over(self, pieces: Pieces, has_obstacle: bool) -> list[ArtifactPart] | None:
+        """Returns None if any rank cannot be saved."""
+        groups = self._waiting | {"step": pieces}
+        # The origin outlasts the epoch's start, so a piece of both belongs to it.
+        seen = {digest for digests, _ in self._lasting.values() for digest in digests}
+        for key, group in groups.items():
+            groups[key] = {digest: piece for digest, piece in group.items() if digest not in seen}
+            seen.update(group)
+        large = {
+            key: [digest for digest, piece in group.items() if len(piece) > MAX_INLINE_BYTES]
+            for key, group in groups.items()
+        }
         offers = self._group.all_gather(None if has_obstacle else large, "snapshot")
-        return None if None in offers else small + uploads_of(self._group.rank, offers)
+        if None in offers:
+            return None
+        for key, group in groups.items():
+            uploads = [Upload(digest, 1) for digest, piece in group.items() if len(piece) <= MAX_INLINE_BYTES]
+            uploads += uploads_of(self._group.rank, [offer.get(key, ()) for offer in offers])
+            self._lasting[key] = set(group), [self._place(each, group[each.digest], key) for each in uploads]
+        self._waiting = {}
+        return self._lasting.pop("step")[1]
 
-    def _place(self, upload: Upload, piece: memoryview) -> ArtifactPart:
+    def _place(self, upload: Upload, piece: bytes | memoryview, key: str) -> ArtifactPart:
         if upload.travels_inline(len(piece), self._group.size):
             return ArtifactPart(upload.digest, len(piece), inline=bytes(piece))
-        name = f"{self._store_group}/{self._serial}-{upload.digest}"
+        name = f"{self._store_group}/{self._serial}-{key}-{upload.digest}"
         self._store.put(name, [piece], Keep.VALUE)
         return ArtifactPart(upload.digest, len(piece), objects=[(self._store.address, name)])

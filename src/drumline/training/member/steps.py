@@ -21,7 +21,9 @@ from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.epoch_values import EpochValues
 from drumline.training.member.orders import Orders
 from drumline.training.member.reporter import Reporter
-from drumline.training.member.resizing import Takeover
+from drumline.training.member.resizing import schedules
+from drumline.training.member.resizing.resizer import Resizer
+from drumline.training.member.resizing.survey import Survey
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.summaries import Summariser
 from drumline.training.member.torch_seeds import end_set_up
@@ -31,7 +33,7 @@ from drumline.training.messages import Launch, NoEpochsLeft
 T = TypeVar("T")
 Batch = dict[str, np.ndarray]
 
-SNAPSHOT_FLAG, ORDER_FLAG = 1, 2
+SNAPSHOT_FLAG, ORDER_FLAG, KEEP_START_FLAG = 1, 2, 4
 SHARE_BATCH_ROWS = 2**16
 
 
@@ -125,10 +127,19 @@ class StepController:
         start = resumption.position if resumption else Position()
         self.step = start.step
         self.epoch_rows = resumption.rows if resumption else 0  # Finished since the epoch's last resize.
-        self.takeover: Takeover | None = None  # Until the first step after a change of size has ended.
+        self.shown_step: int | None = (
+            None  # The epoch's first, while the code above its batch loop runs again.
+        )
+        self.resizer: Resizer | None = None  # Until the first step after a change of size has ended.
+        self._survey: Survey | None = None  # Until the first snapshot.
+        # Whether the checkpoint is an earlier run's, whose function may have been another.
+        self._is_resumed = bool(resumption and resumption.saved.artifact.owner != link.sender.run)
+        self._wants_survey = launch.spec.may_shrink and (self._is_resumed or not resumption)
+        self._values = EpochValues(tracker, snapshots, resumption)
+        self._has_batched = False  # In this generation.
         if resumption and resumption.compared:
-            self.takeover = Takeover(resumption, launch.spec.seed, link, group, tracker)
-            tracker.take_over = self.takeover.restore
+            self.resizer = Resizer(resumption, launch.spec.seed, link, group, tracker, snapshots.tell)
+            tracker.resize = self.resizer.restore
         self.batch_rows: int | None = None
         self.is_validating = False
         self.guarded, self.halt_for = link.guarded, link.halt_for
@@ -150,6 +161,10 @@ class StepController:
         tracker.carrier.epoch_index = lambda obj: obj.index if isinstance(obj, Epoch) else None
         tracker.carrier.epoch_at = self._epoch_at
         group.epoch = start.epoch
+
+    @property
+    def takeover(self) -> Resizer | None:
+        return self.resizer
 
     @property
     def place(self) -> tuple[int, int]:
@@ -208,6 +223,10 @@ class StepController:
         if self._had_finished and self.step == self._start.step:
             self._link.halt(NoEpochsLeft(self._link.sender))
 
+    def track_booster(self, objects: dict[str, object]) -> None:
+        """`track`, but it restores at once, since a booster is built from its saved trees before its loop."""
+        self.guarded(self._tracker.track, objects, True)
+
     def rounds(self, count: int, rows: int, watch: Callable[[], Batch], top: FrameType) -> Iterator[int]:
         """The steps that remain of a library's loop, each of which uses this rank's `rows` rows again.
 
@@ -232,12 +251,7 @@ class StepController:
         if self._next_batch is None or resizes != self._resizes:
             self.epoch_rows = 0
         self._resizes, self._batch_size, self.reporter.batch_size = resizes, size, size
-        saved = self._resumption.state if self._resumption and self._next_batch is not None else None
-        is_resized = bool(saved) and (bool(self.takeover) or size != self._start.batch_size)
-        values = EpochValues(self._tracker, is_resized)
-        self.guarded(self._tracker.enter, "batches", True, epoch._batches)
-        self.guarded(values.settle, saved)
-        del values  # It holds the variables' old values.
+        self.guarded(self._enter_batches, epoch, size)
         self._orders.before_steps()
         group.batch = self._next_batch = self._next_batch or 0
         for batch, rows in self._read("data", epoch.index, self.reporter.epochs, size, group.batch, resizes):
@@ -261,7 +275,9 @@ class StepController:
 
     def count_batches(self, epoch: Epoch, size: int) -> int:
         count = self.loaders["data"].count_batches
-        return self.guarded(count, (self._epoch or epoch).index, size, self._resizes_for(epoch, size))
+        index, resizes = (self._epoch or epoch).index, self._resizes_for(epoch, size)
+        self._snapshots.batch_count = found = self.guarded(count, index, size, resizes)
+        return found
 
     def validation(self, size: int) -> Iterator[Batch]:
         outer = self.batch_rows, self.is_validating
@@ -275,11 +291,49 @@ class StepController:
     def finish(self, value: object) -> Position:
         """Wait until the function has returned on every rank."""
         self._check_restored()
-        if self.takeover:
-            self.takeover.check_return(value)
+        if self._tracker.lacks_its_loop:
+            self.halt_for(
+                ResumeError(
+                    "the checkpoint's state comes back in the loop over gang.epochs, which the function did "
+                    "not enter. To only read that state, use dl.load_checkpoint or init_from"
+                )
+            )
+        if self.resizer:
+            self.resizer.check_return(value)
         self.collective(self._group.mark, "return")
         self.reporter.send(self.step)
         return self._position()
+
+    def _enter_batches(self, epoch: Epoch, size: int) -> None:
+        tracker, values, start = self._tracker, self._values, self._start
+        tracker.arrive("batches", epoch._batches)
+        if not (resumption := self._resumption) or self._has_batched:
+            values.note()
+            tracker.restore("batches", True)
+            return
+        self._has_batched, is_here = True, self._next_batch is not None
+        # At an epoch's start, another batch size may be the function's own plan.
+        is_resized = bool(self.resizer) or (is_here and size != start.batch_size)
+        leaves, marks = values.note(is_needed=True)
+        if self.resizer:
+            self.resizer.remade = set(values.remade)
+        if is_here:
+            values.restore(resumption, leaves, marks, is_resized, self._is_resumed)
+        self.shown_step = None
+        rows = resumption.workers * (start.batch_size or 0), self._group.size * size
+        if is_resized and rows[0] and rows[0] != rows[1]:
+
+            def count() -> set[int]:
+                counted = self.loaders["data"].count_batches
+                return {counted(epoch.index, size, each) for each in (self._resizes, ())}
+
+            new = {
+                name for name, mark in marks.items() if values.saved_marks and mark not in values.saved_marks
+            }
+            names = schedules.stepped_schedulers(tracker.leaves(), epoch.index)
+            names += schedules.run_lengths(leaves, new, resumption, self.reporter.epochs, count)
+            if names:
+                schedules.refuse(names, *rows)
 
     def _resizes_for(self, epoch: Epoch, size: int) -> Resizes:
         """Only the epoch in which this generation began can have any."""
@@ -288,14 +342,14 @@ class StepController:
             return ()
         if size == start.batch_size or not start.batch:
             return start.resizes
-        if resumption.saved.artifact.owner == self._link.sender.run and not resumption.compared:
+        if not (self._is_resumed or resumption.compared):
             self._link.halt_for(
                 ResumeError(f"the batch size is {size}, but before the restart it was {start.batch_size}")
             )
         return start.resized(self._group.size, resumption.gang_rows).resizes
 
     def _leave_epochs(self) -> None:
-        is_spoiled = self.takeover and self.takeover.has_spoiled
+        is_spoiled = self.resizer and self.resizer.has_spoiled
         self._tracker.leave_epochs("it changed size with no step left to take" if is_spoiled else None)
 
     def _is_summarised(self) -> bool:
@@ -336,12 +390,22 @@ class StepController:
     def _epochs(self, count: int) -> Generator[Epoch, None, None]:
         end_set_up()
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
-        self.guarded(tracker.enter, "epochs", was_saved_here, self._epochs_iterator())
-        index = self._start.epoch
+        self.guarded(tracker.arrive, "epochs", self._epochs_iterator())
+        if self._wants_survey:
+            self._survey = Survey(tracker, self._group)
+        self.guarded(tracker.restore, "epochs", was_saved_here)
+        if self._resumption and not was_saved_here and (start := self._resumption.state.epoch_start):
+            self.shown_step = start.step
+        index, keeps_start = self._start.epoch, "data" in self.loaders
         while index < self.reporter.epochs:
             self._group.epoch, self._group.batch = index, 0
             self._epoch = Epoch(self, index)
             tracker.carrier.begin_epoch()
+            began_at, first_step = monotonic(), self.step
+            if keeps_start:
+                self._snapshots.keep_start(self.step if self.shown_step is None else self.shown_step)
+            if self._survey or self.resizer:
+                self._values.watch_epoch()
             try:
                 yield self._epoch
             except GeneratorExit:
@@ -349,7 +413,12 @@ class StepController:
                 raise
             self._check_restored()
             self._epoch = self.batch_rows = None
+            self._snapshots.drop_start()
+            if self._snapshots.wants_start(self.step, self.step - first_step, monotonic() - began_at):
+                self._group.flags |= KEEP_START_FLAG
             self.collective(self._group.mark, "epoch end")
+            self._group.flags &= ~KEEP_START_FLAG
+            keeps_start = bool(self._group.agreed_flags & KEEP_START_FLAG) and "data" in self.loaders
             index += 1
             self._next_epoch, self._next_batch = index, None
             if self._snapshots.is_put_off:
@@ -358,9 +427,9 @@ class StepController:
 
     def _end_step(self, rows: int) -> None:
         group, reporter, every_steps = self._group, self.reporter, self._snapshots.every_steps
-        if self.takeover:
-            self.takeover.check_step()
-            self.takeover = self._tracker.take_over = None
+        if self.resizer:
+            self.resizer.check_step()
+            self.resizer = self._tracker.resize = None
         self.step += 1
         if self.step <= self._summariser.until:
             self._summariser.on_step(self._position())
@@ -384,6 +453,13 @@ class StepController:
         self._is_snapshot_owed = self._orders.compared_from is not None
         if self._is_snapshot_owed:
             return
+        if self._next_batch is not None and not self._snapshots.start:
+            self._snapshots.is_put_off = True
+            return
+        if survey := self._survey:
+            self._survey = None
+            for obstacle in self.guarded(survey.obstacles, self._group.epoch, self._values.remade):
+                self._snapshots.tell(obstacle)
         self.reporter.send_metrics()
         self._snapshots.take(position := self._position(), self.epoch_rows)
         self._summariser.begin_at(self.step)
@@ -396,8 +472,8 @@ class StepController:
             self._link.halt_for(
                 ResumeError(
                     f"the checkpoint is from the middle of epoch {self._start.epoch}, but the function "
-                    "passed over that epoch's batches. Above the batch loop, gang.step and tracked objects "
-                    "already have the checkpoint's values: test them below that loop instead"
+                    "passed over that epoch's batches, which it read before. The code above the batch loop "
+                    "must decide alike each time, so test the clock or a file below that loop instead"
                 )
             )
 

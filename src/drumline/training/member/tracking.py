@@ -1,17 +1,21 @@
 """One rank's state, tracked and carried: what goes into a snapshot, and what comes back from a checkpoint."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from itertools import islice
 from types import FrameType
 from typing import Any, Literal
 
+import numpy as np
+from msgspec.structs import replace
+
 from drumline.errors import ResumeError
-from drumline.training.checkpoints.format import STATELESS, Packed, RankState
+from drumline.training.checkpoints.format import STATELESS, Origin, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member import in_place, warm_start
 from drumline.training.member.carried.arrays import Path, arrays_in, is_dense, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.digests import StateDigests
+from drumline.training.member.carried.marks import Leaf, leaves_of, marks_of
 from drumline.training.member.generators import generator_states, restore_generators
 from drumline.training.member.gradient_weights import GradientWeights
 from drumline.training.member.rebinding import Holders
@@ -24,6 +28,9 @@ WATCHED_ARRAYS = 3  # For each tracked name.
 
 class Tracker:
     """Owns the tracked objects, and joins them with the carried state and the global generators.
+
+    State comes back in this order: set-up runs, the epoch's first state returns, the code above the batch
+    loop runs, and the step's state returns. So code that runs again sees what it saw the first time.
 
     `tracked_wins` is for a checkpoint whose tracked state may disagree with the carried state: one of a
     function that may since have been edited, or that went on below its loop.
@@ -41,31 +48,41 @@ class Tracker:
         self.carrier = Carrier()
         self.unsaved: list[str] = []  # As of the last capture.
         # Set if several ranks' states must be compared where the checkpoint was saved.
-        self.take_over: Callable[[Callable[[RankState], None]], None] | None = None
-        self._initial = initial
+        self.resize: Callable[[Callable[[RankState], None]], None] | None = None
+        if saved and (origin := saved.origin):
+            own = {digest: (pieces or {})[digest] for digest in origin.digests()}
+            initial = InitialState(origin.run, origin.tracked, origin.anchors, own)
+        self.initial = initial
+        self._fills_at_track = bool(saved and saved.fills_at_track)
+        self._shapes: dict[str, dict[str, str]] = {}
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._holders: dict[str, Holders] = {}
         self._has_looped = False
         self.watch: Callable[[], dict[str, Any]] | None = None  # In place of the tracked arrays.
         self._at_loop_end: tuple[dict[str, Any], Capture] | None = None
         self._pieces, self._tracked_wins = pieces or {}, tracked_wins
-        self._saved = saved
-        self._owed: dict[str, Packed] = {}  # Names that have yet to be restored for good.
-        self._kept: dict[tuple[str, Point], in_place.Kept] = {}
-        if saved:
-            self._use(saved)
+        self._saved = saved  # Until it has been restored where it was saved.
+        # Where `track` restores at once: the names that have yet to be restored for good.
+        self._owed: dict[str, Packed] = dict(saved.tracked) if saved and saved.fills_at_track else {}
+        self._kept_at_track = unpack(saved.anchors, self._pieces) if saved else {}
 
     @property
     def awaits_its_loop(self) -> bool:
         """True if the function has passed over the place where its checkpoint was saved."""
         return self._has_looped and self._saved is not None
 
+    @property
+    def lacks_its_loop(self) -> bool:
+        """True if the checkpoint's state comes back only in a loop, and none has begun."""
+        return bool(self._saved and not (self._has_looped or self._fills_at_track))
+
     def call_from(self, top: FrameType) -> None:
         """`top` is the frame that calls the training function."""
         self.carrier.top = top
 
-    def track(self, objects: dict[str, object]) -> None:
-        new = [name for name in objects if name not in self.objects]
+    def track(self, objects: dict[str, object], at_once: bool = False) -> None:
+        """`at_once` is for a booster, which needs its saved model before its loop."""
+        new, saved = [name for name in objects if name not in self.objects], self._saved
         for name, obj in objects.items():
             if not in_place.is_restorable(obj):
                 raise TypeError(
@@ -73,62 +90,123 @@ class Tracker:
                     "arrays and generators, dicts, lists, or objects with state_dict and load_state_dict; "
                     "keep numbers in a dict"
                 )
-            if self._saved and name not in self._owed:
-                known = ", ".join(self._saved.tracked)
+            if saved and name not in saved.tracked:
+                known = ", ".join(saved.tracked)
                 raise ResumeError(f"{name!r} is tracked now, but the checkpoint holds only: {known}")
-            self.objects[name] = obj
-            self._holders[name] = Holders(self.carrier.top, name, obj)
-            if not self._has_looped:  # Before restoring, so that every generation sees the same.
-                saved_anyway = {memory_of(array) for _, array in arrays_in(_state_of(obj))}
-                self.carrier.baseline.add({name: obj}, saved_anyway)
-        if initial := self._initial:
+            if self._has_looped and self.objects.get(name) is not obj:
+                self.carrier.late[name] = obj
+            self._follow(name, obj)
+            if not self._has_looped:
+                found = dict(arrays_in(_state_of(obj)))
+                self.carrier.baseline.add({name: obj}, set(map(memory_of, found.values())))
+                self._note_shapes(name, found)
+        if initial := self.initial:
             kept = unpack(initial.anchors, initial.pieces)
-            for name, saved in warm_start.initial_states(new, self.objects, initial).items():
-                _load(name, objects[name], saved, kept.get((name, "track"), {}))
-        for name in objects:
-            self._pass(name, "track", restore=name in self._owed)
-            if not self._saved:
+            for name, state in warm_start.initial_states(new, self.objects, initial).items():
+                _load(name, objects[name], state, kept.get((name, "track"), {}))
+        for name, obj in objects.items():
+            self._anchors[name, "track"] = in_place.find_anchors(obj)
+            at_once = at_once or type(obj).__module__ == "drumline.boosting.rounds"
+            packed = saved.tracked[name] if saved and at_once else self._owed.get(name)
+            if packed and not (saved and saved.carried and name in saved.carried.rebound):
+                _load(name, obj, unpack(packed, self._pieces), self._kept_at_track.get((name, "track"), {}))
+            if not saved:
                 self._owed.pop(name, None)
 
     def enter(self, point: Point, restore: bool, source: object = None) -> None:
         """Call inside `source`, a loop's iterator. `restore` says that the checkpoint is from this loop."""
-        saved = self._saved
-        carried = saved.carried if saved else None
+        self.arrive(point, source)
+        self.restore(point, restore)
+
+    def arrive(self, point: Point, source: object) -> None:
+        """The first half of `enter`, which changes no state."""
+        self._has_looped = True
         if point == "batches":
             self.carrier.enter_batches(source)
+            return
+        carried = self._saved.carried if self._saved else None
+        self.carrier.enter_epochs(source, carried.functions if carried else [])
+        if self._fills_at_track:
+            self.carrier.mark_copies(_arrays_in(self._states()))
+
+    def restore(self, point: Point, is_here: bool) -> None:
+        """The second half of `enter`."""
+        if not (saved := self._saved):
+            self._find_anchors(point)
+        elif not is_here and saved.epoch_start:
+            self._restore(saved.epoch_start.state, point, with_generators=True)
+        elif is_here and self.resize:
+            self.resize(lambda state: self._restore(state, point, with_generators=True))
         else:
-            labels = carried.functions if carried else []
-            self.carrier.enter_epochs(source, _arrays_in(self._states()), labels)
-        self._has_looped = True
-        if not saved:
-            self._pass_all(point, restore=False)
-        elif restore and self.take_over:
-            self.take_over(lambda state: self._restore(state, point, is_here=True))
-        else:
-            self._restore(saved, point, is_here=restore)
-        if saved and restore:
+            self._restore(saved, point, with_generators=is_here)
+        if saved and is_here:
             self._saved = None
             self._owed = {name: packed for name, packed in self._owed.items() if name not in self.objects}
             if not self._owed:
                 self._pieces = {}
 
-    def _restore(self, saved: RankState, point: Point, is_here: bool) -> None:
-        self._use(saved)
-        if not self._tracked_wins:
-            self._pass_all(point, is_here)
+    def leaves(self) -> dict[str, Leaf]:
+        return leaves_of(self.carrier.live_variables(), self.objects)
+
+    def marks_in(self, saved: RankState) -> Collection[int]:
+        """Call before the checkpoint has been restored for good."""
+        return set(np.frombuffer(unpack(saved.marks, self._pieces), "<u8").tolist()) if saved.marks else ()
+
+    def _restore(self, saved: RankState, point: Point, with_generators: bool) -> None:
+        """The carried state goes first, so that `load_state_dict` finds objects of the saved structure.
+
+        It also goes last, since that call may replace parts of an object to which the loop has other names.
+        """
+        self._restore_carried(saved, point)
+        self._find_anchors(point)
+        self._load_tracked(saved, point, self.objects)
         if saved.carried:
-            states = {name: unpack(packed, self._pieces) for name, packed in saved.tracked.items()}
-            self.carrier.restore(saved.carried, self._pieces, _arrays_in(states), in_epoch=point == "batches")
-        if self._tracked_wins:
-            self._pass_all(point, is_here)
-        if is_here:
-            # Only here, so that set-up code above the loop draws the same numbers in every generation.
+            loaded = self._marks_by_name() if self._tracked_wins else {}
+            self._restore_carried(saved, point)
+            now = self._marks_by_name() if self._tracked_wins else {}
+            self._load_tracked(saved, point, [name for name in loaded if now[name] != loaded[name]])
+        if with_generators:
             restore_generators(states := unpack(saved.generators, self._pieces))
             self.gradient_weights.restore(states.get("gradient weights"))
 
-    def _use(self, saved: RankState) -> None:
-        self._saved, self._owed = saved, dict(saved.tracked)
-        self._kept = unpack(saved.anchors, self._pieces)
+    def _restore_carried(self, saved: RankState, point: Point) -> None:
+        if saved.carried:
+            states = {name: unpack(packed, self._pieces) for name, packed in saved.tracked.items()}
+            self.carrier.restore(saved.carried, self._pieces, _arrays_in(states), in_epoch=point == "batches")
+            for name, obj in self.carrier.late.items():
+                self._follow(name, obj)
+
+    def _load_tracked(self, saved: RankState, point: Point, names: Collection[str]) -> None:
+        kept = unpack(saved.anchors, self._pieces)
+        # The first object of a rebound name may have other uses. The new one comes with the carried state.
+        rebound = saved.carried.rebound if saved.carried else ()
+        for name in names:
+            if name in saved.tracked and name not in rebound:
+                state = unpack(saved.tracked[name], self._pieces)
+                _load(name, self.objects[name], state, kept.get((name, point), {}))
+
+    def _marks_by_name(self) -> dict[str, object]:
+        return {name: marks_of(leaves_of({}, {name: _state_of(obj)})) for name, obj in self.objects.items()}
+
+    def _follow(self, name: str, obj: object) -> None:
+        self.objects[name], self._holders[name] = obj, Holders(self.carrier.top, name, obj)
+
+    def _note_shapes(self, name: str, found: Mapping[Path, Any]) -> None:
+        """The loop may give an array another shape. If set-up does, the checkpoint is of another model."""
+        self._shapes[name] = now = {
+            ".".join(map(str, path)): f"{array.dtype}{list(array.shape)}" for path, array in found.items()
+        }
+        if self._saved and self._saved.shapes:
+            for path, before in unpack(self._saved.shapes, self._pieces).get(name, {}).items():
+                if now.get(path, before) != before:
+                    raise ResumeError(
+                        f"tracked {name!r} does not fit the checkpoint: {path or 'it'} is {now[path]}, and "
+                        f"was saved as {before}"
+                    )
+
+    def _find_anchors(self, point: Point) -> None:
+        for name, obj in self.objects.items():
+            self._anchors[name, point] = in_place.find_anchors(obj)
 
     def leave_epochs(self, obstacle: str | None = None) -> None:
         """Code below the loop must not move the state of a run that is later given more epochs."""
@@ -160,7 +238,11 @@ class Tracker:
             pack(generators, "the random generators", pieces),
             None if value is NO_VALUE else pack(value, "the training function's return value", pieces),
             carried,
+            fills_at_track=self._fills_at_track or not self._has_looped,
+            shapes=pack(self._shapes, "the shapes", pieces),
         )
+        if (initial := self.initial) and self._has_looped:
+            state = replace(state, origin=Origin(initial.run, initial.tracked, initial.anchors))
         return state, pieces
 
     def digests(self) -> tuple[dict[str, str], str | None]:
@@ -189,19 +271,8 @@ class Tracker:
         tracked = set(map(id, self.objects.values()))
         for name, holders in self._holders.items():
             self.objects[name] = holders.current(self.objects[name], tracked)
+        self.carrier.late = {name: self.objects[name] for name in self.carrier.late}
         return {name: _state_of(obj) for name, obj in self.objects.items()}
-
-    def _pass_all(self, point: Point, restore: bool) -> None:
-        for name in self.objects:
-            self._pass(name, point, restore)
-
-    def _pass(self, name: str, point: Point, restore: bool) -> None:
-        obj = self.objects[name]
-        self._anchors[name, point] = in_place.find_anchors(obj)
-        # The first object of a rebound name may have other uses. The new one comes with the carried state.
-        if not restore or (self._saved and self._saved.carried and name in self._saved.carried.rebound):
-            return
-        _load(name, obj, unpack(self._owed[name], self._pieces), self._kept.get((name, point), {}))
 
 
 def _load(name: str, obj: Any, saved: Any, kept: in_place.Kept) -> None:

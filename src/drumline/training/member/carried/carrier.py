@@ -4,7 +4,6 @@ import weakref
 from collections.abc import Callable, Hashable, Mapping
 from dataclasses import dataclass, field
 from inspect import CO_GENERATOR
-from itertools import islice
 from types import FrameType, GeneratorType
 from typing import Any
 
@@ -14,20 +13,12 @@ from drumline.training.checkpoints.format import Carried, CarriedValue
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried import arrays, frames
 from drumline.training.member.carried.arrays import Path
-from drumline.training.member.carried.baseline import MISSING, Baseline, SeenObject
+from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.changes import ChangeReader, ChangeWriter
 from drumline.training.member.carried.frames import ActiveCall
-from drumline.training.member.carried.kinds import (
-    NUMBERS,
-    PLAIN,
-    Globals,
-    contents,
-    count_as_users,
-    put_back,
-)
+from drumline.training.member.carried.kinds import Globals, contents, count_as_users, put_back
 
-# Numbers are noted at each epoch's start in this many objects, nearest the variables first, of this size.
-MOST_HOLDERS, MOST_NUMBERS = 32, 256
+LATE = "<tracked>"  # Stands for a function's name, before the names that were tracked inside the loop.
 TrackedArrays = Mapping[Path, Any]
 
 
@@ -84,15 +75,10 @@ class Carrier:
         self._epochs = self._batches = _Loop(lambda: None, [])
         self._epoch_calls: list[ActiveCall] = []
         self._saved_labels: list[str] = []
-        self._numbers: dict[Path, dict[Any, Any]] = {}
-        self._holding_numbers: list[SeenObject] = []
-        self.made_above: dict[str, Any] = {}  # Plain values that this epoch made before its first batch.
-        self.left_as_made: list[str] = []  # Those that the batch loop had not changed, in the state restored.
-        # Of all values as they were before this epoch's first batch, and the same from the state restored.
-        self.marks = self.saved_marks = b""
+        self.late: dict[str, Any] = {}  # Tracked inside the loop, by calls that a restart may not reach.
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
 
-    def enter_epochs(self, source: object, tracked: TrackedArrays, saved_labels: list[str]) -> None:
+    def enter_epochs(self, source: object, saved_labels: list[str]) -> None:
         self._saved_labels = saved_labels
         self._epoch_calls = calls = frames.calls_below(self.top)
         self._epochs = _Loop(_weakly(source), calls)
@@ -105,24 +91,13 @@ class Carrier:
             if is_users(frame.f_globals.get("__name__")):
                 roots[f"{label}.<globals>"] = Globals(frame.f_globals, frame.f_code)
         self.baseline.add(roots)
-        self._mark_copies(tracked)
-        self._holding_numbers = list(
-            islice(filter(_holds_numbers, self.baseline.nodes.values()), MOST_HOLDERS)
-        )
 
     def begin_epoch(self) -> None:
-        """Code above the batch loop runs again after a restart, and must see the numbers that it saw now."""
-        self._epoch_calls = calls = frames.calls_below(self.top)
+        self._epoch_calls = frames.calls_below(self.top)
         self._batches = _Loop(lambda: None, [])
-        self._numbers = {(): _numbers_in(self._variables(calls))}
-        for node in self._holding_numbers:
-            if node.kind != "mapping" or len(node.obj) <= MOST_NUMBERS:
-                self._numbers[node.path] = _numbers_in(contents(node.obj, node.kind))
 
     def enter_batches(self, source: object) -> None:
         self._batches = _Loop(_weakly(source), frames.calls_below(self.top))
-        now, older = self._variables(self._batches.first), self._variables(self._epoch_calls)
-        self.made_above = {name: now[name] for name in now if type(now[name]) in PLAIN and name not in older}
 
     def capture(self, tracked: TrackedArrays, in_epoch: bool, is_last: bool = False) -> Capture:
         outer = self._epoch_calls
@@ -150,9 +125,6 @@ class Carrier:
             return Capture(f"its variables cannot be pickled: {error}")
         counts = [frames.count_of(each) for each in self._counters(self._batches)] if wrappers else []
         loop = {
-            "numbers": self._changed_numbers(outer) if in_epoch else {},
-            "left as made": [name for name, made in self.made_above.items() if variables.get(name) is made],
-            "marks": self.marks if in_epoch else b"",
             "batch counts": counts if in_epoch else [],
             "epoch counts": self._epoch_counts(in_epoch) if wrappers else [],
         }
@@ -173,10 +145,8 @@ class Carrier:
             if value.arrays
         }
         loop = unpack(saved.loop, pieces)
-        self.left_as_made = loop.get("left as made", [])
-        self.saved_marks = loop.get("marks", b"")
         values = ChangeReader(self.baseline, streams, data, self.epoch_at).apply(self._variables(calls))
-        if not in_epoch:
+        if not in_epoch and "numbers" in loop:  # All that format 2 holds of the epoch's start.
             values |= loop["numbers"].pop((), {})
             for path, numbers in loop["numbers"].items():
                 if node := self.baseline.nodes.get(id(self.baseline.find(path))):
@@ -192,30 +162,21 @@ class Carrier:
         calls, roots = self._waiting_calls(), self.baseline.roots
         return self._variables(calls) | {name: each for name, each in roots.items() if type(each) is Globals}
 
-    def waiting_frames(self) -> list[FrameType]:
-        """Outermost first."""
-        return list(self._frames(self._waiting_calls()).values())
-
     def assign(self, values: Mapping[str, Any]) -> None:
         """Set variables, by the names that `live_variables` gives them."""
         self._write(self._waiting_calls(), values)
-
-    def _changed_numbers(self, outer: list[ActiveCall]) -> dict[Path, dict[Any, Any]]:
-        """The others need no note, and one that is a constant may be edited before a resume."""
-        now = {node.path: node for node in self._holding_numbers}
-        changed = {}
-        for path, numbers in self._numbers.items():
-            held = contents(now[path].obj, now[path].kind) if path else self._variables(outer)
-            changed[path] = {key: then for key, then in numbers.items() if held.get(key, MISSING) is not then}
-        return changed
 
     def _waiting_calls(self) -> list[ActiveCall]:
         return self._epoch_calls + frames.calls_below(self.top)
 
     def _write(self, calls: list[ActiveCall], values: Mapping[str, Any]) -> None:
+        def of(label: str) -> dict[str, Any]:
+            named = ((name.partition("."), value) for name, value in values.items())
+            return {name: value for (at, _, name), value in named if at == label}
+
+        self.late |= of(LATE)
         for label, frame in self._frames(calls).items():
-            named = ((name.rpartition("."), value) for name, value in values.items())
-            frames.write_variables(frame, {name: value for (at, _, name), value in named if at == label})
+            frames.write_variables(frame, of(label))
 
     def _wrappers(self, calls: list[ActiveCall], in_epoch: bool) -> list[Any]:
         """The search takes a pass over the heap, so it is not repeated where it found nothing."""
@@ -241,8 +202,8 @@ class Carrier:
             if each not in of_batches
         ]
 
-    def _mark_copies(self, tracked: TrackedArrays) -> None:
-        """`track` restores at once, so set-up code that copies tracked state copies another in a restart."""
+    def mark_copies(self, tracked: TrackedArrays) -> None:
+        """Where `track` restores at once, set-up code that copies tracked state copies another each time."""
         shapes = {tuple(array.shape) for array in tracked.values()}
         nodes = [node for node in self.baseline.nodes.values() if node.kind == "array" and node.digest]
         if alike := [node for node in nodes if tuple(node.obj.shape) in shapes]:
@@ -269,7 +230,7 @@ class Carrier:
             live = frozenset().union(*(call.site.live for call in calls if call.frame is frame))
             bound = frames.read_variables(frame)
             variables |= {f"{label}.{name}": bound[name] for name in sorted(live & bound.keys())}
-        return variables
+        return variables | {f"{LATE}.{name}": obj for name, obj in self.late.items()}
 
 
 def _by_memory(tracked: TrackedArrays) -> dict[Hashable, Path]:
@@ -278,13 +239,3 @@ def _by_memory(tracked: TrackedArrays) -> dict[Hashable, Path]:
 
 def _weakly(source: object) -> Callable[[], object]:
     return (lambda: None) if source is None else weakref.ref(source)
-
-
-def _holds_numbers(node: SeenObject) -> bool:
-    """A tracked object is left out, since it has the checkpoint's values from `track` on."""
-    is_small = node.kind in ("mapping", "attributes") and len(node.held) <= MOST_NUMBERS
-    return is_small and "." in str(node.path[0]) and bool(_numbers_in(node.held))
-
-
-def _numbers_in(held: Mapping[Any, Any]) -> dict[Any, Any]:
-    return {key: value for key, value in held.items() if type(value) in NUMBERS and type(key) in PLAIN}

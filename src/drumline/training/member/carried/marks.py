@@ -1,48 +1,76 @@
-"""Short hashes of the values that the variables lead to, which show later whether each is still the same."""
+"""Names for all the values that the variables lead to, and short hashes that show which have changed."""
 
+from collections import deque
 from collections.abc import Mapping
-from itertools import islice
-from typing import Any
+from typing import Any, NamedTuple
 
-import numpy as np
 import xxhash
 
 from drumline.training.member.carried import arrays
-from drumline.training.member.carried.kinds import are_plain, kind_of
-from drumline.training.member.carried.uneven import Leaf
+from drumline.training.member.carried.baseline import MOST_ENTRIES, pickle_digest
+from drumline.training.member.carried.kinds import PLAIN, are_plain, behind, contents, kind_of
 
-MOST_ITEMS = 1024  # A longer array, list or text is sampled, so that an epoch's start stays cheap.
-
-
-def marks_of(leaves: Mapping[str, Leaf]) -> dict[str, int]:
-    """Covers plain values, flat lists of them, and arrays."""
-    return {
-        name: xxhash.xxh3_64_intdigest(f"{name} {sample}".encode(errors="backslashreplace"))
-        for name, leaf in leaves.items()
-        if (sample := _sample(leaf.value)) is not None
-    }
+MOST_NAMED_ENTRIES = 256  # A larger container of plain values is one value.
+Marks = dict[str, int]
 
 
-def is_sampled(value: Any) -> bool:
-    if kind_of(value) == "array":
-        return bool(np.prod(value.shape) > MOST_ITEMS)
-    return isinstance(value, list | tuple | str | bytes) and len(value) > MOST_ITEMS
+class Leaf(NamedTuple):
+    value: Any
+    slot: tuple[Any, Any] | None  # The object and key by which it can be replaced.
 
 
-def _sample(value: Any) -> object:
+def leaves_of(variables: dict[str, Any], fixed: Mapping[str, Any]) -> dict[str, Leaf]:
+    """All that the roots lead to, each by its shortest name. Only `variables` can be replaced."""
+    queue = deque((name, Leaf(value, None)) for name, value in fixed.items())
+    queue += ((name, Leaf(value, (variables, name))) for name, value in variables.items())
+    leaves: dict[str, Leaf] = {}
+    seen = set()
+    while queue:
+        name, leaf = queue.popleft()
+        value, kind = leaf.value, kind_of(leaf.value)
+        if kind not in ("value", "link", "fixed") and id(value) in seen:
+            continue
+        seen.add(id(value))
+        leaves[name] = leaf
+        if kind == "array" and (autograd := arrays.autograd_of(value)):
+            queue.append((f"{name}.grad", Leaf(autograd[2], None)))
+        if kind == "value" or is_flat(value):
+            continue
+        for index, (key, child) in enumerate(contents(value, kind).items()):
+            slot = leaf.slot if kind == "link" else (value, key)
+            queue.append((f"{name}.{key if type(key) in PLAIN else index}", Leaf(child, slot)))
+        queue += ((f"{name}.{key}", Leaf(child, None)) for key, child in behind(value, kind).items())
+    return leaves
+
+
+def is_flat(value: Any) -> bool:
+    """Say whether it is a container whose entries get no names."""
+    if isinstance(value, set | frozenset):
+        return True
+    if not isinstance(value, dict | list | tuple | deque) or len(value) <= MOST_NAMED_ENTRIES:
+        return False
+    return len(value) > MOST_ENTRIES or are_plain(value.values() if isinstance(value, dict) else value)
+
+
+def summary_of(value: Any) -> Any:
+    """Equal for equal values, apart from what their named entries show."""
     kind = kind_of(value)
-    if isinstance(value, str | bytes):
-        return len(value), value[:MOST_ITEMS]
     if kind == "value":
         return hex(value) if type(value) is int else repr(value)  # Python refuses to print a huge number.
-    if isinstance(value, list | tuple):
-        items = list(islice(value, MOST_ITEMS))
-        return (len(value), list(map(_sample, items))) if are_plain(items) else None
-    if kind != "array" or not arrays.is_dense(value):
-        return None
-    if isinstance(value, np.ndarray):
-        return value.shape, xxhash.xxh3_64_intdigest(value.flat[:: value.size // MOST_ITEMS + 1].tobytes())
-    if value.requires_grad or value.is_quantized:  # A parameter is the loop's to change.
-        return None
-    items = value.reshape(-1)[:: value.numel() // MOST_ITEMS + 1]
-    return value.shape, _sample(items.real.double().numpy(force=True))
+    if kind == "array":
+        return arrays.digest_of(value)
+    if isinstance(value, set | frozenset):
+        return sorted(repr(each) if kind_of(each) in ("value", "link") else "" for each in value)
+    if is_flat(value) and are_plain(value) and (not isinstance(value, dict) or are_plain(value.values())):
+        return repr(value)  # A pickle would also show which equal strings are one object.
+    if kind in ("whole", "generator") or is_flat(value):
+        return pickle_digest(value)
+    return kind, [key if type(key) in PLAIN else None for key in contents(value, kind)]
+
+
+def marks_of(leaves: Mapping[str, Leaf]) -> Marks:
+    """Each covers the name too, so a checkpoint needs to hold only the numbers."""
+    return {
+        name: xxhash.xxh3_64_intdigest(f"{name} {summary_of(leaf.value)}".encode(errors="backslashreplace"))
+        for name, leaf in leaves.items()
+    }

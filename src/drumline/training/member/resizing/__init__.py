@@ -1,0 +1,1 @@
+"""Going on from a checkpoint with another size. See docs/resizing.md."""

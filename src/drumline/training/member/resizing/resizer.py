@@ -1,0 +1,145 @@
+"""How a member takes over the state of a checkpoint that a gang of another size saved."""
+
+import random
+from collections.abc import Callable, Collection
+from typing import Any, NoReturn
+
+import numpy as np
+
+from drumline.errors import ResumeError
+from drumline.training.checkpoints.format import RankState
+from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.member import in_place
+from drumline.training.member.carried.marks import Leaf, leaves_of, marks_of
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.generators import global_generators
+from drumline.training.member.resizing import differences
+from drumline.training.member.resizing.differences import Differences, Reference, listed, merged
+from drumline.training.member.resizing.scratch import ScratchTest
+from drumline.training.member.tracking import Tracker
+from drumline.training.messages import Resumption
+
+
+class Resizer:
+    """Guarantees that no step is saved which has read a value that the old ranks could not hand on.
+
+    The member starts from one old rank's state. Between them, the members compare all old ranks with rank 0.
+    """
+
+    def __init__(
+        self,
+        resumption: Resumption,
+        seed: int,
+        link: DriverLink,
+        group: CollectiveGroup,
+        tracker: Tracker,
+        tell: Callable[[str], None],
+    ) -> None:
+        self._resumption, self._seed, self._tell = resumption, seed, tell
+        self._link, self._group, self._tracker = link, group, tracker
+        self._scratch = ScratchTest(self._refuse)
+        self.remade: set[str] = set()  # What the code above the batch loop has made again in this member.
+        states = [resumption.state, *resumption.compared]
+        # The names whose contents differ, for those that no comparison in place will see.
+        self._uncompared = {
+            name
+            for state in states
+            for name in state.tracked.keys() | resumption.state.tracked.keys()
+            if state.tracked.get(name) != resumption.state.tracked.get(name)
+        }
+
+    def restore(self, restore: Callable[[RankState], None]) -> None:
+        """Call at the place where the checkpoint was saved. `restore` puts one rank's state there."""
+        tracker = self._tracker
+        found, measured = self._compare(restore)
+        if late := self._uncompared - tracker.objects.keys():
+            self._refuse(late)
+        self._uncompared = set()
+        leaves = self._leaves(variables := tracker.carrier.live_variables())
+        generators = differences.generators(leaves) & found.keys()
+        if self._group.rank >= self._resumption.workers:  # Another rank has their state too.
+            for number, name in enumerate(sorted(generators)):
+                entropy = [self._seed, self._group.rank, self._resumption.position.step, number]
+                _reseed(leaves[name].value, int(np.random.SeedSequence(entropy).generate_state(1)[0]))
+        rest = {name: bits for name, bits in found.items() if name not in generators}
+        # Spoiling a copy would show nothing, and only the object knows whether its `state_dict` is one.
+        if names := [name for name in rest if name.partition(".")[2].startswith("state_dict()")]:
+            self._refuse(names)
+        self._scratch.spoil(leaves, rest)
+        tracker.carrier.assign(variables)
+        if measured and not self._group.rank:
+            self._tell(
+                f"keeps each rank's own {listed(measured)}. Added up over the ranks, they do not count "
+                "each row from before the change of size once"
+            )
+
+    @property
+    def has_spoiled(self) -> bool:
+        return bool(self._scratch.names)
+
+    def check_step(self) -> None:
+        """Call at the end of the first step."""
+        self._scratch.check(self._leaves(self._tracker.carrier.live_variables()))
+
+    def check_return(self, value: object) -> None:
+        """Call if the function returns without a step."""
+        if self._uncompared:
+            self._refuse(self._uncompared)
+        self._scratch.check(self._leaves({"the return value": value}))
+
+    def check_error(self, error: BaseException) -> None:
+        """Call if the function raises in its first step, since a NaN may be the cause."""
+        if self.has_spoiled:
+            self._refuse(self._scratch.names, f". Without them, the first step raised {error!r}")
+
+    def _compare(self, restore: Callable[[RankState], None]) -> tuple[Differences, set[str]]:
+        """Returns the measurements that differ apart from the rest. Ends with this member's own state."""
+        tracker, (first, *others) = self._tracker, self._resumption.compared
+        reference, found, not_measured, changed = None, [], set(), set()
+        for state in (first, *others, self._resumption.state):
+            restore(state)
+            leaves = self._leaves(tracker.carrier.live_variables())
+            reference = reference or Reference(leaves)
+            found.append(reference.differences(leaves))
+            not_measured |= leaves.keys() - differences.measurements(leaves)
+            made, marks = tracker.marks_in(state), marks_of({n: leaves[n] for n in self.remade & set(leaves)})
+            changed |= {name for name, mark in marks.items() if mark not in made}
+        statistics = differences.statistics(leaves)
+        own = {name: bits for name, bits in merged(found).items() if name not in statistics}
+        gathered = self._group.all_gather((own, not_measured & own.keys(), changed & own.keys()))
+        every = merged([each for each, _, _ in gathered])
+        left_alone = self.remade.difference(*(each for _, _, each in gathered))
+        rest = set().union(*(each for _, each, _ in gathered)) - left_alone
+        return {name: every[name] for name in rest}, every.keys() - rest - left_alone
+
+    def _leaves(self, variables: dict[str, Any]) -> dict[str, Leaf]:
+        objects = self._tracker.objects
+        leaves = leaves_of(variables, objects) | leaves_of({}, global_generators())
+        described = {
+            f"{name}.state_dict()": obj.state_dict()
+            for name, obj in objects.items()
+            if in_place.has_state_dict(obj)
+        }
+        known = {id(leaf.value) for leaf in leaves.values() if differences.is_float_array(leaf.value)}
+        return leaves | {
+            n: leaf for n, leaf in leaves_of({}, described).items() if id(leaf.value) not in known
+        }
+
+    def _refuse(self, names: Collection[str], more: str = "") -> NoReturn:
+        before = self._resumption.workers
+        self._link.halt_for(
+            ResumeError(
+                f"the checkpoint's {before} ranks each have their own {listed(names)}, so {self._group.size} "
+                f"workers cannot go on from it{more}. Resume with workers={before}, or keep such state equal "
+                "on all ranks, as by adding up what all_reduce returns. The checkpoint is kept"
+            )
+        )
+
+
+def _reseed(generator: Any, seed: int) -> None:
+    if isinstance(generator, np.random.Generator):
+        generator.bit_generator.state = type(generator.bit_generator)(seed).state
+    elif isinstance(generator, np.random.RandomState | random.Random):
+        generator.seed(seed)
+    else:
+        generator.manual_seed(seed)

@@ -1,0 +1,40 @@
+"""Names what would keep a run with `min_workers` from going on smaller, before any machine is lost."""
+
+from collections.abc import Iterator
+
+from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.member.carried.marks import Marks, marks_of
+from drumline.training.member.resizing import differences
+from drumline.training.member.resizing.differences import listed
+from drumline.training.member.resizing.schedules import stepped_schedulers
+from drumline.training.member.tracking import Tracker
+
+
+class Survey:
+    """Make it where the loop over epochs begins. It changes nothing, so it cannot tell scratch values."""
+
+    def __init__(self, tracker: Tracker, group: CollectiveGroup) -> None:
+        self._tracker, self._group = tracker, group
+        self._set_up: Marks = marks_of(tracker.leaves())
+
+    def obstacles(self, epoch: int, made: Marks) -> Iterator[str]:
+        """Every rank must call it. `made` has what the code above the batch loop would make again."""
+        leaves = self._tracker.leaves()
+        kept = differences.measurements(leaves) | differences.statistics(leaves)
+        kept |= differences.generators(leaves)
+        marks = marks_of({name: leaf for name, leaf in leaves.items() if name not in kept})
+        changed = {
+            name for name, mark in marks.items() if mark not in (self._set_up.get(name), made.get(name))
+        }
+        first, changed_in_first = self._group.broadcast((marks, changed))
+        own = [name for name in changed | changed_in_first if first.get(name, 0) != marks.get(name, 0)]
+        if names := set().union(*self._group.all_gather(own)):
+            yield (
+                f"has other values of {listed(names)} on each rank. Unless every step overwrites these "
+                "before it reads them, the run will wait for lost machines and not go on smaller"
+            )
+        if schedulers := stepped_schedulers(leaves, epoch):
+            yield (
+                f"counts its steps in {listed(schedulers)}, so it will go on smaller only with the same "
+                "number of rows in a step, as with epoch.batches(total // gang.size)"
+            )
