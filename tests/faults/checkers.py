@@ -27,6 +27,7 @@ from tests.faults.record import (
 )
 
 PARTIAL_HOLD_S = 10.0
+RECOVERY_S = 20.0
 LEADERLESS_S = 2.0  # The status is asked for ten times a second.
 SLOT_BYTES = 150 * 2**20
 MAX_LOSS = 0.08
@@ -280,6 +281,21 @@ def ends_well(evidence):
         yield from (f"the driver got {each.error}" for each in record[Failed] if each.who == "driver")
     yield from (f"the {each.who} got {each.error}" for each in record[Failed] if each.who != "driver")
     yield from (f"the loss is {each.loss}" for each in record[Trained] if not each.loss < MAX_LOSS)
+
+
+def recoveries_s(record):
+    """From each repair that left every link whole to the next step, unless another fault came first.
+
+    It is not among `CHECKERS`, since directed tests hold the job back. Only cuts have a known end.
+    """
+    harmed_at = min((f.at for f in record[Injected] if not f.kind.startswith("cut")), default=math.inf)
+    ends = sorted(entry.at for kind in (Stepped, Trained, Injected) for entry in record[kind])
+    over_at = min([harmed_at, *(trained.at for trained in record[Trained])])
+    return [
+        next((end for end in ends if end > healed.at), math.inf) - healed.at
+        for healed in record[Healed]
+        if healed.at < over_at and not _out_of_reach(record, math.nextafter(healed.at, math.inf))
+    ]
 
 
 CHECKERS = (

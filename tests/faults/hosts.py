@@ -51,12 +51,12 @@ class Hosts(Cluster):
             for life in lives:
                 life.kill()
 
-    def cut(self, sender, receiver):
-        """Packets vanish in this direction, with no error on either side."""
-        self.namespace(receiver).drop("input", [self._ip(sender)])
+    def cut(self, sender, receiver, harm="all"):
+        """Packets vanish in this direction, with no error on either side unless `harm` is "reset"."""
+        self.namespace(receiver).drop("input", [self._ip(sender)], harm)
 
-    def mend(self, sender, receiver):
-        self.namespace(receiver).allow("input", [self._ip(sender)])
+    def mend(self, sender, receiver, harm="all"):
+        self.namespace(receiver).allow("input", [self._ip(sender)], harm)
 
     def namespace(self, id):
         return self._network.hosts[self._index[id]]

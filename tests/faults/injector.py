@@ -10,6 +10,7 @@ import shutil
 import signal
 import time
 from dataclasses import replace
+from functools import partial
 
 import psutil
 
@@ -26,6 +27,8 @@ STALL_S = 120  # Without a step that no member has taken before.
 # A program that was not submitted has 10 s to report to a new leader, or its job is ended.
 LONGEST_CLIENT_ABSENCE_S = 6
 SLOWNESS = 12
+FLAP_S = 0.3, 4  # The bounds on how long a flapping link stays down, or up.
+HARMS = {"cut by resets": "reset", "cut for large packets": "large"}
 LOSES_DISK = ("wipe", "old disk", "corrupt")
 
 
@@ -97,7 +100,10 @@ class Injector:
             time.sleep(max(0, min(POLL_S, due - time.monotonic())))
 
     def _after(self, fault, cure):
-        heapq.heappush(self._cures, (time.monotonic() + fault.duration_s, next(self._serials), cure))
+        self._in(fault.duration_s, cure)
+
+    def _in(self, seconds, action):
+        heapq.heappush(self._cures, (time.monotonic() + seconds, next(self._serials), action))
 
     # Whom it hits.
 
@@ -179,7 +185,7 @@ class Injector:
     def _inject(self, fault, victims):
         if not victims:
             return
-        if CLIENT in victims:
+        if CLIENT in victims and set(victims).isdisjoint(NODES):
             fault = replace(fault, duration_s=min(fault.duration_s, LONGEST_CLIENT_ABSENCE_S))
         if fault.kind in ("kill process", "stop process"):
             self._hit_process(fault, *victims)
@@ -241,15 +247,22 @@ class Injector:
 
     def _cut(self, fault, victims):
         cluster, trial = self._cluster, self._trial
-        links = [victims, victims[::-1]][: {"cut off": 0, "cut one way": 1, "cut both ways": 2}[fault.kind]]
-        for link in links:
-            cluster.cut(*link)
+        links, harm = self._links(fault.kind, victims), HARMS.get(fault.kind, "all")
+
+        def change(how):
+            for link in links:
+                how(*link, harm)
+
+        change(cluster.cut)
         if not links:
             cluster.cut_off(*victims)
+        rng, hows = random.Random(fault.pick), itertools.cycle((cluster.mend, cluster.cut))
+        flap_s = 0
+        while fault.kind == "cut flapping" and (flap_s := flap_s + rng.uniform(*FLAP_S)) < fault.duration_s:
+            self._in(flap_s, partial(change, next(hows)))
 
         def cure():
-            for link in links:
-                cluster.mend(*link)
+            change(cluster.mend)
             if not links:
                 cluster.reconnect(*victims)
             trial.note_healed(victims)
@@ -257,9 +270,16 @@ class Injector:
         if not self._note(fault, victims, self._may_go(fault, victims)):
             self._after(fault, cure)
 
+    def _links(self, kind, victims):
+        """Each sender and receiver."""
+        if kind == "cut partly":
+            [one] = victims
+            others = [id for id in (NODES if one in NODES else self._controllers) if id != one]
+            return [link for other in others for link in ((one, other), (other, one))]
+        return [victims, victims[::-1]][: {"cut off": 0, "cut both ways": 2, "cut flapping": 2}.get(kind, 1)]
+
     def _restart_once_down(self, id):
-        due = time.monotonic() + 1
-        heapq.heappush(self._cures, (due, next(self._serials), lambda: self._restart([id])))
+        self._in(1, lambda: self._restart([id]))
 
     def _restart(self, ids):
         cluster = self._cluster

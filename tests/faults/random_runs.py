@@ -24,10 +24,11 @@ from pathlib import Path
 
 import msgspec
 
+from tests.faults.checkers import RECOVERY_S, recoveries_s
 from tests.faults.hosts import Hosts
 from tests.faults.injector import Injector
 from tests.faults.record import Began, Called, Injected, Sampled, Stepped, Trained
-from tests.faults.schedule import draw, draw_with_move
+from tests.faults.schedule import draw, draw_with_links, draw_with_move
 from tests.faults.trial import RESIZING, SMALL, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 from tests.support.network import namespaces_work
@@ -44,6 +45,7 @@ class Outcome:
     generations: int = 0
     sizes: list[int] = field(default_factory=list)  # Of each generation that took a step, with `RESIZING`.
     longest_stall_s: float = 0  # From a step, fault or cure to the next step.
+    recoveries_s: list[float] = field(default_factory=list)
     spilled: bool = False
     seconds: float = 0
 
@@ -54,7 +56,7 @@ class Outcome:
 
 def run_seed(seed, job, folder, draw=draw):
     schedule, outcome, began = draw(seed, job.steps, job.epochs), Outcome(seed), time.monotonic()
-    shape = SMALL | {"memory": schedule.memory, "controllers": schedule.controllers}
+    shape = SMALL | {"memory": schedule.memory, "controllers": schedule.controllers, "slots": schedule.slots}
     options = {"submitted": schedule.submitted, "load": schedule.load, "every": schedule.checkpoint_every}
     print(schedule)
     with contextlib.closing(Hosts(folder, **shape) if schedule.namespaces else Cluster(folder)) as cluster:
@@ -70,6 +72,9 @@ def run_seed(seed, job, folder, draw=draw):
             if crashed := [id for id in injector.machines if "Traceback" in cluster.log(id)]:
                 outcome.problems["crash"] = [_first_traceback(cluster.log(id)) for id in crashed]
             _count(trial.record, injector.cured_at, job, outcome)
+            outcome.recoveries_s = recoveries_s(trial.record)
+            if late := [s for s in outcome.recoveries_s if s > RECOVERY_S]:
+                outcome.problems["recovery"] = [f"the job went on {s:.0f} s after a repair" for s in late]
             if outcome.is_notable:
                 _tell_story(trial)
     outcome.seconds = time.monotonic() - began
@@ -152,6 +157,8 @@ def _summarise(outcomes, schedules, seconds):
     print(f"{sum(outcome.generations for outcome in outcomes)} generations began.")
     if resized := [outcome.seed for outcome in outcomes if len(set(outcome.sizes)) > 1]:
         print(f"The gang took steps at more than one size in {len(resized)} seeds: {sorted(resized)}")
+    if recoveries := [s for outcome in outcomes for s in outcome.recoveries_s]:
+        print(f"After {len(recoveries)} repairs of links, the job went on within {max(recoveries):.1f} s.")
     print(f"The longest stall was {max(outcome.longest_stall_s for outcome in outcomes):.1f} s.")
     print(
         f"{len(outcomes) - len(failed)} of {len(outcomes)} seeds passed in {seconds:.0f} s. Failed: {failed}"
@@ -195,8 +202,9 @@ def main():
     parser.add_argument("--epochs", type=int, default=20, help="3 meets as many faults for half the CPU")
     parser.add_argument("--moves", action="store_true", help="throttle a node, and strike as the gang moves")
     parser.add_argument("--resizes", action="store_true", help="a gang of 7 that may shrink to 2")
+    parser.add_argument("--links", action="store_true", help="break only links, in every way and for longer")
     args = parser.parse_args()
-    drawing = draw_with_move if args.moves else draw
+    drawing = draw_with_move if args.moves else draw_with_links if args.links else draw
 
     scratch, began, outcomes = Path(tempfile.mkdtemp(prefix="drumline-faults-")), time.monotonic(), []
     print(f"Runs that fail or stall are kept in {scratch}", flush=True)

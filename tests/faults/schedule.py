@@ -38,6 +38,18 @@ IN_NAMESPACES = {
     ("cut both ways", "link"): 8,
     ("cut one way", "link"): 8,
 }
+# For `draw_with_links`. A partial cut parts a machine from all others of its kind, and from nothing else.
+LINKS = {
+    ("cut one way", "link"): 2,
+    ("cut both ways", "link"): 1,
+    ("cut partly", "node"): 2,
+    ("cut flapping", "link"): 3,
+    ("cut by resets", "link"): 3,
+    ("cut for large packets", "link"): 3,
+}
+LINKS_WITH_THREE = {("cut partly", "controller"): 3, ("cut by resets", "two controllers"): 1}
+# The last are long enough for TCP to back off, and for its keepalives to give up.
+LINK_DURATIONS_S = (0.5, 3), (3, 12), (12, 20), (26, 36)
 
 
 @dataclass(frozen=True)
@@ -60,6 +72,7 @@ class Schedule:
     load: bool
     checkpoint_every: int | None
     faults: tuple[Fault, ...]
+    slots: int = 2  # Of each node.
 
     @property
     def holds(self):
@@ -115,3 +128,16 @@ def draw_with_move(seed, steps, epochs):
         for index, fault in enumerate(schedule.faults[: rng.randint(1, 3)])
     ]
     return replace(schedule, faults=tuple(faults))
+
+
+def draw_with_links(seed, steps, epochs):
+    """Only links fail, and all are repaired. With one slot a node, the gang needs every link."""
+    schedule, rng = draw(seed, steps, epochs), random.Random(f"links {seed}")
+    weights = LINKS | (LINKS_WITH_THREE if schedule.controllers == 3 else {})
+    faults = []
+    for fault in schedule.faults[:3]:
+        [(kind, target)] = rng.choices(list(weights), list(weights.values()))
+        duration_s = round(rng.uniform(*rng.choice(LINK_DURATIONS_S)), 3)
+        faults.append(replace(fault, kind=kind, target=target, duration_s=duration_s, for_good=False))
+    slots = 2 if schedule.load else rng.choice((1, 1, 2))
+    return replace(schedule, namespaces=True, faults=tuple(faults), slots=slots)

@@ -123,3 +123,11 @@ def test_a_loud_failure_is_no_pass():
     assert found(checkers.ends_well, ended_well) == []
     assert found(checkers.ends_well, Failed("driver", "DataLostError"))[0] == "train never returned"
     assert found(checkers.ends_well, ended_well, Failed("load", "Error")) == ["the load got Error"]
+
+
+def test_a_recovery_counts_from_the_last_repair_to_the_next_step():
+    record = defaultdict(list)
+    record[Injected] = [Injected("cut one way", "link", [node, "n2"], [], at=-40) for node in ("n0", "n1")]
+    record[Healed] = [Healed(["n0", "n2"], at=-35), Healed(["n1", "n2"], at=-30)]
+    record[Stepped] = [stepped(0)]
+    assert checkers.recoveries_s(record) == [30.5]

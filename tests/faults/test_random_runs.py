@@ -3,7 +3,7 @@
 import pytest
 
 from tests.faults.random_runs import run_seed
-from tests.faults.schedule import ROOMY, Fault, Schedule, draw, draw_with_move
+from tests.faults.schedule import ROOMY, Fault, Schedule, draw, draw_with_links, draw_with_move
 from tests.faults.trial import RESIZING, prepare
 from tests.support.network import namespaces_work
 from tests.support.seccomp import skip_without_file_guard
@@ -15,6 +15,16 @@ def test_random_faults_break_no_promise(seed, short_job, tmp_path):
     if draw(seed, short_job.steps, short_job.epochs).namespaces and not namespaces_work():
         pytest.skip("needs iproute2, nftables and the right to make network namespaces")
     outcome = run_seed(seed, short_job, tmp_path)
+    assert outcome.problems == {}
+    assert outcome.faults
+
+
+# Flapping, two-way and partial cuts; resets and lost large packets.
+@pytest.mark.parametrize("seed", [4, 8])
+def test_a_job_goes_on_after_its_links_are_repaired(seed, short_job, tmp_path):
+    if not namespaces_work():
+        pytest.skip("needs iproute2, nftables and the right to make network namespaces")
+    outcome = run_seed(seed, short_job, tmp_path, draw_with_links)
     assert outcome.problems == {}
     assert outcome.faults
 

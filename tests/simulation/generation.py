@@ -10,7 +10,8 @@ from drumline.training.failures import GenerationLostError
 from drumline.training.messages import MemberCutOff, MemberFailed, MemberHeartbeat, MemberPresent, Sender
 from tests.simulation.world import World, require
 
-TRAINING_S, STEP_TIMEOUT_S, LONG_ENOUGH_S = 3.0, 8.0, 30.0
+TRAINING_S, STEP_TIMEOUT_S, LONG_ENOUGH_S = 3.0, 8.0, state.START_TIMEOUT_S + 10
+LINK_FAULTS = "silent link", "resetting link", "large packets"
 FINAL = Artifact("r1", 0, 9, True, "root")
 
 
@@ -27,9 +28,10 @@ class Generation:
         self.fault, self.victim = None, self.random.choice(self.ranks)
 
     def run(self):
+        self.tick()
         for rank in self.ranks:
             self.world.after(self.random.random(), self.start, rank)
-        fault = self.random.choice(["none", "crash", "machine", "raises", "hangs", "silent link"])
+        fault = self.random.choice(["none", "crash", "machine", "raises", "hangs", *LINK_FAULTS])
         # Its connections may tell of a loss long before the lost member's node or the controller does.
         self.uses_library = self.random.random() < 0.5
         if fault != "none":
@@ -63,7 +65,6 @@ class Generation:
 
     def launch(self):
         self.launched = True
-        self.tick()
         self.beat()
         self.world.after(TRAINING_S, self.finish)
 
@@ -74,6 +75,8 @@ class Generation:
 
     def beat(self):
         for rank in self.ranks if not self.ends else ():
+            if (rank, self.fault) == (self.victim, "large packets"):
+                continue
             activity = "step" if rank == self.victim else "peers"
             self.send(MemberHeartbeat(self.sender(rank), activity, "", has_advanced=not self.fault))
         if not self.ends:
@@ -97,15 +100,15 @@ class Generation:
 
     def strike(self, fault):
         is_early = not self.launched
-        if self.has_final or (is_early and fault not in ("crash", "machine")):
+        if self.has_final or (is_early and fault not in ("crash", "machine", "large packets")):
             return
         self.fault, victim = fault, self.victim
         others = [rank for rank in self.ranks if rank != victim]
         if fault == "raises":
             self.send(MemberFailed(self.sender(victim), f"TaskError: rank {victim} on node n{victim} raised"))
-        elif fault == "silent link":
-            self.send(MemberCutOff(self.sender(others[0]), "silence", victim, silent=True))
-        elif fault != "hangs":
+        elif fault in ("silent link", "resetting link"):
+            self.send(MemberCutOff(self.sender(others[0]), fault, victim, silent=fault == "silent link"))
+        elif fault not in ("hangs", "large packets"):
             died = f"rank {victim} on node n{victim} died"
             has_library = self.uses_library and not is_early
             late_s = self.random.choice([0, 0.1, 3]) if has_library else 0
@@ -127,6 +130,8 @@ class Generation:
         is_lost = isinstance(outcome, GenerationLostError)
         require(is_lost == (self.fault != "raises"), "restart", f"{self.fault} ended with {outcome!r}")
         require(self.aborts == is_lost, "abort", f"the controller was told {self.aborts} times")
+        if self.fault in ("silent link", "resetting link"):
+            require(f"n{self.victim}" in (outcome.silent_pair or ()), "link named", repr(outcome))
         account = outcome.reason if is_lost else str(outcome)
         require(f"rank {self.victim} on node" in account, "first cause", f"{self.fault}: {account}")
 

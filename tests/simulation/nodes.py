@@ -1,11 +1,13 @@
 """A node: the production lease table, with a model of its workers, drivers and checkpoint copies."""
 
 import contextlib
+import math
 import zlib
 
 from msgspec.structs import replace
 
 from drumline.node.leases import LeaseTable
+from drumline.node.membership import Joins
 from drumline.protocol.control_messages import (
     CopyLost,
     DriverEnded,
@@ -36,7 +38,7 @@ class Node(Client):
     def __init__(self, cluster, info, disk):
         super().__init__(cluster)
         self.info, self.disk = info, disk
-        self.leases = LeaseTable()
+        self.leases, self._joins = LeaseTable(), Joins()
         self.drivers = {}
         self._is_beating, self._sample = False, None
         self._beat()
@@ -48,8 +50,12 @@ class Node(Client):
             driver.kill(silently)
 
     def greet(self, leader):
-        disk = self.disk
+        disk, link = self.disk, self.link
         self._is_beating = False
+        if probation_s := self._joins.probation_s(leader.term, self.world.now):
+            yield probation_s
+            if link is not self.link:
+                yield math.inf  # This greeting's connection has closed.
         follows = disk.cluster in (None, leader.cluster) and leader.term >= disk.term
         if follows:
             disk.cluster, disk.term = leader.cluster, leader.term
@@ -58,6 +64,7 @@ class Node(Client):
         incarnation = yield Register(
             self.info, 0, "", {}, disk.cluster, disk.term, leases, list(self.drivers), copies, disk.witness
         )
+        self._joins.note(leader.term, self.world.now)
         if not follows:
             self.link.cut()
         elif incarnation != self.info.incarnation:

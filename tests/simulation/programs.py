@@ -159,9 +159,7 @@ class Driver(Client):
         run = yield messages.OpenRun(self.caller, 0, workload.name, *shape, {}, False)
         self._newest, is_over = run.generations - 1, run.state == "finished"
         while not is_over:
-            placement = yield messages.AdmitGang(
-                self.caller, run.id, self._newest, None, lent=workload.lends, sizes=workload.sizes
-            )
+            placement = yield self._admission(run.id)
             self._newest = placement.generation
             try:
                 is_over = yield from self._run_generation(run.id, placement)
@@ -169,6 +167,10 @@ class Driver(Client):
                 self.world.log(workload.name, "restarts:", error)
             if not is_over and self.world.random.random() < 0.5:
                 yield messages.AbortGeneration(self.caller, run.id, self._newest, "a member is lost")
+
+    def _admission(self, run):
+        lends, sizes = self.workload.lends, self.workload.sizes
+        return messages.AdmitGang(self.caller, run, self._newest, None, lent=lends, sizes=sizes)
 
     def _run_generation(self, run, placement):
         def is_whole():

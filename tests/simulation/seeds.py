@@ -1,5 +1,6 @@
 """Runs seeds."""
 
+from tests.simulation.broken_links import BrokenLinks
 from tests.simulation.cluster import Cluster
 from tests.simulation.engine import Engine
 from tests.simulation.fleet import Fleet
@@ -9,7 +10,7 @@ from tests.simulation.moving_cluster import MovingCluster
 from tests.simulation.resizing_cluster import ResizingCluster
 from tests.simulation.store import Store
 
-MOVING_EVERY, RESIZING_EVERY = 3, 6  # A cluster is most of a seed's time.
+MOVING_EVERY, RESIZING_EVERY, LINKS_EVERY = 3, 6, 6  # A cluster is most of a seed's time.
 
 
 def simulate(seed, trace=False):
@@ -24,6 +25,8 @@ def simulate(seed, trace=False):
         MovingCluster(seed, trace).run()
     if seed % RESIZING_EVERY == 1:
         ResizingCluster(seed, trace).run()
+    if seed % LINKS_EVERY == 2:
+        BrokenLinks(seed, trace).run()
 
 
 def failure_of(seed):

@@ -13,6 +13,7 @@ from drumline.control.pools import Pools
 from drumline.control.runs import Runs
 from drumline.data.scheduler import scheduler
 from drumline.data.scheduler.scheduler import Scheduler
+from drumline.node.membership import Joins
 from drumline.node.store import budget
 from drumline.node.store.free_space import FreeSpace
 from drumline.training.driver import generation_state
@@ -145,6 +146,10 @@ def shrink_to_one(add, queue, ticket):
 
 DEFECTS = {
     "a gang waits instead of shrinking": ("progress", wrapped(gang_queue.GangQueue, "add", never_shrink)),
+    "broken links are used": ("progress", (gang_queue.Ticket, "in_reach", lambda _, room: room)),
+    "a repair goes unheard": ("recovery", (gang_queue.GangQueue, "update", lambda *_: None)),
+    "a flapping node gets work": ("recovery", (Joins, "probation_s", lambda *_: 0)),
+    "a start has no deadline": ("generation progress", (GenerationState, "_on_start_tick", lambda _: [])),
     "a gang shrinks too far": ("gang size", wrapped(gang_queue.GangQueue, "add", shrink_to_one)),
     "lost state passes for a clock": (
         "same result",

@@ -17,6 +17,11 @@ import psutil
 CLONE_NEWNET = 0x40000000
 NEEDS = "needs iproute2, util-linux and the right to make network namespaces"
 PEER_FIELDS = {"input": "saddr", "output": "daddr"}  # By nftables hook.
+HARMS = {
+    "all": "drop",
+    "large": "meta length > 1200 drop",  # As with a wrong MTU.
+    "reset": "meta l4proto tcp reject with tcp reset",
+}
 _libc = ctypes.CDLL(None)  # `os.unshare` and `os.setns` need Python 3.12.
 
 
@@ -52,13 +57,13 @@ class Namespace:
     def nft(self, rules):
         self._feed(["nft", "-f", "-"], rules)
 
-    def drop(self, hook, addresses):
-        """Drop the packets from those addresses ("input") or to them ("output")."""
-        self.nft(_filter(hook) + f"add {_elements(hook, addresses)}")
+    def drop(self, hook, addresses, harm="all"):
+        """Drop the packets from those addresses ("input") or to them ("output"), in one of `HARMS`' ways."""
+        self.nft(_filter(hook, harm) + f"add {_elements(hook, addresses, harm)}")
 
-    def allow(self, hook, addresses):
+    def allow(self, hook, addresses, harm="all"):
         """Undo `drop`, if it is still in force."""
-        elements = _elements(hook, addresses)
+        elements = _elements(hook, addresses, harm)
         self.nft(f"add {elements}\ndelete {elements}")
 
     def processes(self):
@@ -172,16 +177,16 @@ def _enter(namespace):
     assert _libc.setns(namespace.fileno(), CLONE_NEWNET) == 0
 
 
-def _filter(hook):
+def _filter(hook, harm="all"):
     """Rules that drop a set of peers at that hook. Loading them again keeps the set as it is."""
     return f"""
         add table ip cuts
-        add set ip cuts {hook}_peers {{ type ipv4_addr; }}
-        add chain ip cuts {hook} {{ type filter hook {hook} priority 0; }}
-        flush chain ip cuts {hook}
-        add rule ip cuts {hook} ip {PEER_FIELDS[hook]} @{hook}_peers drop
+        add set ip cuts {hook}_{harm}_peers {{ type ipv4_addr; }}
+        add chain ip cuts {hook}_{harm} {{ type filter hook {hook} priority 0; }}
+        flush chain ip cuts {hook}_{harm}
+        add rule ip cuts {hook}_{harm} ip {PEER_FIELDS[hook]} @{hook}_{harm}_peers {HARMS[harm]}
     """
 
 
-def _elements(hook, addresses):
-    return f"element ip cuts {hook}_peers {{ {','.join(addresses)} }}"
+def _elements(hook, addresses, harm):
+    return f"element ip cuts {hook}_{harm}_peers {{ {','.join(addresses)} }}"

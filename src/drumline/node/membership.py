@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import time
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
@@ -18,6 +19,9 @@ from drumline.rpc.retry import attempts_async
 log = logging.getLogger(__name__)
 
 REFUSED_RETRY_S = 1.0
+# A node that loses its leader soon after it has rejoined lets the next connection prove itself first.
+# Otherwise a link that keeps resetting would cost its jobs a restart each time.
+BRIEF_SESSION_S, PROBATION_S = 5.0, 2.0
 
 
 class Registrant(Protocol):
@@ -25,6 +29,22 @@ class Registrant(Protocol):
     def on_registered(self, request: Register, incarnation: int) -> None: ...
     def heartbeat(self) -> Heartbeat: ...
     def on_heartbeat_answered(self, heard: Heard) -> None: ...
+
+
+class Joins:
+    """Remembers when the node last joined."""
+
+    def __init__(self) -> None:
+        self._term, self._rejoined_at, self._is_flapping = 0, -math.inf, False
+
+    def probation_s(self, term: int, now: float) -> float:
+        """Call it for each new connection. A new leader is told at once, since it does not wait long."""
+        self._is_flapping |= now - self._rejoined_at < BRIEF_SESSION_S
+        return PROBATION_S if self._is_flapping and term == self._term else 0.0
+
+    def note(self, term: int, now: float) -> None:
+        self._rejoined_at = now if term == self._term else -math.inf
+        self._term, self._is_flapping = term, False
 
 
 class LeaderSession:
@@ -37,6 +57,7 @@ class LeaderSession:
         self._link: LeaderLink | None = None
         self._has_joined = False
         self._last_refusal = ""
+        self._joins = Joins()
 
     def obey(self, order_type: type[Request[Any]], handler: Callable[[Any], object]) -> None:
         """Handle an order if it comes from the leader that the node follows, in its highest term."""
@@ -79,6 +100,7 @@ class LeaderSession:
                 link.close()
 
     async def _register(self, connection: Connection, leader: Leader) -> None:
+        await asyncio.sleep(self._joins.probation_s(leader.term, time.monotonic()))
         known = self._folder.allegiance
         objection = None
         if known.cluster not in (None, leader.cluster):
@@ -103,6 +125,7 @@ class LeaderSession:
             raise NotLeaderError(objection)
         log.info("joined as incarnation %d, in term %d", incarnation, leader.term)
         self._has_joined, self._last_refusal = True, ""
+        self._joins.note(leader.term, time.monotonic())
         self._node.on_registered(request, incarnation)
 
     async def _beat(self, connection: Connection) -> float:

@@ -14,6 +14,7 @@ from drumline.rpc.frames import HEADER, ConnectionLostError, Header, parse_heade
 MAX_WRITE_BUFFERS = 1024  # In one system call.
 TURN_BYTES = 4 * 2**20  # After this much, a transfer that never has to wait lets the event loop run.
 LOOPBACK = "127.0.0.1"
+TCP_RTO_MAX_MS = 44  # Linux 6.15 has it, and Python has no name for it.
 TCP_LEAST_ROUND_TRIP_US = struct.Struct("148xI")
 
 
@@ -47,6 +48,10 @@ def tune(sock: socket.socket) -> socket.socket:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 15)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 3)
+    # By default TCP tries ever more seldom, and may notice a repair two minutes late. With this bound, a
+    # connection with unacknowledged data also ends about when an idle one does.
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, 2000)
     return sock
 
 
