@@ -14,6 +14,7 @@ from model import Model
 from nightly import feature_rows
 
 import drumline as dl
+from drumline.training.checkpoints.packing import unpack
 from tests.faults.record import Began, Called, Failed, Recorder, State, Stepped, Trained
 from tests.support.waiting import wait_for
 
@@ -32,6 +33,12 @@ def state_of(step, weights, velocity, eaten, lineage, last):
     return State(step, digest_of(weights, velocity, eaten), tuple(lineage))
 
 
+def saved_state(gang):
+    """What the loop is about to get back."""
+    saved, pieces = gang._tracker._saved, gang._tracker._pieces
+    return saved and {name: unpack(packed, pieces) for name, packed in saved.tracked.items()}
+
+
 def hold(folder, point):
     """Say that this point is reached, and wait there until it is released. Once released, it stays so."""
     (folder / f"reached-{point}").touch()
@@ -47,8 +54,8 @@ def fit(gang, job, folder, epochs, holds, resizes=False):
     tracked = {"weights": model.weights, "velocity": model.velocity, "eaten": eaten}
     tracked |= {"lineage": lineage, "last": last}
     gang.track(**tracked)
-    trial_steps = gang._steps._orders.steps_to_compare  # The one thing that a user could not see.
-    first_state = state_of(gang.step, **tracked)
+    trial_steps = gang._steps._orders.steps_to_compare  # A user could not see this, or the saved state.
+    first_state = state_of(gang.step, **saved_state(gang) or tracked)
     recorder.add(Began(generation, rank, os.getpid(), token, first_state, trial_steps, size * resizes))
     sent = np.zeros(2 * size + len(model.sums), np.float32)
     sent[rank] = token
@@ -57,6 +64,7 @@ def fit(gang, job, folder, epochs, holds, resizes=False):
             if rank == 0 and str(gang.step) in holds:
                 hold(folder, gang.step)
             if not lineage or lineage[-1][0] != generation:
+                assert state_of(gang.step, **tracked) == first_state
                 lineage.append((generation, gang.step))
             lanes = sent.copy() if resizes else sent  # No state may depend on the rank or the size then.
             lanes[size + rank], lanes[2 * size :] = gang.step, model.backward(batch["x"], batch["y"])

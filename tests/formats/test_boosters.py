@@ -40,10 +40,12 @@ def gang_of_one(tracker, step, snapshots):
         rank=0,
         size=1,
         step=step,
-        track=lambda **objects: tracker.track(objects),
         report=lambda **_: None,
         all_reduce=lambda array: array,
-        _steps=SimpleNamespace(rounds=lambda count, _, __, top: rounds(tracker, step, snapshots, count, top)),
+        _steps=SimpleNamespace(
+            track_booster=lambda objects: tracker.track(objects, at_once=True),
+            rounds=lambda count, _, __, top: rounds(tracker, step, snapshots, count, top),
+        ),
     )
 
 

@@ -99,7 +99,7 @@ def test_an_old_record_gets_its_own_blocks_and_stays_old(plan):
 
 
 @pytest.mark.parametrize("plan", [rows, uneven_rows])
-@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("version", [2, 3, 4])
 def test_a_later_record_gets_its_own_blocks(plan, version, monkeypatch):
     saved = kept(version, plan)
     with monkeypatch.context() as patch:

@@ -81,9 +81,17 @@ def fit(options, run, gang):
     weights = np.zeros(40_000)  # Large enough to be stored in a file of its own.
     trail, ended_epochs = [], []  # The trail says which generation made each step of this state.
     gang.track(weights=weights, trail=trail, ended_epochs=ended_epochs)
-    say("restored", size=gang.size, state=digest(weights), makers=[step[0] for step in trail])
+    told = set()
+
+    def say_restored():
+        """State comes back inside the loop, so this follows each place where it may have."""
+        if generation not in told:
+            told.add(generation)
+            say("restored", size=gang.size, state=digest(weights), makers=[step[0] for step in trail])
+
     for epoch in gang.epochs(EPOCHS):
         for batch in epoch.batches(BATCH):
+            say_restored()
             step, ids, values = gang.step, batch["id"].tolist(), batch["value"].tolist()
             # A fresh secret in this rank's place shows exactly whose frames went into a sum.
             secret = secrets.randbits(32) + 1
@@ -100,6 +108,7 @@ def fit(options, run, gang):
             trail.append([generation, epoch.index, ids, values, digest(weights)])
             say("got", step=step, state=digest(weights), **got)
             time.sleep(3600 if step == options.stall_at else 0.015)
+        say_restored()
         ended_epochs.append(epoch.index)
     return {"trail": trail, "ended_epochs": ended_epochs, "state": digest(weights)}
 

@@ -137,7 +137,7 @@ def boost(
     if patience is not None:
         patience = whole_number(patience, "early_stopping_rounds", 1)
     require_same(gang, {"num_boost_round": count, "early_stopping_rounds": patience}, SAME_VALUE)
-    gang.track(**{TRACKED_NAME: (state := _State(trainer))})
+    gang._steps.track_booster({TRACKED_NAME: (state := _State(trainer))})
     saved = state.saved
     if not gang.step:
         saved.version = VERSION

@@ -66,8 +66,8 @@ class Member:
             final = snapshots.copy(steps.finish(value), steps.epoch_rows, value)
         except BaseException as error:
             orders.check_denied_writes()
-            if steps.takeover:
-                steps.takeover.check_error(error)
+            if steps.resizer:
+                steps.resizer.check_error(error)
             steps.reporter.send(steps.step)
             link.notify(FilesRead(launch.sender, paths))
             link.halt_for(task_error(error, f"rank {rank} at step {steps.step}"))

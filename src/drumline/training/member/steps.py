@@ -163,10 +163,6 @@ class StepController:
         group.epoch = start.epoch
 
     @property
-    def takeover(self) -> Resizer | None:
-        return self.resizer
-
-    @property
     def place(self) -> tuple[int, int]:
         """It changes wherever a snapshot can be taken."""
         return self.step, self._group.epoch

@@ -106,7 +106,6 @@ class Tracker:
                 _load(name, objects[name], state, kept.get((name, "track"), {}))
         for name, obj in objects.items():
             self._anchors[name, "track"] = in_place.find_anchors(obj)
-            at_once = at_once or type(obj).__module__ == "drumline.boosting.rounds"
             packed = saved.tracked[name] if saved and at_once else self._owed.get(name)
             if packed and not (saved and saved.carried and name in saved.carried.rebound):
                 _load(name, obj, unpack(packed, self._pieces), self._kept_at_track.get((name, "track"), {}))
