@@ -266,3 +266,30 @@ def test_the_damaged_one_of_many_tiny_parquet_files_is_named(tmp_path):
     write(tmp_path / "17.parquet", data[:4] + b"\xff" * 40 + data[44:])
     with pytest.raises(dl.InputError, match=r"17\.parquet: it is damaged"):
         read(dl.read_parquet(tmp_path))
+
+
+@pytest.mark.parametrize(
+    ("empty", "values"),
+    [
+        (pl.Series([None]), ["late"]),
+        (pl.Series([None], dtype=pl.Float64), ["late"]),
+        (pl.Series([None], dtype=pl.Float64), [2**53 + 1]),
+        (pl.Series([None], dtype=pl.Int32), [0.5]),
+        (pl.Series([[]]), [[1.5]]),
+    ],
+)
+def test_a_column_that_is_null_in_all_sampled_files_takes_another_files_type(tmp_path, empty, values):
+    for index in range(40):
+        column = pl.Series(values) if index == 19 else empty
+        pl.DataFrame({"n": [index], "note": column}).write_parquet(tmp_path / f"{index:02}.parquet")
+    dataset = dl.read_parquet(tmp_path)
+    assert dataset.schema["note"] == pl.Series(values).dtype
+    assert read(dataset)["note"].to_list() == [*empty.to_list() * 19, *values, *empty.to_list() * 20]
+
+
+def test_the_search_for_a_type_reads_few_footers(tmp_path, monkeypatch):
+    monkeypatch.setattr("drumline.data.io.files.SEARCHED_FOOTERS", 3)
+    for index in range(9):
+        pl.DataFrame({"note": ["late" if index == 1 else None]}).write_parquet(tmp_path / f"{index}.parquet")
+    with pytest.raises(dl.InputError, match=r"1\.parquet: .*schema_overrides="):
+        read(dl.read_parquet(tmp_path, infer_schema_files=2))

@@ -4,12 +4,16 @@ from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import polars as pl
+import pyarrow.dataset
+import pyarrow.parquet as pq
 import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
 from drumline.data.operators.parquet import encode
+from drumline.data.operators.partitions import by_folder
 from tests.data.reading import read, write
 
 KIND = pl.Enum(["tram", "bus", "unused"])
@@ -53,6 +57,52 @@ def test_every_type_is_read_back_as_it_was_written(tmp_path, shape):
             path = write(tmp_path / f"{index}-{part.height}.parquet", bytes(encode(part)))
             assert_frame_equal(pl.read_parquet(path), part)
             assert_frame_equal(read(dl.read_parquet(path)), part)
+
+
+def write_partitions(folder, rows, keys):
+    for name, part in by_folder(rows, keys):
+        write(folder / name / "part.parquet", bytes(encode(part, keys)))
+    return folder
+
+
+def test_a_key_of_any_type_keeps_its_type_place_and_value(tmp_path):
+    for index, (dtype, value) in enumerate(VALUES):
+        if dtype not in (pl.Binary, pl.Duration):
+            rows = pl.DataFrame(
+                [pl.Series("n", [0, 1]), pl.Series("key", [value, None], dtype), pl.Series("m", [2, 3])]
+            )
+            folder = write_partitions(tmp_path / str(index), rows, ["key"])
+            assert_frame_equal(read(dl.read_parquet(folder)).sort("n"), rows)
+            assert_frame_equal(read(dl.read_parquet(folder, schema=rows.schema)).sort("n"), rows)
+
+
+@pytest.mark.parametrize("count", [3, 100_000])
+def test_keys_are_filtered_and_read_alone_beside_files_that_hold_them(tmp_path, count):
+    rows = pl.select(zone=pl.lit("007"), n=pl.int_range(count).hash(), big=pl.lit(1, pl.Int128))
+    for name, part in {"plain": rows.drop("big"), "wide": rows}.items():
+        parts = [part.with_columns(zone=pl.lit(zone)) for zone in ("007", "7", "8")]
+        folder = write_partitions(tmp_path / name, pl.concat(parts[:2]), ["zone"])
+        write(folder / "zone=8/part.parquet", bytes(encode(parts[2])))
+        dataset = dl.read_parquet(folder)
+        assert_frame_equal(read(dataset), pl.concat(parts))
+        assert_frame_equal(read(dataset, columns=["zone"]), pl.concat(parts).select("zone"))
+        assert_frame_equal(read(dataset, predicate=pl.col("zone") == "7"), parts[1])
+        assert_frame_equal(read(dl.read_parquet(folder / "zone=007")), parts[0])
+        as_numbers = read(dl.read_parquet(folder / "zone=7", schema_overrides={"zone": pl.Int8}))
+        assert as_numbers["zone"].unique().to_list() == [7]
+
+
+def test_pandas_and_pyarrow_read_partitions(tmp_path):
+    rows = pl.DataFrame(
+        {"n": [0, 1], "zone": ["a/b é", "north"], "line": [7, 12], "day": [date(2027, 1, 5)] * 2}
+    )
+    folder = write_partitions(tmp_path / "out", rows, ["zone", "line", "day"])
+    expected = rows.with_columns(pl.col("day").cast(pl.String)).to_dicts()
+    assert pd.read_parquet(folder).to_dict("records") == expected
+    assert pyarrow.dataset.dataset(folder, partitioning="hive").to_table().to_pylist() == expected
+    # One partition's keys must not pass into a copy of all.
+    pq.write_table(pq.read_table(folder).select(["n"]), tmp_path / "copy.parquet")
+    assert dl.read_parquet(tmp_path / "copy.parquet").columns == ["n"]
 
 
 def test_statistics_do_not_hide_a_nan_from_a_filter(tmp_path):

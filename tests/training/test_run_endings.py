@@ -2,6 +2,7 @@
 
 import datetime as dt
 import os
+from functools import partial
 
 import numpy as np
 import polars as pl
@@ -10,6 +11,10 @@ import pyarrow.parquet as pq
 import pytest
 
 import drumline as dl
+from drumline.data import resuming
+from drumline.data.io import files, folders
+from drumline.data.logical.plan import Scan
+from drumline.data.planner import query, record
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.old_runs import old_terms
 from tests.training.programs import order_sensitive
@@ -96,3 +101,74 @@ def test_the_refusal_names_a_parquet_file_that_was_misread(tmp_path, monkeypatch
         train_until_it_raises(as_misread, "far")
     with pytest.raises(dl.ResumeError, match=r"far\.parquet: times outside .* 'until'"):
         dl.train(order_sensitive(1), dl.read_parquet(path).select("id"), workers=1, name="far", resume=True)
+
+
+def test_an_old_run_resumes_though_a_column_that_it_does_not_use_has_another_type(tmp_path, monkeypatch):
+    path = tmp_path / "rows.csv"
+    path.write_text("id,stop,km\n" + "".join(f"{n},{n:04},{n if n < 150 else 'NA'}\n" for n in range(200)))
+    rows = dl.read_csv(path)
+    as_guessed_then = dl.Dataset(Scan((), rows.plan.source.retyped({"stop": pl.Int64()})))
+    with monkeypatch.context() as patch:
+        patch.setattr(resuming, "with_old_types", lambda source: source)
+        patch.setattr(
+            Inputs, "terms", lambda inputs: old_terms(as_guessed_then.filter(True).select("id").plan)
+        )
+        train_until_it_raises(rows.filter(True).select("id"), "padded")
+    resumed = dl.train(
+        order_sensitive(1), rows.filter(True).select("id"), workers=1, name="padded", resume=True
+    )
+    assert resumed == dl.train(order_sensitive(1), rows.select("id"), workers=1)
+
+
+@pytest.fixture
+def as_0_3(monkeypatch):
+    """Begins a run with that release's record, and with whatever else is patched meanwhile."""
+
+    def begin(rows, name):
+        monkeypatch.setattr(query, "QueryRecord", partial(record.QueryRecord, 3))
+        train_until_it_raises(rows(), name)
+        monkeypatch.undo()
+
+    return begin
+
+
+def resumed(rows, name):
+    return dl.train(order_sensitive(1), rows, workers=1, name=name, resume=True)
+
+
+def test_a_run_of_0_3_that_left_out_empty_rows_resumes_only_if_they_are_skipped(tmp_path, as_0_3):
+    path = tmp_path / "sheet.csv"
+    path.write_text("id,km\n" + "".join(f"{n},1\n" for n in range(200)) + ",\n")
+
+    def rows(is_stated=True, **options):
+        dataset = dl.read_csv(path, **options)
+        dataset.plan.source.stated_options = options if is_stated else {}
+        return dataset.select(pl.col("id").fill_null(-1))
+
+    as_0_3(partial(rows, False, empty_rows="skip"), "sheet")
+    with pytest.raises(dl.ResumeError, match=r"sheet\.csv.*201 rows instead of 200.*empty_rows='skip'"):
+        resumed(rows(), "sheet")
+    straight = dl.train(order_sensitive(1), rows(empty_rows="skip"), workers=1)
+    assert resumed(rows(empty_rows="skip"), "sheet") == straight
+
+
+def test_a_run_of_0_3_that_left_out_a_partition_is_refused(tmp_path, as_0_3, monkeypatch):
+    pl.DataFrame({"id": range(400), "state": ["done", "up.partial"] * 200}).write_parquet(
+        tmp_path, partition_by="state"
+    )
+    monkeypatch.setattr(folders, "is_partition", lambda name: False)
+    as_0_3(lambda: dl.read_parquet(tmp_path).select("id"), "states")
+    with pytest.raises(dl.ResumeError, match=r"state=up\.partial was left out"):
+        resumed(dl.read_parquet(tmp_path).select("id"), "states")
+
+
+def test_a_run_of_0_3_resumes_though_an_unused_column_has_found_its_type(tmp_path, as_0_3, monkeypatch):
+    for index, note in enumerate([None, "late", None]):
+        pl.DataFrame({"id": range(100), "note": [note] * 100}).write_parquet(tmp_path / f"{index}.parquet")
+
+    def rows():
+        return dl.read_parquet(tmp_path, infer_schema_files=2).select("id")
+
+    monkeypatch.setattr(files, "SEARCHED_FOOTERS", 0)
+    as_0_3(rows, "notes")
+    assert resumed(rows(), "notes") == dl.train(order_sensitive(1), rows(), workers=1)

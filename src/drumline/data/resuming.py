@@ -1,10 +1,16 @@
 """What a consumer of blocks needs to resume a saved run: to recognise its data, and get the same blocks."""
 
+import copy
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
 from functools import cache
 
 from drumline.data.actions import materialize_pinned
 from drumline.data.io.files import FileSource
+from drumline.data.io.folders import is_leftover, is_partition
 from drumline.data.io.listing import decode_pins
+from drumline.data.io.source import Source
 from drumline.data.logical import fingerprint
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.lowered import Materialized
@@ -12,9 +18,11 @@ from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan, Scan, walk
 from drumline.data.old_records import misreading, old_fingerprint
+from drumline.data.old_types import with_old_types
 from drumline.data.planner import record
 from drumline.data.planner.query import Query
 from drumline.data.versions import Version
+from drumline.errors import PlanError
 from drumline.protocol.control_messages import DATA_TERM, FILES_TERM, FINGERPRINT_TERM
 
 _NO_DATA = {DATA_TERM: "none"}
@@ -42,6 +50,8 @@ def old_terms(plan: Plan | None) -> dict[str, str]:
     if plan is None:
         return dict(_NO_DATA)
     pins = list(pin(plan).pins.values())
+    with suppress(PlanError):  # Then the program has changed, and so have the terms.
+        plan = _with_sources(plan, with_old_types)
     return {DATA_TERM: old_fingerprint(plan, ()), FILES_TERM: old_fingerprint(plan, pins)}
 
 
@@ -49,22 +59,70 @@ def reads_files(plan: Plan) -> bool:
     return bool(_file_sources(plan))
 
 
-def misread_file(plan: Plan) -> str | None:
-    """Which Parquet file releases 0.1.0 and 0.2.0 misread, and how."""
-    for source in _file_sources(plan):
-        for file in decode_pins(source.pin()) if source.operator == "read_parquet" else ():
-            if how := misreading(source.storage, file, source.schema.names()):
-                return how
+def may_be_misread_by_0_3(plan: Plan, saved: bytes) -> bool:
+    """Whether the run began before release 0.4.0, on files that may now give other rows."""
+    if record.version_of(saved) >= Version.V0_4:
+        return False
+    return any(s.operator == "read_csv" or s.schema != s.sampled_schema for s in _file_sources(plan))
+
+
+def skipped_partition(plan: Plan, saved: bytes | None) -> str | None:
+    """A folder that release 0.3.0 took for a leftover. With `saved`, only one that this old run lacks."""
+    if saved is not None and record.version_of(saved) >= Version.V0_4:
+        return None
+    sources = list(dict.fromkeys(node.source for node in walk(plan) if isinstance(node, Scan)))
+    pins = {} if saved is None else dict(zip(sources, record.decode(saved).pins, strict=False))
+    for source in dict.fromkeys(_file_sources(plan)):
+        had = {file.path for file in decode_pins(pins[source])} if source in pins else set()
+        folders = {file.path.rpartition("/")[0] for file in source.listed_files() if file.path not in had}
+        for folder in sorted(folders):
+            if any(is_partition(name) and is_leftover(name) for name in folder.split("/")):
+                return f"{folder} was left out"
     return None
 
 
-def has_materialized(plan: Plan | None) -> bool:
-    return plan is not None and any(isinstance(node, Materialized) for node in walk(plan))
+def misread_file(plan: Plan) -> str | None:
+    """Which file releases 0.1.0 and 0.2.0 misread, and how."""
+    for source in _file_sources(plan):
+        for file in source.listed_files() if source.operator == "read_parquet" else ():
+            if how := misreading(source.storage, file, source.schema.names()):
+                return how
+        for name, old in with_old_types(source).schema.items():
+            if old != source.schema[name]:
+                return f"{source.label}: the column {name!r} was read as {old}, not {source.schema[name]}"
+    return None
+
+
+def file_labels(plan: Plan) -> str:
+    return ", ".join(dict.fromkeys(source.label for source in _file_sources(plan)))
+
+
+def depends_on_record(plan: Plan | None) -> bool:
+    """Whether `rematerialized` may give the plan the terms of a run that it does not match as it is."""
+    return plan is not None and (_has_materialized(plan) or any(map(_skips_empty_rows, _file_sources(plan))))
+
+
+def _has_materialized(plan: Plan) -> bool:
+    return any(isinstance(node, Materialized) for node in walk(plan))
+
+
+def _skips_empty_rows(source: FileSource) -> bool:
+    return source.stated_options.get("empty_rows") == "skip"
+
+
+def _skipping_unasked(source: FileSource) -> FileSource:
+    """Release 0.3.0 left out a file's last empty rows without the option that this now takes."""
+    if _skips_empty_rows(source):
+        source = copy.copy(source)
+        source.stated_options = {k: v for k, v in source.stated_options.items() if k != "empty_rows"}
+    return source
 
 
 def rematerialized(plan: Plan, saved: bytes) -> Plan:
     """The plan, with its materialized inputs made again as they were for the run whose record is `saved`."""
     run = record.decode(saved)
+    if not _has_materialized(plan):
+        return _with_sources(plan, _skipping_unasked) if run.version == Version.V0_3 else plan
 
     @cache  # Results that build on each other have many paths back to the first.
     def again(query: Query) -> Plan:
@@ -80,6 +138,17 @@ def rematerialized(plan: Plan, saved: bytes) -> Plan:
         return rebuild(plan, change)
     finally:
         again.cache_clear()  # Or the rows would stay until the next garbage collection.
+
+
+def _with_sources(plan: Plan, change: Callable[[FileSource], FileSource]) -> Plan:
+    changed: dict[Source, Source] = {source: change(source) for source in set(_file_sources(plan))}
+
+    def rescan(old: Plan, node: Plan) -> Plan:
+        if isinstance(node, Scan) and changed.get(node.source, node.source) is not node.source:
+            return replace(node, source=changed[node.source])
+        return node
+
+    return rebuild(plan, rescan)
 
 
 def _file_sources(plan: Plan) -> list[FileSource]:

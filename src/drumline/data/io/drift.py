@@ -137,6 +137,15 @@ def widen(one: Any, other: Any) -> Any:
     return None
 
 
+def says_nothing(sampled: Any) -> bool:
+    """Whether it is what writers store for want of values: Float64 in pandas, and Int32 in DuckDB."""
+    if isinstance(sampled, OnlyNulls):
+        return sampled.dtype in (pl.Float64, pl.Int32) or says_nothing(sampled.dtype)
+    if isinstance(sampled, pl.Struct):
+        return any(says_nothing(field.dtype) for field in sampled.fields)
+    return says_nothing(sampled.inner) if isinstance(sampled, pl.List) else bool(sampled == pl.Null)
+
+
 def in_microseconds(dtype: Any) -> Any:
     """The type with microseconds in place of nanoseconds, at any depth."""
     if isinstance(dtype, pl.Datetime) and dtype.time_unit == "ns":

@@ -1,8 +1,9 @@
 """The source that reads files. What is particular to CSV, NDJSON or Parquet is in a `Format`."""
 
 import copy
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain, groupby, islice
@@ -11,15 +12,17 @@ from typing import Any, Protocol, Self
 import polars as pl
 import polars.selectors as cs
 
-from drumline.data.io.drift import ColumnRules, spelled_as
+from drumline.data.io.drift import ColumnRules, OnlyNulls, says_nothing, spelled_as
 from drumline.data.io.hive import check_dates, partition_schema, partition_values
 from drumline.data.io.listing import Listing, Piece, cut
+from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
 from drumline.data.io.storage import File, Inode, Storage
 from drumline.data.logical.expressions import conjuncts
 from drumline.errors import InputError, PlanError
 
 SAMPLING_THREADS = 5
+SEARCHED_FOOTERS = 1000  # For the type of a column that is null in all sampled files.
 
 
 @dataclass(frozen=True)
@@ -99,7 +102,8 @@ class FileSource:
         if options.sampled_files < 1:
             raise PlanError(f"{format.operator}: infer_schema_files must be at least 1.")
         declared = None if options.schema is None else dict(pl.Schema(options.schema))
-        found = self._find_columns(files, declared, hive, options)
+        self.sampled_files: list[File] = []
+        sampled, found = self._find_columns(files, declared, hive, options)
         self._stored = {name: dtype for name, dtype in found.items() if dtype is not None}
         chosen = {**(options.overrides if isinstance(options.overrides, Mapping) else {}), **(declared or {})}
         chosen |= options.hive_schema or {}
@@ -109,13 +113,15 @@ class FileSource:
         # The columns that come from the folders' names.
         self.hive = {name: chosen.get(name, hive[name]) for name in hive if name not in self._stored}
         by_place = 0 if isinstance(options.overrides, Mapping) else len(options.overrides or ())
-        self._guessed = [name for name in list(self._stored)[by_place:] if name not in chosen]
+        self.guessed = [name for name in list(self._stored)[by_place:] if name not in chosen]
         columns = found | self.hive
         if unknown := [name for name in chosen if name not in columns]:
             raise PlanError(f"{format.operator}: there is no column {unknown[0]!r} among {list(columns)}.")
         if self._path_column in columns:
             raise PlanError(f"{format.operator}: there is already a column {self._path_column!r}.")
         self.schema = pl.Schema(columns | ({self._path_column: pl.String} if self._path_column else {}))
+        # For fingerprints, which so stay those of runs that began before further files were searched.
+        self.sampled_schema = pl.Schema({n: sampled.get(n) or dtype for n, dtype in self.schema.items()})
         more = f" and {len(listing.named) - 1} more" if len(listing.named) > 1 else ""
         self.label = f"{format.operator}({_tail(listing.named[0])}{more})"
         self.stated_options: Mapping[str, Any] = {}  # The reader's keyword arguments, as they were passed.
@@ -125,14 +131,20 @@ class FileSource:
         """The paths, folders and globs that the reader was given. Executors lack them."""
         return self._listing.named
 
+    def listed_files(self) -> list[File]:
+        return self._listing.files()[0]
+
     def _find_columns(
         self,
         files: list[File],
         declared: dict[str, Any] | None,
         hive: Mapping[str, Any],
         options: SchemaOptions,
-    ) -> dict[str, Any]:
-        """The files' columns. A declared one that comes from the folder names has None for a type."""
+    ) -> tuple[dict[str, Any], dict[str, Any]]:
+        """The files' columns, by the samples and after any search for the types that those lack.
+
+        A declared one that comes from the folder names has None for a type.
+        """
         in_files = declared and {name: dtype for name, dtype in declared.items() if name not in hive}
         count = 1 if declared else options.sampled_files
         others = _spread(files, options.sampled_files)
@@ -141,7 +153,10 @@ class FileSource:
         samples = self._samples(chain(spread, others), count, in_files)
         first = next(iter(samples.values()), {})
         if declared:
-            return {name: None if name in hive and name not in first else declared[name] for name in declared}
+            found = {
+                name: None if name in hive and name not in first else declared[name] for name in declared
+            }
+            return found, found
         if not samples:
             raise InputError(
                 f"{files[0].path}: the input is empty, so its columns are unknown. Pass schema=."
@@ -154,15 +169,46 @@ class FileSource:
             path: dict(zip(spelled_as(own, chosen), own.values(), strict=True))
             for path, own in samples.items()
         }
-        merged = self.format.rules.merge(
-            {path: {name: chosen.get(name, own[name]) for name in own} for path, own in samples.items()}
-        )
+        samples = {path: {name: chosen.get(name, own[name]) for name in own} for path, own in samples.items()}
+        merged = self.format.rules.merge(samples)
+        searched = {}
+        for name in merged if self.is_columnar else ():
+            by_path = {path: own[name] for path, own in samples.items() if name in own}
+            if name not in chosen and all(map(says_nothing, by_path.values())):
+                searched[name] = by_path
         merged = {
             name: self.format.unknown_type if dtype == pl.Null else dtype for name, dtype in merged.items()
         }
         if self.format.rules.missing == "insert":
             merged |= {name: dtype for name, dtype in chosen.items() if name not in hive}
-        return merged
+        if not searched:
+            return merged, merged
+        further = islice(_spread(files, SEARCHED_FOOTERS), SEARCHED_FOOTERS)
+        return merged, merged | self._search_types(searched, (f for f in further if f.path not in samples))
+
+    def _search_types(self, unknown: dict[str, dict[str, Any]], files: Iterator[File]) -> dict[str, Any]:
+        """Adds to each column's samples the files that store it as another type, until one has values."""
+        pending = dict(unknown)
+
+        def types_in(file: File, declared: Mapping[str, Any] | None = unknown) -> dict[str, Any]:
+            with suppress(InputError):  # It is reported if it is read.
+                own = self.format.sample(self.storage, file, declared)
+                return dict(zip(spelled_as(own, unknown), own.values(), strict=True))
+            return {}
+
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+            each: Any = map if self.storage.is_local else pool.map
+            while pending and (taken := list(islice(files, REQUESTS_AT_ONCE))):
+                for file, stored in zip(taken, each(types_in, taken), strict=True):
+                    for name in pending.keys() & stored.keys():
+                        if stored[name] in [
+                            e.dtype if isinstance(e, OnlyNulls) else e for e in pending[name].values()
+                        ]:
+                            continue
+                        sampled = pending[name][file.path] = types_in(file, None).get(name, pl.Null())
+                        if not isinstance(sampled, OnlyNulls) and not says_nothing(sampled):
+                            del pending[name]
+        return {name: self.format.rules.common_type(name, by_path) for name, by_path in unknown.items()}
 
     def _samples(
         self, files: Iterator[File], count: int, declared: Mapping[str, Any] | None
@@ -175,12 +221,20 @@ class FileSource:
             each: Any = map if self.is_columnar else pool.map
             while taken := list(islice(files, count - len(samples))):
                 found = zip(taken, each(sample, taken), strict=True)
+                self.sampled_files += taken
                 samples |= {file.path: columns for file, columns in found if columns}
         return samples
+
+    def retyped(self, types: Mapping[str, Any]) -> Self:
+        """The same files, read with these types."""
+        other = copy.copy(self)
+        other._stored, other.schema = self._stored | dict(types), pl.Schema({**self.schema, **types})
+        return other
 
     def for_executors(self) -> Self:
         reader = copy.copy(self)
         del reader._listing  # It may name 100,000 paths.
+        reader.sampled_files = []
         return reader
 
     def pin(self) -> bytes:
@@ -189,7 +243,7 @@ class FileSource:
     def last_written(self) -> float:
         """The Unix time of the newest change to a file. It is 0 if they are gone."""
         try:
-            files = self._listing.files()[0]
+            files = self.listed_files()
         except InputError:
             return 0
         times = (
@@ -207,7 +261,7 @@ class FileSource:
         predicate: pl.Expr | None,
         tally: Tally,
         options: ScanOptions = PLAIN_SCAN,
-    ) -> Iterator[pl.DataFrame]:
+    ) -> Generator[pl.DataFrame, None, None]:
         names = list(self.schema if columns is None else columns)
         pieces = [piece for split in splits for piece in split.place]
         is_empty = True
@@ -254,7 +308,7 @@ class FileSource:
                 predicate,
                 columns,
                 tally,
-                self._guessed,
+                self.guessed,
                 options,
             )
             yield from self.format.read(list(run), request)

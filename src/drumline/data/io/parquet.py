@@ -28,6 +28,7 @@ from drumline.data.io.parquet_types import times
 from drumline.data.io.ranges import RangeReader
 from drumline.data.io.source import FRAME_BYTES, Split
 from drumline.data.io.storage import File, Storage
+from drumline.data.logical.expressions import conjuncts
 from drumline.data.operators import codec
 from drumline.errors import DataLostError, InputError
 
@@ -54,10 +55,10 @@ class ParquetFormat:
         with blamed(file), storage.open(file) as stream:
             footer = Footer(file, stream)
             if declared:
-                return dict(footer.schema)
+                return dict(footer.columns.with_keys)
             empty = {name: OnlyNulls(footer.schema[name]) for name in footer.all_null_columns()}
             far = parquet_arrow.far_columns(footer, stream, list(footer.schema))
-            return footer.schema | empty | {name: FarTimes(footer.schema[name]) for name in far}
+            return footer.columns.with_keys | empty | {name: FarTimes(footer.schema[name]) for name in far}
 
     def read(self, pieces: Sequence[Piece], request: ReadRequest) -> Iterator[pl.DataFrame]:
         reader = _Reader(self.rules, request)
@@ -131,10 +132,11 @@ class _Reader:
                 run, run_bytes = [], 0
             run.append(small)
             run_bytes += len(small.data)
-        yield from self._read_together(run)
+        if run:
+            yield from self._read_together(run)
 
     def _load(self, files: Iterable[File]) -> Iterator[_SmallFile]:
-        columns, leaves = None, []
+        columns, leaves, is_wanted = None, [], True
         for file in files:
             with blamed(file), self._request.storage.open(file) as stream:
                 footer = Footer(file, held := io.BytesIO(data := stream.read()))
@@ -143,6 +145,9 @@ class _Reader:
                         footer.columns,
                         footer.columns.leaves(self._present(file, footer.columns)),
                     )
+                    is_wanted = self._keys_pass(columns)
+                if not is_wanted:
+                    continue
                 footer.check_times_of_day(held, range(footer.metadata.num_row_groups), leaves)
                 suits_polars = footer.suits_polars and all(
                     pages_are_sound(held, map(byte_range, footer.chunks(group, leaves)))
@@ -178,7 +183,7 @@ class _Reader:
             with blamed(piece.file):
                 footer = _footer(piece.file, stream)
                 columns = self._present(piece.file, footer.columns)
-                groups = list(row_groups(footer, piece, columns))
+                groups = list(row_groups(footer, piece, columns)) if self._keys_pass(footer.columns) else []
                 numbers = [group.number for group in groups]
                 footer.check_times_of_day(stream, numbers, footer.columns.leaves(columns))
                 groups = groups_that_may_match(footer, groups, request.options.key_ranges, request.schema)
@@ -228,11 +233,22 @@ class _Reader:
         own = self._own_names(columns)
         if complaint := self._rules.complaint(own, self._request.schema):
             raise InputError(f"{file.path}: {complaint}")
-        return [own[name] for name in self._request.needed if name in own] or list(columns.schema)[:1]
+        stored = [own[name] for name in self._request.needed if own.get(name) in columns.schema]
+        return stored or list(columns.schema)[:1]
+
+    def _keys_pass(self, columns: Columns) -> bool:
+        """Whether the filter may keep rows of a partition that has these keys."""
+        request = self._request
+        keys = {name: key for name, key in columns.keys.items() if key.dtype == request.schema.get(name)}
+        tests = conjuncts(request.predicate) if keys and request.predicate is not None else []
+        tests = [test for test in tests if set(test.meta.root_names()) <= keys.keys()]
+        with suppress(*POLARS_ERRORS):  # The read raises it again, if a row gets as far as this test.
+            return not tests or not pl.DataFrame(keys).filter(tests).is_empty()
+        return True
 
     def _own_names(self, columns: Columns) -> dict[str, str]:
         """The file's spelling of its columns, by the dataset's."""
-        return dict(zip(spelled_as(columns.schema, self._request.schema), columns.schema, strict=True))
+        return dict(zip(spelled_as(columns.with_keys, self._request.schema), columns.with_keys, strict=True))
 
     def _by_polars(
         self, rows: pl.LazyFrame, file: File, columns: Columns, int96: set[str]
@@ -240,8 +256,9 @@ class _Reader:
         """The result, or None. An error in the predicate comes again when Arrow has decoded the rows."""
         request = self._request
         try:
-            if not int96 and all(columns.schema.get(name) == request.schema[name] for name in request.needed):
-                return request.finish(rows).collect()
+            if not int96 and all(columns.with_keys.get(n) == request.schema[n] for n in request.needed):
+                keys = [pl.lit(key).first() for name, key in columns.keys.items() if name in request.needed]
+                return request.finish(rows.with_columns(keys) if keys else rows).collect()
             frame = rows.collect()
             if any(_is_saturated(frame[name]) for name in int96):
                 return None
@@ -269,6 +286,8 @@ class _Reader:
             skipped_rows = max(0, skipped_rows - frame.height)
 
     def _finish(self, frame: pl.DataFrame, file: File, columns: Columns) -> pl.DataFrame:
+        if columns.keys:
+            frame = frame.hstack([key.new_from_index(0, frame.height) for key in columns.keys.values()])
         found = frame.schema
         if any(found.get(name) != self._request.schema[name] for name in self._request.needed):
             own, nulls = self._own_names(columns), pl.Series(dtype=pl.Null).clear(frame.height)
@@ -300,7 +319,9 @@ def _is_small(piece: Piece) -> bool:
 
 
 def _are_alike(one: Columns, other: Columns) -> bool:
-    return one is other or list(one.schema.items()) == list(other.schema.items())
+    if one is other or one.keys or other.keys:
+        return one is other
+    return list(one.schema.items()) == list(other.schema.items())
 
 
 def _is_sound(footer: Footer, stream: io.BufferedReader, groups: list[RowGroup]) -> bool:

@@ -1,16 +1,18 @@
 """What a Parquet file's footer says. The types of its columns are decided here, for both decoders."""
 
+import copy
 import io
 import json
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import accumulate
 from typing import Any
 
 import polars as pl
 import pyarrow as pa
 
+from drumline.data.io import parquet_keys
 from drumline.data.io import parquet_thrift as thrift
 from drumline.data.io.parquet_types import MAX_DIGITS, hint_without_dictionaries, importable_hint, to_polars
 from drumline.data.io.storage import File
@@ -37,6 +39,8 @@ class Columns:
                 by_polars = dict(pl.read_parquet_schema(_as_file(footer)))
         self.suit_polars = bool(by_polars)
         self.schema = by_polars or arrow_types(metadata)
+        self.keys: dict[str, pl.Series] = {}  # The constant columns that only the footer holds.
+        self.with_keys = self.schema
         self.paths: list[str] = [leaf.path for leaf in leaves]
         int96 = [f"{leaf.path}." for leaf in leaves if leaf.physical_type == "INT96"]
         self.int96 = {name for path in int96 for name in self.schema if path.startswith(f"{name}.")}
@@ -50,6 +54,18 @@ class Columns:
         """The positions, within a row group, of the chunks that hold these columns."""
         prefixes = tuple(f"{name}." for name in names)
         return [at for at, path in enumerate(self.paths) if f"{path}.".startswith(prefixes)]
+
+
+@lru_cache(maxsize=_SCHEMAS_KEPT)
+def _with_keys(stored: Columns, note: bytes) -> Columns:
+    columns, types = copy.copy(stored), list(stored.schema.items())
+    columns.keys = {}
+    for at, value in parquet_keys.noted(note).items():
+        if value.name not in stored.schema:
+            columns.keys[value.name] = value
+            types.insert(at, (value.name, value.dtype))
+    columns.with_keys = dict(types)
+    return columns
 
 
 _last_columns: dict[tuple[str, bytes | None], Columns] = {}
@@ -77,6 +93,8 @@ class Footer:
             if len(_last_columns) >= _SCHEMAS_KEPT:
                 _last_columns.clear()
             columns = _last_columns[described] = Columns(self.metadata, footer)
+        if note := keys.get(parquet_keys.NOTE.encode()):
+            columns = _with_keys(columns, note)
         self.columns, self.schema, self._footer = columns, columns.schema, footer
         rows = (self.metadata.row_group(at).num_rows for at in range(self.metadata.num_row_groups))
         self.first_rows = list(accumulate(rows, initial=0))

@@ -77,5 +77,6 @@ def source_form(source: Source) -> Any:
 
 def _with_identity(node: Plan) -> Any:
     if isinstance(node, nodes.Scan):
-        return source_form(node.source), node.source.schema
+        source = node.source
+        return source_form(source), source.sampled_schema if isinstance(source, FileSource) else source.schema
     return list(settings_of(node).values())

@@ -2,10 +2,12 @@
 
 import io
 import uuid
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import polars as pl
 
+from drumline.data.io import parquet_keys
 from drumline.data.operators import codec
 from drumline.data.operators.batching import rebatched
 from drumline.data.operators.context import Context, Frames
@@ -19,22 +21,26 @@ GROUP_ROWS = 2**17
 _SAMPLED_ROWS = 4096
 
 
-def encode(frame: pl.DataFrame) -> memoryview:
+def encode(frame: pl.DataFrame, keys: Sequence[str] = ()) -> memoryview:
     """Only Arrow writes page checksums. Polars writes what Arrow cannot, such as 128-bit integers."""
     import pyarrow as pa
     import pyarrow.parquet as pq
 
+    frame, entries = parquet_keys.split(frame, keys)
     try:
-        pq.write_table(
-            frame.to_arrow(),
-            data := io.BytesIO(),
-            row_group_size=GROUP_ROWS,
+        table, data = frame.to_arrow(), io.BytesIO()
+        with pq.ParquetWriter(
+            data,
+            table.schema,
             compression="zstd",
             use_dictionary=_repetitive_columns(frame),
             write_page_checksum=True,
-        )
+        ) as writer:
+            writer.write_table(table, row_group_size=GROUP_ROWS)
+            if entries:  # Not in the schema's own, which Arrow would pass on to files with other keys.
+                writer.add_key_value_metadata(entries)
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
-        frame.write_parquet(data := io.BytesIO())
+        frame.write_parquet(data := io.BytesIO(), metadata=entries or None)
     return data.getbuffer()
 
 
@@ -62,7 +68,7 @@ class WriteParquet:
         for folder, frame in (each for whole in frames for each in by_folder(whole, self.partition_by)):
             name = f"{uuid.uuid4().hex}.staged"
             try:
-                self.destination.write(f"{self.staging}/{name}", encode(frame))
+                self.destination.write(f"{self.staging}/{name}", encode(frame, self.partition_by))
             except OSError as error:
                 raise Error(
                     f"write_parquet: every node must be able to write {self.staging}: {error}"

@@ -43,7 +43,7 @@ def _folder_name(key: str, value: str | None) -> str:
     if value == NULL_FOLDER:
         text = text.replace("_", "%5F")
     name = f"{quote(key, safe='')}={text}"
-    if is_leftover(name):  # Readers would skip `kind=a.tmp`.
+    if is_leftover(name):  # Readers may take `kind=a.tmp` for unfinished.
         name = name.replace(".", "%2E").replace("~", "%7E")
     if len(name) > MAX_NAME_BYTES:
         raise PlanError(

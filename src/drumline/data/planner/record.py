@@ -77,6 +77,11 @@ def encode_piece(
     return len(body).to_bytes(_LENGTH_BYTES, "little") + body
 
 
+def version_of(pieces: bytes) -> int:
+    end = _LENGTH_BYTES + int.from_bytes(pieces[:_LENGTH_BYTES], "little")
+    return msgspec.msgpack.decode(memoryview(pieces)[_LENGTH_BYTES:end], type=_Versioned).version
+
+
 def decode(pieces: bytes) -> QueryRecord:
     record, rest = None, memoryview(pieces)
     while rest:

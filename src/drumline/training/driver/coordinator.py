@@ -96,7 +96,7 @@ class Coordinator:
 
     async def _records_of(self, run: str) -> list[dict[str, bytes]]:
         """The block streams' records that may say how that run's materialized inputs were made."""
-        if not resuming.has_materialized(self._inputs.training_plan):
+        if not resuming.depends_on_record(self._inputs.training_plan):
             return []
         if (await self._session.leader.call(GetRun(run))).saved is None:
             return [{"data": record} for record in resuming.RECORDS_OF_OLD_RELEASES]
@@ -182,9 +182,10 @@ class Coordinator:
         if run.saved:
             position, records = await self._read_newest(self._read_beginning)
             await self._inputs.close()
-            if self._is_old and (plan := self._inputs.training_plan):
+            if plan := self._inputs.training_plan:
                 rules = Rules(self._spec.workers, self._spec.seed, self._spec.shuffle)
-                await check_rows(self._session, plan, f"check{self._call.index}", rules, records["data"])
+                name = f"check{self._call.index}"
+                await check_rows(self._session, plan, name, rules, records["data"], self._is_old)
             await self._inputs.open(records)
             self._state.show_position(position, is_saved=True)
             self._state.tell(f"resumes from step {position.step}")

@@ -1,4 +1,4 @@
-"""What resuming needs for a run that release 0.1.0 or 0.2.0 saved, whose terms have no version."""
+"""What resuming needs for a run of an earlier release: its terms, and a check of the rows that it read."""
 
 import asyncio
 import contextlib
@@ -7,38 +7,60 @@ from collections.abc import AsyncIterator
 from drumline.data import resuming
 from drumline.data.block_stream import Plan
 from drumline.errors import DataLostError, ResumeError
-from drumline.protocol.control_messages import MISREAD_ADVICE
+from drumline.protocol.control_messages import DATA_TERM, FILES_TERM, MISREAD_ADVICE
 from drumline.runtime.session import Session
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.service import open_blocks
+from drumline.training.loader.versions import read_header
+
+_ADVICE_FOR_0_3 = (
+    "If Drumline 0.3.0 began the run, and the program and its files are unchanged, that release read them "
+    "otherwise. If they end in empty rows that are no data, pass empty_rows='skip' and resume. Otherwise "
+    "start a new run, from load_checkpoint if its model is worth keeping"
+)
 
 
 async def old_terms(plan: Plan | None) -> dict[str, str]:
     return await asyncio.to_thread(resuming.old_terms, plan)
 
 
-async def check_rows(session: Session, plan: Plan, name: str, rules: Rules, saved: bytes) -> None:
-    """Those releases misread some files. Rows that the run has consumed might never be read again."""
+async def check_rows(
+    session: Session, plan: Plan, name: str, rules: Rules, saved: bytes, has_old_terms: bool
+) -> None:
+    """Earlier releases misread some files. Rows that the run has consumed might never be read again."""
     if not resuming.reads_files(plan):
+        return
+    record = read_header(saved, rules)[1]
+    if not has_old_terms and (cause := await asyncio.to_thread(resuming.skipped_partition, plan, record)):
+        raise ResumeError(f"cannot resume the run: {cause}. {_ADVICE_FOR_0_3}")
+    if not has_old_terms and not resuming.may_be_misread_by_0_3(plan, record):
         return
     stream, _ = await open_blocks(session, plan, name, rules, saved)
     try:
         with session.waiting_for("a check of the rows that an earlier release read"):
             await stream.check_saved()
     except DataLostError as error:
-        cause = str(error).partition(". ")[0]
-        raise ResumeError(f"cannot resume the run: {cause}. {MISREAD_ADVICE}") from None
+        cause, advice = str(error).partition(". ")[0], MISREAD_ADVICE if has_old_terms else _ADVICE_FOR_0_3
+        raise ResumeError(
+            f"cannot resume the run on {resuming.file_labels(plan)}: {cause}. {advice}"
+        ) from None
     finally:
         stream.close()
 
 
 @contextlib.asynccontextmanager
 async def naming_misread_file(plan: Plan | None) -> AsyncIterator[None]:
-    """Adds to a refusal the Parquet file that was misread, and how."""
+    """Adds to a refusal the file that may have been misread, and how."""
     try:
         yield
     except ResumeError as error:
-        may_be_misread = MISREAD_ADVICE in str(error)
-        if plan and may_be_misread and (how := await asyncio.to_thread(resuming.misread_file, plan)):
-            raise ResumeError(f"cannot resume the run: {how}. {MISREAD_ADVICE}") from None
+        if not plan or not resuming.reads_files(plan):
+            raise
+        if MISREAD_ADVICE in str(error):
+            if how := await asyncio.to_thread(resuming.misread_file, plan):
+                raise ResumeError(f"cannot resume the run: {how}. {MISREAD_ADVICE}") from None
+        elif f"{DATA_TERM} was " in str(error) or f"{FILES_TERM} was " in str(error):
+            skipped = await asyncio.to_thread(resuming.skipped_partition, plan, None)
+            if skipped or "read_csv" in resuming.file_labels(plan):
+                raise ResumeError(". ".join(filter(None, [str(error), skipped, _ADVICE_FOR_0_3]))) from None
         raise
