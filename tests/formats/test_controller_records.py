@@ -6,13 +6,11 @@ import msgspec
 from msgspec.structs import replace
 
 from drumline.control import schema
-from drumline.data.logical.clock_readings import Interval, Reading
-from drumline.data.logical.loop_rounds import Round, Values
-from drumline.data.replay import PlanNote
-from drumline.data.writes import WriteNote
+from drumline.data.reruns.clock_readings import Interval, Reading
+from drumline.data.reruns.write_history import FolderVersion, WriteNote
 from drumline.protocol.types import Artifact
-from drumline.runtime.call_log import FolderVersion
-from drumline.training.driver.calls import LoadNote, TrainNote
+from drumline.training.reruns.loads import LoadNote
+from drumline.training.reruns.notes import OldPlanNote, TrainNote
 
 FIXTURE = Path(__file__).with_name("controller-records-1.bin")
 RUN = schema.RunRecord(
@@ -39,27 +37,18 @@ TRAIN = TrainNote(
     unstable="refs",
     interval=Interval(90.0, 100.0),
     on_main_thread=True,
-    kept=PlanNote(settings={1: b"filter"}, materialized={2: ("rows", [b"pin"])}),
+    kept=OldPlanNote(settings={1: b"filter"}),
 )
-WRITE = WriteNote(folder="s3://logs/clean", stack=[("__main__", 12)], digest="plan", finished=True)
-ROUND = Round(
-    key=Values("key", TRAIN.readings),
-    labels=["label"],
-    state={"day in main (__main__)": Values("state")},
-    is_blind=True,
-    interval=TRAIN.interval,
-)
-IN_A_ROUND = {"round": ROUND, "inputs": {"/data/stage": FolderVersion(3, 1)}}
+WRITE = WriteNote(folder="s3://logs/clean", digest="plan", finished=True)
+# They also hold the program's lines and loops, which no later release reads.
 FULL_NOTES = [
-    LoadNote("nightly", [("__main__", 13)], ROUND),
-    replace(TRAIN, **IN_A_ROUND, stack=[("__main__", 14)], files={"settings.json": "digest"}),
+    LoadNote("nightly"),
+    replace(TRAIN, files={"settings.json": "digest"}),
     replace(
         WRITE,
-        **IN_A_ROUND,
-        outline="outline",
+        inputs={"/data/stage": FolderVersion(3, 1)},
         readings=TRAIN.readings,
         interval=TRAIN.interval,
-        in_place=True,
         since_attempt=2,
     ),
 ]
@@ -81,6 +70,6 @@ def test_stored_call_notes_open_whole():
     assert [msgspec.msgpack.decode(call.note, type=TrainNote | WriteNote) for call in calls] == [TRAIN, WRITE]
 
 
-def test_stored_call_notes_keep_their_rounds_inputs_and_files():
+def test_stored_call_notes_keep_their_inputs_and_files():
     notes = FIXTURE.with_name("call-notes-1.bin").read_bytes()
     assert msgspec.msgpack.decode(notes, type=list[LoadNote | TrainNote | WriteNote]) == FULL_NOTES

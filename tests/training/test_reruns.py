@@ -2,6 +2,7 @@
 
 import json
 
+import polars as pl
 import pytest
 
 PRELUDE = """
@@ -46,6 +47,9 @@ def train_and_lose_machine(rows):
 
 def answer(*values):
     (top / "answer").write_text(json.dumps(values))
+
+def answer_refusals():
+    sys.excepthook = lambda _, error, __: (answer(str(error)), os._exit(0))
 
 dl.connect()
 """
@@ -120,13 +124,11 @@ def test_rows_that_a_later_write_replaced_in_place_are_not_read_in_silence(clust
 data, sums = top / "data", []
 if not again:
     data.mkdir(), pl.DataFrame({"id": [1]}).write_parquet(data / "0.parquet")
-try:
-    for _ in range(2):
-        dl.read_parquet(data).select(c("id") * 2).write_parquet(data, overwrite=True)
-        sums.append(dl.read_parquet(data).collect().item())
-except dl.ResumeError as error:
-    sums.append(str(error))
-lose_machine()
+answer_refusals()
+for _ in range(2):
+    dl.read_parquet(data).select(c("id") * 2).write_parquet(data, overwrite=True)
+    sums.append(dl.read_parquet(data).collect().item())
+train_and_lose_machine(dl.range(100))
 answer(*sums)
 """
     [refusal] = answer_of(cluster, program)
@@ -281,7 +283,7 @@ if {is_seeded_by_a_write}:
 elif not again:
     a.mkdir(), pl.DataFrame({{"id": [0, 1]}}).write_parquet(a / "0.parquet")
 for step in range(5):
-    dl.read_parquet(a).select(c("id") * 2).write_parquet(b, overwrite=True)
+    dl.once(f"{{step}}", lambda: dl.read_parquet(a).select(c("id") * 2).write_parquet(b, overwrite=True))
     a, b = b, a
     if step == 3:
         lose_machine()
@@ -367,63 +369,78 @@ def test_a_result_that_was_saved_over_the_runs_input_is_not_trained_on(cluster):
     program = """
 if not again:
     stage(1)
+answer_refusals()
 stage(result := trained(lambda gang: by_python(gang) + 1))
-lose_machine()
+time.sleep(0.1), lose_machine()
 answer(result)
 """
-    assert answer_of(cluster, SETTINGS + program) == [2]
+    [refusal] = answer_of(cluster, SETTINGS + program)
+    assert "day.csv has changed since a run that read it ended" in refusal
 
 
-@pytest.mark.parametrize(
-    ("head", "change", "expected"),
-    [
-        ("for day in pending():", "c('id') * (day + 1)", [0, 24]),
-        ("for index, day in enumerate(pending()):", "c('id') * 2", [0, 8]),
-        ("for day in (1, 2, 3):\n    top_id = pl.read_parquet(data)['id'].max()", "c('id') + top_id", [7, 8]),
-        (
-            "for scale in [day / 2 for day in pending()]:\n    day = int(2 * scale)",
-            "c('id') * scale",
-            "Nothing was written",
-        ),
-    ],
-    ids=["other plans", "equal plans", "no skipping", "unknowable"],
-)
-def test_each_round_of_a_loop_in_place_is_applied_once(cluster, head, change, expected):
+IN_PLACE = {
+    "scanned": "dl.read_parquet(data).select(c('id') * 2).write_parquet(data, overwrite=True)",
+    "materialized": "dl.read_parquet(data).select(c('id') * 2).materialize()"
+    ".write_parquet(data, overwrite=True)",
+    "collected": "dl.from_polars(dl.read_parquet(data).collect() * 2).write_parquet(data, overwrite=True)",
+    "two folders": "dl.read_parquet(data).select(c('id') * 2).write_parquet(top / 'b', overwrite=True), "
+    "dl.read_parquet(top / 'b').write_parquet(data, overwrite=True)",
+}
+
+
+@pytest.mark.parametrize("write", IN_PLACE.values(), ids=IN_PLACE)
+def test_a_write_that_may_have_replaced_its_own_input_is_refused(cluster, write):
     program = f"""
-data = top / "data"
-if not again:
-    data.mkdir(), pl.DataFrame({{"id": [0, 1]}}).write_parquet(data / "0.parquet")
-sys.excepthook = lambda _, error, __: (answer(str(error)), os._exit(0))
-{head}
-    dl.read_parquet(data).select({change}).write_parquet(data, overwrite=True)
-    finish(day)
-answer(*dl.read_parquet(data).collect()["id"])
-"""
-    values = answer_of(cluster, SETTINGS + program)
-    assert expected in values[0] if isinstance(expected, str) else values == expected
-
-
-def test_a_skipping_loop_in_place_keeps_the_rounds_that_followed_its_first_write(cluster):
-    program = """
-dl.range(2).write_parquet(data := top / "data", overwrite=True)
+if not (data := top / "data").exists():
+    dl.range(2).write_parquet(data)
+answer_refusals()
 for day in pending():
-    dl.read_parquet(data).select(c("id") * (day + 1)).write_parquet(data, overwrite=True)
+    {write}
     finish(day)
-answer(*dl.read_parquet(data).collect()["id"])
+answer("no refusal")
 """
-    assert answer_of(cluster, SETTINGS + program) == [0, 24]
+    [refusal] = answer_of(cluster, SETTINGS + program)
+    assert "Nothing was written" in refusal or "between two writes" in refusal
+    assert pl.read_parquet(cluster.work / "data")["id"].sum() == 4
 
 
-def test_a_write_in_place_for_another_item_of_a_librarys_loop_is_not_passed_over(cluster):
-    program = """
+def test_a_first_write_does_not_undo_the_rounds_in_place_that_the_program_skips(cluster):
+    program = f"""
+dl.range(2).write_parquet(data := top / "data", overwrite=True)
+answer_refusals()
+for day in pending():
+    {IN_PLACE["scanned"]}, finish(day)
+"""
+    [refusal] = answer_of(cluster, SETTINGS + program)
+    assert "Nothing was written" in refusal and pl.read_parquet(cluster.work / "data")["id"].sum() == 4
+
+
+@pytest.mark.parametrize("days", ["pending()", "(1, 2, 3)"], ids=["skipping", "from the top"])
+def test_each_write_in_place_under_a_key_is_applied_once(cluster, days):
+    program = f"""
 def double(day):
-    dl.read_parquet(data).select(c("id") * 2).write_parquet(data, overwrite=True), finish(day)
+    {IN_PLACE["scanned"]}
+    if day == 2:  # It is committed, but `once` has no record of it.
+        lose_machine()
 
 dl.range(2).write_parquet(data := top / "data", overwrite=True)
-list(map(double, pending()))
-answer(pl.read_parquet(data)["id"].sum())
+for day in {days}:
+    dl.once(f"day {{day}}", lambda: double(day))
+    (top / f"done-{{day}}").touch()
+answer(*dl.read_parquet(data).collect()["id"])
 """
-    assert answer_of(cluster, SETTINGS + program) == [8]
+    assert answer_of(cluster, SETTINGS + program) == [0, 8]
+
+
+def test_a_write_that_undoes_one_under_a_key_is_noticed(cluster):
+    program = f"""
+answer_refusals()
+dl.range(3 if again else 2).write_parquet(data := top / "data", overwrite=True)
+dl.once("double", lambda: {IN_PLACE["scanned"]})
+lose_machine(), answer("no refusal")
+"""
+    [refusal] = answer_of(cluster, program)
+    assert "undid what once('double') had written" in refusal
 
 
 ONE_ROUND_PER_START = {
@@ -438,45 +455,6 @@ ONE_ROUND_PER_START = {
 def test_a_program_that_does_one_round_per_start_gets_the_next_rounds_result(cluster, kind):
     program = f"{ONE_ROUND_PER_START[kind]}\nfinish(1), lose_machine(), answer(result)"
     assert answer_of(cluster, SETTINGS + program) == [2]
-
-
-def test_variables_that_differ_in_every_attempt_make_no_new_round(cluster):
-    program = """
-import tempfile, uuid
-dl.range(4).write_parquet(data := top / "data", overwrite=True)
-scratch = tempfile.mkdtemp(dir=top)
-tag = uuid.uuid4().hex
-rows = pl.read_parquet(data).height
-print(scratch, tag, rows)
-dl.read_parquet(data).limit(3).select(c("id") * 2).write_parquet(data, overwrite=True)
-result = dl.train(summing(), dl.read_parquet(data), workers=1).values[0][1]
-lose_machine(), answer(result)
-"""
-    assert answer_of(cluster, program) == [6]
-    assert (cluster.work / "begun").read_text().split() == ["1"]
-
-
-@pytest.mark.parametrize(
-    "head",
-    [
-        "day = pending()[0]\nif day:",
-        "for size in [pl.read_parquet(data)['id'].max()]:",
-        "def names():\n    return pl.read_parquet(data).columns[:1]\nfor name in names():",
-    ],
-    ids=["one round per start", "measured count", "measured name"],
-)
-def test_a_write_in_place_that_may_be_a_new_round_is_refused(cluster, head):
-    program = f"""
-data = top / "data"
-if not again:
-    data.mkdir(), pl.DataFrame({{"id": [0, 1]}}).write_parquet(data / "0.parquet")
-sys.excepthook = lambda _, error, __: (answer(str(error), pl.read_parquet(data)["id"].sum()), os._exit(0))
-{head}
-    dl.read_parquet(data).select(twice=c("id") * 2, id=c("id") * 2).write_parquet(data, overwrite=True)
-finish(1), lose_machine(), answer("no refusal", 0)
-"""
-    refusal, total = answer_of(cluster, SETTINGS + program)
-    assert "Nothing was written" in refusal and total == 2
 
 
 def test_a_round_loads_the_checkpoint_of_the_rounds_that_were_skipped(cluster):

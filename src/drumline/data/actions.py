@@ -7,10 +7,11 @@ from typing import Any, TypeVar
 
 import polars as pl
 
+from drumline.data.logical import pinning
 from drumline.data.logical.explain import explain
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
-from drumline.data.logical.pinning import Pinned, pin
+from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.properties import Properties
 from drumline.data.operators import codec
@@ -19,6 +20,7 @@ from drumline.data.planner.flow import StoredBlocks, schema_of
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query, run_query, version_of
 from drumline.data.planner.record import QueryRecord
+from drumline.data.reruns.queries import settled
 from drumline.data.results import Results
 from drumline.protocol.store_messages import Keep
 from drumline.runtime.connecting import current_session
@@ -27,6 +29,11 @@ from drumline.runtime.session import Session
 __all__ = ["collect", "count", "explain", "head", "iter_batches", "materialize", "schema", "write_parquet"]
 
 T = TypeVar("T")
+
+
+def pin(plan: Plan, pins: Sequence[bytes] | None = None) -> Pinned:
+    """Given `pins`, it belongs to a query that has been pinned before."""
+    return pinning.pin(plan if pins else settled(current_session(), plan), pins)
 
 
 def collect(plan: Plan, pins: Sequence[bytes] | None = None) -> pl.DataFrame:
@@ -127,7 +134,7 @@ def _without_holds(old: Plan, node: Plan) -> Plan:
 def write_parquet(
     plan: Plan, folder: str, overwrite: bool, storage_options: Mapping[str, Any], keys: tuple[str, ...]
 ) -> None:
-    from drumline.data import writes  # It loads cloud clients, which would delay every start.
+    from drumline.data.reruns import writes  # It loads cloud clients, which would delay every start.
 
     writes.write_once(current_session(), plan, folder, overwrite, storage_options, keys)
 

@@ -10,7 +10,6 @@ from polars._typing import QuantileMethod
 from drumline.data import actions
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.logical.lowered import Materialized
-from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan, Reshape, Scan, Select, walk
 from drumline.data.logical.window_nodes import Totals
 from drumline.data.quantiles import quantiles
@@ -28,13 +27,14 @@ def describe(
     # Quantiles take several passes, which must see the same rows.
     if shares and amounts and not all(map(_is_cheap_to_repeat, walk(plan))):
         plan = actions.materialize(plan)
-    pinned = pin(plan)
+    pinned = actions.pin(plan)
     cells = (
         statistic.alias(f"{row} {name}")
         for name, dtype in schema.items()
         for row, statistic in _statistics(pl.col(name), dtype, name in amounts).items()
     )
-    found = actions.collect(Totals((plan,), tuple(cells)), list(pinned.pins.values())).row(0, named=True)
+    totals = Totals((pinned.plan,), tuple(cells))
+    found = actions.collect(totals, list(pinned.pins.values())).row(0, named=True)
     ranked = quantiles(pinned, {name: found[f"count {name}"] for name in amounts}, shares, interpolation)
 
     def column(name: str) -> pl.Series:
@@ -59,4 +59,5 @@ def _statistics(values: pl.Expr, dtype: pl.DataType, is_amount: bool) -> dict[st
     """Those of `ROWS` that the type has."""
     is_ordered = is_amount or dtype in (pl.Boolean, pl.String, pl.Binary)
     applies = True, True, is_amount or dtype == pl.Boolean, dtype.is_numeric(), is_ordered, is_ordered
-    return {row: getattr(values, row)() for row in compress(ROWS, applies)}
+    found = {row: getattr(values, row)() for row in compress(ROWS, applies)}
+    return found | {row: found[row].cast(pl.Int64) for row in ROWS[:2]}  # There may be over 2**32 rows.

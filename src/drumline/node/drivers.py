@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 
 LAST_OUTPUT_WAIT_S = 10.0
 FAILED_START_PAUSE_S = 1.0
+_STARTER = "drumline.runtime.reruns.start"
 _OUTSIDE_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
 
 
@@ -129,7 +130,7 @@ class Drivers:
         thread.shutdown(wait=False)
         with open(theirs, "wb") as output:
             driver.process = self._processes.start(
-                [sys.executable, str(unpacked / program.script), *program.arguments],
+                [sys.executable, "-P", "-m", _STARTER, str(unpacked / program.script), *program.arguments],
                 cwd=program.working_dir if _may_enter(program.working_dir) else unpacked,
                 env=driver_environment(self._config.controllers, self._config.id, caller, program.variables),
                 stdout=output,

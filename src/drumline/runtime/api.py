@@ -5,6 +5,7 @@ from drumline.runtime.connecting import connect, disconnect
 from drumline.runtime.groups import Group
 from drumline.runtime.leases import LeasePool
 from drumline.runtime.placement import lease_pool, reserve
+from drumline.runtime.reruns.once import once
 from drumline.runtime.tasks.exits import ActorExit
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorHandle, remote
@@ -25,6 +26,7 @@ __all__ = [
     "get_actor",
     "kill",
     "lease_pool",
+    "once",
     "put",
     "remote",
     "reserve",

@@ -19,13 +19,12 @@ from drumline.runtime.serialization import dumps
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.checkpoints.reader import CheckpointReader, read_with_retries
-from drumline.training.driver.calls import identified, runs_ahead
-from drumline.training.driver.coordinator import Coordinator, FinishedRun
-from drumline.training.driver.old_runs import naming_misread_file
-from drumline.training.driver.run_state import TrainCall, TrainSpec
+from drumline.training.driver.run_state import TrainSpec
 from drumline.training.member.actor import Member
 from drumline.training.member.handle import Epoch, Gang, Pending
 from drumline.training.messages import InitialState, MemberSpec
+from drumline.training.reruns.calls import run_call
+from drumline.training.reruns.loads import settled_name
 
 __all__ = ["Checkpoint", "Epoch", "Gang", "Pending", "Result", "load_checkpoint", "train"]
 
@@ -136,12 +135,8 @@ def train(
         initial=_initial_state(init_from) if init_from and not resume else None,
     )
 
-    async def coordinate(call: TrainCall, spec: TrainSpec) -> FinishedRun:
-        async with naming_misread_file(spec.plans.get("data")):
-            return await Coordinator(session, call, spec).run()
-
-    with session_for_run(name, is_new=not resume) as session, identified(session, fn, spec) as call:
-        finished = session.run(coordinate(*call))
+    with session_for_run(name, is_new=not resume) as session:
+        finished = run_call(session, fn, spec)
     values = [unpack(value, finished.pieces) for value in finished.values]
     table = finished.metrics.columns()
     metrics = pl.DataFrame(table, dict.fromkeys(table, pl.Float64) | {"step": pl.Int64})
@@ -182,11 +177,11 @@ def _read_named(
     prefers_finished: bool = False,
 ) -> T:
     async def find() -> SavedCheckpoint:
-        if saved := await session.leader.call(FindCheckpoint(name, passed_over, prefers_finished)):
+        if run and (saved := await session.leader.call(FindCheckpoint(run, [], prefers_finished))):
             return saved
         raise ResumeError(f"there is no saved checkpoint named {name!r}")
 
-    passed_over = runs_ahead(session, name)
+    run = settled_name(session, name, prefers_finished)
     return session.run(read_with_retries(session, find, read))
 
 

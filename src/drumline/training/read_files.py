@@ -1,15 +1,11 @@
 """The files that a training function reads by itself, which tell equal calls of a submitted program apart."""
 
-import contextlib
-import hashlib
 import os
-import stat
 import sys
-from collections.abc import Iterable, Mapping
 from typing import Any
 
-MOST_FILES = 256  # Settings are read first. Any more are data.
-LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
+from drumline.data.reruns.side_files import MOST_FILES
+
 _NOT_INPUT = (
     "/proc/",
     "/sys/",
@@ -35,30 +31,3 @@ def watch_reads() -> list[str]:
     folder = os.getcwd()
     sys.addaudithook(hook)
     return paths
-
-
-def digests_of(paths: Iterable[str]) -> dict[str, str]:
-    """In the driver, of its own copies, since it is the program that changes them between its calls."""
-    return {path: _digest(path) for path in sorted(paths, key=len)[:MOST_FILES]}
-
-
-def is_any_rewritten(digests: Mapping[str, str], since: float) -> bool:
-    """Only changes since this attempt began count: an earlier one may have saved its result there."""
-    return any(_changed_at(path) >= since and _digest(path) != digest for path, digest in digests.items())
-
-
-def _changed_at(path: str) -> float:
-    with contextlib.suppress(OSError):
-        return max(os.stat(path).st_ctime, os.lstat(path).st_ctime)
-    return 0
-
-
-def _digest(path: str) -> str:
-    with contextlib.suppress(OSError):
-        if not stat.S_ISREG((status := os.stat(path)).st_mode):
-            return "no file"
-        if status.st_size > LARGEST_DIGESTED_BYTES:
-            return f"{status.st_size} {status.st_mtime_ns}"
-        with open(path, "rb") as file:
-            return hashlib.file_digest(file, "sha1").hexdigest()
-    return "no file"

@@ -3,7 +3,7 @@ import datetime as dt
 import polars as pl
 import pytest
 
-from drumline.data.logical.clock_readings import ClockDigester, Interval, follows_clock
+from drumline.data.reruns.clock_readings import ClockDigester, Interval, follows_clock
 
 NOON = dt.datetime(2030, 5, 6, 12, 20, 30, 123456)
 FORMS = {

@@ -34,6 +34,10 @@ def stage(number):
 
 # A lambda is sent by value, so no worker imports this program.
 fit = lambda gang, path=str(top / "round.csv"): pl.read_csv(path).item()
+first = lambda gang: [int(batch["round"][0]) for epoch in gang.epochs(1) for batch in epoch.batches(1)][0]
+
+def double(folder):
+    dl.read_parquet(folder).with_columns(pl.col("v") * 2).write_parquet(folder, overwrite=True)
 
 def record(value):
     (top / f"result-{pl.read_csv(top / 'round.csv').item()}").write_text(str(value))
@@ -64,9 +68,16 @@ def mark(*_):
     db.execute("insert into done values (1)")
 """,
 }
+# Only a write in place that has no key may be refused.
 CALLS = {
-    "write": 'dl.read_parquet(table).with_columns(pl.col("v") * 2).write_parquet(table, overwrite=True)',
-    "train": "stage(NUMBER)\nrecord(dl.train(fit, workers=1).values[0])",
+    "in place": "double(table)",
+    "in place under a key": "dl.once(f'{top} {NUMBER}', lambda: (double(table), point()))",
+    "staged write": "stage(NUMBER)\n"
+    "dl.read_csv(top / 'round.csv').write_parquet(top / 'out', overwrite=True)\n"
+    "record(dl.read_parquet(top / 'out').collect().item())",
+    "train on a named file": "stage(NUMBER)\nrecord(dl.train(fit, workers=1).values[0])",
+    "train on a dataset": "stage(NUMBER)\n"
+    "record(dl.train(first, dl.read_csv(top / 'round.csv'), workers=1, name=__name__).values[0])",
 }
 NOISE = [
     "",
@@ -76,78 +87,20 @@ NOISE = [
     "before = done()\nprint(before, 'rounds are done')",
 ]
 
-# CALL is a round's call and MARK records it as done. Drumline must get these right.
-CLEAR = {
+# CALL is a round's call and MARK records it as done.
+SHAPES = {
     "range from": "start = done()\nfor _ in range(start, 3):\n    CALL\n    MARK()",
-    "range from a call": "for number in range(done(), 3):\n    CALL\n    MARK(number)",
-    "continue": "start = done()\nfor n in range(3):\n    if n < start:\n        continue\n    CALL\n"
-    "    MARK()",
-    "if": "for day in DAYS:\n    if day in pending():\n        CALL\n        MARK(day)",
     "pending": "for day in pending():\n    CALL\n    MARK(day)",
-    "enumerate": "todo = pending()\nfor index, day in enumerate(todo):\n    CALL\n    MARK(day)",
-    "pairs": "for day, rate in [(day, 0.5) for day in pending()]:\n    CALL\n    MARK(day)",
-    "inbox": "for file in sorted(top / day for day in pending()):\n    CALL\n    MARK(file)",
-    "local": "n = done()\nwhile n < 3:\n    CALL\n    n += 1\n    MARK()",
-    "countdown": "left = 3 - done()\nwhile left:\n    CALL\n    left -= 1\n    MARK()",
-    "dict": "state = {'n': done()}\nwhile state['n'] < 3:\n    CALL\n    state['n'] += 1\n    MARK()",
-    "namespace": "s = types.SimpleNamespace(n=done())\nwhile s.n < 3:\n    CALL\n    s.n += 1\n    MARK()",
-    "attribute": "class Job:\n    def step(self):\n        CALL\n        self.n += 1\n        MARK()\n"
-    "    def run(self):\n        self.n = done()\n        while self.n < 3:\n            self.step()\n"
-    "Job().run()",
-    "queue": "todo = pending()\nwhile todo:\n    CALL\n    MARK(todo.pop(0))",
-    "break": "while True:\n    day = [*pending(), None][0]\n    if not day:\n        break\n    CALL\n"
-    "    MARK(day)",
-    "recursion": "def go(n):\n    if n < 3:\n        CALL\n        MARK()\n        go(n + 1)\ngo(done())",
-    "map": "def step(day):\n    CALL\n    MARK(day)\nlist(map(step, pending()))",
-    "comprehension": "def step(day):\n    CALL\n    MARK(day)\n[step(day) for day in pending()]",
-    "unrolled": "\n".join(f"if done() == {number}:\n    CALL\n    MARK()" for number in range(3)),
-    "every round": "for number in range(3):\n    CALL",
-    "every round by while": "number = 0\nwhile number < 3:\n    CALL\n    number += 1",
-    "every round by recursion": "def go(number):\n    if number < 3:\n        CALL\n"
-    "        go(number + 1)\ngo(0)",
-}
-# These may be refused.
-UNCLEAR = {
     "remaining": "for _ in range(3 - done()):\n    CALL\n    MARK()",
-    "remaining count": "left = len(pending())\nfor index in range(left):\n    CALL\n    MARK(index)",
-    "remaining list": "for index in list(range(3 - done())):\n    CALL\n    MARK(index)",
-    "remaining by while": "n, left = 0, 3 - done()\nwhile n < left:\n    CALL\n    n += 1\n    MARK()",
-    "equal items": "for step in ['double' for _ in pending()]:\n    CALL\n    MARK(step)",
-    "equal items of a generator": "for step in ('double' for _ in pending()):\n    CALL\n    MARK(step)",
     "no variable": "while pending():\n    CALL\n    MARK()",
-    "flag": "more = done() < 3\nwhile more:\n    CALL\n    MARK()\n    more = done() < 3",
-    "method": "class Q:\n    def more(self):\n        return done() < 3\nq = Q()\nwhile q.more():\n"
-    "    CALL\n    MARK()",
-    "bounded": "for tries in range(9):\n    if not pending():\n        break\n    CALL\n    MARK(tries)",
-    "test inside": "def step():\n    if pending():\n        CALL\n        MARK()\nfor _ in range(3):\n"
-    "    step()",
-    "blind recursion": "def go():\n    if pending():\n        CALL\n        MARK()\n        go()\ngo()",
-    "depth": "def go(depth):\n    if depth < 9 and pending():\n        CALL\n        MARK()\n"
-    "        go(depth + 1)\ngo(0)",
-    "map of a count": "def step(_):\n    CALL\n    MARK()\nlist(map(step, range(3 - done())))",
+    "recursion": "def go():\n    if pending():\n        CALL\n        MARK()\n        go()\ngo()",
+    "map": "def step(day):\n    CALL\n    MARK(day)\nlist(map(step, pending()))",
     "pool": "def step(day):\n    CALL\n    MARK(day)\nfor day in pending():\n"
     "    ThreadPoolExecutor(1).submit(step, day).result()",
-    "fetched count": "for _ in range(9):\n    n = done()\n    if n == 3:\n        break\n    CALL\n"
-    "    MARK()",
-    "fetched flag": "for _ in range(9):\n    over = not pending()\n    if over:\n        break\n    CALL\n"
-    "    MARK()",
-    "test of an argument": "def step(folder):\n    if folder.exists() and done() < 3:\n        CALL\n"
-    "        MARK()\nfor _ in range(3):\n    step(top)",
-    "exception": "for _ in range(9):\n    try:\n        pending()[0]\n    except IndexError:\n"
-    "        break\n    CALL\n    MARK()",
-    "generator": "def days():\n    yield from pending()\nfor day in days():\n    CALL\n    MARK(day)",
-    "dict of days": "for day, rate in dict.fromkeys(pending(), 0.5).items():\n    CALL\n    MARK(day)",
-    "walrus": "while todo := pending():\n    CALL\n    MARK(todo[0])",
-    "list of the done": "seen = DAYS[: done()]\nwhile len(seen) < 3:\n    CALL\n    seen.append(1)\n"
-    "    MARK()",
-    "status": "status = 'busy' if pending() else 'idle'\nwhile status == 'busy':\n    CALL\n    MARK()\n"
-    "    status = 'busy' if pending() else 'idle'",
-    "nested": "for _ in [0]:\n    for index in iter(range(3 - done())):\n        CALL\n        MARK(index)",
-    "slice": "for index, step in enumerate(('x', 'x', 'x')[done() :]):\n    CALL\n    MARK(index)",
-    "zip": "for index, day in zip(range(3), pending()):\n    CALL\n    MARK(day)",
+    "unrolled": "\n".join(f"if done() == {number}:\n    CALL\n    MARK()" for number in range(3)),
+    "every round": "for number in range(3):\n    CALL",
     "one round for each start": "day = pending()[0]\nif day:\n    CALL\n    MARK(day)",
 }
-SHAPES = CLEAR | UNCLEAR
 
 HARNESS = '''
 import importlib, itertools, json, os, signal, sys
@@ -188,20 +141,20 @@ def finish(cases):
     if is_first:
         os.kill(os.getpid(), signal.SIGKILL)
     verdicts = []
-    for name, shape, call, stop_at in cases:
+    for name, shape, call, stop_at, last_point in cases:
         expected = outcome(name.rpartition("_")[0] + "_0")
-        if shape == "one round for each start" and stop_at == 2:  # The second start has a round of its own.
-            expected = (4, {}) if call == "write" else (1, {"result-0": "0", "result-1": "1"})
+        if shape == "one round for each start" and stop_at == last_point:  # The next start has its own round.
+            expected = (4, {}) if "in place" in call else (1, {"result-0": "0", "result-1": "1"})
         verdict = "right" if outcome(name) == expected else "wrong"
         verdicts.append([name, shape, call, "refused" if (data / name / "refused").exists() else verdict])
     (data / "verdicts.json").write_text(json.dumps(verdicts))
 '''
 
 
-def program(seed, train_share):
-    """The shape's name, the kind of call, the source and its number of points. Seeds take shapes in turn."""
+def program(seed):
+    """The shape's name, the kind of call, the source and its number of points. Seeds take both in turn."""
     draw, shape = random.Random(seed), list(SHAPES)[seed % len(SHAPES)]
-    call = "train" if draw.random() < train_share else "write"
+    call = list(CALLS)[seed // len(SHAPES) % len(CALLS)]
     made = CALLS[call].replace("NUMBER", "done()" if "MARK" in SHAPES[shape] else "number")
     lines = []
     for line in [*draw.choice(NOISE).splitlines(), *SHAPES[shape].splitlines()]:
@@ -212,21 +165,22 @@ def program(seed, train_share):
     body = "\n".join(lines)
     if draw.random() < 0.5:
         body = f"def main():\n{textwrap.indent(body, '    ')}\nmain()"
-    points = 2 if shape == "one round for each start" else 6 if "MARK" in SHAPES[shape] else 3
+    in_a_round = 1 + ("MARK" in SHAPES[shape]) + ("point()" in made)
+    points = in_a_round * (1 if shape == "one round for each start" else 3)
     return shape, call, f"{PRELUDE}{draw.choice(list(STORES.values()))}\n{body}\n", points
 
 
-def write_job(folder, seeds, train_share=0.3, stops=None):
+def write_job(folder, seeds, stops=None):
     """`stops` limits the points at which each program is stopped."""
     folder.mkdir(parents=True)
     (folder / "harness.py").write_text(HARNESS)
     lines, cases = ["import drumline as dl", "from harness import finish, run", "dl.connect()"], []
     for seed in seeds:
-        shape, call, source, points = program(seed, train_share)
+        shape, call, source, points = program(seed)
         for stop_at in [0, *(each for each in stops or range(1, points + 1) if each <= points)]:
             (folder / f"p{seed}_{stop_at}.py").write_text(source)
             lines.append(f"run('p{seed}_{stop_at}', {stop_at})")
-            cases += [(f"p{seed}_{stop_at}", shape, call, stop_at)] * bool(stop_at)
+            cases += [(f"p{seed}_{stop_at}", shape, call, stop_at, points)] * bool(stop_at)
     (folder / "main.py").write_text("\n".join([*lines, f"finish({cases})\n"]))
     return folder / "main.py"
 

@@ -4,21 +4,19 @@ import json
 
 import pytest
 
-from tests.training.rounds.generated import CLEAR, SHAPES, write_job
+from tests.training.rounds.generated import CALLS, SHAPES, write_job
 
 
-@pytest.mark.parametrize(
-    ("seeds", "train_share", "stops"),
-    [(range(0, len(SHAPES), 5), 0, (2, 3)), ((len(CLEAR),), 1, (2,))],
-    ids=["writes", "runs"],
-)
-def test_generated_programs_are_never_wrong(cluster, tmp_path, seeds, train_share, stops):
-    cluster.cli("submit", write_job(tmp_path / "job", seeds, train_share, stops), "--", cluster.work)
+@pytest.mark.parametrize("kind", CALLS)
+def test_generated_programs_are_never_wrong(cluster, tmp_path, kind):
+    first = list(CALLS).index(kind) * len(SHAPES)
+    seeds = [first + 3] if "train" in kind else range(first + 2, first + len(SHAPES), 3)
+    cluster.cli("submit", write_job(tmp_path / "job", seeds, stops=(1, 2, 3)), "--", cluster.work)
     verdicts = json.loads((cluster.work / "verdicts.json").read_text())
     assert len(verdicts) >= len(seeds)
     faults = [
         (name, shape, verdict)
         for name, shape, call, verdict in verdicts
-        if verdict != "right" and not (verdict == "refused" and call == "write" and shape not in CLEAR)
+        if verdict != "right" and not (verdict == "refused" and call == "in place")
     ]
     assert faults == []

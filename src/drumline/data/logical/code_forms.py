@@ -6,11 +6,9 @@ import linecache
 import sys
 import types
 import warnings
+from collections.abc import Iterator
 from functools import lru_cache
-from itertools import islice
 from typing import Any
-
-from drumline.runtime.origins import nested_code
 
 READS_GLOBAL, READS_ATTRIBUTE = ("LOAD_GLOBAL", "LOAD_NAME"), ("LOAD_ATTR", "LOAD_METHOD")
 # What does not change a result. Decorators have been applied, and are described as values.
@@ -41,22 +39,19 @@ def assignments(namespace: dict[str, Any], name: str) -> tuple[Any, set[str]]:
     statements = [
         node
         for node in _parse(source)[0].body
-        if isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign) and name in names_in(node, ast.Store)
+        if isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign) and name in _names_in(node, ast.Store)
     ]
-    return _tree_form(statements), {read for node in statements for read in names_in(node, ast.Load)}
+    return _tree_form(statements), {read for node in statements for read in _names_in(node, ast.Load)}
 
 
-def nodes_around(frame: types.FrameType) -> tuple[list[ast.AST], tuple[int, int]]:
-    """The nodes of the source that hold what a frame is doing, outermost first, and where that ends."""
-    positions = islice(frame.f_code.co_positions(), frame.f_lasti // 2, None)
-    line, end_line, column, end_column = (number or 0 for number in next(positions))
-    start, end = (line, column), (end_line, end_column)
-    tree = _parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))[0]
-    held = (node for node in ast.walk(tree) if hasattr(node, "lineno") and _holds(node, start, end))
-    return [tree, *held], end
+def nested_code(code: types.CodeType) -> Iterator[types.CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from nested_code(constant)
 
 
-def names_in(tree: ast.AST, use: type) -> set[str]:
+def _names_in(tree: ast.AST, use: type) -> set[str]:
     return {node.id for node in ast.walk(tree) if isinstance(node, ast.Name) and isinstance(node.ctx, use)}
 
 

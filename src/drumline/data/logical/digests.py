@@ -4,6 +4,7 @@ Saved runs hold these digests, so the form of each kind of value is spelled out 
 a pickle's bytes. Libraries' functions and classes count by name, and the user's own by their code.
 """
 
+import contextlib
 import copyreg
 import dataclasses
 import datetime as dt
@@ -12,6 +13,7 @@ import functools
 import json
 import os
 import pickle
+import secrets
 import sys
 import types
 from collections.abc import Iterable, Iterator
@@ -30,9 +32,15 @@ from drumline.data.logical.code_forms import (
 )
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
+from drumline.errors import Error
 from drumline.runtime.ownership import is_users
-from drumline.runtime.tasks.remote import ActorClass, RemoteFunction
+from drumline.runtime.reruns.call_log import is_submitted
+from drumline.runtime.tasks.refs import ObjectRef
+from drumline.runtime.tasks.remote import ActorClass, ActorHandle, RemoteFunction
+from drumline.runtime.tasks.verbs import get
 
+REF_WAIT_S = 30.0  # The task behind a ref may be waiting for the call that is being described.
+_ref_contents: dict[tuple[str, int], str] = {}
 _PICKLE_START = b"\x80\x05"
 _PYTHON_VERSION_BYTES = 3  # Polars writes these just before a function's pickle.
 _CODE = types.FunctionType, type, functools.partial, functools._lru_cache_wrapper
@@ -114,6 +122,8 @@ class Digester:
             return "time", value.isoformat(), str(getattr(value, "tzinfo", None))
         if isinstance(value, os.PathLike):
             return "path", os.fspath(value)
+        if isinstance(value, ObjectRef | ActorHandle) and is_submitted():
+            return "reference", _content_of(value)
         if isinstance(value, enum.Enum):
             return "member", value.name, value.value
         # A tensor's pickle holds the address of its storage.
@@ -172,6 +182,17 @@ class Digester:
             return "global", _public_name(getattr(value, "__module__", None) or "", parts)
         build, arguments, state, items, entries = (*parts, None, None, None)[:5]
         return "object", kind, build, arguments, state, list(items or ()), list(entries or ())
+
+
+def _content_of(reference: ObjectRef[Any] | ActorHandle) -> str:
+    """A later attempt's refs have other ids. An actor, or a value that does not come, is like no other."""
+    ref = reference if isinstance(reference, ObjectRef) else reference._actor_ref
+    if (key := (ref.client.driver, ref.id)) not in _ref_contents:
+        content = secrets.token_hex(16)
+        with contextlib.suppress(Error):
+            content = Digester().digest(get(ref, timeout=REF_WAIT_S)) if ref is reference else content
+        _ref_contents.setdefault(key, content)
+    return _ref_contents[key]
 
 
 def _counts_by_name(module: str | None) -> bool:

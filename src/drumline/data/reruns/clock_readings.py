@@ -3,7 +3,6 @@
 import datetime as dt
 import os
 import re
-import secrets
 import sys
 import time
 from typing import Any
@@ -13,6 +12,7 @@ from msgspec import Struct
 from drumline.data.logical.digests import Digester
 from drumline.linux import stat_of
 from drumline.runtime.tasks.refs import ObjectRef
+from drumline.runtime.tasks.remote import ActorHandle
 
 MAX_READINGS = 256  # Any more are data.
 CLOCK_SKEW_S = 2.0  # Between the machines of two attempts.
@@ -47,7 +47,7 @@ class ClockDigester(Digester):
     """Leaves times out of the digest, and lists them in `readings`.
 
     It also leaves out what is often new in each attempt of one call, and lists that in `unstable`:
-    references, whose values are not fetched, and trainable parameters, which may start at random.
+    references, which may be to actors, and trainable parameters, which may start at random.
     """
 
     def __init__(self) -> None:
@@ -56,8 +56,8 @@ class ClockDigester(Digester):
         self.unstable: list[str] = []
 
     def form(self, value: Any) -> str:
-        if isinstance(value, ObjectRef):
-            self.unstable.append(secrets.token_hex(8))
+        if isinstance(value, ObjectRef | ActorHandle):
+            self.unstable.append(Digester().digest(value))
             return "reference"
         if (torch := sys.modules.get("torch")) and type(value) is torch.nn.Parameter and value.requires_grad:
             self.unstable.append(Digester().digest(value))

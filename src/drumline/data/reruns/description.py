@@ -1,0 +1,150 @@
+"""What a call asks for, in digests that are the same in every attempt that asks for the same."""
+
+import functools
+import types
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, NamedTuple, Protocol
+
+from drumline.data.io.files import FileSource
+from drumline.data.logical.digests import Digester
+from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
+from drumline.data.logical.lowered import Materialized
+from drumline.data.logical.plan import Plan, Scan, walk
+from drumline.data.reruns.clock_readings import ClockDigester, Interval, Reading, all_follow_clock
+from drumline.data.reruns.listings import FixedFiles
+
+_LONGEST_PATH = 4096
+_MOST_NAMES = 256
+
+
+class Description(NamedTuple):
+    """A call's code and values, with those that often differ between attempts set apart."""
+
+    digest: str
+    readings: list[Reading]  # Its values that look like times.
+    unstable: str  # A digest of its refs, actors and trainable parameters.
+    interval: Interval
+
+
+class Parts(NamedTuple):
+    """The user's code in a value, and the values that this code uses."""
+
+    code: str  # A digest.
+    values: dict[str, str]  # A digest of each, by its name. Only messages go by these.
+    texts: set[str]  # All strings and paths, which may name files.
+
+
+class _Timed(Protocol):
+    @property
+    def readings(self) -> list[Reading]: ...
+
+    @property
+    def interval(self) -> Interval: ...
+
+
+class _PartsDigester(Digester):
+    def __init__(self) -> None:
+        super().__init__()
+        self.code: set[str] = set()
+        self.values: dict[str, str] = {}
+        self.texts: set[str] = set()
+
+    def form(self, value: Any) -> str:
+        if type(value) is str and len(value) < _LONGEST_PATH:
+            self.texts.add(value)
+        form = super().form(value)
+        if isinstance(value, functools.partial):
+            self._name({f"argument {at}": each for at, each in enumerate(value.args, 1)} | value.keywords)
+        elif isinstance(value, types.MethodType):
+            self._name(getattr(value.__self__, "__dict__", {}))
+        return form
+
+    def _function(self, function: types.FunctionType) -> Iterator[Any]:
+        parts = list(super()._function(function))
+        self.code.add(self.combine("code", parts[:1]))
+        parameters = function.__code__.co_varnames[: function.__code__.co_argcount]
+        defaults = zip(parameters[::-1], (function.__defaults__ or ())[::-1], strict=False)
+        for named in (*parts, dict(defaults), function.__kwdefaults__):
+            self._name(named if isinstance(named, dict) else {})
+        return iter(parts)
+
+    def _name(self, values: Mapping[str, Any]) -> None:
+        for name, value in values.items():
+            if len(self.values) < _MOST_NAMES and not isinstance(
+                value, types.FunctionType | types.ModuleType
+            ):
+                self.values[name] = self.combine("value", [value])[:12]
+
+
+def describe(request: object) -> Description:
+    """`request` holds each of its plans as a `request_form`."""
+    digester = ClockDigester()
+    digest, unstable = digester.digest(request), Digester().digest(digester.unstable)
+    return Description(digest, digester.readings, unstable, Interval.until_now())
+
+
+def digest_of(value: object) -> str:
+    return Digester().digest(value)
+
+
+def parts_of(value: object) -> Parts:
+    (digester := _PartsDigester()).digest(value)
+    return Parts(digest_of(digester.code), digester.values, digester.texts)
+
+
+def times_follow(old: _Timed, new: _Timed, may_be_rounded: bool) -> bool:
+    """Whether each time in a call has stayed the same since the earlier attempt, or moved with the clock."""
+    return all_follow_clock(old.readings, new.readings, old.interval, new.interval, may_be_rounded)
+
+
+def request_form(plan: Plan) -> Any:
+    """Files count by the paths that the program named, whatever is found there."""
+    forms: dict[Plan, Any] = {}
+
+    def settings(node: Plan) -> Any:
+        if isinstance(node, Materialized):
+            return forms[node]
+        if isinstance(node, Scan):
+            if isinstance(source := node.source, FileSource):
+                return source_form(source), source.named_paths
+            return source_form(source), source.schema, source.pin()
+        return list(settings_of(node).values())
+
+    for node in nodes_of([plan]):
+        if isinstance(node, Materialized):
+            forms[node] = plan_form(_origin(node), settings)
+    return plan_form(plan, settings)
+
+
+def input_digests(plans: Iterable[Plan]) -> tuple[str, str]:
+    """Of the files' paths, sizes and times, and of their inodes or ETags. The plans' files must be fixed."""
+    nodes = nodes_of(plans)
+    rows = [node.version for node in nodes if isinstance(node, Materialized)]
+    sources = fixed_sources(nodes)
+    listed, versions = [each.pin() for each in sources], [each.versions() for each in sources]
+    return Digester().digest([listed, rows]), Digester().digest(versions)
+
+
+def fixed_sources(nodes: Iterable[Plan]) -> list[FixedFiles]:
+    sources = dict.fromkeys(node.source for node in nodes if isinstance(node, Scan))
+    return [source for source in sources if isinstance(source, FixedFiles)]
+
+
+def nodes_of(plans: Iterable[Plan]) -> list[Plan]:
+    """Each node once, after its inputs. The plan that made materialized rows counts as their input."""
+    found: dict[Plan, None] = {}
+
+    def visit(plan: Plan) -> None:
+        for node in walk(plan):
+            if node not in found and isinstance(node, Materialized):
+                visit(_origin(node))
+            found.setdefault(node)
+
+    for plan in plans:
+        visit(plan)
+    return list(found)
+
+
+def _origin(node: Materialized) -> Plan:
+    plan: Plan = node.result.query.pinned.plan
+    return plan

@@ -1,0 +1,53 @@
+"""The files that the user's functions read by themselves, which are as much a call's as its datasets'."""
+
+import contextlib
+import hashlib
+import os
+import stat
+import sys
+from collections.abc import Iterable, Mapping, Set
+
+MOST_FILES = 256  # Settings are read first. Any more are data.
+LARGEST_DIGESTED_BYTES = 16 << 20  # A larger file counts by its size and time.
+_MOST_TEXTS = 4096  # Likewise.
+_MOST_FOLDERS = 16
+
+
+def named_by(texts: Set[str]) -> set[str]:
+    """The files that a string or path names, alone or below a folder that another names.
+
+    Native code, such as Polars, opens files unseen. A file that is wrongly taken for read only repeats work.
+    """
+    names = sorted((text for text in texts if text.isprintable()), key=len)[:_MOST_TEXTS]
+    folders = [name for name in names if name.strip("/.") and os.path.isdir(name)][:_MOST_FOLDERS]
+    joined = (os.path.join(folder, name.lstrip("/")) for folder in folders for name in names)
+    return set(filter(os.path.isfile, [*names, *joined]))
+
+
+def digests_of(paths: Iterable[str], unchanged_since: float) -> dict[str, str]:
+    """When a call has ended. What changed while it ran is its output, and the program's folder its code."""
+    outside = (path for path in paths if not path.startswith(os.path.join(sys.path[0], "")))
+    inputs = [path for path in outside if _changed_at(path) < unchanged_since]
+    return {path: _digest(path) for path in sorted(inputs, key=len)[:MOST_FILES]}
+
+
+def changes(digests: Mapping[str, str]) -> dict[str, float]:
+    """The files that now have other contents, each with the time of its change, or 0 if it is gone."""
+    return {path: _changed_at(path) for path, digest in digests.items() if _digest(path) != digest}
+
+
+def _changed_at(path: str) -> float:
+    with contextlib.suppress(OSError):
+        return max(os.stat(path).st_ctime, os.lstat(path).st_ctime)
+    return 0
+
+
+def _digest(path: str) -> str:
+    with contextlib.suppress(OSError):
+        if not stat.S_ISREG((status := os.stat(path)).st_mode):
+            return "no file"
+        if status.st_size > LARGEST_DIGESTED_BYTES:
+            return f"{status.st_size} {status.st_mtime_ns}"
+        with open(path, "rb") as file:
+            return hashlib.file_digest(file, "sha1").hexdigest()
+    return "no file"

@@ -1,0 +1,169 @@
+"""Decides whether a `write_parquet` call is made, passed over or refused when its program starts again."""
+
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from msgspec.structs import replace
+
+from drumline.data import publish
+from drumline.data.io.memory import FrameSource
+from drumline.data.logical.fingerprint import settings_of
+from drumline.data.logical.pinning import pin
+from drumline.data.logical.plan import Plan, Scan
+from drumline.data.operators.partitions import check_keys
+from drumline.data.planner.query import run_query
+from drumline.data.reruns import side_files
+from drumline.data.reruns.description import (
+    describe,
+    digest_of,
+    input_digests,
+    nodes_of,
+    parts_of,
+    request_form,
+    times_follow,
+)
+from drumline.data.reruns.queries import queries_of
+from drumline.data.reruns.write_history import FolderVersion, WriteNote, tag_of, write_history_of
+from drumline.errors import ResumeError
+from drumline.runtime.reruns.call_log import CallLog, call_log_of, current_keys
+from drumline.runtime.session import Session
+
+
+def write_once(
+    session: Session,
+    plan: Plan,
+    name: str,
+    overwrite: bool,
+    options: Mapping[str, Any],
+    keys: tuple[str, ...],
+) -> None:
+    if plan.schema is not None:
+        check_keys(keys, plan.schema)
+    log, folder = call_log_of(session), publish.Folder(name, options, keys)
+    if not log.is_kept:
+        _write(session, plan, folder, log.new_index(), overwrite)
+        return
+    # The inputs are listed before the folder is, or they might hold what a paused predecessor then commits.
+    call = _WriteCall(log, queries_of(log).settle(plan), folder)
+    if (earlier := call.same() or call.unrepeatable()) and log.claim(earlier.index):
+        log.last_write[folder.url] = earlier.index
+        if not earlier.note.finished:  # Its files show that it is, but they may be replaced.
+            log.note(earlier.index, replace(earlier.note, finished=True))
+    else:
+        call.make(overwrite)
+
+
+@dataclass(frozen=True)
+class _Earlier:
+    index: int
+    note: WriteNote
+
+
+class _WriteCall:
+    """One call, and the earlier attempts' writes to its folder that it may be."""
+
+    def __init__(self, log: CallLog, plan: Plan, folder: publish.Folder) -> None:
+        self._log, self._plan, self._folder, self._history = log, plan, folder, write_history_of(log)
+        notes, described = self._history.notes, describe(request_form(plan))
+        self._writers = self._history.writers([plan])
+        listed, versions = input_digests([plan])
+        self._note = WriteNote(
+            folder.url,
+            digest_of([described.digest, described.unstable]),
+            readings=described.readings,
+            interval=described.interval,
+            inputs={notes[at].folder: FolderVersion(at, notes[at].since_attempt) for at in self._writers},
+            since_attempt=log.session.caller.attempt,
+            keys=current_keys.get(),
+            listed=listed,
+            versions=versions,
+            partition_by=folder.partition_by,
+        )
+        self._earlier = [
+            _Earlier(index, note)
+            for index, note in notes.items()
+            if (note.folder, note.keys) == (folder.url, self._note.keys)
+            and log.is_unclaimed(index)
+            and index > log.last_write.get(folder.url, -1)
+        ]
+        # None stands for any file that the job did not write.
+        self._present = set(map(self._history.writer_of, folder.files() if self._earlier else ()))
+
+    def unrepeatable(self) -> _Earlier | None:
+        """The committed write that this one is, if it or a later one has replaced this one's input."""
+        log, history, folder = self._log, self._history, self._folder
+        read = set(self._writers)
+        if any(
+            isinstance(each, Scan) and isinstance(each.source, FrameSource) for each in nodes_of([self._plan])
+        ):
+            read |= history.read_early & self._present  # The frame may hold the folder's collected rows.
+        last = max(filter(log.is_unclaimed, read), default=-1)
+        committed = [each for each in self._earlier if each.index <= last and self._is_committed(each)]
+        if not committed:
+            return None
+        if self._note.keys:
+            return committed[0]
+        # An equal call may be a loop's next round. But no program skips ahead of a run that has not ended.
+        if not self._has_run_ahead(committed[-1].index):
+            raise ResumeError(
+                f"the program was started again, and its write to {folder.name} may be one that has already "
+                "replaced its own input, or a new one. Nothing was written. Give each such write a key, as "
+                'in dl.once(f"clean {day}", lambda: rows.write_parquet(...)), or a folder of its own'
+            )
+        found = next(filter(self._has_same_plan, committed), committed[0])
+        if any(index >= found.index for index in history.read_early & read):
+            history.misread_folder = folder.name
+        return found
+
+    def same(self) -> _Earlier | None:
+        """An equal write whose files are there, or were replaced by rows that were made from them."""
+        writers = [index for index in self._present if index is not None]
+        for each in filter(self._has_same_inputs, filter(self._has_same_plan, self._earlier)):
+            if self._holds(each):
+                return each
+            if any(index > each.index and self._history.stems_from(index, each.index) for index in writers):
+                return each
+        return None
+
+    def make(self, overwrite: bool) -> None:
+        log, note, index, began = self._log, self._note, self._log.new_index(), time.time()
+        # What an earlier attempt of the call has left there is no reason to refuse it.
+        is_own = bool(self._earlier) and all(at is not None and log.is_unclaimed(at) for at in self._present)
+        log.note(index, note)
+        self._history.add(index, note)
+        _write(log.session, self._plan, self._folder, index, overwrite or is_own)
+        log.last_write[note.folder] = index
+        steps = [settings_of(each) for each in nodes_of([self._plan]) if not isinstance(each, Scan)]
+        read = side_files.digests_of(side_files.named_by(parts_of(steps).texts), began)
+        log.note(index, replace(note, finished=True, side_files=read))
+
+    def _has_same_plan(self, earlier: _Earlier) -> bool:
+        old, new = earlier.note, self._note
+        if not old.listed:  # Release 0.3.0 kept no queries, so their times have not been put back.
+            return old.digest == new.digest and times_follow(old, new, may_be_rounded=True)
+        return (old.digest, old.readings, old.partition_by) == (new.digest, new.readings, new.partition_by)
+
+    def _has_same_inputs(self, earlier: _Earlier) -> bool:
+        old, new = earlier.note, self._note
+        if self._has_run_ahead(earlier.index):  # It needs these files, and may be on another machine's copy.
+            return old.listed in (new.listed, "")
+        is_listed_alike = (old.listed, old.versions) == (new.listed, new.versions)
+        return is_listed_alike and not side_files.changes(old.side_files)
+
+    def _has_run_ahead(self, index: int) -> bool:
+        """Whether the program is on its way back to a run that began after that call, and has not ended."""
+        return any(run > index for run in self._log.runs_ahead())
+
+    def _is_committed(self, earlier: _Earlier) -> bool:
+        return earlier.note.finished or self._holds(earlier)
+
+    def _holds(self, earlier: _Earlier) -> bool:
+        tag = tag_of(self._log.session, earlier.index)
+        return earlier.index in self._present and self._folder.holds_finished(tag, earlier.note.since_attempt)
+
+
+def _write(session: Session, plan: Plan, folder: publish.Folder, index: int, overwrite: bool) -> None:
+    tag = tag_of(session, index)
+    run_query(session, pin(plan), lambda query: publish.write_parquet(query, folder, tag, overwrite))

@@ -1,0 +1,1 @@
+"""What a submitted program keeps for its later attempts. docs/reruns.md has the rules."""

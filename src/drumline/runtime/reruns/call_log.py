@@ -1,0 +1,125 @@
+"""The log by which a submitted program's later attempts recognise the calls of earlier ones."""
+
+import contextlib
+import os
+import secrets
+import threading
+from collections.abc import Iterator
+from contextvars import ContextVar
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall
+from drumline.protocol.types import Caller
+from drumline.runtime.context import in_worker
+from drumline.runtime.session import Session
+
+T = TypeVar("T")
+
+MAX_CONTENT_BYTES = 768 << 10  # Of what a note carries. It must fit in one record of the controller.
+_FIRST_WORKER_INDEX = 2**32
+_logs: dict[tuple[bytes, Caller], "CallLog"] = {}  # One attempt may open several sessions.
+_lock = threading.Lock()
+
+# Of the `once` calls that are under way, outermost first. Only calls under equal keys can be the same.
+current_keys: ContextVar[tuple[str, ...]] = ContextVar("keys", default=())
+
+
+class AnyNote(Struct, frozen=True):
+    """The fields that notes of several kinds have, or that matter without knowing their kind."""
+
+    keys: tuple[str, ...] = ()
+    folder: str = ""  # That it wrote.
+    attempt: int = 0  # That began its run.
+
+
+class CallLog:
+    """Numbers a job's calls, and gives each call of an earlier attempt to at most one call of this one.
+
+    Only a submitted driver is started again, so only its notes are kept. Use it from the user's threads.
+    """
+
+    def __init__(self, session: Session) -> None:
+        self.session = session
+        self.is_kept = is_submitted() and os.environ["DRUMLINE_JOB"] == session.caller.job
+        self.has_begun_run = False  # This attempt has made a `train` call that no earlier one had.
+        self.last_run: dict[str, int] = {}  # By name, the index of the last that this attempt came to.
+        self.last_write: dict[str, int] = {}  # Likewise, by folder.
+        self.earlier: list[LoggedCall] = []
+        if self.is_kept and session.caller.attempt:
+            logged = session.run(session.leader.call(ListCalls(session.caller)))
+            self.earlier = [call for call in logged if call.index < _FIRST_WORKER_INDEX]
+        self._unclaimed = {call.index: call for call in self.earlier}
+        # A worker cannot count the job's calls, so it takes numbers that no other process has.
+        first = unlogged_index() if in_worker() else 0
+        self.first_index = self._next_index = max((index + 1 for index in self._unclaimed), default=first)
+
+    @property
+    def unclaimed(self) -> list[LoggedCall]:
+        """The earlier attempts' calls that this one has not come to, oldest first."""
+        with _lock:
+            return list(self._unclaimed.values())
+
+    def is_unclaimed(self, index: int) -> bool:
+        return index in self._unclaimed
+
+    def runs_ahead(self) -> list[int]:
+        """The unfinished runs to which the program is on its way back.
+
+        An attempt that begins a run has left that way, and so has each attempt after it.
+        """
+        attempts = {call.index: note.attempt for call, note in self.notes(AnyNote) if call.run}
+        newest = max(attempts.values(), default=0)
+        unfinished = (call.index for call in self.unclaimed if call.state == "open")
+        return [] if self.has_begun_run else [at for at in unfinished if attempts.get(at) == newest]
+
+    def notes(self, kind: type[T]) -> Iterator[tuple[LoggedCall, T]]:
+        """The earlier attempts' notes of one kind, claimed or not."""
+        for call in self.earlier:
+            if call.note:
+                with contextlib.suppress(msgspec.ValidationError):  # It is of another kind.
+                    yield call, msgspec.msgpack.decode(call.note, type=kind)
+
+    def claim(self, index: int) -> bool:
+        """Take an earlier call, unless another thread has."""
+        with _lock:
+            if (call := self._unclaimed.pop(index, None)) and call.name:
+                self.last_run[call.name] = index
+            return call is not None
+
+    def new_index(self) -> int:
+        with _lock:
+            self._next_index += 1
+            return self._next_index - 1
+
+    def note(self, index: int, note: Struct) -> None:
+        """Returns once the note is durable. It replaces any at that index."""
+        request = NoteCall(self.session.caller, index, msgspec.msgpack.encode(note))
+        self.session.run(self.session.leader.call(request))
+
+
+def is_submitted() -> bool:
+    """Whether this process is the program of a job from `drumline submit`."""
+    return "DRUMLINE_JOB" in os.environ and not in_worker()
+
+
+def is_main_thread() -> bool:
+    """Only its calls come in the same order in every attempt."""
+    return threading.current_thread() is threading.main_thread()
+
+
+def unlogged_index() -> int:
+    """A number that no other process of the job has, and that no later attempt looks for."""
+    return _FIRST_WORKER_INDEX + secrets.randbits(60)
+
+
+def call_log_of(session: Session) -> CallLog:
+    with _lock:
+        if (key := (session.key, session.caller)) not in _logs:
+            for other in [other for other, log in _logs.items() if log.session.closed and not log.is_kept]:
+                del _logs[other]
+            _logs[key] = CallLog(session)
+        _logs[key].session = session
+        return _logs[key]

@@ -1,0 +1,106 @@
+"""`once`: a result that is recorded for the job."""
+
+import functools
+import threading
+from collections.abc import Callable
+from typing import TypeVar
+
+from msgspec import Struct
+
+from drumline.errors import Error, PicklingError, ResumeError
+from drumline.runtime.connecting import current_session
+from drumline.runtime.context import in_worker
+from drumline.runtime.reruns.call_log import (
+    MAX_CONTENT_BYTES,
+    AnyNote,
+    CallLog,
+    call_log_of,
+    current_keys,
+    is_submitted,
+)
+from drumline.runtime.serialization import unpack
+from drumline.runtime.tasks.refs import pack_with_refs
+
+T = TypeVar("T")
+
+MAX_KEY_CHARACTERS = 1000
+
+_results: dict[str, bytes] = {}  # Those that this attempt has come to.
+_locks: dict[str, threading.RLock] = {}
+
+
+class OnceNote(Struct, frozen=True, tag="once 1"):
+    key: str
+    result: bytes
+
+
+def once(key: str, fn: Callable[[], T]) -> T:
+    """Return `fn()`, and record it for the job, so that a later call with this key gets it without `fn`.
+
+    The record outlasts a submitted program's machine. If `fn` raises or is cut off, nothing is recorded, and
+    the `train` and `write_parquet` calls that it had made are recognised under this key when it runs again.
+    Raises `PicklingError` if the result cannot be pickled, holds a ref or an actor, or takes over 768 KiB.
+    """
+    if not isinstance(key, str) or not callable(fn):
+        raise TypeError('once takes a string and a function with no arguments, as in once("id", uuid.uuid4)')
+    if len(key) > MAX_KEY_CHARACTERS:
+        raise ValueError(f"the key of once may have {MAX_KEY_CHARACTERS:,} characters, not {len(key):,}")
+    if in_worker():
+        raise Error("once records results of the program itself, so a task, actor or rank cannot call it")
+    log = call_log_of(current_session()) if is_submitted() else None
+    with _locks.setdefault(key, threading.RLock()):
+        if key not in _results:
+            if log and key in _recorded(log):
+                _pass_over_calls(log, key)
+                _results[key] = _recorded(log)[key]
+            else:
+                result = _pickled(key, _call_under(key, fn))
+                if log and log.is_kept:
+                    log.note(log.new_index(), OnceNote(key, result))
+                _results[key] = result
+    copy: T = unpack(memoryview(bytearray(_results[key])))  # Its arrays are then writable.
+    return copy
+
+
+@functools.cache
+def _recorded(log: CallLog) -> dict[str, bytes]:
+    return {note.key: note.result for _, note in log.notes(OnceNote)}
+
+
+@functools.cache
+def _calls_by_key(log: CallLog) -> dict[str, list[tuple[int, str]]]:
+    found: dict[str, list[tuple[int, str]]] = {}
+    for call, note in log.notes(AnyNote):
+        for key in note.keys:
+            found.setdefault(key, []).append((call.index, note.folder))
+    return found
+
+
+def _pass_over_calls(log: CallLog, key: str) -> None:
+    for index, folder in _calls_by_key(log).get(key, ()):
+        if log.last_write.get(folder, -1) >= log.first_index:
+            raise ResumeError(
+                f"the program was started again, and has written {folder} anew, which undid what "
+                f"once({key!r}) had written there. Put all the writes to that folder in calls of once"
+            )
+        log.claim(index)
+
+
+def _call_under(key: str, fn: Callable[[], T]) -> T:
+    outer = current_keys.set((*current_keys.get(), key))
+    try:
+        return fn()
+    finally:
+        current_keys.reset(outer)
+
+
+def _pickled(key: str, result: object) -> bytes:
+    pieces, refs = pack_with_refs(result, what := f"the result of once({key!r})")
+    if refs:
+        raise PicklingError(f"{what} holds a ref or an actor, which end with the program's machine")
+    if (size := sum(map(len, pieces))) > MAX_CONTENT_BYTES:
+        raise PicklingError(
+            f"{what} takes {size:,} bytes, and a job records at most {MAX_CONTENT_BYTES:,}. "
+            "Write it to a file, and return the path"
+        )
+    return b"".join(pieces)

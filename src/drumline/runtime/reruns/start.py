@@ -1,0 +1,45 @@
+"""Runs a submitted program as `python script.py` does, with the same global generators in every attempt."""
+
+import builtins
+import hmac
+import os
+import random
+import sys
+from importlib.machinery import SourceFileLoader
+from types import ModuleType
+
+from drumline.runtime.on_import import on_import
+
+
+def seed_generators() -> None:
+    """Another job gets another seed, and so does the same job number in another cluster."""
+    token, job = os.environ["DRUMLINE_TOKEN"].encode(), os.environ["DRUMLINE_JOB"]
+
+    def seed_of(library: str) -> int:
+        return int.from_bytes(hmac.digest(token, f"{job}/seed of {library}".encode(), "sha256")[:4])
+
+    random.seed(seed_of("random"))
+    on_import("numpy.random", lambda module: module.seed(seed_of("numpy")))
+    on_import("polars", lambda module: module.set_random_seed(seed_of("polars")))
+    on_import("torch", lambda module: module.manual_seed(seed_of("torch")))
+
+
+def run_as_main(script: str) -> None:
+    """Unlike `runpy`, it leaves the program in place as `__main__` for its threads and exit handlers."""
+    main = sys.modules["__main__"] = ModuleType("__main__")
+    loader = SourceFileLoader("__main__", script)
+    vars(main).update(__file__=script, __loader__=loader, __builtins__=builtins)
+    sys.path.insert(0, os.path.dirname(os.path.realpath(script)))
+    try:
+        exec(compile(loader.get_data(script), script, "exec", dont_inherit=True), vars(main))
+    except (Exception, KeyboardInterrupt) as error:
+        own_frames = error.__traceback__ and error.__traceback__.tb_next
+        sys.last_value = error.with_traceback(own_frames)
+        sys.excepthook(type(error), error, own_frames)
+        sys.exit(130 if isinstance(error, KeyboardInterrupt) else 1)
+
+
+if __name__ == "__main__":
+    del sys.argv[0]
+    seed_generators()
+    run_as_main(sys.argv[0])

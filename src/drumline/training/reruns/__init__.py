@@ -1,0 +1,1 @@
+"""Runs and checkpoint names of a submitted program that starts again. docs/reruns.md has the rules."""

@@ -1,0 +1,88 @@
+"""A checkpoint's name gives a program that starts again the run that it gave the first time."""
+
+import functools
+import threading
+from collections import Counter
+
+from msgspec import Struct
+
+from drumline.errors import ResumeError
+from drumline.protocol.control_messages import FindCheckpoint
+from drumline.runtime.reruns.call_log import CallLog, call_log_of, current_keys
+from drumline.runtime.session import Session
+
+MOST_ANSWERS = 1000  # To one question. A program that gets more is following a run of another job.
+
+_Question = tuple[str, int, bool, tuple[str, ...]]
+
+
+class LoadNote(Struct, frozen=True, tag="load 1"):
+    """The answers to one question. Release 0.3.0 kept only the name, and its place among the calls."""
+
+    name: str
+    after: int = -1  # The index of the last run of that name that the program had come to.
+    is_warm_start: bool = False
+    keys: tuple[str, ...] = ()
+    answers: list[tuple[str, int]] = []  # A run's id, or none, and how often in a row it was given.
+
+    @property
+    def question(self) -> _Question:
+        return self.name, self.after, self.is_warm_start, self.keys
+
+
+class Loads:
+    def __init__(self, log: CallLog) -> None:
+        self._log, self._lock = log, threading.Lock()
+        self._noted = {note.question: (call.index, note) for call, note in log.notes(LoadNote)}
+        self._asked: Counter[_Question] = Counter()
+        self._answered_again: dict[str, int] = {}  # By name, the index of an earlier attempt's note.
+
+    def run_of(self, name: str, is_warm_start: bool) -> str:
+        """The id of a run, or an empty string."""
+        log = self._log
+        fresh = LoadNote(name, log.last_run.get(name, -1), is_warm_start, current_keys.get())
+        with self._lock:
+            index, note = self._noted.get(fresh.question) or (log.new_index(), fresh)
+            self._asked[fresh.question] += 1
+            if index < log.first_index:
+                self._answered_again[name] = index
+            left = self._asked[fresh.question]
+            for run, times in note.answers:
+                if (left := left - times) <= 0:
+                    return run
+            # Releases 0.1.0 and 0.2.0 kept no notes, and 0.3.0 did not say what asked.
+            since = min(
+                [index, *(at for at, old in self._noted.values() if old.name == name and not old.answers)]
+            )
+            ahead = [call.run for call in log.unclaimed if call.run and (call.index > since or not call.note)]
+            saved = log.session.run(log.session.leader.call(FindCheckpoint(name, ahead, is_warm_start)))
+            run = saved.artifact.owner if saved else ""
+            if note.answers and note.answers[-1][0] == run:
+                note.answers[-1] = run, note.answers[-1][1] + 1
+            elif len(note.answers) < MOST_ANSWERS:
+                note.answers.append((run, 1))
+            self._noted[fresh.question] = index, note
+            log.note(index, note)
+            return run
+
+    def check_new_run(self, name: str | None) -> None:
+        """Refuse a run that may have been meant to start from one that the name has just passed over."""
+        since = self._answered_again.get(name or "")
+        passed = (call for call in self._log.unclaimed if (call.name, call.state) == (name, "finished"))
+        if since is not None and any(call.index > since for call in passed):
+            raise ResumeError(
+                f"the program was started again, and {name!r} gave it the checkpoint that it had given at "
+                "first. A run of that name has finished since, and this call to train is another, so it may "
+                "be that run's next round or its replacement. Put each round in a call of dl.once"
+            )
+
+
+@functools.cache
+def loads_of(log: CallLog) -> Loads:
+    return Loads(log)
+
+
+def settled_name(session: Session, name: str, is_warm_start: bool) -> str:
+    """What to look up for a name: in a submitted program, the id of the run that answers it, if any does."""
+    log = call_log_of(session)
+    return loads_of(log).run_of(name, is_warm_start) if log.is_kept else name

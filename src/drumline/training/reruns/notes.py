@@ -1,0 +1,72 @@
+"""What a job records of a `train` call, and how two such records compare."""
+
+from msgspec import Struct
+
+from drumline.data.block_stream import Plan
+from drumline.data.reruns.clock_readings import Interval, Reading
+from drumline.data.reruns.description import describe, digest_of, input_digests, parts_of, request_form
+from drumline.runtime.reruns.call_log import CallLog, current_keys, is_main_thread
+from drumline.training.driver.run_state import TrainSpec
+
+
+class OldPlanNote(Struct, frozen=True):
+    """Release 0.3.0 kept the settings that hold a time here, and no queries."""
+
+    settings: dict[int, bytes] = {}
+
+
+class TrainNote(Struct, frozen=True, tag="train 1"):
+    """Stored by the controller while the job runs. Release 0.3.0 had the fields up to `files`."""
+
+    digest: str  # Of its function, plans and options, apart from the next two.
+    readings: list[Reading]
+    unstable: str
+    interval: Interval
+    on_main_thread: bool
+    kept: OldPlanNote = OldPlanNote()
+    files: dict[str, str] = {}  # Once the run has ended, a digest of each file that its function opened.
+    named_files: dict[str, str] = {}  # Likewise, of the others that its function names.
+    ended_at: float = 0
+    keys: tuple[str, ...] = ()
+    attempt: int = 0
+    code: str = ""  # A digest of the user's code in its function, without the values.
+    values: dict[str, str] = {}  # A digest of each of those, by a name for messages.
+    data: str = ""  # A digest of its plans, their files and its options.
+    versions: str = ""  # Of those files.
+    start: str = ""  # The run that `init_from` gave it.
+    first_steps: bytes = b""  # Their summaries.
+    replaces: int | None = None  # The run that had its name, until a value was shown to matter.
+
+    def has_values_of(self, other: "TrainNote") -> bool:
+        return (self.digest, self.readings, self.unstable) == (other.digest, other.readings, other.unstable)
+
+    def has_data_of(self, old: "TrainNote") -> bool:
+        """A run that has saved a checkpoint can do without the one that it started from."""
+        return self.data == old.data and self.start in (old.start, "")
+
+    def changes_since(self, old: "TrainNote") -> str:
+        names = [name for name, digest in self.values.items() if old.values.get(name) != digest]
+        return ", ".join(names) or "a value that its function uses"
+
+
+def note_of(log: CallLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) -> tuple[TrainNote, set[str]]:
+    """With the strings in the function. The plans' files must be fixed."""
+    forms = {name: request_form(plan) for name, plan in plans.items()}
+    options = [spec.workers, str(spec.seed), spec.shuffle, *([spec.init_from] if spec.init_from else [])]
+    call, parts = describe([fn, forms, *options]), parts_of(fn)
+    listed, versions = input_digests(plans.values())
+    note = TrainNote(
+        call.digest,
+        call.readings,
+        call.unstable,
+        call.interval,
+        is_main_thread(),
+        keys=current_keys.get(),
+        attempt=log.session.caller.attempt,
+        code=parts.code,
+        values=parts.values,
+        data=digest_of([forms, options, listed]),
+        start=getattr(spec.initial, "run", ""),
+        versions=versions,
+    )
+    return note, parts.texts
