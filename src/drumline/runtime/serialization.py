@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import importlib
 import inspect
 import io
 import pickle
@@ -9,7 +10,7 @@ import struct
 import sys
 from collections import ChainMap
 from collections.abc import Callable, Iterable
-from types import CodeType
+from types import CodeType, ModuleType
 from typing import Any
 
 import cloudpickle
@@ -52,7 +53,17 @@ def _fill_cache(cached: Any, state: dict[str, Any]) -> None:
     vars(cached).update(state, cache_parameters=cached.cache_parameters)
 
 
-class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
+class ModulePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Names a module that has a class of its own, as `torch.backends.cudnn` has, like any other module."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        cls = type(obj)
+        if issubclass(cls, ModuleType) and cls is not ModuleType and (name := obj.__name__) in sys.modules:
+            return importlib.import_module, (name,)
+        return cloudpickle.Pickler.reducer_override(self, obj)
+
+
+class _CodePickler(ModulePickler):
     """Keeps the file names of functions, which cloudpickle drops and tracebacks need."""
 
     dispatch_table = ChainMap(
@@ -79,7 +90,7 @@ def _culprit(function: object) -> str:
         used = inspect.getclosurevars(function)  # type: ignore[arg-type]
         for name, value in {**used.globals, **used.nonlocals}.items():
             try:
-                cloudpickle.dumps(value)
+                _CodePickler(io.BytesIO()).dump(value)
             except Exception:
                 return f", in the variable {name!r}"
     return ""

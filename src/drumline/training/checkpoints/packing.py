@@ -8,10 +8,10 @@ from collections import OrderedDict
 from collections.abc import Mapping
 from typing import Any
 
-import cloudpickle
 import numpy as np
 
 from drumline.pickled import StoredUnpickler, rebuild_tensor
+from drumline.runtime.serialization import ModulePickler
 from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints import set_layouts
 from drumline.training.checkpoints.format import Packed
@@ -23,7 +23,7 @@ _CONTAINERS = frozenset({dict, list, tuple, OrderedDict})
 MOST_LEVELS, MOST_IN_LEVEL, MOST_IN_SEQUENCE = 8, 10_000, 512
 
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+class _Pickler(ModulePickler):
     def reducer_override(self, obj: Any) -> Any:
         # PyTorch's own pickles hold memory addresses, so equal models would never be stored once.
         torch = sys.modules.get("torch")

@@ -5,7 +5,6 @@ that same object there. If it had put another in its place (`state["best"] = w.c
 takes the place instead: overwriting could damage whatever the first one is still used for.
 """
 
-import random
 import sys
 from collections import deque
 from collections.abc import Hashable, Mapping
@@ -15,7 +14,8 @@ from typing import Any
 import numpy as np
 
 from drumline.training.checkpoints import set_layouts
-from drumline.training.member.carried.kinds import PLAIN, are_plain, kind_of, put_back
+from drumline.training.member.carried import random_states
+from drumline.training.member.carried.kinds import PLAIN, are_plain, extras, kind_of, put_back
 
 Anchors = dict[Hashable, tuple[object, "Anchors"]]  # By key: the object that was there, and its own.
 Kept = dict[Hashable, "Kept"]  # The keys that still hold their anchor.
@@ -66,16 +66,14 @@ def overwrite(target: Any, saved: Any, kept: Kept) -> None:
             target[...] = saved
     elif is_torch(target, "Tensor"):
         target.detach().copy_(saved.detach())
-    elif isinstance(target, np.random.Generator):
-        target.bit_generator.state = saved.bit_generator.state
-    elif isinstance(target, np.random.RandomState) or is_torch(target, "Generator"):
-        target.set_state(saved.get_state())
-    elif isinstance(target, random.Random):
-        target.setstate(saved.getstate())
+    elif kind_of(target) == "generator":
+        random_states.set_state(target, random_states.state_of(saved))
     elif isinstance(target, set):
         set_layouts.refill(target, list(saved), set_layouts.layout_of(saved))
     else:
         _overwrite_container(target, saved, kept)
+        if found := extras(saved):  # The methods of a subclass may have changed them.
+            put_back(target, "attributes", extras(target) | found)
 
 
 def _overwrite_container(target: Any, saved: Any, kept: Kept) -> None:

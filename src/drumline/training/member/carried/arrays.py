@@ -1,5 +1,6 @@
 """NumPy arrays and PyTorch tensors, handled alike."""
 
+import importlib
 import math
 import sys
 from collections.abc import Hashable, Iterator
@@ -9,8 +10,7 @@ import numpy as np
 
 from drumline.training.checkpoints.packing import pack
 from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, kind_of
-
-Path = tuple[Hashable, ...]
+from drumline.training.member.carried.walk import Path as Path
 
 
 def arrays_in(obj: Any, path: Path = ()) -> Iterator[tuple[Path, Any]]:
@@ -114,6 +114,25 @@ def autograd_of(array: Any) -> tuple[str, bool, Any] | None:
         return "result", True, None
     role = "parameter" if isinstance(array, sys.modules["torch"].nn.Parameter) else "leaf"
     return role, array.requires_grad, array.grad
+
+
+def hooks_of(array: Any) -> int:
+    """Changes when a hook on a tensor's gradient is added or removed. PyTorch pickles none."""
+    if isinstance(array, np.ndarray) or not (array._backward_hooks or array._post_accumulate_grad_hooks):
+        return 0
+    hooks = {**(array._backward_hooks or {}), **(array._post_accumulate_grad_hooks or {})}
+    functions = {key: getattr(hook, "func", hook) for key, hook in hooks.items()}
+    modules = {key: str(getattr(function, "__module__", "")) for key, function in functions.items()}
+    return sum(key + 1 for key, module in modules.items() if not module.startswith("drumline."))
+
+
+def next_hook_id(at_least: int = 0) -> int:
+    """PyTorch keys all hooks by one counter. If it fell behind, a new hook would replace a restored one."""
+    if not (at_least or "torch" in sys.modules):
+        return 0
+    handles = importlib.import_module("torch.utils.hooks").RemovableHandle
+    handles.next_id = max(handles.next_id, at_least)
+    return int(handles.next_id)
 
 
 def with_autograd(array: Any, autograd: tuple[str, bool, Any] | None) -> Any:

@@ -1,22 +1,37 @@
 """The objects that set-up code made, which every generation makes again, and how they have changed since."""
 
+import contextlib
+import inspect
+import io
 import operator
+import sys
 import warnings
-from collections import deque
 from collections.abc import Collection, Hashable, Mapping
 from dataclasses import dataclass, field
-from types import GeneratorType
+from types import FunctionType, GeneratorType
 from typing import Any
 
 import numpy as np
 import polars as pl
 
+from drumline.runtime.ownership import is_users
+from drumline.runtime.serialization import ModulePickler
 from drumline.training.checkpoints.packing import pack
-from drumline.training.checkpoints.set_layouts import Layout, is_hashed_by_address, layout_of
-from drumline.training.member.carried import arrays
-from drumline.training.member.carried.arrays import Path
-from drumline.training.member.carried.frames import read_variables
-from drumline.training.member.carried.kinds import PLAIN, Kind, are_plain, behind, contents, kind_of
+from drumline.training.checkpoints.set_layouts import Layout, layout_of
+from drumline.training.member.carried import arrays, random_states
+from drumline.training.member.carried.bytecode import imported_names
+from drumline.training.member.carried.exempt import is_exempt, read_position, runs_elsewhere
+from drumline.training.member.carried.kinds import (
+    CACHE,
+    CONTAINERS,
+    Globals,
+    Kind,
+    extras,
+    has_extras,
+    kind_of,
+    native_base,
+)
+from drumline.training.member.carried.walk import Path, is_unordered, walk
 
 # Arrays are copied so that single elements can be told apart. Past these sizes there is only a digest.
 COPIED_ARRAY_BYTES, COPIED_BYTES = 8 * 2**20, 64 * 2**20
@@ -33,7 +48,10 @@ class SeenObject:
     path: Path  # From a variable or a tracked name. It names the same object in every generation.
     held: dict[Any, Any]
     edges: dict[Hashable, Any] = field(default_factory=dict)
-    digest: Hashable = None
+    cls: Any = None
+    extras: dict[str, Any] | None = None  # None if its class allows none.
+    digest: Hashable = None  # Of a whole object or an array. Else, what `progress_of` said.
+    hooks: int = 0  # Of a tensor.
     copy: Any = None  # Of a small array, or of a Polars table.
     layout: Layout | None = None  # Of a set.
     is_unordered: bool = False  # Whether it is a set whose members have other places in another process.
@@ -45,38 +63,66 @@ class Baseline:
     def __init__(self) -> None:
         self.nodes: dict[int, SeenObject] = {}
         self.roots: dict[str, Any] = {}
+        self.self_saving: set[Hashable] = set()  # Tracked names with a `state_dict` that the user wrote.
+        self._imported: dict[str, None] = {}  # The modules that functions import in their bodies.
+        self.hook_id = 0
         self._bytes_left = COPIED_BYTES
+        self._digest: Hashable = None  # Of the object that was last classified.
 
     def add(self, roots: Mapping[str, Any], saved_anyway: Collection[Hashable] = ()) -> None:
         """Note what the roots lead to. Arrays whose memory is `saved_anyway` need no digest."""
         self.roots.update(roots)
-        queue: deque[tuple[Path, Any]] = deque(((name,), obj) for name, obj in roots.items())
-        while queue:
-            path, obj = queue.popleft()
-            if id(obj) in self.nodes or (kind := kind_of(obj)) == "value":
-                continue
-            if isinstance(obj, dict | list | set | tuple) and len(obj) > MOST_ENTRIES:
-                kind = "whole"
-            node = self.nodes[id(obj)] = SeenObject(obj, kind, path, contents(obj, kind))
+        self.hook_id = arrays.next_hook_id()
+        self.self_saving |= {name for name, obj in roots.items() if "." not in name and _saves_itself(obj)}
+        for path, obj, kind, held, edges in walk(roots, self._classify):
+            cls: Any = type(obj)
+            node = self.nodes[id(obj)] = SeenObject(obj, kind, path, held, edges, cls)
+            node.extras = extras(obj) if has_extras(cls) else None
             if isinstance(obj, set | frozenset) and kind != "whole":
-                node.layout, node.is_unordered = layout_of(obj), any(map(is_hashed_by_address, obj))
-            if not (node.is_unordered or are_plain(node.held.values())):
-                node.edges = {
-                    key if type(key) in PLAIN else ("<entry>", index): child
-                    for index, (key, child) in enumerate(node.held.items())
-                    if type(child) not in PLAIN
-                }
-            node.edges |= behind(obj, kind)
-            if kind == "array" and not (arrays.memory_of(obj) in saved_anyway or arrays.is_read_only(obj)):
-                node.digest = arrays.digest_of(obj)
-                if arrays.is_dense(obj) and obj.nbytes <= min(COPIED_ARRAY_BYTES, self._bytes_left):
-                    node.copy = arrays.copy_of(obj)
-                    self._bytes_left -= obj.nbytes
+                node.layout, node.is_unordered = layout_of(obj), is_unordered(obj)
+            if kind == "array":
+                self._note_array(node, saved_anyway)
+            elif kind == "generator":
+                edges["<part>"] = random_states.part_of(obj)
+            elif cls is Globals:
+                self._imported |= dict.fromkeys(imported_names(obj.code))
+                edges |= {f"<import {module.__name__}>": module for module in _own(imported_names(obj.code))}
             elif isinstance(obj, pl.DataFrame | pl.Series):
                 node.copy = obj.clone()  # It shares the memory until either changes.
-            elif kind == "whole":
-                node.digest = pickle_digest(obj) or progress_of(obj)
-            queue.extend(((*path, key), child) for key, child in node.edges.items())
+            elif kind == "whole" and self._digest:
+                node.digest = self._digest
+                edges |= {("<code>", index): code for index, code in enumerate(_users_code_in(obj))}
+            elif kind not in CONTAINERS:
+                node.digest = progress_of(obj)
+
+    def _classify(self, path: Path, obj: Any) -> Kind:
+        """Pickle what is large, and look into what cannot be pickled, if all of it lies in attributes."""
+        if id(obj) in self.nodes:
+            return "value"
+        cls: Any = type(obj)
+        kind, self._digest = kind_of(obj), None
+        if issubclass(cls, random_states.PARTS):
+            return "generator"
+        is_large = issubclass(cls, dict | list | set | tuple) and native_base(cls).__len__(obj) > MOST_ENTRIES
+        if not (is_large or kind == "whole") or issubclass(cls, pl.DataFrame | pl.Series):
+            return kind
+        self._digest = pickle_digest(obj)
+        if self._digest or is_exempt(obj) or path[0] in self.self_saving:
+            return "whole"
+        return "attributes" if native_base(cls) is object and not runs_elsewhere(obj) else kind
+
+    def _note_array(self, node: SeenObject, saved_anyway: Collection[Hashable]) -> None:
+        array = node.obj
+        node.hooks = arrays.hooks_of(array)
+        if not (arrays.memory_of(array) in saved_anyway or arrays.is_read_only(array)):
+            node.digest = arrays.digest_of(array)
+            if arrays.is_dense(array) and array.nbytes <= min(COPIED_ARRAY_BYTES, self._bytes_left):
+                node.copy = arrays.copy_of(array)
+                self._bytes_left -= array.nbytes
+
+    def late_modules(self) -> list[Any]:
+        """The user's modules that were first imported inside the loop."""
+        return [module for module in _own(self._imported) if id(module) not in self.nodes]
 
     def is_view(self, array: Any) -> bool:
         """Say whether restoring another of the baseline's arrays restores this one."""
@@ -113,15 +159,41 @@ def is_same_table(now: Any, then: Any) -> bool:
     return bool(now.schema == then.schema and now.equals(then))
 
 
-def is_hash(obj: object) -> bool:
-    return all(hasattr(type(obj), name) for name in ("update", "hexdigest", "digest_size"))
-
-
-def progress_of(obj: Any) -> str | None:
-    """Text that changes as a hash or a generator advances, unless only what that iterates over does."""
-    if is_hash(obj):
+def progress_of(obj: Any) -> Hashable:
+    """What changes as an object that cannot be saved is used, or None if nothing shows."""
+    cls = type(obj)
+    if cls is GeneratorType:
+        return inspect.getgeneratorstate(obj)
+    if cls is CACHE:  # One with no limit is saved as a dict.
+        info = obj.cache_info()
+        return None if info.maxsize is None or kind_of(obj) == "fixed" else info.misses
+    if cls is memoryview:
+        return "read only" if obj.readonly else None
+    if all(hasattr(cls, name) for name in ("update", "hexdigest", "digest_size")):
         return str(obj.hexdigest() if obj.digest_size else obj.hexdigest(16))
-    if not isinstance(obj, GeneratorType) or obj.gi_frame is None:
-        return None
-    variables = read_variables(obj.gi_frame).values()
-    return repr([obj.gi_frame.f_lasti, [each if type(each) in PLAIN else id(each) for each in variables]])
+    return read_position(obj)
+
+
+def _own(modules: Collection[str]) -> list[Any]:
+    return [sys.modules[name] for name in modules if sys.modules.get(name) and is_users(name)]
+
+
+def _saves_itself(obj: object) -> bool:
+    method = getattr(type(obj), "state_dict", None)
+    return isinstance(method, FunctionType) and is_users(method.__module__)
+
+
+def _users_code_in(obj: object) -> list[Any]:
+    """A pickle only names the functions and classes in it, whose globals and attributes are state too."""
+    found = []
+
+    class Finder(ModulePickler):
+        def reducer_override(self, each: Any) -> Any:
+            if not isinstance(each, FunctionType | type) or not is_users(each.__module__):
+                return super().reducer_override(each)
+            found.append(each)
+            return type, (None,)
+
+    with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+        Finder(io.BytesIO(), protocol=5, buffer_callback=lambda _: None).dump(obj)
+    return found

@@ -1,10 +1,9 @@
 """What a function's bytecode says about a place where it waits: its live variables, and its loops."""
 
 import dis
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from functools import cache, lru_cache
-from itertools import pairwise
 from types import CodeType
 
 _NO_FALL_THROUGH = frozenset(
@@ -12,6 +11,11 @@ _NO_FALL_THROUGH = frozenset(
     | {"RAISE_VARARGS", "RERAISE", "RETURN_CONST", "RETURN_VALUE"}
 )
 _JUMPS = frozenset(dis.hasjrel)
+# These add to the container that lies as far down the value stack as their argument says.
+_ADDS = frozenset({"LIST_APPEND", "LIST_EXTEND", "SET_ADD", "SET_UPDATE", "MAP_ADD", "DICT_UPDATE"})
+# A `for` statement begins each round by assigning the item.
+_ASSIGNS = ("STORE_", "UNPACK_", "LOAD_FAST", "LOAD_DEREF", "LOAD_GLOBAL", "LOAD_NAME", "POP_TOP")
+_WRITES = frozenset({"STORE_FAST", "STORE_FAST_STORE_FAST"})
 _READS_ANY_VARIABLE = frozenset({"eval", "exec", "locals"})
 
 
@@ -24,7 +28,7 @@ class Site:
     loops: frozenset[int]  # The offsets of the `for` loops around it, apart from its own.
     own_loop: int | None  # Set if it is the head of a `for` loop.
     takes_one_item: bool  # True of `for`, `yield from` and `next`, but not of `list` or `sum`.
-    in_comprehension: bool
+    in_comprehension: bool  # Or in any other loop that is not known to be a plain `for`.
 
 
 @lru_cache(maxsize=16)
@@ -39,7 +43,7 @@ def site_at(code: CodeType, offset: int) -> Site:
     index = bisect_right([each.offset for each in instructions], offset) - 1
     here = instructions[index]
     loops = {
-        each.offset: _is_comprehension(instructions[max(at - 4, 0) : at])
+        each.offset: not _is_plain_for(instructions[at:])
         for at, each in enumerate(instructions)
         if each.opname == "FOR_ITER" and each.offset <= here.offset < each.argval
     }
@@ -62,13 +66,40 @@ def global_names(code: CodeType) -> tuple[str, ...]:
     return tuple(dict.fromkeys(names + nested))
 
 
-def _is_comprehension(before: list[dis.Instruction]) -> bool:
-    """Its result is built just before its loop, and lies on the value stack."""
-    return any(
-        built.opname in ("BUILD_LIST", "BUILD_MAP", "BUILD_SET")
-        and (then.opname == "SWAP" or then.argval == ".0")
-        for built, then in pairwise(before)
-    )
+@cache
+def imported_names(code: CodeType) -> tuple[str, ...]:
+    """The modules that the code, or code nested in it, imports."""
+    names = [each.argval for each in _instructions(code) if each.opname == "IMPORT_NAME"]
+    nested = [name for each in code.co_consts if isinstance(each, CodeType) for name in imported_names(each)]
+    return tuple(dict.fromkeys(names + nested))
+
+
+def _is_plain_for(instructions: list[dis.Instruction]) -> bool:
+    """Say whether the loop that begins them keeps nothing on the value stack from one round to the next.
+
+    It must assign its item, never reach below its iterator, and leave the stack as it found it.
+    """
+    head = instructions[0]
+    body = [each for each in instructions[1:] if each.offset < head.argval and each.opname != "EXTENDED_ARG"]
+    if not body[0].opname.startswith(_ASSIGNS):
+        return False
+    heights = {head.offset: 0, body[0].offset: 1}  # Above the iterator, on the paths with no exception.
+    offsets = [head.offset, *(each.offset for each in body), head.argval]
+    for each, after in zip(body, offsets[2:], strict=True):
+        if (height := heights.get(each.offset)) is None:
+            continue
+        left = height + dis.stack_effect(each.opcode, each.arg, jump=False)
+        if each.opname in _ADDS and (each.arg or 0) > left:
+            return False
+        if each.opcode in _JUMPS:
+            target = offsets[bisect_left(offsets, each.argval)] if each.argval <= head.argval else -1
+            jumped = height + dis.stack_effect(each.opcode, each.arg, jump=True)
+            if target == head.offset and each.argval >= head.offset - 4 and jumped > 0:
+                return False
+            heights.setdefault(target, jumped)
+        if each.opname not in _NO_FALL_THROUGH:
+            heights.setdefault(after, left)
+    return True
 
 
 def _calls_next(call: dis.Instruction, before: list[dis.Instruction]) -> bool:
@@ -110,9 +141,9 @@ def _live_variables(code: CodeType) -> list[frozenset[str]]:
 
 def _reads_and_writes(instruction: dis.Instruction) -> tuple[set[str], set[str]]:
     name = instruction.opname
-    if "_FAST" not in name:
+    if "_FAST" not in name and instruction.opcode not in dis.haslocal:
         return set(), set()
     variables = instruction.argval if isinstance(instruction.argval, tuple) else (instruction.argval,)
     if name == "STORE_FAST_LOAD_FAST":
         return {variables[1]} - {variables[0]}, {variables[0]}
-    return (set(), set(variables)) if name.startswith("STORE") else (set(variables), set())
+    return (set(), set(variables)) if name in _WRITES else (set(variables), set())  # In doubt, it reads.

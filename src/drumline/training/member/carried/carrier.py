@@ -3,7 +3,7 @@
 import weakref
 from collections.abc import Callable, Hashable, Mapping
 from dataclasses import dataclass, field
-from inspect import CO_GENERATOR
+from inspect import CO_GENERATOR, GEN_CREATED, getgeneratorstate
 from types import FrameType, GeneratorType
 from typing import Any
 
@@ -76,6 +76,8 @@ class Carrier:
         self._epoch_calls: list[ActiveCall] = []
         self._saved_labels: list[str] = []
         self.late: dict[str, Any] = {}  # Tracked inside the loop, by calls that a restart may not reach.
+        self._older: set[int] = set()  # The variables' values, as the epoch began.
+        self._remade: weakref.WeakSet[Any] = weakref.WeakSet()  # Generators from above the batch loop.
         self._unwrapped: set[Hashable] = set()  # Call paths that were searched, and have no wrappers.
 
     def enter_epochs(self, source: object, saved_labels: list[str]) -> None:
@@ -95,9 +97,13 @@ class Carrier:
     def begin_epoch(self) -> None:
         self._epoch_calls = frames.calls_below(self.top)
         self._batches = _Loop(lambda: None, [])
+        self._older = set(map(id, self._variables(self._epoch_calls).values()))
+        self._remade.clear()
 
     def enter_batches(self, source: object) -> None:
         self._batches = _Loop(_weakly(source), frames.calls_below(self.top))
+        made = (each for each in self._variables(self._batches.first).values() if id(each) not in self._older)
+        self._remade.update(each for each in made if type(each) is GeneratorType)
 
     def capture(self, tracked: TrackedArrays, in_epoch: bool, is_last: bool = False) -> Capture:
         outer = self._epoch_calls
@@ -113,6 +119,9 @@ class Carrier:
             return Capture(f"the loop reads through {type(other[0]).__name__}(), whose progress is hidden")
 
         def is_the_loops(obj: object) -> bool:
+            is_unused = isinstance(obj, GeneratorType) and getgeneratorstate(obj) == GEN_CREATED
+            if is_unused and in_epoch and obj in self._remade:
+                return True
             sources = [source for loop in (self._epochs, self._batches) if (source := loop.source())]
             return obj in sources or any(obj in frames.wrappers_of(source) for source in sources)
 

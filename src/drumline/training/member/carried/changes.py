@@ -5,45 +5,54 @@ by value. All entries share one memo, so two names for one object stay two names
 """
 
 import contextlib
-import copyreg
 import inspect
 import io
+import itertools
 import pickle
-import sys
 import warnings
-import weakref
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
-from types import FunctionType, GeneratorType
+from types import FunctionType
 from typing import Any
 
-import cloudpickle
 import numpy as np
 
 from drumline.errors import ResumeError
 from drumline.pickled import StoredUnpickler
+from drumline.runtime.serialization import ModulePickler
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member import in_place
-from drumline.training.member.carried import arrays
+from drumline.training.member.carried import arrays, by_value, overlaps, random_states
 from drumline.training.member.carried.baseline import (
     MISSING,
     Baseline,
     SeenObject,
     has_keys_of,
-    is_hash,
     is_same,
     is_same_table,
     pickle_digest,
     progress_of,
 )
-from drumline.training.member.carried.frames import WRAPPERS
-from drumline.training.member.carried.kinds import CONTAINERS, PLAIN, are_plain, contents, kind_of, put_back
+from drumline.training.member.carried.exempt import UNKNOWN, is_exempt, read_position
+from drumline.training.member.carried.kinds import (
+    CACHE,
+    CONTAINERS,
+    PLAIN,
+    are_plain,
+    contents,
+    extras,
+    kind_of,
+    put_back,
+)
+from drumline.training.member.generators import global_generators
 
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
-VARIABLE, SETS = "variable", "<sets>"
+VARIABLE, SETS, EXTRAS, OVERLAPS = "variable", "<sets>", "<extras>", "<overlaps>"
+HOOKS = "<hooks>"
+_EMPTY_IF_FALSE = frozenset({dict, list, set, OrderedDict})
 
 
-class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
+class ChangeWriter(ModulePickler):
     """Serves one snapshot. `streams` and `arrays` hold the result, by the variable that leads to it."""
 
     def __init__(
@@ -66,6 +75,10 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         self._owners: dict[Hashable, Any] = {}
         self._seen: dict[int, tuple[Any, Any]] = {}
         self._sets: dict[int, set_layouts.AnySet] = {}  # Those pickled by value.
+        self._extras: dict[int, tuple[Any, dict[str, Any]]] = {}  # Of others, which their pickles may omit.
+        self._made: dict[Hashable, Any] = {}  # Arrays that are saved by value, by their place in `arrays`.
+        self._named = {id(each): ("function", name) for name, each in by_value.FUNCTIONS.items()}
+        self._named |= {id(each): ("global", name) for name, each in global_generators().items()}
 
     def write(self, variables: Mapping[str, Any]) -> None:
         self._survey()
@@ -73,6 +86,10 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         for node in self._nodes.values():
             if change := self._change_of(node):
                 entries[str(node.path[0])].append((node.path, node.kind, *change))
+            if (node.extras is not None or type(node.obj) is not node.cls) and (
+                change := self._change_of_extras(node, always=bool(change))
+            ):
+                entries[str(node.path[0])].append((node.path, EXTRAS, *change))
         for name, value in variables.items():
             # An unchanged name for a mutable object is saved too: `track` may lead set-up to another.
             is_constant = kind_of(value) in ("value", "link") and id(value) not in self._replaced
@@ -82,8 +99,23 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
                 self._note_owner(value)
         for name, changes in entries.items():
             self._add_stream(name, changes)
+        for module in self._baseline.late_modules():
+            self._add_stream(f"<{module.__name__}>", [((), EXTRAS, module, contents(module, "attributes"))])
+        for number in itertools.count():  # Extras can lead to more objects that have some.
+            if not (found := list(self._extras.values())):
+                break
+            self._extras.clear()
+            self._add_stream(f"{EXTRAS}{number or ''}", [((), EXTRAS, *each) for each in found])
+        if (hook_id := arrays.next_hook_id()) > self._baseline.hook_id:
+            self._add_stream(HOOKS, [((), HOOKS, hook_id)])
         if orders := set_layouts.orders_of(self._sets.values()):
             self._add_stream(SETS, [((), SETS, *order) for order in orders])
+        if placed := overlaps.placements(self._made, self._changing_arrays):
+            self.streams[OVERLAPS] = pickle.dumps(placed)
+
+    def _changing_arrays(self) -> dict[arrays.Path, Any]:
+        nodes = (node for node in self._nodes.values() if node.kind == "array")
+        return {node.path: node.obj for node in nodes if not arrays.is_read_only(node.obj)}
 
     def _add_stream(self, name: str, changes: list[Change]) -> None:
         self._name = name
@@ -102,42 +134,56 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
             return None
         if seen := self._seen.get(id(obj)):
             return seen[1]
+        if named := self._named.get(id(obj)):
+            return named
         kind = kind_of(obj)
         if kind in ("sequence", "link") and isinstance(obj, set | frozenset):
             self._sets[id(obj)] = obj
-        if kind not in ("array", "whole", "fixed") or isinstance(obj, type | FunctionType):
+        if kind in CONTAINERS or type(obj) is FunctionType or isinstance(obj, type):
+            return None
+        if kind == "link" and type(obj) is CACHE:
+            self._obstruct(self._name, "a cached function that the loop made, whose entries")
+            return ("missing",)
+        if found := extras(obj):
+            self._extras[id(obj)] = obj, found
+        elif kind in ("value", "link"):
             return None
         self._seen[id(obj)] = obj, self._array(obj) if kind == "array" else self._stand_in(obj, kind)
         return self._seen[id(obj)][1]
 
     def reducer_override(self, obj: Any) -> Any:
-        if type(obj) is weakref.ref:  # A scheduler holds its optimiser by one.
-            return weakref.ref, (obj(),)
-        if (torch := sys.modules.get("torch")) and isinstance(obj, torch.optim.Optimizer):
-            # Its own pickle leaves out the attributes of a subclass.
-            return copyreg.__newobj__, (type(obj),), vars(obj)  # type: ignore[attr-defined]
-        return super().reducer_override(obj)
+        return by_value.reduce(obj) or super().reducer_override(obj)
 
     def _survey(self) -> None:
         for node in self._nodes.values():
             if node.kind == "array":
                 self._note_owner(node.obj)
-            elif node.kind == "link" and self._has_unnamed_members(node):
+            elif node.kind == "whole" and self._has_changed(node):
                 self._replaced.add(id(node.obj))
-            elif node.kind == "whole":
-                self._name = str(node.path[0])
-                if node.copy is not None:
-                    if not is_same_table(node.obj, node.copy):
-                        self._replaced.add(id(node.obj))
-                elif not isinstance(node.digest, tuple):
-                    has_moved = not node.digest or progress_of(node.obj) != node.digest
-                    self._leave_out(node.obj, has_moved)
-                elif pickle_digest(node.obj) != node.digest:
+            elif node.kind == "link":
+                if self._has_unnamed_members(node):
                     self._replaced.add(id(node.obj))
+                elif node.cls is CACHE and progress_of(node.obj) != node.digest:
+                    self._obstruct(node.path[0], "an lru_cache with a maxsize, whose entries")
         links = [node for node in self._nodes.values() if node.kind == "link"] if self._replaced else []
         for node in reversed(links):
             if not self._replaced.isdisjoint(map(id, node.held.values())):
                 self._replaced.add(id(node.obj))
+
+    def _has_changed(self, node: SeenObject) -> bool:
+        """Say whether to save a whole object by value. One that cannot be must provably be as it was."""
+        obj = node.obj
+        if node.copy is not None:
+            return not is_same_table(obj, node.copy)
+        if isinstance(node.digest, tuple):
+            return not self._baseline.is_view(obj) and pickle_digest(obj) != node.digest
+        progress = progress_of(obj)
+        if progress == inspect.GEN_CLOSED:
+            return progress != node.digest
+        # A generator that is under way may come back to where it was, with other things behind it.
+        if progress != node.digest or progress in (None, inspect.GEN_SUSPENDED, inspect.GEN_RUNNING):
+            self._leave_out(node.path[0], obj)
+        return False
 
     def _has_unnamed_members(self, node: SeenObject) -> bool:
         """No path leads to such a member of a set, so it is saved whether or not it has changed."""
@@ -155,29 +201,49 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         if node.kind == "array":
             return self._array_change(node)
         if node.kind == "generator":
-            return (pickle.dumps(obj),)
+            return None, pickle.dumps(random_states.state_of(obj))
+        if node.kind == "fixed" and node.digest is not None:
+            if (position := read_position(obj)) == UNKNOWN:
+                self._obstruct(node.path[0], "a text file that is read with `next` or `for`, whose position")
+            return None if position == node.digest else (position,)
         if node.kind not in CONTAINERS:
             return None
         layout = node.layout and set_layouts.layout_of(obj)
-        if node.kind != "attributes" and not then and not obj and layout == node.layout:
+        if node.cls in _EMPTY_IF_FALSE and not then and not obj and layout == node.layout:
             return None
         now = contents(obj, node.kind)
         is_unchanged = is_same(now, then) and layout == node.layout and not self._has_unnamed_members(node)
         if is_unchanged and not (self._replaced and self._replaced & set(map(id, now.values()))):
             return None
         if node.kind != "sequence" and (node.kind == "attributes" or has_keys_of(now, then)):
-            changed = {
-                key: value
-                for key, value in now.items()
-                if then.get(key, MISSING) is not value or id(value) in self._replaced
-            }
-            return changed, [key for key in then if key not in now]
+            return self._difference(now, then)
         # Plain values need no call of `persistent_id` each.
         is_plain = are_plain(now.values()) and are_plain(now)
         return pickle.dumps(now) if is_plain else now, None, *([layout] if layout else [])
 
+    def _difference(self, now: dict[Any, Any], then: dict[Any, Any]) -> Change:
+        changed = {
+            key: value
+            for key, value in now.items()
+            if then.get(key, MISSING) is not value or id(value) in self._replaced
+        }
+        return changed, [key for key in then if key not in now]
+
+    def _change_of_extras(self, node: SeenObject, always: bool) -> Change | None:
+        """A subclass's are noted `always` with its contents, which tells them from an older release's."""
+        obj, then = node.obj, node.extras or {}
+        cls = type(obj) if type(obj) is not node.cls and node.kind in CONTAINERS else None
+        now = {} if node.extras is None or id(obj) in self._replaced else extras(obj)
+        always = always and node.kind in ("mapping", "sequence") and node.cls is not OrderedDict
+        if not (now or then or cls or always) or id(obj) in self._replaced:
+            return None
+        changed, removed = self._difference(now, then)
+        return (changed, removed, cls) if changed or removed or cls or always else None
+
     def _array_change(self, node: SeenObject) -> Change | None:
         array = node.obj
+        if arrays.hooks_of(array) != node.hooks:
+            self._obstruct(node.path[0], "a tensor whose hooks have changed in the loop, and they")
         if arrays.is_read_only(array) or self._baseline.is_view(array):
             return None
         is_tracked = arrays.memory_of(array) in self._tracked_memory
@@ -193,35 +259,45 @@ class ChangeWriter(cloudpickle.Pickler):  # type: ignore[misc]
         return name, len(self.arrays[name]) - 1
 
     def _array(self, array: Any) -> tuple[Any, ...]:
+        if arrays.hooks_of(array):
+            self._obstruct(self._name, "a tensor with hooks, which")
         self._note_owner(array)
         owner = self._owners.get(arrays.storage_of(array)[0], array)
         if owner is array:
-            return "array", len(self._seen), self._data(array, self._name), arrays.autograd_of(array)
+            place = self._data(array, self._name)
+            self._made[place] = array
+            return "array", len(self._seen), place, arrays.autograd_of(array)
         return "view", len(self._seen), owner, arrays.layout_in(owner, array), arrays.autograd_of(array)
 
     def _stand_in(self, obj: Any, kind: str) -> tuple[Any, ...] | None:
         if (index := self._epoch_index(obj)) is not None:
             return "epoch", index
-        is_drumlines = type(obj).__module__.startswith("drumline.")
-        if type(obj) is weakref.ref and obj() is not None:
+        is_drumlines, is_file = type(obj).__module__.startswith("drumline."), isinstance(obj, io.IOBase)
+        if kind not in ("whole", "fixed") or by_value.reduce(obj):
             return None
-        if not (is_drumlines or (kind == "fixed" and isinstance(obj, io.IOBase))) and pickle_digest(obj):
+        if not (is_drumlines or (kind == "fixed" and is_file)) and pickle_digest(obj):
             return None
+        if is_file and kind == "fixed" and read_position(obj):
+            self._obstruct(self._name, "a file that the loop opened and is reading, whose position")
         # Code above the loop asks for its batches again.
         if not (is_drumlines and isinstance(obj, Iterator)):
-            self._leave_out(obj, has_moved=True)
+            self._leave_out(self._name, obj)
         return ("missing",)
 
-    def _leave_out(self, obj: Any, has_moved: bool) -> None:
-        is_generator = isinstance(obj, GeneratorType)
-        if is_generator and inspect.getgeneratorstate(obj) == inspect.GEN_CREATED:
-            return
-        is_iterator = is_generator or type(obj) in WRAPPERS
-        if not has_moved or (is_iterator and self._is_the_loops(obj)):
-            return
-        self.unsaved[f"{self._name} ({type(obj).__name__})"] = None
-        if is_hash(obj) or (is_iterator and not (is_generator and obj.gi_frame is None)):
-            self.obstacle = f"{self._name} holds a {type(obj).__name__}, whose progress cannot be saved"
+    def _leave_out(self, name: Hashable, obj: Any) -> None:
+        is_iterator, what = hasattr(type(obj), "__next__"), type(obj).__name__
+        if not is_exempt(obj):
+            if is_iterator and self._is_the_loops(obj):
+                return
+            # The user's `state_dict` answers for what cannot be seen, but not for what is seen to move.
+            if progress_of(obj) is None and name in self._baseline.self_saving:
+                return
+            lost = "progress" if is_iterator or progress_of(obj) else "state"
+            self._obstruct(name, f"a {what}, whose {lost}")
+        self.unsaved[f"{name} ({what})"] = None
+
+    def _obstruct(self, name: Hashable, what: str) -> None:
+        self.obstacle = self.obstacle or f"{name} holds {what} cannot be saved"
 
 
 class ChangeReader(StoredUnpickler):
@@ -234,6 +310,9 @@ class ChangeReader(StoredUnpickler):
         data: Mapping[str, list[Any]],
         epoch_at: Callable[[int], object],
     ) -> None:
+        streams = dict(streams)
+        self._placed = pickle.loads(streams.pop(OVERLAPS)) if OVERLAPS in streams else {}
+        self._blocks: dict[int, Any] = {}
         super().__init__(io.BytesIO(b"".join(streams.values())))
         self._baseline, self._entries, self._data, self._epoch_at = baseline, len(streams), data, epoch_at
         self._arrays: dict[int, Any] = {}
@@ -244,28 +323,47 @@ class ChangeReader(StoredUnpickler):
         nodes, roots = self._baseline.nodes, self._baseline.roots
         values = {name: roots[name] for name in variables.keys() & roots.keys()}
         changes: dict[int, list[Any]] = {}
+        changed_extras: dict[int, list[Any]] = {}
         for path, kind, *change in [change for _ in range(self._entries) for change in self.load()]:
             if kind == SETS:
                 set_layouts.arrange(*change)
+            elif kind == EXTRAS and not path:
+                obj, saved = change
+                put_back(obj, "attributes", contents(obj, "attributes") | _without_gaps(saved))
+            elif kind == HOOKS:
+                arrays.next_hook_id(at_least=change[0])
+            elif kind == EXTRAS:
+                changed_extras[id(self._baseline.find(path))] = change
             elif kind == VARIABLE:
                 values[path[0]] = self._merged(change[0], variables.get(path[0], MISSING))
             elif (node := nodes.get(id(self._baseline.find(path)))) and node.kind == kind:
                 changes[id(node.obj)] = change
         # The unchanged go first, since one may be a view of memory that has changed.
         for node in sorted(nodes.values(), key=lambda node: id(node.obj) in changes):
-            self._restore(node, changes.get(id(node.obj)))
+            change, of_extras = changes.get(id(node.obj)), changed_extras.get(id(node.obj))
+            # Up to 0.3.0, a subclass's own methods had to keep its attributes in step with its contents.
+            is_exact = bool(of_extras or not change or node.kind not in ("mapping", "sequence"))
+            self._restore(node, change, is_exact)
+            if is_exact:
+                self._restore_extras(node, *(of_extras or ({}, [], None)))
         return {name: value for name, value in values.items() if value is not MISSING}
 
     def persistent_load(self, pid: Any) -> Any:
         match pid:
             case "path", path if (found := self._baseline.find(pickle.loads(path))) is not MISSING:
                 return found
+            case "function", name:
+                return by_value.FUNCTIONS[name]
+            case "global", name:
+                return global_generators(imports_torch=name == "torch.random")[name]
             case "epoch", index:
                 return self._epoch_at(index)
             case ("array" | "view", number, *_) if number in self._arrays:
                 return self._arrays[number]
             case "array", number, (name, index), autograd:
                 array = self._data[name][index]
+                if placement := self._placed.get((name, index)):
+                    array = overlaps.place(array, placement, self._baseline.find, self._blocks)
             case "view", number, owner, layout, autograd if owner is not MISSING:
                 array = arrays.view_of(owner, layout)
             case _:
@@ -274,11 +372,15 @@ class ChangeReader(StoredUnpickler):
         self._arrays[number] = arrays.with_autograd(array, autograd)
         return self._arrays[number]
 
-    def _restore(self, node: SeenObject, change: list[Any] | None) -> None:
+    def _restore(self, node: SeenObject, change: list[Any] | None, natively: bool) -> None:
         if node.kind == "array":
             self._restore_array(node, *(change or ()))
         elif node.kind == "generator" and change:
-            in_place.overwrite(node.obj, pickle.loads(change[0]), {})
+            saved = pickle.loads(change[-1])  # Up to 0.3.0, it is the generator itself.
+            random_states.set_state(node.obj, random_states.state_of(saved) if change[0] else saved)
+        elif node.kind == "fixed" and read_position(node.obj) is not None:
+            if (position := change[0] if change else node.digest) not in (None, UNKNOWN):
+                node.obj.seek(position)
         elif node.kind in CONTAINERS:
             changed, removed, *layout = change or ({}, [], node.layout)
             changed = pickle.loads(changed) if isinstance(changed, bytes) else changed
@@ -286,9 +388,21 @@ class ChangeReader(StoredUnpickler):
             wanted = {} if removed is None else {k: v for k, v in node.held.items() if k not in removed}
             wanted |= {key: self._merged(value, now.get(key, MISSING)) for key, value in changed.items()}
             if not is_same(now, wanted):
-                put_back(node.obj, node.kind, {k: v for k, v in wanted.items() if v is not MISSING})
+                put_back(node.obj, node.kind, _without_gaps(wanted), natively)
             if node.layout and layout:
                 set_layouts.arrange(node.obj, list(wanted.values()), *layout)
+
+    def _restore_extras(
+        self, node: SeenObject, changed: dict[str, Any], removed: list[str], cls: Any
+    ) -> None:
+        if node.kind in CONTAINERS and type(node.obj) is not (cls or node.cls):
+            object.__setattr__(node.obj, "__class__", cls or node.cls)
+        if node.extras is not None:
+            now = extras(node.obj)
+            wanted = {name: each for name, each in node.extras.items() if name not in removed}
+            wanted |= {name: self._merged(each, now.get(name, MISSING)) for name, each in changed.items()}
+            if not is_same(now, wanted):
+                put_back(node.obj, "attributes", _without_gaps(wanted))
 
     def _restore_array(
         self,
@@ -318,7 +432,7 @@ class ChangeReader(StoredUnpickler):
             held, others = contents(saved, kind), contents(fresh, kind)
             merged = {key: self._merged(held[key], others.get(key, MISSING), depth + 1) for key in held}
             if not is_same(merged, held):
-                put_back(saved, kind, merged)
+                put_back(saved, kind, merged, natively=True)
         return saved
 
     def _merged_function(self, saved: FunctionType, fresh: FunctionType) -> FunctionType:
@@ -330,3 +444,7 @@ class ChangeReader(StoredUnpickler):
                 if theirs.cell_contents is not MISSING:
                     ours.cell_contents = theirs.cell_contents
         return fresh
+
+
+def _without_gaps(held: Mapping[Any, Any]) -> dict[Any, Any]:
+    return {key: value for key, value in held.items() if value is not MISSING}

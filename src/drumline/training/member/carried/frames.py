@@ -6,7 +6,7 @@ import inspect
 import itertools
 import sys
 from collections.abc import Iterator, Mapping
-from types import FrameType, GeneratorType
+from types import FrameType, GeneratorType, WrapperDescriptorType
 from typing import Any, NamedTuple
 
 from drumline.training.member.carried.bytecode import Site, site_at
@@ -67,6 +67,8 @@ def hidden_state(calls: list[ActiveCall], first: list[ActiveCall], outer: list[A
         iterates = callee is None or callee.frame.f_code.co_flags & inspect.CO_GENERATOR
         if call.frame.f_code.co_name == "__next__":
             return f"{_name(call)} is an iterator that may read ahead"
+        if call.site.own_loop is not None and not iterates:
+            return f"{_name(call)} reads through an iterator that calls {_name(callee)}"
         if call.site.in_comprehension or (iterates and not call.site.takes_one_item):
             return f"{_name(call)} collects items in one expression"
         if any((call.frame, loop) not in epoch_loops for loop in call.site.loops):
@@ -76,7 +78,9 @@ def hidden_state(calls: list[ActiveCall], first: list[ActiveCall], outer: list[A
 
 def wrappers_of(source: object) -> list[Iterator[Any]]:
     """The generators and built-in iterators through which `source` is read, innermost first."""
-    candidates = [(each, _wrapped_by(each)) for each in gc.get_objects() if type(each) in _SOUGHT]
+    objects = gc.get_objects()
+    sought = _SOUGHT | {cls for cls in set(map(type, objects)) if _is_foreign_iterator(cls)}
+    candidates = [(each, _wrapped_by(each)) for each in objects if type(each) in sought]
     chain: list[Any] = [source]
     # A running generator does not show what it reads, but it is on the stack.
     chain += [each for each, _ in candidates if _is_running(each) and each is not source]
@@ -95,6 +99,11 @@ def set_count(counter: Any, count: int) -> None:
     if type(counter) is not enumerate or field.value != count_of(counter):
         raise RuntimeError("the count of an enumerate cannot be restored on this build of Python")
     field.value = count
+
+
+def _is_foreign_iterator(cls: type) -> bool:
+    """One of a compiled library, or of a later Python."""
+    return type(inspect.getattr_static(cls, "__next__", None)) is WrapperDescriptorType
 
 
 def _wrapped_by(iterator: object) -> set[int]:

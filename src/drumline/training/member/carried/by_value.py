@@ -1,0 +1,81 @@
+"""Exact pickles of objects that the loop made, where their own would lose something or fail."""
+
+import functools
+import gc
+import inspect
+import sys
+import weakref
+from collections import OrderedDict, deque
+from collections.abc import Callable, Generator
+from types import FunctionType, GeneratorType
+from typing import Any
+
+from drumline.runtime.ownership import is_users
+from drumline.training.member.carried.exempt import is_exempt
+from drumline.training.member.carried.kinds import (
+    CONTAINERS,
+    contents,
+    extras,
+    kind_of,
+    native_base,
+    put_back,
+)
+
+_HOOKS = ("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
+_VIEWS = {
+    type(getattr(cls(), name)()): getattr(cls, name)
+    for cls in (dict, OrderedDict)
+    for name in ("keys", "values", "items")
+}
+
+
+def reduce(obj: Any) -> tuple[Any, ...] | None:
+    """None if the object's own pickle is the one to use."""
+    cls: Any = type(obj)
+    if cls is weakref.ref:  # A scheduler holds its optimiser by one.
+        return None if obj() is None else (weakref.ref, (obj(),))
+    if cls in _VIEWS:
+        return _VIEWS[cls], tuple(gc.get_referents(obj))
+    if cls is GeneratorType:
+        return (_finished, ()) if inspect.getgeneratorstate(obj) == inspect.GEN_CLOSED else None
+    if not _may_lose_state(cls) or (kind := kind_of(obj)) not in CONTAINERS:
+        return None
+    held = contents(obj, kind)
+    if kind == "attributes" and any(map(is_exempt, held.values())):  # Its hooks are there to reopen them.
+        return None
+    limit = obj.maxlen if isinstance(obj, deque) else None
+    return _blank, (cls, limit), (kind, held, extras(obj)), None, None, _fill
+
+
+@functools.cache
+def _may_lose_state(cls: Any) -> bool:
+    native = native_base(cls)
+    if native is not object:  # A subclass of a container is rebuilt through its own methods.
+        return issubclass(native, dict | list | deque | set) and cls not in (native, OrderedDict)
+    hooks = (getattr(cls, name, None) for name in _HOOKS)
+    torch = sys.modules.get("torch")
+    is_optimiser = bool(torch and issubclass(cls, torch.optim.Optimizer))
+    return is_optimiser or any(type(hook) is FunctionType and is_users(hook.__module__) for hook in hooks)
+
+
+def _blank(cls: Any, limit: int | None) -> Any:
+    obj = native_base(cls).__new__(cls)
+    if limit is not None:
+        deque.__init__(obj, (), limit)
+    return obj
+
+
+def _fill(obj: Any, state: tuple[Any, ...]) -> None:
+    kind, held, attributes = state
+    put_back(obj, kind, held, natively=True)
+    if attributes:
+        put_back(obj, "attributes", attributes)
+
+
+def _finished() -> Generator[None, None, None]:
+    (generator := (None for _ in ())).close()
+    return generator
+
+
+# Checkpoints refer to these by their keys, so the code is free to move.
+FUNCTIONS: dict[str, Callable[..., Any]] = {"blank": _blank, "fill": _fill, "finished": _finished}

@@ -1,0 +1,52 @@
+"""Objects that cannot be saved, and need not be: the new process has its own."""
+
+import functools
+import io
+import sys
+from typing import Any
+
+# Each names a class, or a module for all of its classes. Subclasses count too.
+_FILES = """_io io tempfile _csv.writer csv.DictWriter mmap h5py fsspec pyarrow.lib.NativeFile
+    pyarrow.lib._CRecordBatchWriter pyarrow.parquet.core.ParquetWriter"""
+_CONNECTIONS = """_socket ssl http urllib3 requests botocore boto3 sqlite3.Connection
+    torch.distributed.distributed_c10d.ProcessGroup torch._C._distributed_c10d"""
+_LOCKS = """_thread.lock _thread.RLock threading.Condition threading.Semaphore threading.Barrier filelock
+    multiprocessing.synchronize"""
+_LOGGERS = """logging loguru structlog torch.utils.tensorboard tensorboard tensorboardX wandb mlflow comet_ml
+    neptune clearml aim dvclive lightning.fabric.loggers.logger.Logger prometheus_client"""
+_PROGRESS_BARS = "tqdm rich progressbar alive_progress fastprogress"
+# These are as set-up made them whenever a step ends.
+_STATELESS = """_struct.Struct weakref.ReferenceType weakref.ProxyType weakref.CallableProxyType _abc
+    contextlib._GeneratorContextManager contextlib._BaseExitStack concurrent.futures.thread threadpoolctl
+    functools.cached_property torch.jit.ScriptFunction torch.ScriptMethod torch.ConcreteModuleType
+    torch.ParameterDict torch.BufferDict torch.ModuleDict numpy.ufunc"""
+_EXEMPT = frozenset(f"{_FILES} {_CONNECTIONS} {_LOCKS} {_LOGGERS} {_PROGRESS_BARS} {_STATELESS}".split())
+# Their attributes are only a handle on work that goes on elsewhere.
+_RUNNING = frozenset({"threading.Thread", "multiprocessing", "subprocess", "concurrent.futures", "asyncio"})
+UNKNOWN = -1
+
+
+def is_exempt(obj: object) -> bool:
+    return not _EXEMPT.isdisjoint(_names_of(type(obj)))  # type: ignore[arg-type]
+
+
+def runs_elsewhere(obj: object) -> bool:
+    return not _RUNNING.isdisjoint(_names_of(type(obj)))  # type: ignore[arg-type]
+
+
+def read_position(file: Any) -> int | None:
+    """Where the next read begins, in an open file that is only read. Such a file is an iterator too."""
+    if not issubclass(type(file), io.IOBase) or file is sys.stdin:
+        return None
+    try:
+        return int(file.tell()) if file.readable() and not file.writable() and file.seekable() else None
+    except ValueError:  # It is closed.
+        return None
+    except OSError:  # After `next`, a text file does not say.
+        return UNKNOWN
+
+
+@functools.cache
+def _names_of(cls: type) -> frozenset[str]:
+    dotted = (f"{base.__module__}.{base.__name__}".split(".") for base in cls.__mro__)
+    return frozenset(".".join(parts[: end + 1]) for parts in dotted for end in range(len(parts)))

@@ -1,0 +1,92 @@
+"""Arrays that share memory, though neither is known as a view of the other: `from_numpy`, or two slices."""
+
+import sys
+from collections.abc import Callable, Hashable, Mapping
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+
+from drumline.training.member.carried import arrays
+
+# The path of the baseline's array that holds the memory, or the number and size of a new block.
+# Then the array's offset in that, and its strides, in bytes.
+Placement = tuple[arrays.Path | None, int, int, int, tuple[int, ...]]
+
+
+def placements(made: Mapping[Hashable, Any], old: Callable[[], Mapping[Any, Any]]) -> dict[Any, Placement]:
+    """Place those of the arrays that the loop `made` that overlap each other, or an `old` one."""
+    if not any(map(_borrows, made.values())):
+        return {}
+    spans = [(*_span(each), key, each, True) for key, each in made.items() if _is_plain(each)]
+    spans += [(*_span(each), path, each, False) for path, each in old().items() if _is_plain(each)]
+    groups: list[list[Any]] = []
+    end = 0
+    for span in sorted(spans, key=lambda span: span[0]):
+        if span[0] >= end:
+            groups.append([])
+        groups[-1].append(span)
+        end = max(end, span[1])
+    placed = {}
+    for number, group in enumerate(group for group in groups if len(group) > 1):
+        first, last = group[0][0], max(span[1] for span in group)
+        for start, stop, key, array, _ in (span for span in group if span[4]):
+            met = [span for span in group if not span[4] and span[0] < stop and start < span[1]]
+            owner = next((span for span in met if span[0] <= start and stop <= span[1]), None)
+            if not owner and not all(span[4] for span in group):
+                raise ValueError("an array shares only part of its memory with one that set-up made")
+            address, strides = _layout(array)
+            path, origin = (owner[2], owner[0]) if owner else (None, first)
+            placed[key] = path, number, last - first, address - origin, strides
+    return placed
+
+
+def place(data: Any, placement: Placement, find: Callable[[Any], Any], blocks: dict[int, Any]) -> Any:
+    """Return an array like `data` that lies where the saved one lay."""
+    path, number, size, offset, strides = placement
+    if not path and number not in blocks:
+        blocks[number] = np.empty(size, np.uint8)
+    owner = find(path) if path else blocks[number]
+    if not hasattr(owner, "shape"):  # The function has been edited.
+        return data
+    start, stop = _span(owner)
+    described = {"data": (start, False), "shape": (stop - start,), "typestr": "|u1", "version": 3}
+    memory = np.asarray(SimpleNamespace(__array_interface__=described, owner=owner))
+    if isinstance(data, np.ndarray):
+        view: Any = np.ndarray(data.shape, data.dtype, memory, offset, strides)
+        view[...] = data
+        return view
+    step, torch = data.element_size(), sys.modules["torch"]
+    flat = torch.frombuffer(memory, dtype=data.dtype, offset=offset, count=(len(memory) - offset) // step)
+    view = flat.as_strided(data.shape, [stride // step for stride in strides])
+    once = tuple(slice(None if stride else 1) for stride in strides)  # PyTorch writes to no element twice.
+    view[once] = data[once]
+    return view
+
+
+def _is_plain(array: Any) -> bool:
+    if isinstance(array, np.ndarray):
+        return bool(array.nbytes)
+    return bool(arrays.is_dense(array) and array.is_cpu and array.numel() and not array.is_quantized)
+
+
+def _borrows(array: Any) -> bool:
+    if isinstance(array, np.ndarray):
+        return array.base is not None
+    # PyTorch cannot resize memory that it shares with NumPy.
+    return _is_plain(array) and not (arrays.storage_of(array)[1] and array.untyped_storage().resizable())
+
+
+def _layout(array: Any) -> tuple[int, tuple[int, ...]]:
+    if isinstance(array, np.ndarray):
+        return array.ctypes.data, array.strides
+    return array.data_ptr(), tuple(stride * array.element_size() for stride in array.stride())
+
+
+def _span(array: Any) -> tuple[int, int]:
+    if isinstance(array, np.ndarray):
+        return byte_bounds(array)
+    start, strides = _layout(array)
+    reach = sum((size - 1) * stride for size, stride in zip(array.shape, strides, strict=True))
+    return start, start + reach + array.element_size()
