@@ -1,4 +1,4 @@
-"""After a resize, what a generated epoch computes above its batch loop is right, or is refused by name."""
+"""After a resize, what a generated epoch computes above its batch loop is right."""
 
 import os
 import random
@@ -6,7 +6,6 @@ from textwrap import indent
 
 import pytest
 
-import drumline as dl
 from tests.training.test_resizing import stop_once_saved, stopped, train
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -63,11 +62,10 @@ def fit(gang):
 
 
 def program(seed):
-    """Returns the source, and the name of the one value that may be refused, if there is one."""
     rng, above, checks = random.Random(seed), [], []
     values = rng.sample(SIZES, 3) + rng.sample(STATES, 2)
     rng.shuffle(values)
-    if is_mixed := seed % 4 == 3:
+    if seed % 2:
         values.append([f"{a} + {b}" for a, b in zip(rng.choice(SIZES), rng.choice(STATES), strict=True)])
     for index, (value, right) in enumerate(values):
         (store, read), name = rng.choice(PLACES), f"value{index}"
@@ -76,7 +74,7 @@ def program(seed):
     source = PROGRAM.format(
         above=indent("\n".join(above), " " * 8), checks=indent("\n".join(checks), " " * 12)
     )
-    return source, is_mixed and name
+    return source
 
 
 def load(source, name, workers, stop):
@@ -87,16 +85,12 @@ def load(source, name, workers, stop):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_each_value_is_right_or_refused_by_name(seed):
-    (source, mixed), name = program(seed), f"values-{seed}"
+def test_each_value_is_right(seed):
+    source, name = program(seed), f"values-{seed}"
     print(source)
     before, after = random.Random(seed).choice([(2, 3), (2, 1), (1, 2)])
     stopped(load(source, name, before, random.Random(-seed).choice([2, 3, 6, 7])), name, before)
-    try:
-        assert train(load(source, name, after, None), name, after, resume=True).values == [set()] * after
-    except dl.ResumeError as error:
-        if not mixed or mixed not in str(error):
-            raise
+    assert train(load(source, name, after, None), name, after, resume=True).values == [set()] * after
 
 
 def test_an_optimisers_rate_takes_the_new_size_through_two_resizes_in_one_epoch():
