@@ -148,7 +148,7 @@ def test_a_resume_that_enters_no_loop_is_refused_and_keeps_the_model():
     assert dl.load_checkpoint("unlooped").state["weights"][0] == 20
 
 
-def test_an_epochs_first_state_is_handed_over_once_and_then_deleted():
+def test_an_epochs_first_state_is_handed_over_once():
     def fit(gang):
         weights, store = np.zeros(2**17), gang._steps._snapshots._store
         gang.track(weights=weights)
@@ -162,7 +162,6 @@ def test_an_epochs_first_state_is_handed_over_once_and_then_deleted():
     assert train(fit, "once", workers=1, checkpoint_every=7).values[0] == [
         *("start", "step", "step"),
         *("start", "step", "step", "step"),
-        "step",
     ]
 
 

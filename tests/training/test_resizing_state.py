@@ -149,7 +149,7 @@ def test_containers_that_the_epoch_makes_take_the_new_size():
     def fit(gang, stop=None):
         shares = {}
         for epoch in gang.epochs(1):
-            shares.update({rank: 1 / gang.size for rank in range(gang.size)})
+            shares.update(dict.fromkeys(range(gang.size), 1 / gang.size))
             ones, mine = np.ones(2000 * gang.size), list(range(gang.rank, 600, gang.size))
             for _ in epoch.batches(10):
                 stop_once_saved(gang, "containers", stop)

@@ -59,7 +59,7 @@ TORCH_HABITS = [
     Habit(bottom="$kept = copy.deepcopy($model.state_dict())", below="$model.load_state_dict($kept)"),
     Habit(top="$running = 0.0", step="$running += $loss", result="$running"),
     Habit(top="$model.train()", bottom="$model.eval()\n$score = $model(inputs)", result="$score"),
-    Habit(top="$model[0].requires_grad_(epoch.index != 1)"),
+    Habit(top="$model[0].requires_grad_(epoch.index != 1)\nif epoch.index == 1:\n    $model[0].zero_grad()"),
     Habit(top="if epoch.index == 1:\n    $optimiser = torch.optim.AdamW($model.parameters(), 0.01)"),
 ]
 HABITS = [

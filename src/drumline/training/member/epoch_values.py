@@ -93,7 +93,7 @@ def _replace(leaf: Leaf, made: Any, in_slot: Any) -> bool:
     value, slot = leaf
     kind = kind_of(value)
     if kind in CONTAINERS and type(made) is dict:  # Its keys differ. Named entries have their own turn.
-        held = {} if is_flat(value) else contents(value, kind)
+        held = {} if is_flat(value) or is_flat(made) else contents(value, kind)
         put_back(value, kind, {key: held.get(key, child) for key, child in made.items()})
         return True
     if kind == "array" == kind_of(made) and not arrays.is_read_only(value) and arrays.fill(value, made):

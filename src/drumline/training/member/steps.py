@@ -312,24 +312,18 @@ class StepController:
         is_resized = bool(self.resizer) or (is_here and size != start.batch_size)
         leaves, marks = values.note(is_needed=True)
         if self.resizer:
-            self.resizer.remade = set(values.remade)
+            self.resizer.older = marks.keys() - values.remade.keys()
         if is_here:
             values.restore(resumption, leaves, marks, is_resized, self._is_resumed)
         self.shown_step = None
-        rows = resumption.workers * (start.batch_size or 0), self._group.size * size
-        if is_resized and rows[0] and rows[0] != rows[1]:
+        if is_resized:
 
-            def count() -> set[int]:
+            def count() -> list[int]:
                 counted = self.loaders["data"].count_batches
-                return {counted(epoch.index, size, each) for each in (self._resizes, ())}
+                return [counted(epoch.index, size, each) for each in (self._resizes, ())]
 
-            new = {
-                name for name, mark in marks.items() if values.saved_marks and mark not in values.saved_marks
-            }
-            names = schedules.stepped_schedulers(tracker.leaves(), epoch.index)
-            names += schedules.run_lengths(leaves, new, resumption, self.reporter.epochs, count)
-            if names:
-                schedules.refuse(names, *rows)
+            change = schedules.StepChange(resumption, self._group.size * size, self.reporter.epochs, count)
+            change.check(tracker, leaves, marks, values.saved_marks)
 
     def _resizes_for(self, epoch: Epoch, size: int) -> Resizes:
         """Only the epoch in which this generation began can have any."""
@@ -398,7 +392,7 @@ class StepController:
             self._epoch = Epoch(self, index)
             tracker.carrier.begin_epoch()
             began_at, first_step = monotonic(), self.step
-            if keeps_start:
+            if keeps_start and not (self.resizer and self.resizer.has_spoiled):
                 self._snapshots.keep_start(self.step if self.shown_step is None else self.shown_step)
             if self._survey or self.resizer:
                 self._values.watch_epoch()

@@ -38,7 +38,7 @@ class Resizer:
         self._resumption, self._seed, self._tell = resumption, seed, tell
         self._link, self._group, self._tracker = link, group, tracker
         self._scratch = ScratchTest(self._refuse)
-        self.remade: set[str] = set()  # What the code above the batch loop has made again in this member.
+        self.older: set[str] | None = None  # In mid-epoch, what the code above the batch loop did not make.
         states = [resumption.state, *resumption.compared]
         # The names whose contents differ, for those that no comparison in place will see.
         self._uncompared = {
@@ -102,13 +102,17 @@ class Resizer:
             reference = reference or Reference(leaves)
             found.append(reference.differences(leaves))
             not_measured |= leaves.keys() - differences.measurements(leaves)
-            made, marks = tracker.marks_in(state), marks_of({n: leaves[n] for n in self.remade & set(leaves)})
-            changed |= {name for name, mark in marks.items() if mark not in made}
+            if self.older is not None:
+                made = tracker.marks_in(state)
+                marks = marks_of({name: leaves[name] for name in leaves.keys() - self.older})
+                changed |= {name for name, mark in marks.items() if mark not in made}
         statistics = differences.statistics(leaves)
         own = {name: bits for name, bits in merged(found).items() if name not in statistics}
-        gathered = self._group.all_gather((own, not_measured & own.keys(), changed & own.keys()))
+        gathered = self._group.all_gather((own, not_measured & own.keys(), changed))
         every = merged([each for each, _, _ in gathered])
-        left_alone = self.remade.difference(*(each for _, _, each in gathered))
+        # That code has run again in this member, so what no batch loop had changed needs no handing on.
+        remade = set() if self.older is None else every.keys() - self.older
+        left_alone = remade.difference(*(each for _, _, each in gathered))
         rest = set().union(*(each for _, each, _ in gathered)) - left_alone
         return {name: every[name] for name in rest}, every.keys() - rest - left_alone
 

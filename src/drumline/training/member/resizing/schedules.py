@@ -1,11 +1,14 @@
 """Finds schedules that count steps, which would end elsewhere with another number of steps in an epoch."""
 
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass
+from functools import cached_property
 
 from drumline.errors import ResumeError
-from drumline.training.member.carried.marks import Leaf
+from drumline.training.member.carried.marks import Leaf, Marks, marks_of
 from drumline.training.member.resizing.differences import listed
+from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Resumption
 
 
@@ -20,29 +23,59 @@ def stepped_schedulers(leaves: Mapping[str, Leaf], epoch: int) -> list[str]:
     return found
 
 
-def run_lengths(
-    leaves: Mapping[str, Leaf],
-    new: set[str],
-    resumption: Resumption,
-    epochs: int,
-    count: Callable[[], set[int]],
-) -> list[str]:
-    """The numbers that are the run's length in steps: at the old size or, for the `new` ones, at this size.
+@dataclass(frozen=True)
+class StepChange:
+    """A resize, as the schedules see it."""
 
-    `count` gives the lengths that an epoch now has. It waits for all rows, so it is called only if needed.
-    """
-    step, before = resumption.position.step, resumption.state.batch_count
-    numbers = {name: value for name, (value, _) in leaves.items() if type(value) is int and value > step}
-    found = [name for name in numbers.keys() - new if before and numbers[name] == epochs * before]
-    if epochs > 1 and (candidates := numbers.keys() & new):
-        lengths = {epochs * (each - short) for each in count() for short in (0, 1)}
-        found += [name for name in candidates if numbers[name] in lengths]
-    return found
+    resumption: Resumption
+    rows: int  # In a step, over all ranks.
+    epochs: int
+    count: Callable[[], list[int]]  # The steps in this epoch and in a later one. It waits for all rows.
+
+    @property
+    def rows_before(self) -> int:
+        return self.resumption.workers * (self.resumption.position.batch_size or 0)
+
+    def check(self, tracker: Tracker, made: Mapping[str, Leaf], marks: Marks, saved: Collection[int]) -> None:
+        """`made` and its `marks` are from before the first batch. `saved` has the checkpoint's marks."""
+        if self.rows_before in (0, self.rows):
+            return
+        position, asked = self.resumption.position, self.resumption.state.batch_count
+        names = stepped_schedulers(tracker.leaves(), position.epoch)
+        for name, leaf in made.items():
+            if type(leaf.value) is not int or leaf.value <= position.step:
+                continue
+            if marks[name] in saved:
+                is_length = (
+                    asked and leaf.value == self.epochs * asked and not _is_constant(tracker, name, leaf)
+                )
+            else:
+                is_length = bool(saved) and self._follows_length(name, leaf.value, saved)
+            names += [name] if is_length else []
+        if names:
+            raise ResumeError(
+                f"a step had {self.rows_before} rows and would now have {self.rows}, so the schedule in "
+                f"{listed(names)} would not end with the run. Keep the rows of a step, as with "
+                "epoch.batches(total // gang.size), or compute the rate from epoch.index and the share of "
+                "len(batches) that is done. The checkpoint is kept"
+            )
+
+    def _follows_length(self, name: str, number: int, saved: Collection[int]) -> bool:
+        """Say whether it is the run's length in steps, rounded either way, and was so at the old size."""
+        steps, rest = divmod(number, self.epochs)
+        if rest or self.epochs == 1 or not {steps, steps + 1}.intersection(self._counts):
+            return False
+        most = self._counts[1]
+        before = range((most - 1) * self.rows // self.rows_before, most * self.rows // self.rows_before + 2)
+        return any(marks_of({name: Leaf(self.epochs * each, None)})[name] in saved for each in before)
+
+    @cached_property
+    def _counts(self) -> list[int]:
+        return self.count()
 
 
-def refuse(names: list[str], rows_before: int, rows: int) -> None:
-    raise ResumeError(
-        f"a step had {rows_before} rows and would now have {rows}, so the schedule in {listed(names)} would "
-        "not end with the run. Keep the rows of a step, as with epoch.batches(total // gang.size), or "
-        "compute the rate from epoch.index and the share of len(batches) that is done. The checkpoint is kept"
-    )
+def _is_constant(tracker: Tracker, name: str, leaf: Leaf) -> bool:
+    """Set-up cannot ask for the number of batches, so its constant can equal the length only by chance."""
+    baseline, (holder, key) = tracker.carrier.baseline, leaf.slot or (None, name)
+    node = baseline.nodes.get(id(holder))
+    return bool((node.held if node else baseline.roots).get(key) is leaf.value)
