@@ -135,6 +135,9 @@ class _XGBoostTrainer:
         model = bytearray(saved.model) if rounds_done else self.load(saved) if saved.model else None
         matrices = [self._dtrain, *(matrix for matrix, _ in self._evals)]
         self._booster = xgb.Booster(self._params, matrices, model)
+        if not self.rows:  # XGBoost takes these only from a matrix that has rows.
+            self._booster.feature_names = self._dtrain.feature_names
+            self._booster.feature_types = self._dtrain.feature_types
         return int(self._booster.num_boosted_rounds()) - rounds_done
 
     def boost(self, number: int, objective: Callback, metric: Callback) -> list[Score]:

@@ -1,6 +1,7 @@
-"""A booster's stored state still loads, and goes on. Running this module writes the fixtures anew."""
+"""A booster's stored state still loads, and goes on. Running this module writes the newest fixtures."""
 
 import sys
+from itertools import product
 from pathlib import Path
 from types import FunctionType, SimpleNamespace
 
@@ -9,6 +10,7 @@ import numpy as np
 import pytest
 
 import drumline as dl
+from drumline.boosting.rounds import VERSION
 from drumline.training.checkpoints.format import RankState
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.member.tracking import Tracker
@@ -18,7 +20,7 @@ xgb, lgb = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
 FEATURES = np.array([[row % 7, row % 11] for row in range(77)], np.float64)
 LABELS = FEATURES[:, 0] ** 2 + 3 * FEATURES[:, 1]
 STORED_ROUNDS = 3
-each_library = pytest.mark.parametrize("library", ["xgboost", "lightgbm"])
+each_library = pytest.mark.parametrize(("library", "version"), list(product(["xgboost", "lightgbm"], [1, 2])))
 
 
 class StandIn(SimpleNamespace):
@@ -57,34 +59,35 @@ def train(library, rounds, tracker, step=0, snapshots=None):
         return dl.xgboost.train(gang, params, rows, rounds, evals=[(rows, "own")], early_stopping_rounds=2)
     rows, params = lgb.Dataset(FEATURES, LABELS), {"num_leaves": 4, "min_data_in_leaf": 2, "num_threads": 1}
     params["objective"] = "l2"
-    return dl.lightgbm.train(gang, params, rows, rounds, valid_sets=[rows], early_stopping_rounds=2)
+    held = lgb.Dataset(FEATURES, LABELS)
+    return dl.lightgbm.train(gang, params, rows, rounds, valid_sets=[held], early_stopping_rounds=2)
 
 
 def predictions(booster):
     return booster.predict(xgb.DMatrix(FEATURES) if isinstance(booster, xgb.Booster) else FEATURES).tolist()
 
 
-def fixture_of(library):
-    return Path(__file__).with_name(f"{library}-state-1.bin")
+def fixture_of(library, version):
+    return Path(__file__).with_name(f"{library}-state-{version}.bin")
 
 
-def stored(library):
+def stored(library, version):
     form = tuple[RankState, dict[str, bytes], list[float]]
-    return msgspec.msgpack.decode(fixture_of(library).read_bytes(), type=form)
+    return msgspec.msgpack.decode(fixture_of(library, version).read_bytes(), type=form)
 
 
 @each_library
-def test_a_stored_booster_predicts_as_it_did(library):
-    state, pieces, predicted = stored(library)
+def test_a_stored_booster_predicts_as_it_did(library, version):
+    state, pieces, predicted = stored(library, version)
     saved = unpack(state.tracked["booster"], pieces)
-    assert (saved["version"], saved["first_round"], saved["best_rounds"]) == (1, 0, STORED_ROUNDS)
+    assert (saved["version"], saved["first_round"], saved["best_rounds"]) == (version, 0, STORED_ROUNDS)
     booster = getattr(dl, library).load_booster(dl.Checkpoint(STORED_ROUNDS, {"booster": saved}))
     assert predictions(booster) == pytest.approx(predicted, rel=1e-5)
 
 
 @each_library
-def test_three_stored_rounds_and_two_more_are_five(library):
-    state, pieces, predicted = stored(library)
+def test_three_stored_rounds_and_two_more_are_five(library, version):
+    state, pieces, predicted = stored(library, version)
     resumed = predictions(train(library, 5, Tracker(state, pieces), STORED_ROUNDS))
     assert resumed == pytest.approx(predictions(train(library, 5, Tracker())), rel=1e-5)
     assert resumed != pytest.approx(predicted, rel=1e-2)
@@ -93,4 +96,4 @@ def test_three_stored_rounds_and_two_more_are_five(library):
 if __name__ == "__main__":
     for each in ("xgboost", "lightgbm"):
         booster = train(each, STORED_ROUNDS, Tracker(), snapshots=(snapshots := []))
-        fixture_of(each).write_bytes(msgspec.msgpack.encode((*snapshots[-1], predictions(booster))))
+        fixture_of(each, VERSION).write_bytes(msgspec.msgpack.encode((*snapshots[-1], predictions(booster))))

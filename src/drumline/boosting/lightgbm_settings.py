@@ -15,7 +15,6 @@ NOT_PARAMETERS = (
     "machine_list_filename",
     "num_machines",
 )
-TRUE, FALSE = "true +", "false -"  # As LightGBM reads them.
 
 
 def _by_alias(*groups: str) -> dict[str, str]:
@@ -81,12 +80,12 @@ ACCEPTED = Accepted(
         """,
         "boosting": "gbdt dart rf goss",
         "data_sample_strategy": "bagging goss",
-        "tree_learner": "data data_parallel",
+        "tree_learner": "data",
         "monotone_constraints_method": "basic",
         "device_type": "cpu",
         "task": "train",
-        "linear_tree": FALSE,
-        "bagging_by_query": FALSE,
+        "linear_tree": "false",
+        "bagging_by_query": "false",
     },
     reasons={
         "objective=regression_l1": f"{_AVERAGED}. Use the objective 'huber' or 'fair'",
@@ -109,7 +108,7 @@ def by_main_name(params: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def is_on(params: Mapping[str, Any], name: str, default: bool = False) -> bool:
-    return str(params.get(name, default)).lower() in TRUE.split()
+    return str(params.get(name, default)).lower() in ("true", "+")  # As LightGBM reads it.
 
 
 def objective_of(params: Mapping[str, Any]) -> str:
@@ -133,19 +132,18 @@ def settle(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
     settled = {"verbosity": -1, **params, "deterministic": True}
     settled["force_row_wise"] = not is_on(params, "force_col_wise")
     if ranks > 1:
-        ACCEPTED.check(_each_setting(params))
+        ACCEPTED.check(each_setting(params))
         settled |= {"tree_learner": "data", "num_machines": ranks, "pre_partition": True}
     return settled
 
 
-def _each_setting(params: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
-    yield from {
-        **params,
-        "objective": objective_of(params),
-        "boosting": boosting_of(params),
-        "metric": "l2",
-    }.items()
-    metrics = params.get("metric", "")
+def each_setting(params: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+    """With values by their main names too, and the metrics one by one."""
+    named = {**params, "objective": objective_of(params), "boosting": boosting_of(params)}
+    if named.get("tree_learner") == "data_parallel":
+        named["tree_learner"] = "data"
+    metrics = named.pop("metric", "")
+    yield from named.items()
     for name in (metrics if isinstance(metrics, str) else ",".join(metrics)).lower().split(","):
         if name:
             yield "metric", METRICS.get(name, name)

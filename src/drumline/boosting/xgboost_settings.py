@@ -1,13 +1,17 @@
 """The parameters of XGBoost that several workers accept."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
+import xgboost as xgb
 
 from drumline.boosting.accepted import Accepted
 
-_AVERAGED = "each leaf would be the mean of the ranks' own quantiles, which is biased"
+# Before 3.4, these objectives set each leaf to a quantile of its rows.
+HAS_SMOOTH_QUANTILES = tuple(map(int, xgb.__version__.split(".")[:2])) >= (3, 4)
+_QUANTILES = "reg:absoluteerror reg:quantileerror" if HAS_SMOOTH_QUANTILES else ""
+_AVERAGED = "each leaf would be the mean of the ranks' own quantiles, which is biased. Install XGBoost 3.4"
 ACCEPTED = Accepted(
     "XGBoost",
     free="""
@@ -21,10 +25,10 @@ ACCEPTED = Accepted(
         disable_default_eval_metric nthread n_jobs verbosity validate_parameters max_cached_hist_node
     """,
     choices={
-        "objective": """
+        "objective": f"""
             reg:squarederror reg:linear reg:squaredlogerror reg:logistic reg:pseudohubererror reg:gamma
             reg:tweedie count:poisson binary:logistic binary:logitraw binary:hinge multi:softmax
-            multi:softprob survival:aft
+            multi:softprob survival:aft {_QUANTILES}
         """,
         "eval_metric": """
             rmse rmsle mae mape mphe logloss error merror mlogloss auc aucpr poisson-nloglik gamma-nloglik
@@ -37,15 +41,18 @@ ACCEPTED = Accepted(
         "device": "cpu",
     },
     reasons={
-        "objective=reg:absoluteerror": f"{_AVERAGED}. Use the objective 'reg:pseudohubererror'",
-        "objective=reg:quantileerror": f"{_AVERAGED}. Write a smooth quantile loss as your own objective",
+        "objective=reg:absoluteerror": f"{_AVERAGED}, use the objective 'reg:pseudohubererror'",
+        "objective=reg:quantileerror": _AVERAGED,
         "objective=survival:cox": "each row would be compared only with its rank's. Use 'survival:aft'",
     },
 )
 
 
-def metrics_of(params: Mapping[str, Any]) -> list[str]:
-    return [str(each) for each in np.ravel(params.get("eval_metric", ()))]
+def each_setting(params: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+    """With the metrics one by one, and without their arguments."""
+    yield from (each for each in params.items() if each[0] != "eval_metric")
+    for each in np.ravel(params.get("eval_metric", ())):
+        yield "eval_metric", str(each).partition("@")[0]
 
 
 def drops_trees(params: Mapping[str, Any]) -> bool:
@@ -62,5 +69,9 @@ def check(params: Mapping[str, Any], ranks: int) -> None:
             "continued after a restart"
         )
     if ranks > 1:
-        ACCEPTED.check(each for each in params.items() if each[0] != "eval_metric")
-        ACCEPTED.check(("eval_metric", each.partition("@")[0]) for each in metrics_of(params))
+        ACCEPTED.check(each_setting(params))
+        if params.get("objective") == "reg:quantileerror" and "base_score" not in params:
+            raise ValueError(
+                "reg:quantileerror would start from the mean of the ranks' own quantiles, which is biased: "
+                "set base_score to that quantile of all labels, or set workers=1"
+            )
