@@ -25,6 +25,17 @@ def test_an_owner_hears_of_failures_that_nobody_awaits_and_cancels_what_is_left(
     asyncio.run(run())
 
 
+def test_a_slow_first_attempt_is_not_the_last():
+    async def run():
+        count = 0
+        async for _ in attempts_async(0.2, 0):
+            await asyncio.sleep(0.3)
+            count += 1
+        return count
+
+    assert asyncio.run(run()) == 2
+
+
 def test_there_is_always_one_attempt_and_a_pause_only_between_two():
     async def run(timeout_s):
         events = []

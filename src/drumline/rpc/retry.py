@@ -20,9 +20,12 @@ async def attempts_async(
     pause_s: float,
     pausing: Callable[[], contextlib.AbstractContextManager[object]] = contextlib.nullcontext,
 ) -> AsyncIterator[None]:
-    """Like `attempts`. Each pause is spent inside `pausing()`, which can show what is waited for."""
-    deadline = time.monotonic() + timeout_s
+    """Like `attempts`. Each pause is spent inside `pausing()`, which can show what is waited for.
+
+    The time counts from the end of the first attempt, which may have waited out a controller's absence.
+    """
     yield
+    deadline = time.monotonic() + timeout_s
     while time.monotonic() <= deadline:
         with pausing():
             await asyncio.sleep(pause_s)
