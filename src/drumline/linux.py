@@ -109,12 +109,23 @@ def runnable_threads() -> int:
 
 def processor_kind() -> str:
     """Such as "AuthenticAMD avx fma avx2"."""
-    with open("/proc/cpuinfo") as lines:
-        first = (line.partition(":") for line in itertools.takewhile(str.strip, lines))
-        facts = {name.strip(): value.split() for name, _, value in first}
+    facts = _processor_facts()
     maker = facts.get("vendor_id") or facts.get("CPU implementer", [])
     features = facts.get("flags") or facts.get("Features", [])
     return " ".join([*maker, *(unit for unit in _VECTOR_UNITS if unit in features)])
+
+
+def processor_model() -> str:
+    """Such as "25 17". Within one kind, BLAS libraries are tuned for each model."""
+    facts = _processor_facts()
+    return " ".join(word for name in ("cpu family", "model", "CPU part") for word in facts.get(name, []))
+
+
+@cache
+def _processor_facts() -> dict[str, list[str]]:
+    with open("/proc/cpuinfo") as lines:
+        first = (line.partition(":") for line in itertools.takewhile(str.strip, lines))
+        return {name.strip(): value.split() for name, _, value in first}
 
 
 def has_hyperthreads() -> bool:

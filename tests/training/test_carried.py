@@ -16,8 +16,6 @@ import pytest
 import drumline as dl
 from drumline.training.member.carried.bytecode import site_at
 from drumline.training.member.carried.frames import calls_below
-from drumline.training.member.summaries import sample_of
-from drumline.training.replays import differ
 from tests.training.programs import REPOSITORY, crash_once_saved
 
 TRAINER = """
@@ -54,15 +52,6 @@ def test_only_variables_that_will_be_read_are_live():
     call, _ = loop(1, 2, 3, 4)
     assert call.site.live - {"items", "call"} == {"in_handler", "below", "each_time"}
     assert call.site.takes_one_item and not site_at(loop.__code__, 0).loops
-
-
-def test_rounding_is_no_difference_but_a_slightly_other_step_is():
-    weights = np.random.default_rng(0).normal(size=5000).astype(np.float32)
-    before, step = sample_of(weights), np.float32(1e-4)
-    first = sample_of(weights + step, before)
-    assert not differ(first, sample_of(np.nextafter(weights + step, 9), before))
-    assert differ(first, sample_of(weights + step * np.float32(1.05), before))
-    assert differ(first, sample_of(weights * np.nan, before))
 
 
 def with_hidden_state(name, tracks):

@@ -19,6 +19,8 @@ import drumline as dl
 def fit(gang, kind, released):
     weights, seconds, total = np.zeros(3), [], 0.0
     gang.track(weights=weights)
+    if kind == "plain":
+        gang.track(spent=(spent := np.zeros(1)))
     if kind == "library":
         from installed import counter
     if kind == "file":
@@ -55,6 +57,8 @@ def fit(gang, kind, released):
                 del lines
             weights[:] = 0.99 * weights + gang.all_reduce(update)
             seconds.append(time.perf_counter() - began)
+            if kind == "plain":
+                spent += seconds[-1]
     return weights.tolist(), total, len(seconds), counter.calls if kind == "library" else 0
 
 kind, released = sys.argv[1:]
@@ -118,14 +122,21 @@ def far(cluster, node):
     cluster.move_away(node, 0)
 
 
-def run_throttled(cluster, kind, awaited, program=PROGRAM, fault=slow):
-    """Check the result against a clean run's. Return the generations, the slow node and the event's text."""
+def run_throttled(cluster, kind, awaited, program=PROGRAM, fault=slow, reason=""):
+    """Check the result against a clean run's. Return the generations, the slow node and the event's text.
+
+    On a busy host an attempt may rightly end before its trial, so it waits for one that gives `reason`.
+    """
+
+    def events():
+        return [each for each in cluster.json("events") if each["kind"] == awaited and reason in each["text"]]
+
     program, released = cluster.write(program), cluster.work / "released"
     job = cluster.start(program, kind, released)
     gang = cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])[0]
     node = gang["members"][1]["node"]
     with fault(cluster, node):
-        [event, *_] = wait_for(lambda: [e for e in cluster.json("events") if e["kind"] == awaited], awaited)
+        [event, *_] = wait_for(events, f"{awaited} {reason}")
         cluster.wait_for_status(lambda status: f"node {node} is" in (status["gangs"][0]["move"] or ""))
     assert f"node {node} is" in cluster.cli("status").stdout
     released.touch()
@@ -172,23 +183,20 @@ def test_a_pytorch_gang_moves_after_one_trial(make_cluster, kind):
 )
 def test_a_gang_stays_if_new_members_would_not_be_the_same(make_cluster, kind, reason):
     cluster = make_cluster(nodes=3, slots=1)
-    generations, _, _ = run_throttled(cluster, kind, "gang stays")
+    generations, _, _ = run_throttled(cluster, kind, "gang stays", reason=reason)
     assert generations == 1
-    assert any(reason in event["text"] for event in cluster.json("events") if event["kind"] == "gang stays")
 
 
 @pytest.mark.parametrize("kind", ["header", "native header"])
 def test_a_gang_stays_if_its_set_up_code_would_empty_a_file(make_cluster, kind):
     cluster = make_cluster(nodes=3, slots=1)
-    generations, _, _ = run_throttled(cluster, kind, "gang stays")
+    generations, _, _ = run_throttled(cluster, kind, "gang stays", reason="set-up code would overwrite")
     assert generations == 1
-    assert any("set-up code would overwrite" in event["text"] for event in cluster.json("events"))
     assert [log.read_text() for log in cluster.work.glob("released-log-*")] == ["steps.."] * 2
 
 
 def test_a_gang_stays_if_the_kernel_gives_no_filter(make_cluster):
     cluster, sandbox = make_cluster(up=False), [sys.executable, "-c", WITHOUT_SECCOMP]
     cluster.start_cli("up", "--nodes=3", "--slots=1", "--memory=128MB", prefix=sandbox).wait()
-    generations, _, _ = run_throttled(cluster, "plain", "gang stays")
+    generations, _, _ = run_throttled(cluster, "plain", "gang stays", reason="this kernel cannot guard files")
     assert generations == 1
-    assert any("this kernel cannot guard files" in event["text"] for event in cluster.json("events"))

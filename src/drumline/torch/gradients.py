@@ -25,7 +25,8 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     or `None`, and outside a batch, ranks count equally if no batch has passed. A parameter that no counted
     rank has a gradient for gets `None`, so that optimisers skip it. Sparse gradients stay sparse.
 
-    If the ranks' parameters differ in the first step that calls this, all take those of rank 0.
+    If the ranks' parameters differ in the first step that calls this, all take those of rank 0. If they
+    drift apart later, the run stops.
     """
     parameters = [parameter for parameter in module.parameters() if parameter.requires_grad]
     weight, is_first = gang._gradient_weight(module)
@@ -33,6 +34,7 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
         end_set_up()
         _make_equal(gang, list(module.parameters()))
         _compared.add(module)
+    gang._one_model.share(module, torch.nn.Module.named_parameters)
 
     tables = _sparse_tables(module)
     sizes = [0 if id(each) in tables else each.numel() * (1 + each.is_complex()) for each in parameters]

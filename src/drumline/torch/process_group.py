@@ -42,7 +42,7 @@ def init_process_group(gang: Gang) -> None:
         return GangProcessGroup(gang)
 
     gang._expect_buckets()
-    watch_new_wrappers()
+    watch_new_wrappers(gang)
     dist.Backend.register_backend(BACKEND, create, devices=["cpu"])
     dist.init_process_group(BACKEND, rank=gang.rank, world_size=gang.size, store=dist.HashStore())
 

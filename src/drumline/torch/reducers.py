@@ -3,6 +3,7 @@
 A reducer is native, and cannot be saved. Two things in it reach the gradients, and both are dealt with here.
 """
 
+from collections.abc import Iterator
 from functools import cache, partial
 from weakref import WeakSet, ref
 
@@ -10,19 +11,27 @@ import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
+from drumline.training.member.handle import Gang
+
 _prepared: WeakSet[DistributedDataParallel] = WeakSet()
 
 
 @cache
-def watch_new_wrappers() -> None:
-    torch.nn.modules.module.register_module_module_registration_hook(_on_submodule)
+def watch_new_wrappers(gang: Gang) -> None:
+    torch.nn.modules.module.register_module_module_registration_hook(partial(_on_submodule, gang))
 
 
-def _on_submodule(parent: torch.nn.Module, name: str, _: object) -> None:
+def _on_submodule(gang: Gang, parent: torch.nn.Module, name: str, _: object) -> None:
     if isinstance(parent, DistributedDataParallel) and name == "module":
         # As an attribute, it is carried across a restart.
         vars(parent)["_used_unsynced"] = set()
         parent.register_forward_pre_hook(_before_forward)
+        gang._one_model.share(parent, _replicated)
+
+
+def _replicated(ddp: DistributedDataParallel) -> Iterator[tuple[str, torch.Tensor]]:
+    """The frozen ones too, since the reducer passes over one that is trained later."""
+    return (each for each in ddp.module.named_parameters() if each[0] not in ddp.parameters_to_ignore)
 
 
 def _before_forward(ddp: DistributedDataParallel, _: object) -> None:

@@ -128,16 +128,13 @@ class SnapshotTaken(FromMember[float], id=1006):
     notices: list[str] = []  # For the program to print.
 
 
-class ValueSample(Struct, frozen=True):
-    values: list[float]
-    margin: float  # The sum of differences that rounding could explain.
-
-
 class StepSummary(FromMember[None], id=1007):
     """Of one of the first steps after a checkpoint."""
 
     position: Position  # After the step.
-    samples: dict[str, ValueSample]  # By what was sampled.
+    arithmetic: str  # Equal for members that round alike.
+    digests: dict[str, str]  # Of the tracked arrays by name, or of the model if there are none.
+    model: str  # One digest of the step's largest sum and of modules' parameters, or "" if it had neither.
     unsaved: list[str]
 
 

@@ -5,8 +5,6 @@ from msgspec import Struct
 from drumline.training.checkpoints.format import Position
 from drumline.training.messages import FromMember
 
-LIBRARY_PREFIX = "the library "  # Begins the name of a digest that is not of a variable.
-
 
 class Probe(Struct, frozen=True, tag=True):
     """Measure the machines and their links, with work that is the same on every rank."""

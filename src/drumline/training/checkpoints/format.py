@@ -110,6 +110,7 @@ class RankState(Struct, frozen=True):
     marks: Packed | None = None  # Of the values as they were before an epoch's first batch.
     shapes: Packed | None = None  # Of the tracked arrays, as set-up made them.
     batch_count: int | None = None  # The last answer to `len(batches)`.
+    is_one_model: bool = False  # Whether the ranks have always rounded alike, and been compared.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()

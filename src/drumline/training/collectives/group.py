@@ -119,7 +119,9 @@ class CollectiveGroup:
         [pickled] = self._gather(Call("broadcast", root=root), offer, 0, 1)
         return obj if self.rank == root else pickle.loads(pickled)
 
-    def all_gather(self, obj: Any, what: Literal["all_gather", "snapshot"] = "all_gather") -> list[Any]:
+    def all_gather(
+        self, obj: Any, what: Literal["all_gather", "snapshot", "epochs"] = "all_gather"
+    ) -> list[Any]:
         return list(map(pickle.loads, self._gather(Call(what), cloudpickle.dumps(obj), self.rank, self.size)))
 
     def barrier(self) -> None:

@@ -18,12 +18,14 @@ OPERATIONS = (
     "epoch end",
     "return",
     "snapshot",
+    "epochs",
 )
 MARKS = {
     "step": "finished a step with no collective call",
     "epoch end": "left the epoch's batches",
     "return": "returned from the training function",
     "snapshot": "finished a step and began a checkpoint",
+    "epochs": "began the loop over epochs",
 }
 DTYPES = ("", "float32", "float64", "int64")
 SHOWN_DIMENSIONS = 3

@@ -38,6 +38,7 @@ from drumline.training.failures import (
 )
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.versions import read_header
+from drumline.training.repeats import RepeatAgainError
 
 T = TypeVar("T")
 
@@ -156,6 +157,9 @@ class Coordinator:
                 return
             except GenerationLostError as error:
                 loss = error
+            except RepeatAgainError as error:
+                loss = GenerationLostError(str(error))
+                continue
             except ResumeError as error:
                 loss = self._keep_saved_size(start, workers, error)
                 continue

@@ -169,7 +169,7 @@ class Generation:
                 return self._on_snapshot(message)
             case AwaitOrder() | Probed() | Paused():
                 return self._on_move_message(message)
-            case StepSummary():
+            case StepSummary() if not self._outcome.done():
                 self._on_summary(message)
             case messages.FilesRead() if (files := self._owner.call.files_read) is not None:
                 files.update(message.paths)
@@ -185,12 +185,10 @@ class Generation:
         await self._roll_called.wait()
 
     def _on_summary(self, summary: StepSummary) -> None:
-        if not self._is_on_trial:
-            difference = self._check.difference(summary)
-        elif difference := self._check.replays.inexact(summary):
-            difference = f"new members got other values for {difference}"
-        if difference:
-            self._handle(state.DriverFailed(GangFailedError(difference)))
+        try:
+            self._check.add(summary, self._is_on_trial)
+        except Error as error:
+            self._handle(state.DriverFailed(error))
 
     def _on_snapshot(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
         try:

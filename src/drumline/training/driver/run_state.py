@@ -15,7 +15,7 @@ from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.recorder import Recorder
-from drumline.training.driver.replay_check import ReplayCheck
+from drumline.training.driver.repeats import RepeatCheck
 from drumline.training.failures import Restarts
 from drumline.training.messages import InitialState, MemberSpec
 
@@ -59,7 +59,7 @@ class RunState:
     def __init__(self, session: Session, call: TrainCall, spec: TrainSpec) -> None:
         self.session, self.call, self.spec = session, call, spec
         self.pace, self.restarts = CheckpointPace(spec.checkpoint_s), Restarts(spec.max_restarts)
-        self.check = ReplayCheck(session, self.warn_once)
+        self.check = RepeatCheck(session, self.warn_once)
         self.progress = GangProgress("", spec.name)
         self.inputs = Inputs(session, f"train{call.index}", spec.plans, spec.workers, spec.seed, spec.shuffle)
         self.recorder = Recorder(session, self.progress, self.inputs, self.warn_once)

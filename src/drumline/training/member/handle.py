@@ -29,6 +29,7 @@ class Gang:
         data = launch.spec.tickets.get("data")
         self._weighs_last_batch = data is not None and data.rules.version == 1  # As that run began.
         self._group, self._tracker, self._steps = group, tracker, steps
+        self._one_model = steps.one_model
 
     @property
     def step(self) -> int:
@@ -48,6 +49,11 @@ class Gang:
         back inside the loop, whether or not it is tracked.
         """
         self._steps.guarded(self._tracker.track, objects)
+
+    def track_per_rank(self, **objects: object) -> None:
+        """Like `track`, for state that is each rank's own, and so may differ between the ranks."""
+        self._one_model.per_rank.update(objects)
+        self.track(**objects)
 
     def epochs(self, count: int) -> Iterator[Epoch]:
         """Yield the epochs that remain, of `count` in all."""
@@ -118,7 +124,7 @@ class Gang:
 
     def _expect_buckets(self) -> None:
         """Gradients are laid out anew after a restart, so an all-reduce cannot stand for a repeated step."""
-        self._steps._summariser.samples_reductions = False
+        self._steps._summariser.digests_sums = False
 
     def _gradient_weight(self, module: object) -> tuple[int, bool]:
         """Return this rank's weight in an averaging of gradients, and whether no earlier step had one."""

@@ -1,7 +1,6 @@
 """A member's part in a move: it probes its machine, and runs the steps that two generations compare."""
 
 import signal
-import sys
 from time import monotonic
 
 from drumline.cgroups import available_memory_bytes, usable_memory_bytes
@@ -11,13 +10,13 @@ from drumline.rpc.channel import Channel
 from drumline.rpc.idle import is_readable
 from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import CollectiveGroup
-from drumline.training.member.carried.digests import library_digests
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.file_guard import FileGuard
 from drumline.training.member.probe import time_arithmetic, time_links
+from drumline.training.member.summaries import WholeState
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Launch
-from drumline.training.move_messages import LIBRARY_PREFIX, AwaitOrder, Compare, Paused, Probe, Probed
+from drumline.training.move_messages import AwaitOrder, Compare, Paused, Probe, Probed
 
 MOST_LINKS_PROBED = 6
 RECURRING_SIGNALS = signal.SIGALRM, signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM
@@ -34,12 +33,12 @@ class Orders:
         self, launch: Launch, link: DriverLink, group: CollectiveGroup, tracker: Tracker, key: bytes
     ) -> None:
         self.steps_to_compare = launch.trial_steps  # From the next snapshot, or a trial's start.
-        self._launch, self._link, self._group, self._tracker, self._key = launch, link, group, tracker, key
+        self._launch, self._link, self._group, self._key = launch, link, group, key
         self._channel: Channel | None = None
         self._call_id = 0
         self.compared_from: Position | None = None
         self._halfway = 0, 0.0  # A step, and when it ended.
-        self._known_packages = {name.partition(".")[0] for name in sys.modules}
+        self._state = WholeState(tracker)
         try:
             self._guard = FileGuard() if launch.trial_steps else None
         except OSError as error:
@@ -93,12 +92,7 @@ class Orders:
     def _digests(self) -> tuple[dict[str, str], str | None]:
         if not self._launch.spec.deterministic:
             return {}, "with deterministic=False, the steps of new members cannot be checked"
-        try:
-            digests, obstacle = self._tracker.digests()
-            libraries = library_digests(self._known_packages)
-        except Exception as error:  # Any object's own code may raise, and a move must not fail the run.
-            return {}, f"its state cannot be compared: {error!r}"
-        digests |= {LIBRARY_PREFIX + name: digest for name, digest in libraries.items()}
+        digests, obstacle = self._state.digests()
         return digests, obstacle or _handled_signal() or self._lack_of_memory()
 
     def _lack_of_memory(self) -> str | None:

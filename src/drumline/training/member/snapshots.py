@@ -17,6 +17,7 @@ from drumline.training.checkpoints.packing import pack
 from drumline.training.checkpoints.sharing import Upload, uploads_of
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.one_model import OneModel
 from drumline.training.member.tracking import NO_VALUE, Tracker
 from drumline.training.messages import Launch, SnapshotTaken
 
@@ -38,6 +39,8 @@ class Snapshots:
         self._link, self._group, self._store, self._tracker = link, group, store, tracker
         self._store_group, self._threads = launch.snapshot_group, launch.spec.threads
         self._paces = launch.sender.rank == 0
+        self.one_model = OneModel(launch, group, tracker)
+        self.summaries_s = 0.0  # Spent since the last snapshot. It counts towards the next one's cost.
         self._serial = 0
         self._unanswered: int | None = None
         self._taken_at, self._interval_s = time.monotonic(), launch.spec.first_checkpoint_s
@@ -144,7 +147,8 @@ class Snapshots:
         waited_s = self._group.waited_s
         parts = self._link.guarded(self._hand_over, pieces, has_obstacle)
         waited_s = self._group.waited_s - waited_s
-        times = time.monotonic() - began - waited_s, waited_s
+        state = replace(state, is_one_model=self.one_model.is_checked)
+        times, self.summaries_s = (time.monotonic() - began - waited_s + self.summaries_s, waited_s), 0
         self.is_put_off = parts is None and position.batch is not None
         lasting = [part for _, own in self._lasting.values() for part in own]
         notices, self._notices = self._notices, []
@@ -164,7 +168,9 @@ class Snapshots:
             key: [digest for digest, piece in group.items() if len(piece) > MAX_INLINE_BYTES]
             for key, group in groups.items()
         }
-        offers = self._group.all_gather(None if has_obstacle else large, "snapshot")
+        own = None if has_obstacle else large, self.one_model.offer()
+        offers, models = zip(*self._group.all_gather(own, "snapshot"), strict=True)
+        self.one_model.check(models)
         if None in offers:
             return None
         for key, group in groups.items():

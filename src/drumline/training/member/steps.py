@@ -154,7 +154,8 @@ class StepController:
         self._epochs_called = False
         self._epochs_iterator: Callable[[], object] = lambda: None
         self._had_finished = bool(resumption and resumption.saved.artifact.final)
-        self._summariser = Summariser(link, tracker, launch.spec.deterministic)
+        self._summariser = Summariser(link, tracker, snapshots, launch.spec.deterministic)
+        self.one_model = snapshots.one_model
         if resumption:
             self._summariser.begin_at(start.step)
             orders.at_checkpoint(start)
@@ -339,6 +340,7 @@ class StepController:
         return start.resized(self._group.size, resumption.gang_rows).resizes
 
     def _leave_epochs(self) -> None:
+        self.one_model.at_loop_end()
         is_spoiled = self.resizer and self.resizer.has_spoiled
         self._tracker.leave_epochs("it changed size with no step left to take" if is_spoiled else None)
 
@@ -379,6 +381,7 @@ class StepController:
 
     def _epochs(self, count: int) -> Generator[Epoch, None, None]:
         end_set_up()
+        self.guarded(self.one_model.at_loop_start)
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
         self.guarded(tracker.arrive, "epochs", self._epochs_iterator())
         if self._wants_survey:

@@ -1,71 +1,90 @@
-"""Summaries of the first steps after each checkpoint, by which a step that runs again is checked.
+"""A member's side of the check of repeated steps, which catches state that no checkpoint can see."""
 
-They catch state that no checkpoint can see, such as a library's globals.
-"""
-
-import math
 import sys
-from typing import Any
+from collections import defaultdict
+from collections.abc import Mapping
+from time import monotonic
 
 import numpy as np
 
 from drumline.training.checkpoints.format import Position
+from drumline.training.member.carried.arrays import Path
+from drumline.training.member.carried.digests import (
+    ArrayDigests,
+    digest_of_parts,
+    library_digests,
+    numbers_in,
+)
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.tracking import Tracker
-from drumline.training.messages import StepSummary, ValueSample
-from drumline.training.replays import SUMMARISED_STEPS
+from drumline.training.messages import StepSummary
+from drumline.training.repeats import LIBRARY_PREFIX, SUMMARISED_STEPS
 
-SAMPLES = 64
-# Another processor may round differently: in the last bits of a value, and more in a step's long sums.
-LAST_BITS = 4
-SHARE_OF_CHANGE = 0.01
-
-
-def sample_of(array: Any, before: ValueSample | None = None) -> ValueSample:
-    """Evenly spaced elements, so that the cost does not grow with the array."""
-    stride = max(math.prod(array.shape) // SAMPLES, 1) | 1
-    if isinstance(array, np.ndarray):
-        values = array.flat[::stride].astype(np.float64)
-        epsilon = float(np.finfo(array.dtype).eps) if array.dtype.kind == "f" else 0
-    else:
-        values = array.detach().reshape(-1)[::stride].cpu().double().numpy()
-        epsilon = sys.modules["torch"].finfo(array.dtype).eps if array.is_floating_point() else 0
-    values = np.nan_to_num(values, nan=1e99, posinf=2e99, neginf=-2e99)
-    change = values - before.values if before and len(before.values) == len(values) else values
-    margin = LAST_BITS * epsilon * np.abs(values).sum() + SHARE_OF_CHANGE * np.abs(change).sum()
-    return ValueSample(values.tolist(), float(margin) if epsilon else 0)
+MOST_NAMES = 32  # For one tracked object. Past that, neighbouring arrays share a digest.
 
 
 class Summariser:
-    """Steps below `until` are summarised."""
+    """Sends the digests of all tracked arrays after each step below `until`."""
 
-    def __init__(self, link: DriverLink, tracker: Tracker, is_wanted: bool) -> None:
+    def __init__(self, link: DriverLink, tracker: Tracker, snapshots: Snapshots, is_wanted: bool) -> None:
         self.until = 0
-        self.samples_reductions = True
-        self._link, self._tracker, self._is_wanted = link, tracker, is_wanted
-        self._largest: tuple[int, ValueSample] | None = None
-        self._before: dict[str, ValueSample] | None = None  # As of the checkpoint.
+        self.digests_sums = True
+        self._link, self._tracker, self._snapshots, self._is_wanted = link, tracker, snapshots, is_wanted
+        self._largest = 0, ""  # The size and digest of the step's largest sum, which is its gradient.
 
     def begin_at(self, step: int) -> None:
         self.until = step + SUMMARISED_STEPS if self._is_wanted else 0
-        self._before = None
 
     def before_step(self) -> None:
-        self._largest = None  # A batch that was left by `break` may have set it.
-        if self._before is None:
-            self._before = self._sample({})
+        self._largest = 0, ""  # A batch that was left by `break` may have set it.
 
     def on_reduced(self, result: np.ndarray) -> None:
-        """Stands for the model if no array is tracked. A step's largest all-reduce is its gradient."""
-        if self.samples_reductions and result.size > (self._largest[0] if self._largest else 0):
-            self._largest = result.size, sample_of(result)
+        if self.digests_sums and result.size > self._largest[0]:
+            began = monotonic()
+            self._largest = result.size, ArrayDigests().of(result)
+            self._snapshots.summaries_s += monotonic() - began
 
     def on_step(self, position: Position) -> None:
-        samples = self._sample(self._before or {})
-        if self._largest and not samples:
-            samples[f"an all_reduce of {self._largest[0]} numbers"] = self._largest[1]
-        self._link.notify(StepSummary(self._link.sender, position, samples, self._tracker.unsaved))
+        began, tracker, one_model = monotonic(), self._tracker, self._snapshots.one_model
+        digest, (size, of_sum) = ArrayDigests().of, self._largest
+        digests: dict[str, str] = {}
+        for name, state in (tracker.watch() if tracker.watch else tracker.states()).items():
+            found = {path: digest(array) for path, array in numbers_in(state, (name,))}
+            digests |= {name: digest_of_parts(found.values())} if tracker.watch else _by_name(found)
+        parts = [digest(each) for each in one_model.parameters()] + [of_sum] * bool(size)
+        model = digest_of_parts(parts) if parts else ""
+        if model and not digests:
+            digests[f"an all_reduce of {size} numbers" if size else "the model's parameters"] = model
+        summary = StepSummary(
+            self._link.sender, position, one_model.arithmetic, digests, model, tracker.unsaved
+        )
+        self._link.notify(summary)
+        self._snapshots.summaries_s += monotonic() - began
 
-    def _sample(self, before: dict[str, ValueSample]) -> dict[str, ValueSample]:
-        watched = self._tracker.watched_arrays()
-        return {name: sample_of(array, before.get(name)) for name, array in watched.items()}
+
+class WholeState:
+    """Digests all that one process must share with another to stand in for it. Make it before `fn` runs."""
+
+    def __init__(self, tracker: Tracker) -> None:
+        self._tracker = tracker
+        self._known_packages = {name.partition(".")[0] for name in sys.modules}
+
+    def digests(self) -> tuple[dict[str, str], str | None]:
+        """Call between two steps. Returns digests by name, and why they may not show everything."""
+        try:
+            digests, obstacle = self._tracker.digests()
+            libraries = library_digests(self._known_packages)
+        except Exception as error:  # Any object's own code may raise, and a move must not fail the run.
+            return {}, f"its state cannot be compared: {error!r}"
+        return digests | {LIBRARY_PREFIX + name: each for name, each in libraries.items()}, obstacle
+
+
+def _by_name(digests: Mapping[Path, str]) -> dict[str, str]:
+    depth = max(map(len, digests), default=0)
+    while len({path[:depth] for path in digests}) > MOST_NAMES:
+        depth -= 1
+    groups: dict[Path, list[str]] = defaultdict(list)
+    for path, digest in digests.items():
+        groups[path[:depth]].append(digest)
+    return {f"tracked {'.'.join(map(str, at))!r}": digest_of_parts(each) for at, each in groups.items()}

@@ -1,7 +1,6 @@
 """One rank's state, tracked and carried: what goes into a snapshot, and what comes back from a checkpoint."""
 
 from collections.abc import Callable, Collection, Mapping
-from itertools import islice
 from types import FrameType
 from typing import Any, Literal
 
@@ -12,7 +11,7 @@ from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import STATELESS, Origin, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member import in_place, warm_start
-from drumline.training.member.carried.arrays import Path, arrays_in, is_dense, memory_of
+from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.digests import StateDigests
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_of
@@ -23,7 +22,6 @@ from drumline.training.messages import InitialState
 
 Point = Literal["track", "epochs", "batches"]  # The places in the user's function where state returns.
 NO_VALUE = object()
-WATCHED_ARRAYS = 3  # For each tracked name.
 
 
 class Tracker:
@@ -126,7 +124,7 @@ class Tracker:
         carried = self._saved.carried if self._saved else None
         self.carrier.enter_epochs(source, carried.functions if carried else [])
         if self._fills_at_track:
-            self.carrier.mark_copies(_arrays_in(self._states()))
+            self.carrier.mark_copies(_arrays_in(self.states()))
 
     def restore(self, point: Point, is_here: bool) -> None:
         """The second half of `enter`."""
@@ -209,7 +207,7 @@ class Tracker:
 
     def leave_epochs(self, obstacle: str | None = None) -> None:
         """Code below the loop must not move the state of a run that is later given more epochs."""
-        tracked = _arrays_in(self._states())
+        tracked = _arrays_in(self.states())
         capture = (
             Capture(obstacle) if obstacle else self.carrier.capture(tracked, in_epoch=False, is_last=True)
         )
@@ -220,7 +218,7 @@ class Tracker:
         self, value: object = NO_VALUE, in_epoch: bool = True
     ) -> tuple[RankState, dict[str, memoryview]]:
         pieces: dict[str, memoryview] = {}
-        states = self._states()
+        states = self.states()
         tracked = {name: pack(state, f"tracked {name!r}", pieces) for name, state in states.items()}
         arrays, carried = _arrays_in(states), None
         generators, capture = self._at_loop_end or (generator_states(), None)
@@ -246,7 +244,7 @@ class Tracker:
 
     def digests(self) -> tuple[dict[str, str], str | None]:
         """Call between two steps. Returns digests by name, and why a move could lose state, if it could."""
-        states = self._states()
+        states = self.states()
         described = [obj for obj in self.objects.values() if in_place.has_state_dict(obj)]
         state = StateDigests(self.carrier.baseline, passed_over=described)
         state.add(states)
@@ -254,18 +252,7 @@ class Tracker:
         unsaved = ", ".join(each for each in self.unsaved if not each.endswith(STATELESS))
         return state.digests, f"{unsaved} cannot be saved" if unsaved else state.obstacle
 
-    def watched_arrays(self) -> dict[str, Any]:
-        """A few tracked arrays of numbers, to stand for the model in a step's summary."""
-        if self.watch:
-            return self.watch()
-        return {
-            f"tracked {'.'.join(map(str, path))!r}": array
-            for name, state in self._states().items()
-            for path, array in islice(arrays_in(state, (name,)), WATCHED_ARRAYS)
-            if is_dense(array) and str(array.dtype).removeprefix("torch.").startswith(("float", "int", "bf"))
-        }
-
-    def _states(self) -> dict[str, Any]:
+    def states(self) -> dict[str, Any]:
         """What to save for each name, which is that of the new object if the function has rebound it."""
         tracked = set(map(id, self.objects.values()))
         for name, holders in self._holders.items():

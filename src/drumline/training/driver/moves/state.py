@@ -15,7 +15,8 @@ from drumline.training.checkpoints.format import Position
 from drumline.training.driver.moves.diagnosis import diagnose
 from drumline.training.driver.moves.slowdowns import Slowdown, SlowdownDetector
 from drumline.training.messages import MemberProgress
-from drumline.training.move_messages import LIBRARY_PREFIX, Paused, Probed
+from drumline.training.move_messages import Paused, Probed
+from drumline.training.repeats import Differs, Digests, Judge, Undecided, some_of
 
 COMPARED_S, FEWEST_COMPARED_STEPS, MOST_COMPARED_STEPS = 0.3, 4, 2000
 PROBE_S, START_S = 0.2, 0.2  # What a probe takes, and a generation before its set-up code.
@@ -26,7 +27,6 @@ SHORTEST_TRIAL_LIMIT_S, TRIAL_LIMIT_FACTOR = 8.0, 3
 LEAST_GAIN = 0.08  # Of a step's time.
 # After an attempt, the next one waits. The wait doubles each time, and halves with each calm spell.
 FIRST_WAIT_S, LONGEST_WAIT_S, CALM_S = 4.0, 600.0, 60.0
-NAMES_SHOWN = 3
 
 
 class MovePhase(Enum):
@@ -139,7 +139,7 @@ class MoveState:
         self._nodes: list[str] = []
         self._detector = SlowdownDetector(0)
         self._attempt: _Move | None = None
-        self._volatile: set[str] = set()  # Variables that differ each time the same steps run.
+        self._judge = Judge()
         self._now_s = self._attempted_at_s = self._wait_s = 0.0
         self._steps_per_epoch = 0.0  # At least.
 
@@ -255,15 +255,13 @@ class MoveState:
         old_s, new_s = min(_step_s(attempt.old), attempt.slowdown.step_s), _step_s(attempt.new)
         if new_s > (1 - LEAST_GAIN) * old_s and not attempt.first_try:
             return self._stay(attempt, f"a step took {_ms(new_s)} on the new nodes")
-        if attempt.first_try:
-            self._volatile |= _differences(attempt.first_try, attempt.new)
-        if differing := sorted(_differences(attempt.old, attempt.new) - self._volatile):
-            if attempt.first_try:
-                return self._stay(attempt, f"new members got other values for {_some_of(differing)}")
-            # Try again. Clock readings will differ between the two trials, and unsaved state will not.
-            attempt.first_try = attempt.new
-            reason = f"a second trial will show whether {_some_of(differing)} differ every time"
-            return [EndTrial(reason), self._start_trial(attempt)]
+        match self._judge.compare(*map(_digests, (attempt.old, attempt.new, attempt.first_try or {}))):
+            case Differs(names):
+                return self._stay(attempt, f"new members got other values for {some_of(names)}")
+            case Undecided(names):
+                attempt.first_try = attempt.new
+                reason = f"a second trial will show whether {some_of(names)} differ every time"
+                return [EndTrial(reason), self._start_trial(attempt)]
         self.phase = MovePhase.SWITCHING
         step = attempt.old[0].start.step + attempt.steps
         return [Switch(f"at step {step}, because {attempt.cause}. It now takes {_ms(new_s)}")]
@@ -284,19 +282,8 @@ def _step_s(outcome: Outcome) -> float:
     return median(paused.step_s for paused in outcome.values())
 
 
-def _differences(one: Outcome, other: Outcome) -> set[str]:
-    names = set()
-    for rank, paused in one.items():
-        ours, theirs = paused.digests, other[rank].digests
-        # A library that is imported on first use may not be loaded yet.
-        unloaded = {name for name in ours.keys() ^ theirs.keys() if name.startswith(LIBRARY_PREFIX)}
-        names |= {name for name, _ in ours.items() ^ theirs.items()} - unloaded
-    return names
-
-
-def _some_of(names: list[str]) -> str:
-    more = f" and {len(names) - NAMES_SHOWN} more" if len(names) > NAMES_SHOWN else ""
-    return ", ".join(names[:NAMES_SHOWN]) + more
+def _digests(outcome: Outcome) -> Digests:
+    return [outcome[rank].digests for rank in sorted(outcome)]
 
 
 def _ms(seconds: float) -> str:

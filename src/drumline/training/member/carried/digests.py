@@ -1,22 +1,94 @@
-"""Digests of a member's state that are equal in two processes if the values are, to check a move."""
+"""Digests of a member's state that are equal in two processes if the values are."""
 
 import io
 import itertools
 import sys
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from types import ModuleType
 from typing import Any
+
+import numpy as np
 
 from drumline.runtime.ownership import is_users
 from drumline.storage.artifact_client import digest_of
 from drumline.training.member.carried import arrays
+from drumline.training.member.carried.arrays import Path
 from drumline.training.member.carried.baseline import MISSING, Baseline, pickle_digest
-from drumline.training.member.carried.kinds import are_plain, behind, contents, kind_of
+from drumline.training.member.carried.kinds import PLAIN, are_plain, behind, contents, kind_of
+from drumline.training.member.in_place import has_state_dict
 
 # Mappings and objects get a digest for each entry, within these bounds. A clock reading in one entry then
 # does not excuse a difference in another.
 NAMED_DEPTH, MOST_NAMED_ENTRIES = 3, 64
 AS_SET_UP = "as set-up left it"
+
+
+def numbers_in(
+    obj: Any, path: Path = (), with_floats: bool = False, _above: tuple[int, ...] = ()
+) -> Iterator[tuple[Path, Any]]:
+    """The arrays of numbers in tracked state, at any depth, and if asked for, its single floats."""
+    kind = kind_of(obj)
+    if isinstance(obj, np.ndarray):
+        if obj.dtype.kind in "biufc":
+            yield path, obj
+    elif kind == "array":
+        yield path, obj
+    elif kind == "value":
+        if with_floats and isinstance(obj, float | np.floating):
+            yield path, float(obj)
+    elif id(obj) not in _above and (has_state_dict(obj) or not callable(obj)):
+        held = obj.state_dict() if has_state_dict(obj) else obj
+        children = {} if isinstance(held, set | frozenset | ModuleType) else contents(held, kind_of(held))
+        is_plain = are_plain(children.values())
+        if with_floats and is_plain and len(children) > MOST_NAMED_ENTRIES:
+            yield (
+                path,
+                np.array([each for each in children.values() if isinstance(each, float | np.floating)]),
+            )
+        elif with_floats or not is_plain:
+            for index, (key, child) in enumerate(children.items()):
+                name = key if type(key) in PLAIN else index
+                yield from numbers_in(child, (*path, name), with_floats, (*_above, id(obj)))
+
+
+def is_float(number: Any) -> bool:
+    if isinstance(number, np.ndarray | float):
+        return np.asarray(number).dtype.kind in "fc"
+    return bool(number.is_floating_point() or number.is_complex())
+
+
+class ArrayDigests:
+    """Reads each array once, so it serves only while none changes."""
+
+    def __init__(self) -> None:
+        self._known: dict[Hashable, tuple[str, Any]] = {}  # It keeps them alive, so that no memory is reused.
+
+    def of(self, array: Any) -> str:
+        if isinstance(array, float):
+            return array.hex()
+        if (memory := arrays.memory_of(array)) not in self._known:
+            self._known[memory] = _array_digest(array), array
+        return self._known[memory][0]
+
+
+def digest_of_parts(digests: Iterable[str]) -> str:
+    return digest_of(",".join(digests).encode())
+
+
+def _array_digest(array: Any) -> str:
+    """Of its elements in order, however they lie in memory."""
+    if isinstance(array, np.ndarray):
+        if array.dtype.char in "gG":  # A long double is padded with whatever was there.
+            return _digest([np.format_float_scientific(x) for x in (*array.real.flat, *array.imag.flat)])
+        data = np.ascontiguousarray(array).reshape(-1).view(np.uint8)
+    elif not arrays.is_dense(array):
+        entries = array.detach().to_sparse_coo().coalesce()
+        return _array_digest(entries.indices()) + _array_digest(entries.values())
+    else:
+        plain = array.dequantize() if array.is_quantized else array.detach().resolve_conj().resolve_neg()
+        flat = plain.cpu().contiguous().as_strided([plain.numel()], [1])
+        data = flat.view(sys.modules["torch"].uint8).numpy()
+    return f"{digest_of(data.data)}{tuple(array.shape)}"
 
 
 class StateDigests:
@@ -59,7 +131,7 @@ class StateDigests:
             self._seen[id(value)] = value
         if kind == "array":
             autograd = arrays.autograd_of(value)
-            return arrays.digest_of(value), autograd and self._describe(name, autograd[2])
+            return _array_digest(value), autograd and self._describe(name, autograd[2])
         if kind == "fixed":
             return self._position_in(name, value) if isinstance(value, io.IOBase) else None
         if kind in ("whole", "generator"):

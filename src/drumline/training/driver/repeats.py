@@ -1,0 +1,161 @@
+"""The driver's side of the check of repeated steps, which outlasts the driver."""
+
+import asyncio
+from collections.abc import Callable
+
+from drumline.errors import GangFailedError
+from drumline.protocol.control_messages import GetSummaries, Run, StoreSummaries
+from drumline.protocol.types import Artifact
+from drumline.runtime.session import Session
+from drumline.training import repeats
+from drumline.training.messages import StepSummary
+from drumline.training.repeats import (
+    Differs,
+    NotCompared,
+    RepeatAgainError,
+    Repeats,
+    Same,
+    StepRecord,
+    StoredSummaries,
+    Undecided,
+    Verdict,
+    some_of,
+)
+
+SEND_AFTER_S = 0.05  # Lets the records of quick steps share one write.
+
+
+class RepeatCheck:
+    """Owns a run's records of steps, and keeps the controller's copy of those after the saved checkpoint.
+
+    A commit takes along the records that are already there, so quick steps cost no further write. Each rank
+    sends a step's summary before its snapshot, so a step is judged before it can be saved.
+    """
+
+    def __init__(self, session: Session, warn: Callable[[str, str], None]) -> None:
+        # If set, it hears once how the stored steps repeated, and a difference is for it to act on. An
+        # `Error` that it raises ends the generation. It is not called if the function returns before them.
+        self.on_verdict: Callable[[Verdict], None] | None = None
+        self._session, self._warn = session, warn
+        self._repeats, self._of_other_code = Repeats(), Repeats()
+        self._arriving: dict[tuple[int, int], dict[int, StepSummary]] = {}  # By generation and step.
+        self._run, self._workers = "", 0
+        self._code: str | None = None
+        self._saved: Artifact | None = None
+        self._last_stored_step = 0
+        self._sent: dict[Artifact, list[StepRecord]] = {}  # What the controller has been sent with it.
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def load(self, run: Run, code: str | None) -> None:
+        """Take over what an earlier attempt of the job left, or the run that this one resumes."""
+        self._run, self._code = run.id, code
+        if run.saved and (data := await self._session.leader.call(GetSummaries(run.saved.artifact.owner))):
+            stored = StoredSummaries.decode(data)
+            if stored.run == run.id or self._has_code_of(stored):
+                self._repeats = Repeats(stored.steps)
+            else:
+                self._of_other_code = Repeats(stored.steps)
+            self._workers, self._last_stored_step = stored.workers, max(self._repeats.records, default=0)
+
+    def begin_generation(self, saved: Artifact | None, workers: int) -> None:
+        if not saved or workers != self._workers:
+            self._repeats, self._of_other_code, self._sent = Repeats(), Repeats(), {}
+        self._workers, self._arriving = workers, {}
+        if saved and saved != self._saved:
+            self.on_saved(saved)
+        if not self._repeats.records:
+            self._tell(repeats.NOT_RECORDED)
+
+    def add(self, summary: StepSummary, is_on_trial: bool) -> None:
+        """Raises an `Error` if the summary's generation must end."""
+        key = summary.sender.generation, summary.position.step
+        ranks = self._arriving.setdefault(key, {})
+        ranks[summary.sender.rank] = summary
+        if len(ranks) < self._workers:
+            return
+        del self._arriving[key]
+        record = StepRecord.of([ranks[rank] for rank in range(self._workers)])
+        if not is_on_trial:
+            self._send_soon()
+            self._compare_with_other_code(record)
+            self._act_on(record)
+        # The rest is left to the comparison of all state, which has its own second trial.
+        elif isinstance(verdict := self._repeats.compare(record), Differs):
+            raise GangFailedError(f"new members got other values for {some_of(verdict.names)}")
+        elif verdict is repeats.OTHER_ARITHMETIC:
+            raise GangFailedError("new members round differently")
+
+    def to_store_with(self, artifact: Artifact) -> bytes:
+        steps = self._sent[artifact] = self._repeats.after(artifact.step)
+        modules = self._session.modules.served if self._session.modules else {}
+        return (
+            StoredSummaries(self._run, self._code, self._workers, steps, modules).encode() if steps else b""
+        )
+
+    def on_saved(self, artifact: Artifact) -> None:
+        self._saved, self._sent = artifact, {artifact: self._sent.get(artifact, [])}
+        self._repeats.on_saved(artifact.step)
+        self._send_soon()
+
+    def tell_again(self) -> None:
+        self._sent = {}
+        self.send()
+
+    def send(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer, saved = None, self._saved
+        if saved and self._repeats.after(saved.step) not in ([], self._sent.get(saved)):
+            data = self.to_store_with(saved)
+            self._session.tell_leader(StoreSummaries(self._session.caller, self._run, saved, data))
+
+    def _act_on(self, record: StepRecord) -> None:
+        step = record.position.step
+        match verdict := self._repeats.add(record):
+            case Undecided(names):
+                raise RepeatAgainError(f"{some_of(names)} came out differently, as a timing would")
+            case Differs(names):
+                if not self._tell(verdict):
+                    raise GangFailedError(_stop_message(self._repeats.records[step], names))
+                self._repeats = Repeats([record])
+            case Same() if step >= self._last_stored_step:
+                self._tell(verdict)
+            case repeats.OTHER_POSITION:
+                self._tell(Differs(["the batch size or the number of epochs"]))
+            case NotCompared(reason) if verdict is repeats.OTHER_ARITHMETIC:
+                self._tell(verdict)
+                self._warn("arithmetic", f"got other bits in step {step - 1}, and goes on, since {reason}")
+
+    def _tell(self, verdict: Verdict) -> bool:
+        listener, self.on_verdict = self.on_verdict, None
+        if listener:
+            listener(verdict)
+        return listener is not None
+
+    def _compare_with_other_code(self, record: StepRecord) -> None:
+        if isinstance(verdict := self._of_other_code.compare(record), Differs | Undecided):
+            self._warn(
+                "edited",
+                f"got other values for {some_of(verdict.names)} in step {record.position.step - 1} than "
+                "before it was resumed. Its function or a value that it uses has changed. If that should not "
+                "affect the steps, some state was not saved",
+            )
+
+    def _has_code_of(self, stored: StoredSummaries) -> bool:
+        library = self._session.modules
+        is_edited = any(not library or library.digest(name) != old for name, old in stored.modules.items())
+        return self._code is not None and stored.code == self._code and not is_edited
+
+    def _send_soon(self) -> None:
+        self._timer = self._timer or asyncio.get_running_loop().call_later(SEND_AFTER_S, self.send)
+
+
+def _stop_message(first: StepRecord, names: list[str]) -> str:
+    suspects = f"{', '.join(first.unsaved)}, which could not be saved; " * bool(first.unsaved)
+    return (
+        f"step {first.position.step - 1} ran again after a restart, and {some_of(names)} came out "
+        f"differently. The checkpoint is kept. Likely causes: {suspects}state in a library, a file or a "
+        "thread; set-up code that gives other values each time, or reads a file that has changed; or a clock "
+        "reading in the model or in the step's largest all_reduce. Track that state through state_dict and "
+        "load_state_dict, or pass deterministic=False if the function is not meant to repeat exactly"
+    )

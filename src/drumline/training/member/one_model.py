@@ -1,0 +1,147 @@
+"""Checks that the ranks hold one model, since only rank 0's is ever loaded."""
+
+import sys
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import count
+from typing import Any
+from weakref import WeakKeyDictionary
+
+from drumline.errors import GangFailedError
+from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.member.arithmetic import arithmetic
+from drumline.training.member.carried.arrays import memory_of
+from drumline.training.member.carried.digests import ArrayDigests, digest_of_parts, is_float, numbers_in
+from drumline.training.member.tracking import Tracker
+from drumline.training.messages import Launch
+from drumline.training.repeats import some_of
+
+NamedParameters = Callable[[Any], Iterable[tuple[str, Any]]]
+Named = dict[tuple[int, str], str]  # Digests, by a module's number and a name.
+Offer = tuple[str, str]  # A rank's arithmetic, and one digest of what it must share with the others.
+_CLOCKS = time.time, time.monotonic
+
+
+class OneModel:
+    """Compares ranks that round alike: tracked floats as the loop begins, and parameters in each snapshot."""
+
+    def __init__(self, launch: Launch, group: CollectiveGroup, tracker: Tracker) -> None:
+        self.arithmetic = arithmetic(launch.spec.threads)
+        self.per_rank: set[str] = set()  # Tracked names that are each rank's own.
+        # False from the time that ranks have rounded differently, after which they are rightly apart.
+        self.is_checked = not launch.resumption or launch.resumption.state.is_one_model
+        self._group, self._tracker, self._is_resumed = group, tracker, bool(launch.resumption)
+        self._began = [clock() for clock in _CLOCKS]
+        self._modules: WeakKeyDictionary[Any, tuple[int, NamedParameters]] = WeakKeyDictionary()
+        self._numbers = count(1)
+        self._unequal: dict[str, tuple[Any, str]] = {}  # Parameters that began so, with their digests then.
+        self._offered: Named = {}
+        self._has_left_loop = False
+
+    def share(self, module: Any, parameters: NamedParameters) -> None:
+        """From now on, the ranks must agree on these. All of them share their modules in one order."""
+        if module not in self._modules:
+            self._modules[module] = next(self._numbers), parameters
+
+    def parameters(self) -> Iterator[Any]:
+        """Those of the tracked modules and of the `DistributedDataParallel` wrappers."""
+        if torch := sys.modules.get("torch"):
+            wrappers = [
+                each for each in self._modules if isinstance(each, torch.nn.parallel.DistributedDataParallel)
+            ]
+            for each in (*self._tracker.objects.values(), *wrappers):
+                if isinstance(each, torch.nn.Module):
+                    yield from (parameter for _, parameter in numbers_in(list(each.parameters())))
+
+    def at_loop_start(self) -> None:
+        """A collective call."""
+        if self._is_resumed or self._group.size == 1:
+            return
+        states = {name: each for name, each in self._tracker.states().items() if name not in self.per_rank}
+        own, digest = self._own_memory(), ArrayDigests().of
+        floats = {
+            ".".join(map(str, path)): each
+            for path, each in numbers_in(states, with_floats=True)
+            if is_float(each)
+            and not (self._is_time(each) if isinstance(each, float) else memory_of(each) in own)
+        }
+        self._offered = {(0, name): digest(each) for name, each in floats.items()}
+        ranks, names = self._differing(self._group.all_gather(self._offer(), "epochs"))
+        # `average_gradients` gives every rank the parameters of rank 0, so those are left to `check`.
+        parameters = set(map(memory_of, self.parameters())) if "drumline.torch" in sys.modules else set()
+        self._unequal = {name: (floats[name], self._offered[0, name]) for name in names}
+        if any(
+            isinstance(each, float) or memory_of(each) not in parameters for each, _ in self._unequal.values()
+        ):
+            raise _began_apart(ranks, names)
+
+    def at_loop_end(self) -> None:
+        """Code below the loop may do as it likes with one rank's model."""
+        self._offered, self._has_left_loop = self._digests(is_last=True), True
+
+    def offer(self) -> Offer:
+        if not self._has_left_loop:
+            self._offered = self._digests(is_last=False)
+        return self._offer()
+
+    def check(self, offers: Sequence[Offer]) -> None:
+        """A collective call, with every rank's offer."""
+        ranks, names = self._differing(offers)
+        if began_apart := [name for name in names if name in self._unequal]:
+            raise _began_apart(ranks, began_apart)
+        if names:
+            raise GangFailedError(
+                f"the parameters {some_of(names)} differ between {ranks}, although their gradients are "
+                "averaged. Likely causes: a learning rate that follows a rank's own loss (log it with "
+                "sync_dist=True), or a parameter that is trained although it was frozen when the model was "
+                "wrapped or averaged. If they are meant to be each rank's own, pass them to "
+                "gang.track_per_rank"
+            )
+        self.is_checked &= len({kind for kind, _ in offers}) == 1
+
+    def _digests(self, is_last: bool) -> Named:
+        if not self.is_checked or self._group.size == 1 or not (self._modules or self._unequal):
+            return {}
+        own, digest = self._own_memory(), ArrayDigests().of
+        named = {
+            (number, str(path[0])): digest(each)
+            for module, (number, parameters) in self._modules.items()
+            for path, each in numbers_in(dict(parameters(module)))
+            if memory_of(each) not in own
+        }
+        for name, (each, at_first) in self._unequal.items():
+            if digest(each) != at_first or is_last:
+                named[0, name] = digest(each)
+        return named
+
+    def _offer(self) -> Offer:
+        return self.arithmetic, digest_of_parts(self._offered.values()) if self._offered else ""
+
+    def _differing(self, offers: Sequence[Offer]) -> tuple[str, list[str]]:
+        """Two ranks that round alike, and the names under which both have offered unequal digests."""
+        firsts: dict[str, int] = {}
+        compared = set()
+        for rank, offer in enumerate(offers):
+            first = firsts.setdefault(offer[0], rank)
+            if offer != offers[first] and offer not in compared:
+                compared.add(offer)
+                ours, theirs = (self._group.broadcast(self._offered, root) for root in (first, rank))
+                if names := [key[1] for key, digest in ours.items() if theirs.get(key, digest) != digest]:
+                    return f"ranks {first} and {rank}", names
+        return "", []
+
+    def _own_memory(self) -> set[object]:
+        objects = self._tracker.objects
+        return {memory_of(each) for _, each in numbers_in({name: objects[name] for name in self.per_rank})}
+
+    def _is_time(self, value: float) -> bool:
+        return any(began <= value <= clock() for began, clock in zip(self._began, _CLOCKS, strict=True))
+
+
+def _began_apart(ranks: str, names: list[str]) -> GangFailedError:
+    return GangFailedError(
+        f"the tracked floats {some_of(names)} differ between {ranks} when the loop begins, and only rank 0's "
+        "are ever loaded. Make them equal, with gang.broadcast or a generator that has a fixed seed: "
+        "np.random and random draw other numbers on each rank. If they are meant to be each rank's own, "
+        "pass them to gang.track_per_rank instead"
+    )
