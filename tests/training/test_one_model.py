@@ -114,3 +114,22 @@ def test_ranks_that_have_rounded_differently_may_stay_apart(connected):
         return fit(gang)
 
     assert train(on_two_kinds_at_first, "mixed").generations == 2
+
+
+def test_a_lightning_rank_with_a_rate_of_its_own_stops_the_run(connected):
+    lightning, torch = pytest.importorskip("lightning"), pytest.importorskip("torch")
+    from drumline.lightning import Trainer
+
+    class Line(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.linear = torch.nn.Linear(1, 1)
+
+        def training_step(self, batch):
+            return self.linear(batch["id"].float()[:, None]).mean()
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), lr=0.01 * (1 + self.global_rank))
+
+    with pytest.raises(dl.GangFailedError, match=r"parameters linear\.weight, linear\.bias differ"):
+        train(lambda gang: Trainer(gang, 5, max_epochs=1).fit(Line()), checkpoint_every=100)

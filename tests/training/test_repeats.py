@@ -162,3 +162,13 @@ def test_an_untracked_model_under_ddp_is_checked(connected):
 
     with pytest.raises(dl.GangFailedError, match=r"step 4 ran again.* the model's parameters came out"):
         dl.train(fit, dl.range(100), workers=2, name="ddp", checkpoint_every=4)
+
+
+def test_a_run_goes_on_where_one_rank_rounds_differently(connected, capsys):
+    def each_step(gang, state):
+        if gang.generation and gang.rank:
+            gang._one_model.arithmetic = "another processor"
+            state["weights"] += 1e-9
+
+    assert train("rounded", lambda _: None, each_step).generations == 2
+    assert "got other bits in step 4, and goes on" in capsys.readouterr().err
