@@ -186,12 +186,15 @@ def aggregate(rng, twin):
     for name, dtype in twin.expected.schema.items():
         column = pl.col(name)
         choices += [column.count(), column.null_count(), column.n_unique()]
+        # Polars' sums of these wrap round, and ours are refused: see test_overflow.py.
+        is_huge = dtype == pl.UInt64 and (twin.expected[name] >= 2**63).any()
+        summed = column.cast(pl.Int128) if is_huge else column
         if dtype.is_numeric() or dtype == pl.Duration:
-            choices += [column.sum(), column.max() - column.min()]
+            choices += [summed.sum(), column.max() - column.min()]
         if dtype.is_numeric():
             method = rng.choice(["nearest", "lower", "higher", "midpoint", "linear"])
             choices += [
-                column.filter(column > 1).sum(),
+                summed.filter(column > 1).sum(),
                 column.quantile(rng.choice([0, 0.25, 0.5, 1]), method),
             ]
         if dtype.is_float():

@@ -332,7 +332,8 @@ class Dataset:
     ) -> list["Dataset"]:
         """Puts each row in exactly one part, with these chances. A seed always gives the same parts.
 
-        With `by`, all rows of a key go to one part, which depends only on the key and the seed.
+        With `by`, all rows of a key go to one part, which depends only on the key and the seed. A part can
+        be split again with the same seed.
         """
         if not all(fraction >= 0 for fraction in fractions) or not math.isclose(sum(fractions), 1):
             raise PlanError(f"random_split: the fractions {fractions} must be at least 0 and add up to 1.")

@@ -160,7 +160,8 @@ class Vocabulary(_Encoder):
         if len(schema) > 1:
             data = data.materialize()
         for name in schema:
-            counts = data.group_by(name).len(_COUNT).drop_nulls().filter(pl.col(_COUNT) >= min_count)
+            counts = data.group_by(name).agg(pl.len().cast(pl.Int64).alias(_COUNT))
+            counts = counts.drop_nulls().filter(pl.col(_COUNT) >= min_count)
             commonest = counts.sort(_COUNT, name, descending=[True, False])
             kept, most = earlier.get(name, []), max_size or MAX_VOCABULARY + 1
             values = list(dict.fromkeys([*kept, *commonest.head(most)[name]]))[: max(most, len(kept))]

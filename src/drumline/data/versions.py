@@ -25,5 +25,15 @@ class Version(IntEnum):
         """Whether expansions and sort ranges are cut, and a hot key's `top_k` is found frame by frame."""
         return self >= Version.V0_2
 
+    @property
+    def checks_overflow(self) -> bool:
+        """Whether counts and integer sums are computed wide. Earlier, they wrapped round as in Polars."""
+        return self >= Version.V0_4
+
+    @property
+    def nests_splits(self) -> bool:
+        """Whether a split or sample of a side gets draws of its own."""
+        return self >= Version.V0_4
+
 
 CURRENT = max(Version)

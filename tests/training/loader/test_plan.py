@@ -230,3 +230,26 @@ def test_each_batch_of_each_rank_spans_a_large_sorted_dataset(epoch):
     for stream in assigned:
         batches = np.reshape(stream[: len(stream) // 128 * 128], (-1, 128))
         assert min(len(set(each)) for each in (batches * 4 // sum(map(len, assigned))).tolist()) == 4
+
+
+@pytest.mark.parametrize("sizes", [{}, {"chunk_bytes": 0}, {"shuffle": False}])
+def test_a_window_past_four_billion_rows_gives_each_row_to_one_rank(sizes):
+    """The last of 79 billion rows. Few, huge buffers keep it quick."""
+    block = Block(2**29 + 1, 8 * (2**29 + 1))
+    large = {"buffer_bytes": 2**32, "chunk_bytes": 2**28, "narrowest": 16, "wide": 16, "window_bytes": 2**36}
+    plan = whole_plan(Rules(**{"workers": 3, "seed": 1, "shuffle": True} | large | sizes), [[block]] * 148, 1)
+    index = len(plan.windows) - 2
+    window, ranges = plan.windows[index], []
+    assert plan.windows[-1].end_index == 148 * block.rows > 79 * 10**9
+    assert window.rows > 2**32
+    for rank in range(3):
+        row = plan.rules.rows_below(window.first_index, rank)
+        for buffer in assign(plan, index).buffers(rank, row):
+            assert buffer.first_row == row
+            row, ranges = row + buffer.rows, ranges + buffer.ranges
+        assert row == plan.rules.rows_below(window.end_index, rank)
+    reached = dict.fromkeys(plan.order[window.start : window.stop], 0)
+    for partition, _, start, stop in sorted(ranges):
+        assert reached[partition] == start
+        reached[partition] = stop
+    assert set(reached.values()) == {block.rows}

@@ -16,6 +16,8 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.determinism import made_deterministic
 from drumline.data.logical.expressions import column_names, conjuncts
 from drumline.data.logical.lowered import DRAW, Draw, Project, Read
+from drumline.data.logical.nested_splits import with_own_draws
+from drumline.data.logical.overflow import with_wide_windows
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.predicates import all_of, cannot_fail, implied
 from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
@@ -32,7 +34,8 @@ MAX_SCANS = 4  # A columnar source with more uses in a query is read once and st
 
 def optimize(plan: Plan, wanted: Wanted = None, version: Version = CURRENT) -> Plan:
     """A rewrite that alters blocks must depend on the `version` of the query's record."""
-    plan, splits_filters = _lower(plan), not version.is_old
+    plan, splits_filters = _lower(plan, version), not version.is_old
+    plan = with_wide_windows(plan) if version.checks_overflow else plan
     return _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, splits_filters), wanted)
 
 
@@ -80,7 +83,7 @@ def _column(name: str) -> pl.Expr:
 # Lowering.
 
 
-def _lower(plan: Plan) -> Plan:
+def _lower(plan: Plan, version: Version) -> Plan:
     apart: dict[Plan, Plan] = {}
     draws: dict[tuple[Plan, int], Plan] = {}
 
@@ -108,6 +111,7 @@ def _lower(plan: Plan) -> Plan:
         return node
 
     def lower_and_number(old: Plan, node: Plan) -> Plan:
+        node = with_own_draws(old, node) if version.nests_splits else node
         node = copy.copy(lower(old, with_fixed_choices(node)))  # Unlike `replace`, this checks nothing again.
         object.__setattr__(node, "position", next(positions))
         return node

@@ -8,7 +8,8 @@ from drumline.data.logical import plan as nodes
 from drumline.data.logical.plan import ByRow, Plan
 from drumline.data.logical.properties import order_depends_on_sizes
 from drumline.data.logical.window_nodes import AcrossRows, Names
-from drumline.data.operators.sampling import draws_by_key
+from drumline.data.operators.sampling import are_from_one_side, draws_by_key
+from drumline.errors import PlanError
 
 Validation = Literal["m:m", "m:1", "1:m", "1:1"]
 
@@ -58,6 +59,22 @@ class KeySplit(ByRow):
 
     def _draws(self, keys: pl.Series) -> pl.Series:
         return draws_by_key(keys.struct.unnest().select(pl.selectors.by_name(self.by)), self.seed)
+
+
+class CheckedKeySplit(KeySplit):
+    """Refuses keys that an earlier split with its seed must have chosen, though the plan shows none."""
+
+    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
+        # Or Polars would merge it with earlier filters, and show it the keys that those drop.
+        return super().apply(frames[0].map_batches(pl.DataFrame.clone, predicate_pushdown=False))
+
+    def _draws(self, keys: pl.Series) -> pl.Series:
+        if are_from_one_side(draws := super()._draws(keys)):
+            raise PlanError(
+                "random_split: these keys are one side of an earlier split with the same seed, so the parts "
+                "would not have the fractions that were asked for. Pass another seed=."
+            )
+        return draws
 
 
 class Validated(AcrossRows):

@@ -9,6 +9,7 @@ import msgspec
 import polars as pl
 
 from drumline import linux
+from drumline.data.logical import overflow
 from drumline.data.operators import allocators, codec
 from drumline.data.operators.batching import flat_map, handed_over
 from drumline.data.operators.context import Context, Frames, StageProgram
@@ -52,7 +53,7 @@ class Executor:
         except Error:
             raise
         except (Exception, pl.exceptions.PanicException) as error:
-            raise task_error(error, f"the stage {loaded.name}") from None
+            raise overflow.refusal(error) or task_error(error, f"the stage {loaded.name}") from None
         output = Output(tuple(context.parts), context.tally.bad_records)
         for key, _ in islice(output.objects(task.index), 1):
             self._store.annotate(f"{task.group}/{key}", msgspec.msgpack.encode(Receipt(task.index, output)))

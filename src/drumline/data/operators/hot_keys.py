@@ -208,7 +208,7 @@ def _statistic(share: ReducerInput, wanted: aggregates.DistinctCount | aggregate
     for [part] in subdivide([share], [(wanted.column,)], lambda sides: sides[0].fits):
         distinct = (frame[[wanted.column]].unique() for frame in part.frames())
         count += codec.merge(list(distinct if part.fits else map(codec.detached, distinct))).n_unique()
-    return pl.Series([count], dtype=pl.get_index_type())
+    return pl.Series([count], dtype=pl.get_index_type() if count < 2**32 else pl.Int64)  # Checked by a cast.
 
 
 def _quantile(share: ReducerInput, wanted: aggregates.Quantile) -> pl.Series:

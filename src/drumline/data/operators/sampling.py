@@ -12,12 +12,22 @@ from drumline.data.operators.keys import Hashes, hash_keys, scramble
 ROUNDS = 4
 LEAST_BITS = 10  # A narrower word mixes poorly.
 CHUNK_ROWS = 2**15  # The rounds then work within the processor's cache.
+_NEVER = 1e-18
 
 
 def draws_by_key(keys: pl.DataFrame, seed: int) -> pl.Series:
     """A number in [0, 1) for each row. It is scrambled twice, so that it says nothing of a key's bucket."""
     hashes = scramble(scramble(hash_keys(keys, keys.columns), seed))
     return pl.Series((hashes >> np.uint64(11)) * 2.0**-53)
+
+
+def are_from_one_side(draws: pl.Series) -> bool:
+    """Whether the distinct draws lie closer together than chance would have them once in 10**18 times."""
+    values = draws.to_numpy()[:CHUNK_ROWS]
+    if not len(values) or (span := float(np.ptp(values))) ** len(values) > _NEVER:
+        return False
+    count = len(np.unique(values))
+    return bool(count * span ** (count - 1) < _NEVER)
 
 
 def permuted(numbers: Hashes, total: int, seed: int) -> Hashes:

@@ -3,6 +3,7 @@
 Making those lists takes most of the time of an ordered `group_by`. See journal/operator-speed.md.
 """
 
+import json
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -34,12 +35,14 @@ class Sums:
     def of(cls, keys: Sequence[str], aggregates: Sequence[pl.Expr]) -> Self | None:
         """For a split's aggregates. None unless they are only sums, counts and arithmetic."""
         summed: dict[str, pl.Expr] = {}
+        names: dict[str, str] = {}
         counted: list[pl.Expr] = []
 
         def to_total(node: Tree) -> Tree:
             match node:
                 case {"Agg": {"Sum": operand}} if _is_arithmetic(operand, of_totals=False):
-                    summed[name := f"{_TOTAL}{len(summed)}"] = from_tree(operand)
+                    name = names.setdefault(json.dumps(operand), f"{_TOTAL}{len(summed)}")
+                    summed[name] = from_tree(operand)
                     return {"Column": name}
                 case {"Agg": {"Count": {"input": operand}}} if _is_arithmetic(operand, of_totals=False):
                     counted.append(from_tree(operand))

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import polars as pl
 
+from drumline.data.logical import overflow
 from drumline.data.logical.expressions import check_row_wise, narrowed
 from drumline.data.logical.trees import Tree, from_tree, tagged, to_tree
 from drumline.errors import PlanError
@@ -99,6 +100,19 @@ def by_output(aggregate: pl.Expr, keys: Sequence[str], schema: pl.Schema) -> lis
     with contextlib.suppress(_IndivisibleError, RecursionError, pl.exceptions.PolarsError, ValueError):
         return _expand(aggregate, keys, schema)
     return [aggregate]
+
+
+def checked(
+    aggregates: Sequence[pl.Expr], keys: Sequence[str], schema: pl.Schema | None
+) -> tuple[pl.Expr, ...]:
+    """The same columns, but no count or sum wraps round. Without a schema, none may need one."""
+    results: list[pl.Expr] = []
+    for aggregate in aggregates:
+        outputs = (
+            by_output(aggregate, keys, schema) if schema and overflow.has_totals(aggregate) else [aggregate]
+        )
+        results += (overflow.checked(each, schema or pl.Schema()) for each in outputs)
+    return tuple(results)
 
 
 def _substitute(node: Tree, kind: str, replacement: Tree, found: list[Tree]) -> Tree:

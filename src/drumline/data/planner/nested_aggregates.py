@@ -165,14 +165,21 @@ def _constant(value: pl.Series) -> pl.Expr:
 
 
 def _innermost(node: Tree) -> list[Tree]:
-    """The aggregates that have no other inside."""
+    """The aggregates that have no other inside. A count comes with its cast, since it may need 64 bits."""
+    match node:
+        case {"Cast": {"expr": {"Agg": {"Count": _} | {"NUnique": _}} as count}} if _innermost(count) == [
+            count
+        ]:
+            return [node]
     children = node.values() if isinstance(node, dict) else node if isinstance(node, list) else ()
     found = [each for child in children for each in _innermost(child)]
     return [node] if not found and isinstance(node, dict) and "Agg" in node else found
 
 
 def _substituted(tree: Tree, constants: dict[str, Tree]) -> Tree:
-    return rewrite(tree, lambda node: constants.get(json.dumps(node), node) if "Agg" in node else node)
+    return rewrite(
+        tree, lambda node: constants.get(json.dumps(node), node) if node.keys() & {"Agg", "Cast"} else node
+    )
 
 
 def _types_of(node: Tree, schema: pl.Schema) -> list[pl.DataType]:

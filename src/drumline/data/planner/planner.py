@@ -12,6 +12,7 @@ import polars as pl
 
 from drumline.data.io.files import FileSource
 from drumline.data.io.parquet import decoded_share
+from drumline.data.logical import overflow
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import depends_on_types
 from drumline.data.logical.lowered import Draw, Materialized, Project, Read, function_label, operation
@@ -211,7 +212,10 @@ class _Operators(NodePlanner):
     async def _with_row_index(self, node: nodes.WithRowIndex, flow: Flow) -> Flow:
         flow, rows = await self._counted(flow)
         if node.offset + sum(rows) > 2**32 and pl.get_index_type() == pl.UInt32:
-            raise PlanError(f"with_row_index: {node.offset + sum(rows):,} rows overflow a UInt32")
+            raise PlanError(
+                f"with_row_index: {node.offset + sum(rows):,} rows overflow a UInt32. For numbers from 1, "
+                "use pl.col(any_column).is_null().cum_count().cast(pl.Int64)."
+            )
         offsets = list(itertools.accumulate(rows, initial=node.offset))
         return flow.then(node.operator, steps.AddRowIndex(node.name, offsets, pl.get_index_type()))
 
@@ -256,15 +260,23 @@ class _Operators(NodePlanner):
 
     async def _aggregate(self, node: nodes.Aggregate, flow: Flow) -> Flow:
         schema, is_new = flow.schema, not self.query.version.is_old
-        split = partial(aggregates.split, node.keys, node.aggregates, combines_more=is_new)
-        halves = await _in_thread(split, schema)
+        checks = self.query.version.checks_overflow
+
+        def split(schema: pl.Schema | None) -> tuple[tuple[pl.Expr, ...], aggregates.Halves | None]:
+            whole = node.aggregates
+            if checks and schema is None and any(map(overflow.needs_types, whole)):
+                return whole, None
+            whole = aggregates.checked(whole, node.keys, schema) if checks else whole
+            return whole, aggregates.split(node.keys, whole, schema, combines_more=is_new)
+
+        whole, halves = await _in_thread(split, schema)
         if halves is None and schema is None:
             stored = await self.store_input(0, flow)
             self.check(stored.schema)
-            flow, halves = self.reread(stored), await _in_thread(split, stored.schema)
+            flow, (whole, halves) = self.reread(stored), await _in_thread(split, stored.schema)
         elif schema is None and any(map(depends_on_types, node.aggregates)):
             flow = flow.then(None, partial(groups.check_types, node.aggregates))
-        again, reader = None, partial(groups.ReadAggregates, expressions=node.aggregates)
+        again, reader = None, partial(groups.ReadAggregates, expressions=whole)
         if halves is not None:
             partials = halves.partial
             if is_new and (recombining := aggregates.recombining(partials)):

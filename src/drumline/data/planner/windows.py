@@ -5,21 +5,24 @@ results go back to the rows by place, so the input's order is kept.
 """
 
 import itertools
+import json
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import partial, reduce
 
 import msgspec
 import numpy as np
 import polars as pl
 
+from drumline.data.logical import overflow
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import column_names
 from drumline.data.logical.lowered import Materialized, cut_loose, operation
 from drumline.data.logical.plan import Plan, without_rows
 from drumline.data.logical.properties import Properties
-from drumline.data.logical.window_functions import Rows, Running, Span
+from drumline.data.logical.trees import Tree, from_tree, rewrite, to_tree
+from drumline.data.logical.window_functions import Rows, Running, Span, reach_of
 from drumline.data.logical.window_nodes import (
     PLACE,
     AcrossRows,
@@ -86,7 +89,10 @@ class WindowPlanner:
             return await self._join_asof(node, stored, inputs[1])
         node.output_schema(_schema(stored))  # Checks what had to wait for a function's columns.
         if self.planner.choose("in one task", stored.size <= sizes.BLOCK_BYTES // 2):
-            return stored.as_one().then(None, sorting.merge_all).fuse(node.operator, operation(node))
+            assert isinstance(node, Window | Totals)
+            alone = cut_loose(node)
+            object.__setattr__(alone, "expressions", self._checked(node.expressions, _schema(stored)))
+            return stored.as_one().then(None, sorting.merge_all).fuse(node.operator, operation(alone))
         if isinstance(node, OrderedWindow):
             return await self._ordered_window(node, stored)
         flow = self.planner.reread(stored)
@@ -96,6 +102,14 @@ class WindowPlanner:
         return await self._totals(node, flow)
 
     # Shared steps.
+
+    def _checked(self, calls: Sequence[pl.Expr], schema: pl.Schema) -> tuple[pl.Expr, ...]:
+        """So that no count or sum wraps round. A `group_by` does this for itself."""
+        if not (self.planner.query.version.checks_overflow and any(map(overflow.has_totals, calls))):
+            return tuple(calls)
+        if isinstance(self.node, OrderedWindow):  # Its calls may read earlier ones.
+            schema = reduce(pl.LazyFrame.with_columns, calls, without_rows(schema)).collect_schema()
+        return tuple(overflow.checked(each, schema) for each in calls)
 
     async def _run(self, role: str, node: Plan, *flows: Flow) -> Flow:
         """Plans an ordinary node as a part of this one."""
@@ -221,7 +235,8 @@ class WindowPlanner:
         planner = self.planner.part("keys", node)
         [shuffle] = await planner.shuffles.by_hash({"shuffle": (operands, ByHash(node.operator, keys))})
         runs = sizes.runs(shuffle.bucket_sizes, planner.partition_bytes("shuffle", shuffle.size))
-        reader = partial(windows.ReadOverKeys, expressions=node.expressions, outputs=node.outputs)
+        expressions = self._checked(node.expressions, _schema(operands))
+        reader = partial(windows.ReadOverKeys, expressions=expressions, outputs=node.outputs)
         return await self._with_results(rows, shuffle.reduce(runs, keys, reader))
 
     # Functions that go along a key's rows.
@@ -248,18 +263,26 @@ class WindowPlanner:
             typed = typed.with_columns(call)
         schema, overlapping = typed.collect_schema(), []
         running: dict[bool, dict[str, tuple[Running, pl.Expr]]] = defaultdict(dict)
+        finishing: list[pl.Expr] = []
         for call in calls:
-            reach, operands = call_of(call)
-            if isinstance(reach, Running):
-                running[reach.reverse][name_of(call)] = reach, operands[0].cast(schema[name_of(call)])
-            else:
+            if not isinstance(call_of(call)[0], Running):
                 overlapping.append(call)
+                continue
+            parts, finish = _running_parts(self._checked([call], schema)[0], call)
+            finishing += finish
+            for part in parts:
+                reach, operands = call_of(part)
+                assert isinstance(reach, Running)
+                [dtype] = typed.select(part).collect_schema().dtypes()
+                running[reach.reverse][name_of(part)] = reach, operands[0].cast(dtype)
         flow = await self._overlapped(role, rows, keys, overlapping) if overlapping else rows.flow
         for reverse, named in running.items():
             run = windows.RunningCalls(keys, reverse, named)
             name = f"{role} {'backward' if reverse else 'forward'}"
             states, needs = await self._summary(name, rows.flow, run.last_states, run.accumulate)
             flow = flow.then(self.node.operator, partial(run.resume, states), needs)
+        if finishing:
+            flow = flow.fuse(None, steps.Operation(self.node.operator, partial(_finish, finishing, schema)))
         return replace(flow, schema=schema)
 
     async def _overlapped(self, role: str, rows: _Cut, keys: Names, calls: list[pl.Expr]) -> Flow:
@@ -334,6 +357,25 @@ def _rounds(calls: Sequence[pl.Expr]) -> list[list[pl.Expr]]:
         rounds[at].append(call)
         round_of[name_of(call)] = at
     return rounds
+
+
+def _running_parts(checked: pl.Expr, call: pl.Expr) -> tuple[list[pl.Expr], list[pl.Expr]]:
+    """The running sums that a checked call is made of, and what is then done with them row by row."""
+    if checked is call:
+        return [call], []
+    names: dict[str, str] = {}
+
+    def as_column(node: Tree) -> Tree:
+        if reach_of(node) is None:
+            return node
+        return {"Column": names.setdefault(json.dumps(node), f"{name_of(call)}_{len(names)}")}
+
+    finish = from_tree(rewrite(to_tree(checked), as_column))
+    return [from_tree(json.loads(text)).alias(name) for text, name in names.items()], [finish]
+
+
+def _finish(expressions: list[pl.Expr], schema: pl.Schema, rows: pl.LazyFrame) -> pl.LazyFrame:
+    return steps.select_names(schema.names(), rows.with_columns(expressions))
 
 
 def _reach_in_rows(calls: Sequence[pl.Expr]) -> Rows:
