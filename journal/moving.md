@@ -26,7 +26,7 @@ instant turn the move into a restart. The simulator has that order as a planted 
 
 ## What counts as the same
 
-The summaries of the three repeated steps sample only the model, with a margin for rounding. A move needs more: a total
+The [summaries of the three repeated steps](repeated-steps.md) cover only tracked arrays. A move needs more: a total
 that depends on hidden state may never touch the model. Comparing checkpoints' pickles would not do, since they depend on
 which objects are shared. So members digest their live variables by value.
 

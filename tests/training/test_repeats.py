@@ -78,7 +78,11 @@ def test_digests_go_by_elements_and_not_by_their_layout():
     table = torch.arange(6.0).reshape(2, 3)
     forms = [table.numpy(), np.asfortranarray(table), table.T.contiguous().T, torch.nn.Parameter(table)]
     assert {ArrayDigests().of(each) for each in forms} == {ArrayDigests().of(table)}
-    for unusual in (torch.Tensor.to_sparse, torch.Tensor.bfloat16, lambda t: t.numpy().astype(np.longdouble)):
+    for unusual in (
+        torch.Tensor.to_sparse,
+        lambda t: t.bfloat16().T,
+        lambda t: t.numpy().astype(np.longdouble),
+    ):
         one, again, other = (ArrayDigests().of(unusual(each)) for each in (table, table + 0, table + 1))
         assert one == again != other
 

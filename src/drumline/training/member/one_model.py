@@ -33,13 +33,14 @@ class OneModel:
         self._group, self._tracker, self._is_resumed = group, tracker, bool(launch.resumption)
         self._began = [clock() for clock in _CLOCKS]
         self._modules: WeakKeyDictionary[Any, tuple[int, NamedParameters]] = WeakKeyDictionary()
-        self._numbers = count(1)
+        self._numbers, self._last_shared = count(1), None
         self._unequal: dict[str, tuple[Any, str]] = {}  # Parameters that began so, with their digests then.
         self._offered: Named = {}
         self._has_left_loop = False
 
     def share(self, module: Any, parameters: NamedParameters) -> None:
         """From now on, the ranks must agree on these. All of them share their modules in one order."""
+        self._last_shared = module  # A container that is made for one call would be gone by the snapshot.
         if module not in self._modules:
             self._modules[module] = next(self._numbers), parameters
 

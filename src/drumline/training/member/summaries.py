@@ -56,10 +56,8 @@ class Summariser:
         model = digest_of_parts(parts) if parts else ""
         if model and not digests:
             digests[f"an all_reduce of {size} numbers" if size else "the model's parameters"] = model
-        summary = StepSummary(
-            self._link.sender, position, one_model.arithmetic, digests, model, tracker.unsaved
-        )
-        self._link.notify(summary)
+        link = self._link
+        link.notify(StepSummary(link.sender, position, one_model.arithmetic, digests, model, tracker.unsaved))
         self._snapshots.summaries_s += monotonic() - began
 
 

@@ -41,10 +41,8 @@ def numbers_in(
         children = {} if isinstance(held, set | frozenset | ModuleType) else contents(held, kind_of(held))
         is_plain = are_plain(children.values())
         if with_floats and is_plain and len(children) > MOST_NAMED_ENTRIES:
-            yield (
-                path,
-                np.array([each for each in children.values() if isinstance(each, float | np.floating)]),
-            )
+            floats = [each for each in children.values() if isinstance(each, float | np.floating)]
+            yield path, np.array(floats)
         elif with_floats or not is_plain:
             for index, (key, child) in enumerate(children.items()):
                 name = key if type(key) in PLAIN else index
@@ -77,18 +75,18 @@ def digest_of_parts(digests: Iterable[str]) -> str:
 
 def _array_digest(array: Any) -> str:
     """Of its elements in order, however they lie in memory."""
-    if isinstance(array, np.ndarray):
-        if array.dtype.char in "gG":  # A long double is padded with whatever was there.
-            return _digest([np.format_float_scientific(x) for x in (*array.real.flat, *array.imag.flat)])
-        data = np.ascontiguousarray(array).reshape(-1).view(np.uint8)
-    elif not arrays.is_dense(array):
+    if not arrays.is_dense(array):
         entries = array.detach().to_sparse_coo().coalesce()
         return _array_digest(entries.indices()) + _array_digest(entries.values())
-    else:
-        plain = array.dequantize() if array.is_quantized else array.detach().resolve_conj().resolve_neg()
-        flat = plain.cpu().contiguous().as_strided([plain.numel()], [1])
-        data = flat.view(sys.modules["torch"].uint8).numpy()
-    return f"{digest_of(data.data)}{tuple(array.shape)}"
+    if not isinstance(array, np.ndarray):
+        try:
+            array = array.numpy(force=True)
+        except TypeError:  # NumPy lacks bfloat16, for one.
+            whole = getattr(sys.modules["torch"], f"int{8 * array.element_size()}")
+            array = (array.int_repr() if array.is_quantized else array.detach().view(whole)).numpy(force=True)
+    if array.dtype.char in "gG":  # A long double is padded with whatever was there.
+        return _digest([np.format_float_scientific(x) for x in (*array.real.flat, *array.imag.flat)])
+    return f"{digest_of(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)}{array.shape}"
 
 
 class StateDigests:
