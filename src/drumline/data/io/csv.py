@@ -218,7 +218,8 @@ class CsvFormat:
 
         def parse(data: bytes, layout: Layout) -> pl.DataFrame:
             rows = parse_wanted(layout.syntax.tidy(data), layout).lazy()
-            if absent := [name for name in request.needed if name not in layout.names]:
+            present = set(layout.names)
+            if absent := [name for name in request.needed if name not in present]:
                 rows = rows.with_columns(pl.lit(None, request.schema[name]).alias(name) for name in absent)
             return request.finish(rows).collect(engine="in-memory")
 
@@ -248,12 +249,13 @@ class CsvFormat:
     def _parse(self, data: bytes, layout: Layout, request: ReadRequest, notes: set[str]) -> pl.DataFrame:
         names, syntax = layout.names, layout.syntax
         padding = _padding(layout, request.schema) if self.rules.extra == "raise" else []
-        needed = [name for name in names if name in request.needed or name in padding] or names[:1]
-        types = {name: request.schema[name] if name in request.needed else pl.String() for name in names}
-        guessed = [name for name in needed if types[name].is_numeric() and name in request.guessed]
+        wanted, unstated = set(request.needed), set(request.guessed)
+        needed = [name for name in names if name in wanted or name in padding] or names[:1]
+        types = {name: request.schema[name] if name in wanted else pl.String() for name in names}
+        guessed = [name for name in needed if types[name].is_numeric() and name in unstated]
         is_plain = layout.notation.suits_polars(data) and not (syntax.is_spaced or padding)
         if is_plain and guessed:
-            is_plain = syntax.zero_padded_fields(data).isdisjoint(map(names.index, guessed))
+            is_plain = {names[at] for at in syntax.zero_padded_fields(data) if at < len(names)}.isdisjoint(guessed)
 
         def quickly(rows: bytes, columns: Sequence[str]) -> pl.DataFrame | None:
             with suppress(pl.exceptions.PolarsError):

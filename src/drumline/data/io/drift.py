@@ -42,6 +42,7 @@ class ColumnRules:
             )
 
     def complaint(self, found: Collection[str], expected: Collection[str]) -> str | None:
+        found, expected = dict.fromkeys(found), dict.fromkeys(expected)  # A table may have 20,000 columns.
         missing = [name for name in expected if name not in found]
         extra = [name for name in found if name not in expected]
         if missing and extra and (self.missing == "raise" or len(missing) == len(expected)):
@@ -97,6 +98,7 @@ class ColumnRules:
 
 def spelled_as(found: Collection[str], expected: Collection[str]) -> tuple[str, ...]:
     """The `found` names, each respelled if it differs from one expected name only in case or outer spaces."""
+    expected = dict.fromkeys(expected)
     if all(name in expected for name in found):
         return tuple(found)
     ours = Counter(folded(name) for name in found if name not in expected)
