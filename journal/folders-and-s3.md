@@ -14,6 +14,25 @@ Commit `d852c28` changed all of these. None of the rejected options below was bu
 unless they have `=`, and the suffixes of unfinished copies. The cost is that a real `_2027.csv` in a folder is left
 out, as it is by Arrow. Naming the file, or a glob such as `_*`, reads it.
 
+Those suffixes also hid `state=upload.partial`, a partition that Polars had written. A `key=value` folder is now data. Reading all of
+them would double the rows of a job that stages `day=2027-01-06.tmp`, so that is refused: a suffix after a number or a date, or
+beside the folder without it.
+
+## Partition keys
+
+0.3.0 kept key columns in the files, as Polars does. PyArrow cannot merge such a column with the one that it takes from the
+folder's name, so pandas could not read our output.
+
+| Option | Verdict |
+|---|---|
+| Store the keys in the types that PyArrow guesses | It guesses a dictionary in `read_table` and a plain type in `dataset`, so one of them fails |
+| Leave them out, as Spark does | `007` and `7`, an Enum or a time zone would not come back, nor the columns' order |
+| Note their types, and take the values from the folders | Files of 0.3.0 and new ones could not be read together, and a single file would lack the column |
+| **Note the keys' values in each footer** | Chosen. To our reader the file still has the columns, and a filter on them skips it |
+
+The note is not in the Arrow schema's metadata, which PyArrow copies into whatever is written from the table. pandas fails on a null
+key by default, as it does for its own output.
+
 ## Tables
 
 We could read a table's live files through `deltalake` or `pyiceberg`, or refuse the folder. A list of live files is
@@ -55,6 +74,11 @@ so one that has never answered gets 8 s.
 Keys are renewed when the store refuses them, not by their expiry time, because a token in a variable or a file has no
 known expiry. Only the driver resolves a profile or a role. Workers lack its files, and a thousand of them would each
 call STS. The test of roles counts one call for the job and one more after an expiry.
+
+Two short faults still ended jobs. Each call made a new client, for which the endpoint had never answered, so that is now remembered
+for the process. And botocore reports a throttled look-up of an instance's role as having no keys, which we kept for good. Telling the two apart
+would take its private classes. So a look-up that has once given keys is taken to be throttled when it gives none, and
+a first one is repeated for 3.5 s if the store refuses unsigned requests. An outage before a program's first request still gets only 8 s.
 
 ## Checking it
 

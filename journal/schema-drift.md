@@ -32,6 +32,10 @@ That was reversed later, as were the three differences under Variants: see [text
 - If every sampled list was `[]`, the type is `List(Null)`, and a late `[1.5]` is read as `[null]`. The key count
   missed this, since items have no keys. Such columns are now parsed a second time, as text, and compared.
 
+**A Parquet column that is null in all ten samples** had the type Null, and the first value elsewhere ended the job. Reading every footer
+would cost the driver 160,000 requests for a column that is always null. It reads at most 1,000, and only if the stored type is one that
+writers use for want of values.
+
 **Variants.** One CSV and one NDJSON sample were saved again in 125 ways, as spreadsheets and people do. No variant
 changed a value silently. Three differ from the clean file and were left as Polars reads them, because Polars
 writes the same bytes for other data: a line of separators alone, `""` for an empty cell, and a separator at the

@@ -23,8 +23,56 @@ larger part, which is the title, the trailing separator and the types. `csv_layo
 alone, so that every task that reads a part of a file comes to the same answer.
 
 The generator did find a fault. Six files of one column, such as `tags`, a blank line, `a|b`, `c|d`, `a|b`, were read as
-a title above a table. A supposed header that comes again without its title is now taken for a value. Without that
-repeat the two readings are the same bytes. We take the title, which we judge far more common, and say so in the docs.
+a title above a table. Release 0.3.0 mended only those whose supposed header came again, and took the title otherwise.
+That lost the first rows of a column of film genres.
+
+## A valid file is read as it stands
+
+Each tidying rule of 0.3.0 had been tried on the untidy files that it was for, and several then dropped rows of files that Polars
+had written. Now a rule applies only if the plain reading is impossible.
+
+| 0.3.0 dropped | Now |
+|---|---|
+| Any row like the header, in any letter case | Only one whose fields do not parse as the columns' types. The dataset's types decide, so the columns that a query needs do not matter |
+| Every twin of a row that `skip_rows_after_header` skipped | Only one below a repeated header |
+| The first rows of one column, as a title | Only if numbers or dates stand below the supposed header. Texts between bars stay one column. Between semicolons or tabs both readings are ordinary, so that is refused |
+| Rows of nulls at the end | [Kept](#empty-rows) |
+
+Two guesses remain. A line that copies the title is dropped without a look at what follows it, since that may lie in
+another task's part of the file. And a header among numbers is dropped though the column could be text, since
+otherwise no joined file could be read.
+
+`tests/data/test_round_trips.py` has three libraries write tables with such values. 2,500 further seeds, written by Polars
+or pandas and each read with and without a schema, gave no difference and no refusal.
+
+## One notation for a dataset
+
+With a notation for each file, `1.200` was 1200 in a file that also had `2.500,5`, and 1.2 in the next.
+
+| Option | Verdict |
+|---|---|
+| Look at every file first | The driver would open 160,000 files |
+| Force the first file's notation on all | Refuses folders that mix `0,5` and `0.5`, which have one reading each |
+| **Pool the sampled files' evidence, for the two doubtful spellings only** | Chosen. It costs ten heads, however many files there are |
+
+A file outside the sample is held against that decision when it is read. Our first rule allowed thousands only if a sampled
+file showed them. Comparing it with 0.3.0 on pairs of files showed that it refused a plain American folder whose first `2,500.5`
+came late, so the other decimal mark now counts as evidence too. One text among remarks, such as `1.200,5`, had also turned
+another column's `2.125` into 2125, so columns with words no longer count.
+
+Tiny files with equal layouts are parsed together, which decides where frames are cut. `Notation.is_borrowed` keeps apart the
+files that 0.3.0 kept apart, so that its runs get the same blocks.
+
+## Runs that began on an older reader
+
+Keeping the old readers for old runs would keep their wrong rows. Instead the first three versions of the dataset's record get a
+check: the saved blocks are made again, and their digests compared. A run of 0.3.0 pays that pass at each resume, if it reads CSV.
+
+| Difference that changes no row | How the run is still recognised |
+|---|---|
+| 0.2.0 guessed Int64 for an unused `0042`, and its fingerprint holds every type | `old_types.py` has Polars guess as it did, for the fingerprint alone |
+| An unused Parquet column was Null, and now has a type | The fingerprint holds the types of the sample, before the search |
+| A sheet's last empty rows now need `empty_rows="skip"`, and options are in the fingerprint | For a record of version 3, the terms are tried without that option too |
 
 ## Types
 
@@ -51,12 +99,12 @@ A spreadsheet's empty row and a data frame's row of nulls are the same bytes.
 | Keep them all, as 0.2.0 did | A sheet's count is too high, with no sign of it |
 | Drop them all, as we did next | A frame that Polars wrote loses rows, with no sign of it |
 | Go by CRLF or a byte-order mark | pandas writes CRLF on Windows and can write the mark, and LibreOffice need write neither |
-| Refuse them all | Empty rows below a table are too common, and nearly always mean nothing |
-| **Go by their place** | Chosen. A frame whose only rows of nulls are its last still loses them, so that is printed with the option that keeps them |
+| Refuse them all | Empty rows below a table are common, and so are rows of nulls |
+| Go by their place, as 0.3.0 did | A frame lost its last rows of nulls, with a message, and was refused for others |
+| **Keep them unless the file has a title, and say so** | Chosen. A sheet's count can be too high, with a message that names the option |
 
-A task whose part of a file ends in empty rows reads on until it finds a value or the end. So the answer does not
-depend on the cuts, and other files pay only for a look at each chunk's last line. Writing the tests showed two more
-losses: rows of empty texts were dropped too, and so were the first nulls of a single column without a header.
+No rule is right for both writers. A row too many is there to be seen and filtered, and a lost one is not. Keeping them also removed
+the reading ahead that told a table's end from its middle.
 
 ## Cost
 
@@ -77,6 +125,9 @@ nightly scan. A column that parsed as numbers without a null already proves that
 runs only without one. Looking for `NaN` slowed NDJSON by 13 to 21%, and now runs only after Polars has failed. The search
 for leading zeros stays, because nothing else stops a late `0042` from becoming 42. A declared schema avoids it.
 
+A search for the whole header broke Polars' limit on the size of a regular expression at half a megabyte, so it now takes the
+first 200 bytes. Looking names up in lists took 3.9 s for 8,000 columns. With sets, 20,000 take 0.44 s.
+
 ## Variants
 
 A CSV and an NDJSON sample were saved again in 123 ways, and read alone, with a declared schema, and after the clean
@@ -84,3 +135,7 @@ file. That found full-width decimal points turning a column into text, the refus
 work, such as `infer_schema_length=` for a declared schema. The differences that remain are in the files themselves: a
 no-break space in a text, `12.0` read as a float, a date saved as a serial number, quoted JSON numbers, and columns that
 are added or reordered. The refusals that remain are listed in `docs/text-files.md`.
+
+Three CSV samples in 162 forms were read by 0.3.0 and by the present rules. Two silent misreads became refusals: `1.200` beside `35`
+between semicolons, and group names above a header of texts. Bare separators below the data became rows, with the message. Nothing
+else changed. Two group names above two columns are still read as the header, since that file is valid as it stands.

@@ -192,6 +192,12 @@ def test_one_text_never_has_two_values(tmp_path, texts, sampled):
         kilometres(tmp_path, *texts, infer_schema_files=sampled)
 
 
+def test_thousands_may_first_appear_past_the_sampled_files(tmp_path):
+    commas = 'km,n\n"1,200",1\n"2,500.5",2\n'
+    assert kilometres(tmp_path, "km,n\n0.5,1\n", commas, infer_schema_files=1) == [0.5, 1200, 2500.5]
+    assert kilometres(tmp_path, "km;n\n0,5;1\n", GROUPED, infer_schema_files=1) == [0.5, 1200, 2500.5]
+
+
 def test_a_remark_shows_no_notation(tmp_path):
     assert kilometres(tmp_path, "km;note\n2.125;1.200,5\n3.375;paid\n") == [2.125, 3.375]
     assert kilometres(tmp_path, "km;note\n2.125;1.200,5\n", schema_overrides={"note": pl.String}) == [2.125]

@@ -405,7 +405,7 @@ class Dataset:
     ) -> None:
         """Writes each row once. Refuses a folder that has files, unless `overwrite`.
 
-        With `partition_by`, the files go in folders named `key=value`, and hold those columns too.
+        With `partition_by`, the files go in folders named `key=value`. Their footers keep the keys' types.
         """
         keys = (partition_by,) if isinstance(partition_by, str) else tuple(dict.fromkeys(partition_by or ()))
         engine.write_parquet(self.plan, os.fspath(folder), overwrite, storage_options or {}, keys)

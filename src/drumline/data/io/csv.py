@@ -255,7 +255,9 @@ class CsvFormat:
         guessed = [name for name in needed if types[name].is_numeric() and name in unstated]
         is_plain = layout.notation.suits_polars(data) and not (syntax.is_spaced or padding)
         if is_plain and guessed:
-            is_plain = {names[at] for at in syntax.zero_padded_fields(data) if at < len(names)}.isdisjoint(guessed)
+            is_plain = {names[at] for at in syntax.zero_padded_fields(data) if at < len(names)}.isdisjoint(
+                guessed
+            )
 
         def quickly(rows: bytes, columns: Sequence[str]) -> pl.DataFrame | None:
             with suppress(pl.exceptions.PolarsError):

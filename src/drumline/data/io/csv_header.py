@@ -87,7 +87,7 @@ class HeaderOptions:
             return own
         if own.decimal_comma and self.notation.assumes_point:
             raise RecordError(0, advice.LATE_DECIMAL_COMMA)
-        return self.notation.for_file(own, head, self.decimal_comma)
+        return self.notation.for_file(own, head)
 
     def _own_notation(self, data: bytes, syntax: CsvSyntax, names: Names) -> tuple[Notation, Head]:
         separator = syntax.separator.decode()

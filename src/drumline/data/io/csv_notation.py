@@ -122,17 +122,20 @@ class DatasetNotation:
         """Whether `1.200` is read as it stands, with nothing to bear that out."""
         return self.has_doubt and not self.has_comma and not self.has_point
 
-    def for_file(self, own: Notation, head: Head, decimal_comma: bool | None) -> Notation:
+    def groups_by(self, mark: str) -> bool:
+        """Whether the mark stands for thousands in a sampled file, or only the other one for fractions."""
+        return mark in self.thousands or (self.has_comma, self.has_point) == (mark == ".", mark == ",")
+
+    def for_file(self, own: Notation, head: Head) -> Notation:
         if own.thousands in (".", ","):
-            is_shared = own.thousands in self.thousands or decimal_comma
-            is_sure = is_shared and not head.has_fraction(own.thousands)
+            is_sure = self.groups_by(own.thousands) and not head.has_fraction(own.thousands)
             return own if is_sure else replace(own, doubted=own.thousands)
         if own.decimal_comma:
             if "." in self.thousands and not own.thousands and not head.has_fraction("."):
                 own = replace(own, thousands=".", is_borrowed=True)
-            return replace(own, doubted=",") if "," in self.thousands else own
+            return replace(own, doubted=",") if self.groups_by(",") else own
         if self.has_comma and not own.thousands and head.separator != "," and not head.has_fraction("."):
             if self.has_point:
                 return Notation(doubted=".", is_borrowed=True)
             return Notation(True, "." * ("." in self.thousands), is_borrowed=True)
-        return replace(own, doubted=".") if "." in self.thousands else own
+        return replace(own, doubted=".") if self.groups_by(".") else own
