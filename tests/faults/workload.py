@@ -5,6 +5,7 @@ import contextlib
 import os
 import secrets
 import time
+import uuid
 from functools import partial
 from pathlib import Path
 
@@ -46,7 +47,10 @@ def hold(folder, point):
         time.sleep(0.002)
 
 
-def fit(gang, job, folder, epochs, holds, resizes=False):
+def fit(gang, job, folder, epochs, holds, resizes=False, attempt_id=None):
+    if "DRUMLINE_TRIAL" in os.environ:  # Its steps are of another run, which saves nothing for this one.
+        (folder := folder / "trials").mkdir(exist_ok=True)
+        holds = ()
     generation, rank, size = (job, gang.generation), gang.rank, gang.size
     recorder, token = Recorder(folder, "member"), 1 + secrets.randbelow(EXACT_IN_FLOAT32 - 1)
     model, lineage, last = Model(), [], {}
@@ -77,6 +81,7 @@ def fit(gang, job, folder, epochs, holds, resizes=False):
             after = state_of(gang.step + 1, **tracked).digest
             recorder.add(Stepped(*where, ids, tokens, steps, digest_of(sums), after))
             gang.report(loss=last["loss"])
+        (folder / f"logged-to-{attempt_id}").touch()
     if rank == 0 and "end" in holds:
         hold(folder, "end")
     return state_of(gang.step, **tracked), last["loss"]
@@ -123,6 +128,8 @@ def main(rows=feature_rows, fit=fit):
         session = connect_when_up() if args.resume else dl.connect()
         job = int(session.caller.job.removeprefix("j"))
         fit = partial(fit, resizes=True) if args.min_workers else fit
+        if "DRUMLINE_JOB" in os.environ:  # As a tracker's id. A smaller gang cannot show that it is harmless.
+            fit = partial(fit, attempt_id=dl.once("id", uuid.uuid4) if args.min_workers else uuid.uuid4())
         train = partial(
             dl.train,
             partial(fit, job=job, folder=args.record, epochs=args.epochs, holds=set(args.hold)),

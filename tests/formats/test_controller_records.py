@@ -1,4 +1,4 @@
-"""The fields and call notes that 0.3.0 added to the controller's records. Never write the files again."""
+"""The fields that 0.3.0 added to the controller's records, and call notes. Never write the files again."""
 
 from pathlib import Path
 
@@ -7,10 +7,15 @@ from msgspec.structs import replace
 
 from drumline.control import schema
 from drumline.data.reruns.clock_readings import Interval, Reading
+from drumline.data.reruns.queries import KeptQuery, QueriesNote
 from drumline.data.reruns.write_history import FolderVersion, WriteNote
 from drumline.protocol.types import Artifact
+from drumline.runtime.reruns.once import OnceNote
+from drumline.training.checkpoints.format import Position
+from drumline.training.repeats import StepRecord
 from drumline.training.reruns.loads import LoadNote
 from drumline.training.reruns.notes import OldPlanNote, TrainNote
+from drumline.training.reruns.trials import FirstStepsNote
 
 FIXTURE = Path(__file__).with_name("controller-records-1.bin")
 RUN = schema.RunRecord(
@@ -52,6 +57,22 @@ FULL_NOTES = [
         since_attempt=2,
     ),
 ]
+KEYS = ("day 1",)
+LATER_NOTES = [
+    OnceNote("day 1", b"pickle"),
+    LoadNote("nightly", after=3, is_warm_start=True, keys=KEYS, answers=[("", 2), ("r1", 1)]),
+    QueriesNote(
+        5,
+        [KeptQuery("plan", TRAIN.readings, TRAIN.interval, {1: b"filter"}, [("files", ["/logs"])], 2)],
+        {"files": b"mark"},
+    ),
+    replace(TRAIN, named_files={"day.csv": "digest"}, ended_at=160.0, keys=KEYS, attempt=1, replaces=2),
+    replace(TRAIN, code="code", values={"rate": "digest"}, data="data", versions="inodes", start="r1"),
+    FirstStepsNote(5, 4, [StepRecord(Position(0, 1, 1, 32, 20), "avx2", {"weights": "digest"}, "model", [])]),
+    replace(
+        WRITE, keys=KEYS, listed="files", versions="inodes", partition_by=("day",), side_files={"a": "b"}
+    ),
+]
 
 
 def stored(kind):
@@ -73,3 +94,9 @@ def test_stored_call_notes_open_whole():
 def test_stored_call_notes_keep_their_inputs_and_files():
     notes = FIXTURE.with_name("call-notes-1.bin").read_bytes()
     assert msgspec.msgpack.decode(notes, type=list[LoadNote | TrainNote | WriteNote]) == FULL_NOTES
+
+
+def test_the_notes_of_keys_queries_and_first_steps_open_whole():
+    notes = FIXTURE.with_name("call-notes-2.bin").read_bytes()
+    kinds = OnceNote | LoadNote | QueriesNote | TrainNote | FirstStepsNote | WriteNote
+    assert msgspec.msgpack.decode(notes, type=list[kinds]) == LATER_NOTES

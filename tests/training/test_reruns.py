@@ -1,64 +1,9 @@
 """A submitted program that is started again gets each call's own result, and repeats no finished work."""
 
-import json
-
 import polars as pl
 import pytest
 
-PRELUDE = """
-import datetime as dt, json, os, pathlib, shutil, signal, sys, threading, time
-import numpy as np, polars as pl
-import drumline as dl
-
-c, top, again = pl.col, pathlib.Path(sys.argv[1]), os.environ["DRUMLINE_ATTEMPT"] != "0"
-
-def lose_machine():
-    if not again:
-        os.killpg(0, signal.SIGKILL)
-
-def summing(factor=1):
-    def fit(gang):
-        began_at, total = gang.step, np.zeros(1)
-        gang.track(total=total)
-        with open(top / "begun", "a") as begun:
-            print(factor, file=begun)
-        for epoch in gang.epochs(1):
-            for batch in epoch.batches(10):
-                while gang.step == 5 and (top / "hold").exists():
-                    time.sleep(0.02)
-                total += factor * batch["id"].sum()
-        return began_at, total.item()
-    return fit
-
-def train_and_lose_machine(rows):
-    def once_saved():
-        while True:
-            try:
-                dl.load_checkpoint("held"), lose_machine()
-            except dl.ResumeError:
-                time.sleep(0.02)
-
-    if again:
-        (top / "hold").unlink()
-    else:
-        (top / "hold").touch()
-        threading.Thread(target=once_saved).start()
-    return dl.train(summing(), rows, workers=1, name="held", checkpoint_every=4).values[0]
-
-def answer(*values):
-    (top / "answer").write_text(json.dumps(values))
-
-def answer_refusals():
-    sys.excepthook = lambda _, error, __: (answer(str(error)), os._exit(0))
-
-dl.connect()
-"""
-
-
-def answer_of(cluster, program):
-    cluster.cli("submit", cluster.write(PRELUDE + program), "--", cluster.work)
-    assert [job["attempt"] for job in cluster.status()["jobs"]] == [1]
-    return json.loads((cluster.work / "answer").read_text())
+from tests.training.restarting import answer_of
 
 
 def test_calls_in_another_order_and_thread_get_their_own_results(cluster):

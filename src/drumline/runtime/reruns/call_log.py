@@ -11,6 +11,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from drumline.errors import Error
 from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall
 from drumline.protocol.types import Caller
 from drumline.runtime.context import in_worker
@@ -89,6 +90,13 @@ class CallLog:
                 self.last_run[call.name] = index
             return call is not None
 
+    def release(self, call: LoggedCall, last_run: int) -> None:
+        """Give back a run that proved to be another call's. `last_run` is its name's entry from before."""
+        with _lock:
+            self._unclaimed = dict(sorted((self._unclaimed | {call.index: call}).items()))
+            if call.name:
+                self.last_run[call.name] = last_run
+
     def new_index(self) -> int:
         with _lock:
             self._next_index += 1
@@ -96,8 +104,19 @@ class CallLog:
 
     def note(self, index: int, note: Struct) -> None:
         """Returns once the note is durable. It replaces any at that index."""
-        request = NoteCall(self.session.caller, index, msgspec.msgpack.encode(note))
-        self.session.run(self.session.leader.call(request))
+        self.session.run(self.session.leader.call(self._request(index, note)))
+
+    def note_soon(self, index: int, note: Struct) -> None:
+        """For the session's loop, which must not wait."""
+
+        async def send(request: NoteCall) -> None:
+            with contextlib.suppress(Error):  # The attempt is over.
+                await self.session.leader.call(request, timeout_s=None)
+
+        self.session.spawn(send(self._request(index, note)))
+
+    def _request(self, index: int, note: Struct) -> NoteCall:
+        return NoteCall(self.session.caller, index, msgspec.msgpack.encode(note))
 
 
 def is_submitted() -> bool:

@@ -27,6 +27,7 @@ from drumline.runtime.groups import admit
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.format import Packed, Position
 from drumline.training.checkpoints.reader import CheckpointReader, open_checkpoint, read_with_retries
+from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.moves.mover import Mover
 from drumline.training.driver.old_runs import check_rows, old_terms
 from drumline.training.driver.run_state import RunState, TrainCall, TrainSpec
@@ -55,6 +56,10 @@ class FinishedRun:
     metrics: MetricHistory
 
 
+class OtherRunError(Exception):
+    """The call is not the one that began the run, which is left as it is."""
+
+
 class Coordinator:
     """Owns one run's state, and through `Mover` its generations.
 
@@ -63,9 +68,12 @@ class Coordinator:
     """
 
     def __init__(self, session: Session, call: TrainCall, spec: TrainSpec) -> None:
+        # If set, it may use the open inputs before the run goes on, and raise `OtherRunError`.
+        self.confirm: Callable[[Inputs], Awaitable[None]] | None = None
         self._session, self._call, self._spec = session, call, spec
         self._state = state = RunState(session, call, spec)
         self._inputs, self._progress, self._mover = state.inputs, state.progress, Mover(state)
+        self.check = state.check
         self._is_old = False  # Release 0.1.0 or 0.2.0 began the run.
         self._workers = spec.workers  # Of the newest generation.
 
@@ -126,6 +134,8 @@ class Coordinator:
             await self._train(run)
         except AlreadyFinishedError:
             await session.leader.call(FinishUnchanged(session.caller, run.id))
+        except OtherRunError:
+            raise
         except BaseException as error:
             self._state.check.send()
             cause = error if isinstance(error, Error) else GangFailedError(f"train was ended by {error!r}")
@@ -192,6 +202,9 @@ class Coordinator:
                 await check_rows(self._session, plan, name, rules, records["data"], self._is_old)
             await self._inputs.open(records)
             self._state.show_position(position, is_saved=True)
+        if self.confirm:
+            await self.confirm(self._inputs)
+        if run.saved:
             self._state.tell(f"resumes from step {position.step}")
         elif initial := self._spec.initial:
             if isinstance(initial, Error):

@@ -36,6 +36,8 @@ class RepeatCheck:
         # If set, it hears once how the stored steps repeated, and a difference is for it to act on. An
         # `Error` that it raises ends the generation. It is not called if the function returns before them.
         self.on_verdict: Callable[[Verdict], None] | None = None
+        # If set, it gets each record and the gang's size, and may end the generation in the same way.
+        self.on_record: Callable[[StepRecord, int], None] | None = None
         self._session, self._warn = session, warn
         self._repeats, self._of_other_code = Repeats(), Repeats()
         self._arriving: dict[tuple[int, int], dict[int, StepSummary]] = {}  # By generation and step.
@@ -76,6 +78,8 @@ class RepeatCheck:
         del self._arriving[key]
         record = StepRecord.of([ranks[rank] for rank in range(self._workers)])
         if not is_on_trial:
+            if self.on_record:
+                self.on_record(record, self._workers)
             self._send_soon()
             self._compare_with_other_code(record)
             self._act_on(record)

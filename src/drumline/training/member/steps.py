@@ -156,8 +156,8 @@ class StepController:
         self._had_finished = bool(resumption and resumption.saved.artifact.final)
         self._summariser = Summariser(link, tracker, snapshots, launch.spec.deterministic)
         self.one_model = snapshots.one_model
+        self._summariser.begin_at(start.step)
         if resumption:
-            self._summariser.begin_at(start.step)
             orders.at_checkpoint(start)
         tracker.carrier.epoch_index = lambda obj: obj.index if isinstance(obj, Epoch) else None
         tracker.carrier.epoch_at = self._epoch_at

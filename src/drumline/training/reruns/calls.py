@@ -4,6 +4,7 @@ import itertools
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 
 from msgspec import structs
 
@@ -11,15 +12,26 @@ from drumline.data.reruns import side_files
 from drumline.data.reruns.description import times_follow
 from drumline.data.reruns.queries import QueriesNote, queries_of, with_fixed_files, with_settings
 from drumline.data.reruns.write_history import write_history_of
-from drumline.errors import ResumeError
+from drumline.errors import Error, ResumeError
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.reruns.call_log import CallLog, call_log_of, is_main_thread
 from drumline.runtime.session import Session
-from drumline.training.driver.coordinator import Coordinator, FinishedRun
+from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
+from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.old_runs import naming_misread_file
 from drumline.training.driver.run_state import TrainCall, TrainSpec
+from drumline.training.repeats import (
+    SUMMARISED_STEPS,
+    Differs,
+    NotCompared,
+    Same,
+    StepRecord,
+    Verdict,
+    some_of,
+)
 from drumline.training.reruns.loads import loads_of
 from drumline.training.reruns.notes import TrainNote, note_of
+from drumline.training.reruns.trials import FirstStepsNote, repeat_end, repeat_first_steps
 
 MOST_TRIED = 4  # Of the runs of equal calls, since each try starts a gang.
 
@@ -48,6 +60,19 @@ class _Match:
     differs: str = ""  # What is not as it was, and must be shown not to matter.
 
 
+class _NotShownError(OtherRunError):
+    def __init__(self, verdict: Differs | NotCompared) -> None:
+        self.verdict = verdict
+
+
+class _OtherStepsError(Error):
+    """Fails a run that had already gone on."""
+
+    def __init__(self, verdict: Differs) -> None:
+        super().__init__("its program was started again, with another value that changes its steps")
+        self.verdict = verdict
+
+
 class _Call:
     def __init__(self, log: CallLog, fn: Callable[..., object], spec: TrainSpec) -> None:
         self._log, self._name, self._queries = log, spec.name, queries_of(log)
@@ -66,11 +91,16 @@ class _Call:
         self._doubtful_file = ""  # An earlier attempt changed it after a run that read it had ended.
 
     def run(self) -> FinishedRun:
+        log, last_run = self._log, self._log.last_run.get(self._name or "", -1)
         for match in self._matches():
-            if match.differs and (reason := self._why_it_matters(match)):
-                self._reason, self._replaces = reason, match.call.index
-            elif self._log.claim(match.call.index):
-                return self._go_on(match)
+            if log.claim(match.call.index):
+                try:
+                    return self._go_on(match)
+                except _NotShownError as error:
+                    log.release(match.call, last_run)
+                    self._reject(match, error.verdict)
+                except _OtherStepsError as error:
+                    self._reject(match, error.verdict)
         return self._begin()
 
     def _matches(self) -> Iterator[_Match]:
@@ -79,8 +109,13 @@ class _Call:
         notes = {call.index: note for call, note in log.notes(TrainNote) if note.keys == now.keys}
         named = [call for call in log.earlier if call.run and call.name == self._name]
         runs = [(call, notes[call.index]) for call in named if call.index in notes]
-        on_data = [(call, old, form) for call, old in runs if (form := self._form_for(call, old))]
-        on_data = [(call, old, form) for call, old, form in on_data if form.note.code == old.code]
+        replaced = {old.replaces for _, old in runs}
+        on_data = [
+            (call, old, form)
+            for call, old in runs
+            if old.code == now.code and not (call.state == "failed" and call.index in replaced)
+            if (form := self._form_for(call, old))
+        ]
         equal = [each for each in on_data if each[2].note.has_values_of(each[1])]
         others = [each for each in on_data if each not in equal and log.is_unclaimed(each[0].index)]
         equal = [each for each in equal if self._has_files_of(*each[:2])]
@@ -137,15 +172,32 @@ class _Call:
                 return False
         return True
 
-    def _why_it_matters(self, match: _Match) -> str:
-        return f"{match.differs} is not the same"
+    async def _confirm(self, match: _Match, inputs: Inputs | None = None) -> None:
+        """Repeat what can be repeated without touching the run."""
+        log, call, spec = self._log, match.call, match.spec
+        first = {note.run: note for _, note in log.notes(FirstStepsNote)}.get(call.index)
+        verdict = await repeat_first_steps(log.session, spec, first, inputs)
+        if isinstance(verdict, Same) and call.run and call.state == "finished":
+            verdict = await repeat_end(log.session, spec, call.run)
+        if not isinstance(verdict, Same):
+            raise _NotShownError(verdict)
+
+    def _reject(self, match: _Match, verdict: Differs | NotCompared) -> None:
+        if isinstance(verdict, Differs):
+            outcome = f"that changes {some_of(verdict.names)}"
+        else:
+            outcome = f"that cannot be shown not to matter: {verdict.reason}"
+        self._reason = f"{match.differs} is not the same, and {outcome}. dl.once keeps a value for the job"
+        self._replaces = match.call.index
 
     def _go_on(self, match: _Match) -> FinishedRun:
         call, old, session = match.call, match.old, self._log.session
         if old is None:
             return session.run(_coordinate(session, TrainCall(call.index), match.spec))
         if call.state == "open":
-            return self._train(call.index, old, match.spec)
+            return self._train(call.index, old, match.spec, match if match.differs else None)
+        if match.differs:
+            session.run(self._confirm(match))
         if not old.ended_at:
             self._note_end(call.index, old, set(), time.time())
         return session.run(_coordinate(session, TrainCall(call.index, ended_run=call.run), match.spec))
@@ -187,11 +239,27 @@ class _Call:
             log.note(kept_at, QueriesNote(index))  # Or a long sweep would fill the controller.
         return finished
 
-    def _train(self, index: int, note: TrainNote, spec: TrainSpec) -> FinishedRun:
+    def _train(
+        self, index: int, note: TrainNote, spec: TrainSpec, doubted: _Match | None = None
+    ) -> FinishedRun:
         """Its end is noted on the way out, before the program can act on it."""
         session, opened, began = self._log.session, set[str](), time.time()
+        steps_at, steps = self._log.new_index(), list[StepRecord]()
+
+        def note_first_step(record: StepRecord, workers: int) -> None:
+            """It is sent at once, and so reaches the controller ahead of any checkpoint of that step."""
+            if record.position.step <= min(SUMMARISED_STEPS, len(steps) + 1):
+                steps[record.position.step - 1 :] = [record]
+                self._log.note_soon(steps_at, FirstStepsNote(index, workers, steps))
+
+        def watch(coordinator: Coordinator) -> None:
+            coordinator.check.on_record = note_first_step
+            if doubted:
+                coordinator.confirm = partial(self._confirm, doubted)
+                coordinator.check.on_verdict = _stop_if_it_differs
+
         try:
-            return session.run(_coordinate(session, TrainCall(index, files_read=opened), spec))
+            return session.run(_coordinate(session, TrainCall(index, files_read=opened), spec, watch))
         finally:
             self._note_end(index, note, opened, began)
 
@@ -206,6 +274,17 @@ def _may_have_moved(old: TrainNote, new: TrainNote) -> bool:
     return old.digest == new.digest and times_follow(old, new, old.on_main_thread and new.on_main_thread)
 
 
-async def _coordinate(session: Session, call: TrainCall, spec: TrainSpec) -> FinishedRun:
+def _stop_if_it_differs(verdict: Verdict) -> None:
+    """Hears of the steps after the checkpoint. The first steps have been shown to be the same."""
+    if isinstance(verdict, Differs):
+        raise _OtherStepsError(verdict)
+
+
+async def _coordinate(
+    session: Session, call: TrainCall, spec: TrainSpec, watch: Callable[[Coordinator], None] | None = None
+) -> FinishedRun:
+    coordinator = Coordinator(session, call, spec)
+    if watch:
+        watch(coordinator)
     async with naming_misread_file(spec.plans.get("data")):
-        return await Coordinator(session, call, spec).run()
+        return await coordinator.run()

@@ -34,7 +34,6 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     data: str = ""  # A digest of its plans, their files and its options.
     versions: str = ""  # Of those files.
     start: str = ""  # The run that `init_from` gave it.
-    first_steps: bytes = b""  # Their summaries.
     replaces: int | None = None  # The run that had its name, until a value was shown to matter.
 
     def has_values_of(self, other: "TrainNote") -> bool:
