@@ -16,3 +16,21 @@ are no others, so that added noise, which moves no row, is not refused.
 
 **Not covered.** The notes live in the driver, so sides made by different programs are not compared. Nor are
 sides between whose queries the input files changed.
+
+## Splitting a side again
+
+**Problem.** A key's draw depended only on the key and the seed. The 80% side has draws below 0.8, so its own last tenth had no rows.
+Draws by place had a milder form: a partition's first rows were drawn twice alike, which skews tiny partitions and samples of samples.
+
+| Option | Verdict |
+|---|---|
+| Refuse a second split with the same seed | The usual three-way split would fail with default arguments |
+| New draws whenever a split lies anywhere upstream | Figures from the training side are often joined to all rows, which are then split again. Keys would silently change sides |
+| **New draws for each like split that chose the rows** | `data/logical/nested_splits.py` follows only inputs that decide which keys remain. Sides that are all concatenated again count as none |
+
+The plan cannot show a side that went through files or was renamed. So each block's draws are also tested: if `n` distinct draws span `s`
+of the range, chance gives that at most `n · s^(n-1)` of the time, and below 1e-18 the split is refused. Polars merged the two splits' filters, and so
+showed the test the unfiltered keys, until a barrier was put between them.
+
+**Not covered.** The test needs a few hundred distinct keys in a block. It also refuses files that hold all sides, each in files of its own.
+Runs that began before version 4 of the record keep their old sides, which differ from those of a new query.

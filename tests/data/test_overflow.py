@@ -141,6 +141,16 @@ def test_ranks_are_made_of_wide_counts(connected):
         assert not any(pl.UInt32 in node.schema.dtypes() for node in nodes)
 
 
+def test_a_sum_beside_a_nan_is_checked_too(connected):
+    frame = pl.DataFrame({"key": [0, 1, 1], "x": pl.Series([5, 2**31 - 1, 2**31 - 1], dtype=pl.Int32)})
+    mean = pl.when(n > 0).then(c("x").sum() / n).otherwise(float("nan"))
+    both = mean.name.suffix("_mean"), (c("x") / c("x").sum()).fill_null(float("inf"))
+    small = dl.from_polars(frame.head(2)).group_by("key").agg(both).sort("key").collect()
+    assert_frame_equal(small, frame.head(2).group_by("key", maintain_order=True).agg(both))
+    with pytest.raises(dl.PlanError, match="does not fit in Int32"):
+        dl.from_polars(frame).group_by("key").agg(mean).collect()
+
+
 def test_a_checksum_still_wraps(connected):
     checksum = c("id").hash().sum()
     assert_frame_equal(dl.range(99).select(checksum).collect(), dl.range(99).collect().select(checksum))

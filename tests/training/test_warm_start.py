@@ -63,6 +63,18 @@ def test_encoders_and_tables_are_found_inside_containers():
     assert loaded["loss"] == 7
 
 
+def test_objects_that_refer_to_each_other_are_visited_once():
+    def state(vocabulary, fill):
+        table, nodes = np.full(vocabulary.sizes["stop"], fill), [[] for _ in range(30)]
+        for node in nodes:
+            node += nodes
+        return {"v": vocabulary, "all": {"in": table, "out": table, "nodes": nodes}}
+
+    loaded = started(state(OLD, 7), state(NEW, 0))["all"]
+    assert loaded["in"] is loaded["out"]
+    assert loaded["in"].tolist() == [7, 7, 7, 0]
+
+
 @pytest.mark.parametrize("columns", [{"stop": ["B", "A"]}, {"stop": ["A"]}, {"halt": ["A", "B"]}])
 def test_changed_codes_are_refused(columns):
     with pytest.raises(dl.ResumeError, match="vocabulary in tracked 'state' does not keep the codes"):

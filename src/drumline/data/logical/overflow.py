@@ -62,11 +62,22 @@ def needs_types(expression: pl.Expr) -> bool:
 def checked(expression: pl.Expr, schema: pl.Schema) -> pl.Expr:
     """An aggregate or window of the same name and type, which fails if its result does not fit."""
     text = expression.meta.serialize(format="json")
-    if not _TOTALS.search(text) or NOT_FINITE.search(text) or '{"Selector":' in text:
+    if not _TOTALS.search(text) or '{"Selector":' in text:
         return expression
     with deep_recursion():
+        if NOT_FINITE.search(text):  # Its tree cannot be read back, so its sums are checked beside it.
+            sums = [checked(each, schema).is_not_null() for each in _finite_sums(expression)]
+            return pl.when(sums).then(expression) if sums else expression
         tree = _Widener(schema, (), widens_totals=True).exact(given := json.loads(text))
         return expression if tree == given else from_tree(tree)
+
+
+def _finite_sums(expression: pl.Expr) -> list[pl.Expr]:
+    text = expression.meta.serialize(format="json")
+    if text.startswith('{"Agg":{"Sum":') and not NOT_FINITE.search(text):
+        return [expression]
+    operands = [] if text.startswith(('{"Eval":', '{"StructEval":', '{"Over":')) else expression.meta.pop()
+    return [total for each in operands for total in _finite_sums(each)]
 
 
 def with_wide_windows(plan: Plan) -> Plan:

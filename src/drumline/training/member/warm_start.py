@@ -14,9 +14,12 @@ import numpy as np
 from drumline.data.api import Scaler, Vocabulary
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.packing import unpack
+from drumline.training.member.carried.kinds import PLAIN
 from drumline.training.member.in_place import children, has_state_dict, is_array, is_torch
 from drumline.training.messages import InitialState
 
+# By the id of a saved object: the object, so that the id stays its own, and what stands in for it.
+Seen = dict[int, tuple[Any, Any]]
 Growth = set[tuple[int, int]]  # The earlier and the present size of each column that has gained codes.
 
 
@@ -33,10 +36,10 @@ def initial_states(names: Iterable[str], tracked: Mapping[str, Any], initial: In
     growth = {
         sizes
         for name, obj in tracked.items()
-        for now, before in _vocabularies(obj, saved[name], set())
+        for now, before in _vocabularies(obj, saved[name], {})
         for sizes in _sizes(now, before, f"tracked {name!r}", initial.run)
     }
-    return {name: _fitted(tracked[name], saved[name], growth, set()) for name in names}
+    return {name: _fitted(tracked[name], saved[name], growth, {}) for name in names}
 
 
 def _encoder(value: Any) -> Scaler | Vocabulary | None:
@@ -50,16 +53,17 @@ def _state(value: Any) -> Any:
     return value.state_dict() if has_state_dict(value) else value
 
 
-def _vocabularies(live: Any, saved: Any, seen: set[int]) -> Iterator[tuple[Vocabulary, Any]]:
+def _vocabularies(live: Any, saved: Any, seen: Seen) -> Iterator[tuple[Vocabulary, Any]]:
     """Each one in `live`, with what the earlier run had in its place."""
-    if id(live) in seen:
+    if type(live) in PLAIN or id(saved) in seen:
         return
+    seen[id(saved)] = saved, saved
     if isinstance(encoder := _encoder(live), Vocabulary):
         yield encoder, _encoder(saved)
     before = children(_state(saved))
     for key, child in children(_state(live)).items():
         if key in before:
-            yield from _vocabularies(child, before[key], seen | {id(live)})
+            yield from _vocabularies(child, before[key], seen)
 
 
 def _sizes(now: Vocabulary, before: Any, what: str, run: str) -> Iterator[tuple[int, int]]:
@@ -75,24 +79,31 @@ def _sizes(now: Vocabulary, before: Any, what: str, run: str) -> Iterator[tuple[
             yield len(kept) + 1, len(values) + 1
 
 
-def _fitted(live: Any, saved: Any, growth: Growth, seen: set[int]) -> Any:
+def _fitted(live: Any, saved: Any, growth: Growth, seen: Seen) -> Any:
     """`saved` itself, or a copy with the encoders of `live` and the shapes that it has grown to."""
+    if type(saved) in PLAIN:
+        return saved
+    if id(saved) not in seen:
+        seen[id(saved)] = saved, saved  # For a cycle.
+        seen[id(saved)] = saved, _fitted_anew(live, saved, growth, seen)
+    return seen[id(saved)][1]
+
+
+def _fitted_anew(live: Any, saved: Any, growth: Growth, seen: Seen) -> Any:
     if _encoder(live):
         return live if has_state_dict(saved) else _state(live)
     if is_array(live) and is_array(saved):
         return _grown(live, saved, growth)
-    if id(live) in seen:
-        return saved
     if has_state_dict(live) and has_state_dict(saved):  # Inside a container, the object itself was saved.
         state = saved.state_dict()
-        if (fitted := _fitted(live, state, growth, seen)) is not state:
+        if (fitted := _fitted_anew(live, state, growth, seen)) is not state:
             (saved := copy.deepcopy(live)).load_state_dict(fitted)
         return saved
     now = children(_as_if_stepped(live, saved) if growth and _is_optimizer(live) else _state(live))
     changes = {
         key: fitted
         for key, child in children(saved).items()
-        if key in now and (fitted := _fitted(now[key], child, growth, seen | {id(live)})) is not child
+        if key in now and (fitted := _fitted(now[key], child, growth, seen)) is not child
     }
     return _with(saved, changes) if changes else saved
 

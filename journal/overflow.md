@@ -1,0 +1,64 @@
+# Counts and sums past 32 and 64 bits
+
+**Problem.** Polars counts in UInt32, and its integer sums wrap round. The nightly data has 79 billion rows. In 0.3.0 a sum of
+4,294,968,296 true values gave 1,000, and `describe()`, `Vocabulary.fit` and `select(pl.len().cast(pl.Int64))` failed after the whole scan.
+Reading the code found more: `rank()` wrapped though its result is a float, so did `cum_count` and any Int32 `sum` or `cum_sum`, and
+`flag.sum() * 100 / pl.len()` wrapped at 43 million true values. `corr` and `skew` failed on the count inside them.
+
+## Types
+
+| Option | Verdict |
+|---|---|
+| Polars' runtime with 64-bit indexes | It changes the type of every count in the user's process, and so the blocks of saved runs. Int32 and Int64 sums would still wrap |
+| Counts are always Int64 | Schemas would differ from Polars', and so would the batches of existing programs |
+| Widen a result only if it is large | A column's type would depend on the data, after the plan has been checked |
+| **Keep Polars' types, compute wide, and cast at the end** | Nothing changes for a result that fits. One that does not is refused, and a cast in the program gets the wide value |
+
+`data/logical/overflow.py` rewrites the expression, so partial, whole, hot-key and one-task plans all get the same check. A window's
+hidden column is widened when the plan is lowered, and not when it is built, since saved fingerprints hold the built form.
+
+## 64-bit sums
+
+A wrapped sum is exact whenever the final one fits, so partial sums may wrap. What is missing is to know whether it fits.
+
+| Option | Verdict |
+|---|---|
+| Refuse when one block's sum overflows | No further column, but large values of both signs would be refused though their total fits |
+| Int128 partials | As many bytes as the next, and they leave the C sums, which take 64 bits. Not built |
+| **The same sum in Float64 beside it** | The two differ by a multiple of 2⁶⁴ if it wrapped, and by far less if not. Left out for Booleans and for up to 16 bits |
+
+A sum of `hash()` is a checksum, and still wraps.
+
+Seconds for versions 3 and 4 of the record, alternately in one program on 2 nodes of 2 slots: the best, median and worst of five.
+Other work kept the host's load near 90 on 32 cores, so small differences mean nothing.
+
+| Query, on 20 million rows unless stated | Before | After |
+|---|---|---|
+| The nightly job's rows, from 1 GB of logs | 2.99, 3.46, 5.04 | 2.99, 3.35, 5.31 |
+| 1,000 Int64 sums | 0.27, 0.29, 0.32 | 0.26, 0.31, 0.39 |
+| 5 million Int64 sums | 0.63, 0.68, 0.88 | 1.14, 1.20, 1.44 |
+| 5 million counts | 0.74, 0.86, 1.15 | 0.69, 0.79, 0.87 |
+| Int64 `cum_sum` | 0.58, 0.65, 0.71 | 0.80, 0.91, 0.94 |
+| `rank` of 5 million rows | 1.25, 1.33, 1.51 | 1.41, 1.66, 1.82 |
+
+Sums over keys that hardly repeat pay most, since each shuffled row grows from 16 to 24 bytes. For 250,000 rows of 60,000 keys, one
+thread combines in 6.6 ms instead of 3.3. Planning a `group_by` of 1,000 sums took 3.2 s of processor time instead of 0.6.
+A bound on all values, noted by the maps, could spare the column where nothing can overflow, but needs a second run of the input where it fails.
+
+**A wrong guess.** The failing cast was first given an alias, to name the column in the error. Polars drops inner aliases. It does print
+the expression, so the cast now adds and subtracts a constant by which the executor knows it.
+
+## What was already right
+
+The C modules, `lookup.py` and the shuffles use 32-bit numbers only for rows of one frame, which Polars holds below 2³² itself. Their cursors and
+offsets have 64 bits. Places in sorts, windows, samples, quantiles and joins' pair counts are Int64, Int128 or Python integers, and so is the
+epoch plan. `with_row_index` refuses as soon as it has counted the rows.
+
+## Testing it
+
+`tests/data/test_overflow.py` makes one block's partial aggregates, repeats that row 75,000 times, and merges: 79 billion rows without a scan.
+Sums reach their limits with large values, on each physical path. One test scans 2³² real rows, which took 8 s. The epoch plan is tested
+with blocks that are only row counts.
+
+**Not covered.** Row-wise arithmetic, arithmetic on 64-bit results, products and rolling sums wrap as in Polars. So does an aggregate whose
+selectors cannot be expanded. A run that began before version 4 keeps its old arithmetic.
