@@ -245,6 +245,24 @@ def later_view_of_set_ups_memory():
     return lambda: (views.append(weights.numpy()[1:]), views[0].__iadd__(1).tolist(), weights.tolist())
 
 
+def tensor_that_leaves_its_memory():
+    weight = torch().zeros(2)
+    first = weight.data
+    return lambda: (setattr(weight, "data", weight + 1), weight, first)
+
+
+def parameters_that_move_into_one_vector():
+    model, vectors = torch().nn.Linear(1, 1), []
+
+    def step():
+        if not vectors:
+            vectors.append(torch().zeros(2))
+            torch().nn.utils.vector_to_parameters(vectors[0], model.parameters())
+        return vectors[0].add_(1), model.weight.item(), model.bias.item()
+
+    return step
+
+
 def keys_with_state():
     table = {Forgetful(): 1}
     return lambda: counting(next(iter(table)))()
@@ -315,6 +333,7 @@ def data_loader_that_is_read_whole():
 ONLY_FROM_SET_UP = [
     *(later_view_of_set_ups_memory, keys_with_state, unlimited_cache, function_inside_a_library_object),
     *(library_object_with_a_lock, thread_local, file_that_is_read, scripted_model, changed_class),
+    *(tensor_that_leaves_its_memory, parameters_that_move_into_one_vector),
     *(hooks_that_the_loop_adds, exempt_objects, data_loader_that_is_read_whole),
 ]
 

@@ -26,6 +26,7 @@ from drumline.training.member.carried.kinds import (
     CONTAINERS,
     Globals,
     Kind,
+    are_plain,
     extras,
     has_extras,
     kind_of,
@@ -52,6 +53,7 @@ class SeenObject:
     extras: dict[str, Any] | None = None  # None if its class allows none.
     digest: Hashable = None  # Of a whole object or an array. Else, what `progress_of` said.
     hooks: int = 0  # Of a tensor.
+    storage: Hashable = None  # Of an array. Assigning to a tensor's `data` gives it another.
     copy: Any = None  # Of a small array, or of a Polars table.
     layout: Layout | None = None  # Of a set.
     is_unordered: bool = False  # Whether it is a set whose members have other places in another process.
@@ -74,7 +76,7 @@ class Baseline:
         self.roots.update(roots)
         self.hook_id = arrays.next_hook_id()
         self.self_saving |= {name for name, obj in roots.items() if "." not in name and _saves_itself(obj)}
-        for path, obj, kind, held, edges in walk(roots, self._classify):
+        for path, obj, kind, held, edges, _ in walk(roots, self._classify):
             cls: Any = type(obj)
             node = self.nodes[id(obj)] = SeenObject(obj, kind, path, held, edges, cls)
             node.extras = extras(obj) if has_extras(cls) else None
@@ -82,6 +84,8 @@ class Baseline:
                 node.layout, node.is_unordered = layout_of(obj), is_unordered(obj)
             if kind == "array":
                 self._note_array(node, saved_anyway)
+            elif kind == "mapping" and not are_plain(held):
+                edges |= {("<key>", index): key for index, key in enumerate(held)}
             elif kind == "generator":
                 edges["<part>"] = random_states.part_of(obj)
             elif cls is Globals:
@@ -113,7 +117,7 @@ class Baseline:
 
     def _note_array(self, node: SeenObject, saved_anyway: Collection[Hashable]) -> None:
         array = node.obj
-        node.hooks = arrays.hooks_of(array)
+        node.hooks, node.storage = arrays.hooks_of(array), arrays.storage_of(array)[0]
         if not (arrays.memory_of(array) in saved_anyway or arrays.is_read_only(array)):
             node.digest = arrays.digest_of(array)
             if arrays.is_dense(array) and array.nbytes <= min(COPIED_ARRAY_BYTES, self._bytes_left):

@@ -76,6 +76,7 @@ class ChangeWriter(ModulePickler):
         self._seen: dict[int, tuple[Any, Any]] = {}
         self._sets: dict[int, set_layouts.AnySet] = {}  # Those pickled by value.
         self._extras: dict[int, tuple[Any, dict[str, Any]]] = {}  # Of others, which their pickles may omit.
+        self._moved: set[int] = set()  # Tensors of the baseline that lie in other memory now.
         self._made: dict[Hashable, Any] = {}  # Arrays that are saved by value, by their place in `arrays`.
         self._named = {id(each): ("function", name) for name, each in by_value.FUNCTIONS.items()}
         self._named |= {id(each): ("global", name) for name, each in global_generators().items()}
@@ -110,11 +111,11 @@ class ChangeWriter(ModulePickler):
             self._add_stream(HOOKS, [((), HOOKS, hook_id)])
         if orders := set_layouts.orders_of(self._sets.values()):
             self._add_stream(SETS, [((), SETS, *order) for order in orders])
-        if placed := overlaps.placements(self._made, self._changing_arrays):
+        if placed := overlaps.placements(self._made, self._changing_arrays, bool(self._moved)):
             self.streams[OVERLAPS] = pickle.dumps(placed)
 
     def _changing_arrays(self) -> dict[arrays.Path, Any]:
-        nodes = (node for node in self._nodes.values() if node.kind == "array")
+        nodes = (node for key, node in self._nodes.items() if node.kind == "array" and key not in self._moved)
         return {node.path: node.obj for node in nodes if not arrays.is_read_only(node.obj)}
 
     def _add_stream(self, name: str, changes: list[Change]) -> None:
@@ -157,7 +158,7 @@ class ChangeWriter(ModulePickler):
     def _survey(self) -> None:
         for node in self._nodes.values():
             if node.kind == "array":
-                self._note_owner(node.obj)
+                self._note_owner(node.obj, node)
             elif node.kind == "whole" and self._has_changed(node):
                 self._replaced.add(id(node.obj))
             elif node.kind == "link":
@@ -191,9 +192,11 @@ class ChangeWriter(ModulePickler):
             id(each) not in self._nodes and kind_of(each) not in ("value", "fixed") for each in node.obj
         )
 
-    def _note_owner(self, array: Any) -> None:
+    def _note_owner(self, array: Any, node: SeenObject | None = None) -> None:
         storage, is_all = arrays.storage_of(array)
-        if is_all:
+        if node and storage != node.storage:
+            self._moved.add(id(array))
+        elif is_all and id(array) not in self._moved:
             self._owners.setdefault(storage, array)
 
     def _change_of(self, node: SeenObject) -> Change | None:
@@ -244,6 +247,10 @@ class ChangeWriter(ModulePickler):
         array = node.obj
         if arrays.hooks_of(array) != node.hooks:
             self._obstruct(node.path[0], "a tensor whose hooks have changed in the loop, and they")
+        if id(array) in self._moved:
+            place = self._data(array, str(node.path[0]))
+            self._made[place] = array
+            return place, arrays.autograd_of(array), b"", True
         if arrays.is_read_only(array) or self._baseline.is_view(array):
             return None
         is_tracked = arrays.memory_of(array) in self._tracked_memory
@@ -361,9 +368,7 @@ class ChangeReader(StoredUnpickler):
             case ("array" | "view", number, *_) if number in self._arrays:
                 return self._arrays[number]
             case "array", number, (name, index), autograd:
-                array = self._data[name][index]
-                if placement := self._placed.get((name, index)):
-                    array = overlaps.place(array, placement, self._baseline.find, self._blocks)
+                array = self._array_at((name, index))
             case "view", number, owner, layout, autograd if owner is not MISSING:
                 array = arrays.view_of(owner, layout)
             case _:
@@ -410,15 +415,22 @@ class ChangeReader(StoredUnpickler):
         place: tuple[str, int] | None = None,
         autograd: Any = None,
         unchanged: bytes = b"",
+        has_moved: bool = False,
     ) -> None:
-        data = self._data[place[0]][place[1]] if place else node.copy
-        if data is not None and not arrays.fill(node.obj, data):
+        data = self._array_at(place) if place else node.copy
+        if has_moved:  # Another tensor may still lie in its first memory.
+            node.obj.data = data
+        elif data is not None and not arrays.fill(node.obj, data):
             name, problem = ".".join(map(str, node.path)), in_place.misfit(node.obj, data)
             raise ResumeError(f"{name} does not fit the checkpoint: {problem}")
         # An element that the loop never wrote belongs to set-up, like any other constant.
         if unchanged and node.copy is not None:
             np.copyto(node.obj, node.copy, where=arrays.mask_of(unchanged, node.obj.shape))
         arrays.with_autograd(node.obj, autograd)
+
+    def _array_at(self, place: tuple[str, int]) -> Any:
+        data, placement = self._data[place[0]][place[1]], self._placed.get(place)
+        return overlaps.place(data, placement, self._baseline.find, self._blocks) if placement else data
 
     def _merged(self, saved: Any, fresh: Any, depth: int = 0) -> Any:
         """Code above the batch loop has run again, so it may have remade what could not be saved."""

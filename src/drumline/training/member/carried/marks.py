@@ -8,7 +8,8 @@ import xxhash
 
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import MOST_ENTRIES, pickle_digest
-from drumline.training.member.carried.kinds import PLAIN, are_plain, behind, contents, kind_of
+from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, kind_of
+from drumline.training.member.carried.walk import Slot, walk
 
 MOST_NAMED_ENTRIES = 256  # A larger container of plain values is one value.
 Marks = dict[str, int]
@@ -16,30 +17,20 @@ Marks = dict[str, int]
 
 class Leaf(NamedTuple):
     value: Any
-    slot: tuple[Any, Any] | None  # The object and key by which it can be replaced.
+    slot: Slot
 
 
 def leaves_of(variables: dict[str, Any], fixed: Mapping[str, Any]) -> dict[str, Leaf]:
     """All that the roots lead to, each by its shortest name. Only `variables` can be replaced."""
-    queue = deque((name, Leaf(value, None)) for name, value in fixed.items())
-    queue += ((name, Leaf(value, (variables, name))) for name, value in variables.items())
-    leaves: dict[str, Leaf] = {}
-    seen = set()
-    while queue:
-        name, leaf = queue.popleft()
-        value, kind = leaf.value, kind_of(leaf.value)
-        if kind not in ("value", "link", "fixed") and id(value) in seen:
-            continue
-        seen.add(id(value))
-        leaves[name] = leaf
-        if kind == "array" and (autograd := arrays.autograd_of(value)):
-            queue.append((f"{name}.grad", Leaf(autograd[2], None)))
-        if kind == "value" or is_flat(value):
-            continue
-        for index, (key, child) in enumerate(contents(value, kind).items()):
-            slot = leaf.slot if kind == "link" else (value, key)
-            queue.append((f"{name}.{key if type(key) in PLAIN else index}", Leaf(child, slot)))
-        queue += ((f"{name}.{key}", Leaf(child, None)) for key, child in behind(value, kind).items())
+    roots, leaves = {**fixed, **variables}, {}
+    for found in walk(roots, lambda _, obj: "whole" if is_flat(obj) else kind_of(obj), with_values=True):
+        slot = found.slot
+        if slot and slot[0] is roots:
+            slot = (variables, slot[1]) if slot[1] in variables else None
+        name = ".".join(str(step[1] if type(step) is tuple else step) for step in found.path)
+        leaves[name] = Leaf(found.obj, slot)
+        if found.kind == "array" and (autograd := arrays.autograd_of(found.obj)):
+            found.edges["grad"] = autograd[2]
     return leaves
 
 

@@ -15,9 +15,11 @@ from drumline.training.member.carried import arrays
 Placement = tuple[arrays.Path | None, int, int, int, tuple[int, ...]]
 
 
-def placements(made: Mapping[Hashable, Any], old: Callable[[], Mapping[Any, Any]]) -> dict[Any, Placement]:
+def placements(
+    made: Mapping[Hashable, Any], old: Callable[[], Mapping[Any, Any]], any_moved: bool
+) -> dict[Any, Placement]:
     """Place those of the arrays that the loop `made` that overlap each other, or an `old` one."""
-    if not any(map(_borrows, made.values())):
+    if not (any_moved or any(map(_borrows, made.values()))):
         return {}
     spans = [(*_span(each), key, each, True) for key, each in made.items() if _is_plain(each)]
     spans += [(*_span(each), path, each, False) for path, each in old().items() if _is_plain(each)]

@@ -5,41 +5,51 @@ from collections.abc import Callable, Hashable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from drumline.training.checkpoints.set_layouts import is_hashed_by_address
-from drumline.training.member.carried.kinds import PLAIN, Kind, are_plain, behind, contents, kind_of
+from drumline.training.member.carried.kinds import PLAIN, Kind, are_plain, behind, contents
 
 Path = tuple[Hashable, ...]
+Slot = tuple[Any, Any] | None  # The container and key by which an object, or a link to it, can be replaced.
 
 
 class Found(NamedTuple):
     path: Path  # From a root. It names the same object in every process that ran the same code.
     obj: Any
     kind: Kind
-    held: dict[Any, Any]  # Its `contents`, plain values included.
-    edges: dict[Hashable, Any]  # Where the walk goes next. The caller may change them before it goes on.
+    held: dict[Any, Any]  # Its `contents`.
+    edges: dict[Hashable, Any]  # Where the walk goes next. The caller may add some before it goes on.
+    slot: Slot
 
 
 def walk(
-    roots: Mapping[str, Any], classify: Callable[[Path, Any], Kind] = lambda _, obj: kind_of(obj)
+    roots: Mapping[str, Any], classify: Callable[[Path, Any], Kind], with_values: bool = False
 ) -> Iterator[Found]:
-    """Yields each object once, by its shortest path. It passes over what `classify` calls a "value"."""
-    queue: deque[tuple[Path, Any]] = deque(((name,), obj) for name, obj in roots.items())
+    """Yields each object once, by its shortest path, and passes over what `classify` calls a "value".
+
+    `with_values` yields those too, and all that is immutable under each of its names, since it is up to the
+    interpreter whether two equal ones are one object.
+    """
+    queue: deque[tuple[Path, Any, Slot]] = deque(((name,), obj, (roots, name)) for name, obj in roots.items())
     seen: dict[int, Any] = {}  # It keeps them alive, so that no id is reused.
     while queue:
-        path, obj = queue.popleft()
-        if id(obj) in seen or (kind := classify(path, obj)) == "value":
+        path, obj, slot = queue.popleft()
+        if id(obj) in seen or ((kind := classify(path, obj)) == "value" and not with_values):
             continue
-        seen[id(obj)], held, edges = obj, contents(obj, kind), {}
-        if not (are_plain(held.values()) or is_unordered(obj)):
-            edges = {
-                key if type(key) in PLAIN else ("<entry>", index): child
+        if not (with_values and kind in ("value", "link", "fixed")):
+            seen[id(obj)] = obj
+        held, entries = contents(obj, kind), {}
+        if with_values or not (are_plain(held.values()) or is_unordered(obj)):
+            entries = {
+                key if type(key) in PLAIN else ("<entry>", index): key
                 for index, (key, child) in enumerate(held.items())
-                if type(child) not in PLAIN
+                if with_values or type(child) not in PLAIN
             }
-        if kind == "mapping" and not are_plain(held):
-            edges |= {("<key>", index): key for index, key in enumerate(held)}
-        edges |= behind(obj, kind)
-        yield Found(path, obj, kind, held, edges)
-        queue.extend(((*path, key), child) for key, child in edges.items())
+        edges = {step: held[key] for step, key in entries.items()}
+        if kind != "value":
+            edges |= behind(obj, kind)
+        yield Found(path, obj, kind, held, edges, slot)
+        for step, child in edges.items():
+            below = (slot if kind == "link" else (obj, entries[step])) if step in entries else None
+            queue.append(((*path, step), child, below))
 
 
 def is_unordered(obj: Any) -> bool:
