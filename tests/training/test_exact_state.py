@@ -319,7 +319,7 @@ def hooks_that_the_loop_adds():
 def exempt_objects():
     log, lock = open(os.devnull, "w"), threading.Lock()  # noqa: SIM115
     bar = pytest.importorskip("tqdm").tqdm(file=log)
-    pool, database = concurrent.futures.ThreadPoolExecutor(1), sqlite3.connect(":memory:")
+    pool, database = concurrent.futures.ThreadPoolExecutor(1), sqlite3.connect(os.devnull)
     held = [csv.writer(log), logging.StreamHandler(log), struct.Struct("i"), database, contextlib.ExitStack()]
     unused = (each for each in held)
     return lambda: (held[0].writerow([1]), bool(lock and unused), pool.submit(bar.update).exception())
@@ -378,6 +378,11 @@ def limited_cache():
 def hook_on_a_gradient():
     weight = torch().zeros(1, requires_grad=True)
     return lambda: weight.register_hook(abs)
+
+
+@obstructed
+def database_in_memory():
+    return sqlite3.connect(":memory:").commit
 
 
 @obstructed

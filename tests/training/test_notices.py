@@ -15,7 +15,7 @@ def test_variables_that_start_afresh_are_named_once_but_for_locks_and_logs(conne
         lock, log = threading.Lock(), open(os.devnull, "a")  # noqa: SIM115
         table, logger = csv.writer(log), logging.getLogger("afresh")
         logger.addHandler(logging.FileHandler(os.devnull))
-        seen, ready = sqlite3.connect(":memory:"), threading.Condition()
+        seen, ready = sqlite3.connect(os.devnull), threading.Condition()
         for epoch in gang.epochs(1):
             for _ in epoch.batches(5):
                 crash_once_saved(gang, "afresh", 4)

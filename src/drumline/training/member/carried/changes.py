@@ -87,9 +87,9 @@ class ChangeWriter(ModulePickler):
         for node in self._nodes.values():
             if change := self._change_of(node):
                 entries[str(node.path[0])].append((node.path, node.kind, *change))
-            if (node.extras is not None or type(node.obj) is not node.cls) and (
-                change := self._change_of_extras(node, always=bool(change))
-            ):
+            if type(node.obj) is node.cls and (node.extras is None or _has_no_extras(node)):
+                continue
+            if change := self._change_of_extras(node, always=bool(change)):
                 entries[str(node.path[0])].append((node.path, EXTRAS, *change))
         for name, value in variables.items():
             # An unchanged name for a mutable object is saved too: `track` may lead set-up to another.
@@ -111,7 +111,7 @@ class ChangeWriter(ModulePickler):
             self._add_stream(HOOKS, [((), HOOKS, hook_id)])
         if orders := set_layouts.orders_of(self._sets.values()):
             self._add_stream(SETS, [((), SETS, *order) for order in orders])
-        if placed := overlaps.placements(self._made, self._changing_arrays, bool(self._moved)):
+        if self._made and (placed := overlaps.placements(self._made, self._changing_arrays())):
             self.streams[OVERLAPS] = pickle.dumps(placed)
 
     def _changing_arrays(self) -> dict[arrays.Path, Any]:
@@ -456,6 +456,12 @@ class ChangeReader(StoredUnpickler):
                 if theirs.cell_contents is not MISSING:
                     ours.cell_contents = theirs.cell_contents
         return fresh
+
+
+def _has_no_extras(node: SeenObject) -> bool:
+    """A short cut for the empty attributes of a model's many tensors and tables of hooks."""
+    is_usual = node.cls is OrderedDict or (node.kind == "array" and not hasattr(node.cls, "__slots__"))
+    return is_usual and not (node.extras or node.obj.__dict__)
 
 
 def _without_gaps(held: Mapping[Any, Any]) -> dict[Any, Any]:

@@ -1,5 +1,6 @@
 """Objects that cannot be saved, and need not be: the new process has its own."""
 
+import contextlib
 import functools
 import io
 import sys
@@ -8,7 +9,7 @@ from typing import Any
 # Each names a class, or a module for all of its classes. Subclasses count too.
 _FILES = """_io io tempfile _csv.writer csv.DictWriter mmap h5py fsspec pyarrow.lib.NativeFile
     pyarrow.lib._CRecordBatchWriter pyarrow.parquet.core.ParquetWriter"""
-_CONNECTIONS = """_socket ssl http urllib3 requests botocore boto3 sqlite3.Connection
+_CONNECTIONS = """_socket ssl http urllib3 requests botocore boto3
     torch.distributed.distributed_c10d.ProcessGroup torch._C._distributed_c10d"""
 _LOCKS = """_thread.lock _thread.RLock threading.Condition threading.Semaphore threading.Barrier filelock
     multiprocessing.synchronize"""
@@ -26,7 +27,11 @@ _RUNNING = frozenset({"threading.Thread", "multiprocessing", "subprocess", "conc
 UNKNOWN = -1
 
 
-def is_exempt(obj: object) -> bool:
+def is_exempt(obj: Any) -> bool:
+    if "sqlite3.Connection" in _names_of(type(obj)):  # type: ignore[arg-type]
+        with contextlib.suppress(sys.modules["sqlite3"].Error):  # It is closed, or another thread's.
+            return bool(obj.execute("pragma database_list").fetchone()[2])  # Else it lies in memory.
+        return True
     return not _EXEMPT.isdisjoint(_names_of(type(obj)))  # type: ignore[arg-type]
 
 

@@ -15,14 +15,10 @@ from drumline.training.member.carried import arrays
 Placement = tuple[arrays.Path | None, int, int, int, tuple[int, ...]]
 
 
-def placements(
-    made: Mapping[Hashable, Any], old: Callable[[], Mapping[Any, Any]], any_moved: bool
-) -> dict[Any, Placement]:
+def placements(made: Mapping[Hashable, Any], old: Mapping[Any, Any]) -> dict[Any, Placement]:
     """Place those of the arrays that the loop `made` that overlap each other, or an `old` one."""
-    if not (any_moved or any(map(_borrows, made.values()))):
-        return {}
-    spans = [(*_span(each), key, each, True) for key, each in made.items() if _is_plain(each)]
-    spans += [(*_span(each), path, each, False) for path, each in old().items() if _is_plain(each)]
+    spans = [(*at, key, each, True) for key, each in made.items() if (at := _span(each))[1]]
+    spans += [(*at, path, each, False) for path, each in old.items() if (at := _span(each))[1]]
     groups: list[list[Any]] = []
     end = 0
     for span in sorted(spans, key=lambda span: span[0]):
@@ -67,19 +63,6 @@ def place(data: Any, placement: Placement, find: Callable[[Any], Any], blocks: d
     return view
 
 
-def _is_plain(array: Any) -> bool:
-    if isinstance(array, np.ndarray):
-        return bool(array.nbytes)
-    return bool(arrays.is_dense(array) and array.is_cpu and array.numel() and not array.is_quantized)
-
-
-def _borrows(array: Any) -> bool:
-    if isinstance(array, np.ndarray):
-        return array.base is not None
-    # PyTorch cannot resize memory that it shares with NumPy.
-    return _is_plain(array) and not (arrays.storage_of(array)[1] and array.untyped_storage().resizable())
-
-
 def _layout(array: Any) -> tuple[int, tuple[int, ...]]:
     if isinstance(array, np.ndarray):
         return array.ctypes.data, array.strides
@@ -87,8 +70,13 @@ def _layout(array: Any) -> tuple[int, tuple[int, ...]]:
 
 
 def _span(array: Any) -> tuple[int, int]:
+    """The addresses between which it lies, or zeros if it has no plain memory."""
     if isinstance(array, np.ndarray):
-        return byte_bounds(array)
+        return byte_bounds(array) if array.nbytes else (0, 0)
+    if not arrays.is_dense(array) or not array.numel() or array.is_quantized:
+        return 0, 0
+    if array.is_contiguous():
+        return (start := array.data_ptr()), start + array.nbytes
     start, strides = _layout(array)
     reach = sum((size - 1) * stride for size, stride in zip(array.shape, strides, strict=True))
     return start, start + reach + array.element_size()
