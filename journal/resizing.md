@@ -72,7 +72,7 @@ to them, so its first resize was refused. They are now known by their memory.
 - A step gained one test and one addition. An empty step's median CPU time, in eight alternating runs on a crowded host, fell in two
   groups: 4.41 to 4.53 and 6.57 to 7.23 µs before, and 4.53 to 4.59 and 6.23 to 6.96 µs after.
 
-## Values that an epoch computed from the size
+## Values that an epoch computed from the size, in 0.3.0
 
 `share = 1 / gang.size` above the batch loop kept the old size's value until the next epoch. The new member computes it again, but
 simply taking the new value is wrong for `began_at = gang.step`, which it computes from the checkpoint's state. Comparing
@@ -106,3 +106,55 @@ refused even if it is equal. After that, 100 programs were right, or refused onl
 
 Without a resize, the marks cost 0.5 ms of CPU time in each epoch for 2 small layers with Adam, and 24 ms for 100, which is about one
 snapshot (five runs on a busy host, before the walk was limited to 5,000 values). They add 0.6 and 16 KB to a rank's state.
+
+## A merge in place of the tracing
+
+The tracing read names, so it depended on spelling. Renaming a helper's parameter from `gang` to `g` changed a rate from 1.0 to 0.2,
+and a variable called `brand_weight` was refused because its name holds "rand". Each check had found more of these.
+
+The code above the batch loop now [runs from the epoch's first state](restore-order.md), which is the option that the table above
+rejected. A value can then differ only because of the size or an edit, so a three-way merge is enough. The marks say what the
+batch loop left alone, and that takes the new value. They now cover whole arrays and every value, where they sampled 1,024 items of
+5,000 values. A value of both the size and the state, which was refused, is now right. The same merge serves `resume=True` with
+edited code, and replaces a rule that matched a parameter to a constant by its name.
+
+If the loop has changed a value and the new member makes it differently, an integer is refused, since it may be a countdown from
+`len(batches)`. A float keeps its saved value, since a timer looks the same. So a rate that is set from the size above the loop and
+then decays in each step keeps the old size until the next epoch.
+
+## Running losses
+
+0.3.0 refused a running loss, a timer, a copy of a model with batch normalisation, and any value that Lightning logged. With
+`min_workers`, most real loops therefore waited for a lost machine, and said so only once it was lost. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Add the lost ranks' shares to the others' | The count that a loss is divided by is equal on all ranks, and looks like a step counter. It would not be merged, so the mean would be too high |
+| Finish the epoch with the old ranks on fewer slots | It is exact, but the gang runs at half speed, and admission would need ranks that share a slot |
+| Mark such values, and refuse once one reaches a collective | The mark is lost in `np.array([total])`, and by then later checkpoints are saved |
+| **Each rank keeps its own floats** | Chosen |
+
+A ratio of two such values is then taken over the remaining ranks' rows. A bare sum lacks the ranks that left, and the program
+prints the names. Integers, arrays and gradients are still refused, because they are counts that should be exact, or reach the model.
+That also refuses a running count of correct rows, and a loss and its count that share one small array.
+
+The first checkpoint of a run with `min_workers` compares the ranks' marks and names such state. It cannot spoil a running gang to
+tell scratch values, so it names those too, with the condition.
+
+## Schedules
+
+A cosine schedule over `estimated_stepping_batches` rose again after a resume with half the workers, because the run outlasted it.
+Stepping a scheduler more or less often to match was rejected by argument: rounding makes `OneCycleLR` raise, and it does nothing for
+a schedule written by hand. So another number of rows in a step is refused if a scheduler has been stepped more than once in an
+epoch, or a number equals the run's length. The first version of that test refused a generated program whose unrelated value was 6 in
+a run of 6 steps. A number must now have been the length at the old size too.
+
+## Rarer limits
+
+- A schedule over a literal number of steps, or over a share of the run's length such as a warm-up, is not noticed.
+- In a loop that reads batches ahead, the first step ends before it has been trained on, so scratch values are refused too.
+- An array that set-up makes and the loop changes must keep its shape. An integer array is scratch only if the step replaces it.
+- What the code above the batch loop gathers from the ranks' own state comes from the remaining ranks.
+- A tuple or `partial` that needs a new value is refused if it also holds something that can change.
+- The epoch in which 0.3.0 saved a checkpoint cannot change size, since its first state is gone.
+- With `shuffle=False`, the rest of the epoch keeps its order from window to window, but not within one.
