@@ -39,7 +39,7 @@ in such an epoch waits for its end. With `checkpoint_every` in steps, it is also
 changes when a checkpoint is taken, and never what the program computes. Two epochs are looked at because a first one is often a
 short warm-up. A long epoch after two short ones has no checkpoint before its end.
 
-FIGURES
+
 
 ## Structure
 

@@ -18,6 +18,7 @@ HAS_TORCH = importlib.util.find_spec("torch") is not None
 @dataclass
 class Habit:
     set_up: str = ""
+    below_track: str = ""
     top: str = ""  # Of each epoch.
     step: str = ""  # May use `x`, `i` and `$loss`, and change `scale`.
     bottom: str = ""
@@ -58,6 +59,17 @@ TORCH_HABITS = [
     Habit("$kept = copy.deepcopy($model)", step="blend($kept, $model)", result="$kept.state_dict()"),
     Habit(bottom="$kept = copy.deepcopy($model.state_dict())", below="$model.load_state_dict($kept)"),
     Habit(top="$running = 0.0", step="$running += $loss", result="$running"),
+    Habit(
+        below_track="$lr = $optimiser.param_groups[0]['lr']",
+        top="$optimiser.param_groups[0]['lr'] = $lr / (1 + epoch.index)",
+    ),
+    Habit(
+        top="if epoch.index:\n    prune.l1_unstructured($model[0], ['weight', 'bias'][epoch.index % 2], 1)"
+    ),
+    Habit(
+        top="if epoch.index == 1:\n    $model.register_buffer('seen', torch.zeros(1))",
+        step="if epoch.index:\n    $model.seen += 1",
+    ),
     Habit(top="$model.train()", bottom="$model.eval()\n$score = $model(inputs)", result="$score"),
     Habit(top="$model[0].requires_grad_(epoch.index != 1)\nif epoch.index == 1:\n    $model[0].zero_grad()"),
     Habit(top="if epoch.index == 1:\n    $optimiser = torch.optim.AdamW($model.parameters(), 0.01)"),
@@ -85,7 +97,15 @@ HABITS = [
     Habit("$window = deque(maxlen=3)", step="$window.append(x[0])\nscale *= np.mean($window)"),
     Habit("$bins = defaultdict(list)", step="$bins[i % 2].append(x[0])", result="$bins", tracks="bins"),
     Habit("$digits = Counter()", step="$digits.update(batch['id'] % 3)", result="$digits", tracks="digits"),
-    Habit("$all = []", "$meter = Meter()", "$meter.add(x[0])", "$all.append($meter.mean)", result="$all"),
+    Habit("$all = []", "", "$meter = Meter()", "$meter.add(x[0])", "$all.append($meter.mean)", result="$all"),
+    Habit(
+        "$knobs = {'gain': 1.0}",
+        "$gain = $knobs['gain']",
+        step="$knobs['gain'] *= 0.9\nscale *= $gain",
+        tracks="knobs",
+    ),
+    Habit("$used = np.zeros(1)", top="if $used[0] > 17:\n    break", step="$used += 1", tracks="used"),
+    Habit(top="if gang.step > 18:\n    break"),
     Habit("$tick = ticker()", step="scale *= 1 + $tick() % 3"),
     Habit(top="$lap = ticker()", step="scale *= 1 + $lap() % 2"),
     Habit(step="scale *= 1 + Meter.bump() % 2"),
@@ -196,6 +216,7 @@ def number(value):
 TORCH_PRELUDE = """\
 import torch
 from torch import nn
+from torch.nn.utils import prune
 from drumline.torch import average_gradients
 
 def blend(kept, model):
@@ -261,7 +282,7 @@ def program(seed):
     body += [habit.step for habit in steps]
     holders = "self.state = {}" if layout == "class" else "self = types.SimpleNamespace(state={})"
     parts = {
-        "SET_UP": [holders, *(habit.set_up for habit in every), track],
+        "SET_UP": [holders, *(habit.set_up for habit in every), track, *(h.below_track for h in every)],
         "EPOCH_LOOP": [rng.choice(EPOCH_LOOPS)],
         "TOP": [habit.top for habit in reversed(every)],
         "BATCH_LOOP": [loop.replace("BATCHES", f"epoch.batches({BATCH_SIZE})"), _indented(body, "    ")],

@@ -47,9 +47,7 @@ class Snapshots:
         self.is_put_off = False  # Whether a rank could not be saved in mid-epoch, so that all try at its end.
         self.every_steps = launch.spec.checkpoint_steps
         self.ask_at = math.inf  # Until then there is no need to call `is_due`.
-        self.marks: Iterable[int] | None = (
-            None  # Of the values before the first batch of the last epoch kept.
-        )
+        self.marks: Iterable[int] | None = None  # From before the first batch of the last epoch kept.
         self.batch_count = launch.resumption.state.batch_count if launch.resumption else None
         self._notices: list[str] = []
         self.start: EpochStart | None = None  # Of this epoch, if it is kept.
@@ -75,7 +73,7 @@ class Snapshots:
         steps, seconds = max(each[0] for each in self._epochs), max(each[1] for each in self._epochs)
         if self.every_steps:
             return seconds * START_SHARE > self.start_cost_s or -(step + 1) % self.every_steps < 2 * steps
-        return bool(steps and seconds > min(self._interval_s, self.start_cost_s / START_SHARE))
+        return bool(steps and seconds > min(2 * self._interval_s, self.start_cost_s / START_SHARE))
 
     def keep_start(self, step: int) -> None:
         began = time.monotonic()

@@ -38,6 +38,7 @@ class Resizer:
         self._resumption, self._seed, self._tell = resumption, seed, tell
         self._link, self._group, self._tracker = link, group, tracker
         self._scratch = ScratchTest(self._refuse)
+        self.has_spoiled = False  # On any rank.
         self.older: set[str] | None = None  # In mid-epoch, what the code above the batch loop did not make.
         states = [resumption.state, *resumption.compared]
         # The names whose contents differ, for those that no comparison in place will see.
@@ -66,16 +67,13 @@ class Resizer:
         if names := [name for name in rest if name.partition(".")[2].startswith("state_dict()")]:
             self._refuse(names)
         self._scratch.spoil(leaves, rest)
+        self.has_spoiled = bool(rest)
         tracker.carrier.assign(variables)
         if measured and not self._group.rank:
             self._tell(
                 f"keeps each rank's own {listed(measured)}. Added up over the ranks, they do not count "
                 "each row from before the change of size once"
             )
-
-    @property
-    def has_spoiled(self) -> bool:
-        return bool(self._scratch.names)
 
     def check_step(self) -> None:
         """Call at the end of the first step."""
@@ -89,7 +87,7 @@ class Resizer:
 
     def check_error(self, error: BaseException) -> None:
         """Call if the function raises in its first step, since a NaN may be the cause."""
-        if self.has_spoiled:
+        if self._scratch.names:
             self._refuse(self._scratch.names, f". Without them, the first step raised {error!r}")
 
     def _compare(self, restore: Callable[[RankState], None]) -> tuple[Differences, set[str]]:

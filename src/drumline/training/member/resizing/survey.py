@@ -1,7 +1,5 @@
 """Names what would keep a run with `min_workers` from going on smaller, before any machine is lost."""
 
-from collections.abc import Iterator
-
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried.marks import Marks, marks_of
 from drumline.training.member.resizing import differences
@@ -17,7 +15,7 @@ class Survey:
         self._tracker, self._group = tracker, group
         self._set_up: Marks = marks_of(tracker.leaves())
 
-    def obstacles(self, epoch: int, made: Marks) -> Iterator[str]:
+    def obstacles(self, epoch: int, made: Marks) -> list[str]:
         """Every rank must call it. `made` has what the code above the batch loop would make again."""
         leaves = self._tracker.leaves()
         kept = differences.measurements(leaves) | differences.statistics(leaves)
@@ -28,13 +26,15 @@ class Survey:
         }
         first, changed_in_first = self._group.broadcast((marks, changed))
         own = [name for name in changed | changed_in_first if first.get(name, 0) != marks.get(name, 0)]
+        found = []
         if names := set().union(*self._group.all_gather(own)):
-            yield (
+            found.append(
                 f"has other values of {listed(names)} on each rank. Unless every step overwrites these "
                 "before it reads them, the run will wait for lost machines and not go on smaller"
             )
         if schedulers := stepped_schedulers(leaves, epoch):
-            yield (
+            found.append(
                 f"counts its steps in {listed(schedulers)}, so it will go on smaller only with the same "
                 "number of rows in a step, as with epoch.batches(total // gang.size)"
             )
+        return found
