@@ -1,6 +1,6 @@
 """The share of a member's CPU time that is spent outside the loop's body, for epochs of several lengths.
 
-It also runs on 0.3.0. Checkpoints come at the default interval, and each case trains for about 8 s of CPU time.
+It also runs on 0.3.0. Checkpoints come at the default interval.
 """
 
 import time
@@ -9,7 +9,7 @@ import torch
 
 import drumline as dl
 
-CASES = [(2, 32, 20_000), (100, 32, 600), (8, 1024, 200)]  # Layers, width and steps.
+CASES = [(2, 32, 60_000), (100, 32, 1600), (8, 1024, 400)]  # Layers, width and steps.
 
 
 def fit(gang, layers, width, epochs):
@@ -31,7 +31,7 @@ def fit(gang, layers, width, epochs):
 if __name__ == "__main__":
     with dl.connect(nodes=2, slots=1):
         for layers, width, steps in CASES:
-            for epochs in (2, 20):
+            for epochs in (4, 40):
                 all_s, inside_s = dl.train(
                     lambda gang, shape=(layers, width, epochs): fit(gang, *shape),
                     dl.range(steps // epochs),
