@@ -16,6 +16,7 @@ from drumline.data.logical.optimizer import optimize
 from drumline.data.logical.plan import walk
 from drumline.data.operators import steps
 from drumline.data.planner import aggregates, sizes
+from drumline.data.planner.nested_aggregates import with_inner_values
 
 c, n = pl.col, pl.len()
 BLOCK_ROWS, BLOCKS = 2**20, 75_000
@@ -81,6 +82,17 @@ def test_a_result_that_does_not_fit_is_refused(aggregate, message):
     with pytest.raises(pl.exceptions.PolarsError) as raised:
         of_many_blocks(aggregate)
     assert message in str(overflow.refusal(raised.value))
+
+
+def test_the_count_inside_a_moment_is_wide():
+    def evaluate(inner):
+        return pl.DataFrame({each.meta.output_name(): [of_many_blocks(each)] for each in inner})
+
+    def can_split(each):
+        return aggregates.split(["key"], [each], BLOCK.schema) is not None
+
+    [covariance] = with_inner_values([pl.cov("x", "half")], BLOCK.schema, can_split, evaluate)
+    assert of_many_blocks(covariance) == pytest.approx(0.25)
 
 
 @pytest.fixture(params=["in one task", "in many", "as a hot key", "after a function"])

@@ -197,17 +197,18 @@ class _Widener:
         if not (dtype.is_integer() or dtype == pl.Duration):
             return tree, False
         total = of(pl.Int64) if (is_wide := dtype in _NARROW) else from_tree(tree)
-        if not self._cannot_overflow(operand, dtype):
+        if not self._cannot_overflow(operand):
             bits = 128 if dtype in (pl.Int128, pl.UInt128) else 64
             # A wrapped sum is off by a multiple of 2**bits, which no rounding of the floats can hide.
             wraps = (of(pl.Float64) - total.cast(pl.Float64)) / 2.0 ** (bits - 8)
             total = pl.when(_cast_or_fail(wraps.cast(pl.Int64), pl.Int8()) < 127).then(total)
         return to_tree(total), is_wide
 
-    def _cannot_overflow(self, operand: Tree, dtype: pl.DataType) -> bool:
+    def _cannot_overflow(self, operand: Tree) -> bool:
         """Also true of a sum of hashes, which is a checksum and is meant to wrap."""
-        if dtype == pl.UInt64 and '{"Hash":' in json.dumps(operand):
-            return True
+        match operand:
+            case {"Function": {"function": {"Hash": _}}}:
+                return True
         while self._type(operand) not in _SMALL:
             if tagged(operand)[0] != "Cast":
                 return False
