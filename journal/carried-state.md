@@ -91,6 +91,8 @@ three loops that lost state in silence.
 
 ## The check after a resume
 
+The samples described here have since given way to [exact digests](repeated-steps.md).
+
 The summaries first lived only in the driver, so hidden state went unnoticed after `resume=True` and after a submitted
 program started again. They cannot lie in the checkpoint itself, since they describe the steps that follow it. Only the
 last of these options was built.
