@@ -70,3 +70,69 @@ With a new updater in each round, the four took 133 and 134 ms.
 Both libraries' areas under curves were averages of the ranks' own areas, and could drive early stopping. The ranks now gather
 their predictions. XGBoost evaluates them itself, as the base margins of a model without trees. LightGBM's two areas are computed
 in NumPy, and a test compares both with the library on one machine. The cost of the gathering was not measured.
+
+## The library's own answer, or a refusal
+
+Both libraries' distributed modes were trusted, and only a few settings were refused. Small programs then showed silent errors: categories
+coded by each rank, a rare flag that LightGBM never used, linear trees grown on one share, and a low 99th percentile. So the rule was
+turned round. Several workers accept a list of settings, and a test fails if a listed one is not compared with the library alone.
+
+The list came from reading every collective call in both libraries' sources, and then from the comparison. Its three shares are uneven,
+weighted and sorted by label, and one rank has no rows to evaluate. A run takes about 0.3 s, so each setting can have its own.
+
+| Found | How | Now |
+|---|---|---|
+| LightGBM takes a feature's bins from one rank | The rare flag | One sample of all ranks, by LightGBM's own indices |
+| Its starting score is the plain mean of the ranks' scores, or of their logarithms | Reading | Computed from all rows, and sent in place of each rank's own |
+| `interaction_constraints` reads leaf -1 | `bad_array_new_length` in the comparison | Refused |
+| Forced bins land on the first feature of every rank | Feature 6 had the bounds of feature 0 | Refused |
+| `poisson` and `tweedie` fail on a rank whose labels are all 0 | The comparison | Refused, with the rank |
+| The metric `cross_entropy_lambda` divides by rows, not weights | The library's definition | Merged by rows |
+| An XGBoost rank without rows loses the columns' types | The final comparison of the ranks' trees | They are set for it |
+
+At first no LightGBM setting gave equal trees: predictions differed by up to 3. Across machines it estimates a leaf's rows from the
+hessians, and those counts decide `min_data_in_leaf`. With equal hessians, or with the limit given in hessians, predictions agree to
+1e-14. With weights and the default limit, the gang's error after six rounds was 3.88 and the library's 4.07. XGBoost agrees to 3e-6
+when features have few values. With many, eight draws gave errors from 3% below the library's to 3% above. The first test of that used one draw,
+failed at 4.6%, and now takes the mean of four.
+
+### The cost of shared bins
+
+The sample becomes a reference Dataset, which takes every kind of input but loses the bundling of sparse features. Turning off
+`feature_pre_filter` was not tried, since a rank that lacks a value still gives it no bin. These are CPU seconds of rank 0 of four, in three
+alternating runs on a host with a load of about 70, so wall times meant little.
+
+| Rows of a rank, rounds | Before | After | Growing trees, before and after |
+|---|---|---|---|
+| 250,000 by 24, 50 | 4.4–5.0 | 4.1–5.6 | 1.5–1.6, 1.3–1.7 |
+| 250,000 by 1,000 one-hot, 50 | 4.2–4.7 | 5.8–6.6 | 1.9–2.1, 1.8–2.2 |
+| 50,000 by 300, 10 | 4.5–5.4 | 16.7–17.8 | 0.8–1.2, 1.0–1.2 |
+
+The cost is paid once for each generation. The last row is the worst case: every rank bins a sample four times as large as its share.
+Giving a rank only the columns that LightGBM assigns to it should remove most of that, and was not built.
+
+### Medians and quantiles
+
+LightGBM, and XGBoost 3.2, set each leaf to the mean of the ranks' own quantiles. With one row of a leaf on each rank, that is their mean.
+On 8,000 rows with log-normal noise, the held-out loss grew with the workers:
+
+| | Alone | 2 workers | 8 workers |
+|---|---|---|---|
+| LightGBM, `l1` | 1.325 | 1.325 | 1.349 |
+| XGBoost 3.2, `reg:absoluteerror` | 1.335 | 1.343 | 1.365 |
+| XGBoost 3.4, `reg:absoluteerror` | 1.360 | 1.360 | 1.360 |
+
+At the 90th percentile the same rows showed no clear loss, but at the 99th the bias fails a test of coverage. Two ways to keep these objectives
+were rejected. A least leaf size for each worker holds only if a leaf's rows are spread evenly over the ranks, which cannot be checked.
+Exact leaves need every tree grown twice, because LightGBM tells which rows a leaf has only after it has updated its scores. So they are
+refused. XGBoost 3.4 uses smooth losses, and gives equal trees. Only its starting score is still averaged, which on sorted shares left the
+loss at the 99th percentile at 0.081 against 0.070, so it needs a `base_score`.
+
+### Early stopping, and runs of 0.3.0
+
+LightGBM stops when any metric stalls, and never for its training set. Following that needs a best round for each score, so the state is at
+version 2. New bins or a new rule would change a half-finished run, so a run keeps the version that it began with. Three runs that 0.3.0
+left at round 10 ended with the bits of 0.3.0's uninterrupted runs. An old run whose ranks coded categories differently is refused.
+
+DART with early stopping could keep a copy of the best model, but LightGBM itself turns stopping off, and XGBoost returns the last model.
+The pair is refused. Ranking on one worker could have had its rows put back in order, but that would change `gang.share` for old runs.

@@ -84,8 +84,11 @@ def construct(gang: Gang, rows: lgb.Dataset, params: Mapping[str, Any], counts: 
         np.zeros(len(drawn)),
         feature_name=names,
         categorical_feature=categorical,
-        params={**params, "min_data_in_leaf": fewest},
+        params={**params, "min_data_in_leaf": fewest, "enable_bundle": False},  # Only its bins are copied.
     ).construct()
+    # The rows take on the parameters of their reference, with a warning if those differ.
+    del rows.reference.params["enable_bundle"]
+    rows.reference.params |= rows.get_params()
     rows.reference.pandas_categorical = rows.pandas_categorical
     rows.construct().reference = None
 
