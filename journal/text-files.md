@@ -128,6 +128,10 @@ for leading zeros stays, because nothing else stops a late `0042` from becoming 
 A search for the whole header broke Polars' limit on the size of a regular expression at half a megabyte, so it now takes the
 first 200 bytes. Looking names up in lists took 3.9 s for 8,000 columns. With sets, 20,000 take 0.44 s.
 
+The rules for valid files and one notation cost the nightly scan nothing. In six runs side by side on a very busy machine, each the
+best of nine passes, 0.3.0 took 0.48 to 0.60 CPU s and the new code 0.48 to 0.51. Four runs in turn were too noisy to tell (0.45 to
+0.64 against 0.48 to 0.64). The driver makes no more calls for each of 40,000 files.
+
 ## Variants
 
 A CSV and an NDJSON sample were saved again in 123 ways, and read alone, with a declared schema, and after the clean
@@ -138,4 +142,4 @@ are added or reordered. The refusals that remain are listed in `docs/text-files.
 
 Three CSV samples in 162 forms were read by 0.3.0 and by the present rules. Two silent misreads became refusals: `1.200` beside `35`
 between semicolons, and group names above a header of texts. Bare separators below the data became rows, with the message. Nothing
-else changed. Two group names above two columns are still read as the header, since that file is valid as it stands.
+else changed. A sample with semicolons showed that a padded title above texts was taken for a column's name, which is mended. Two group names above two columns are still read as the header, since that file is valid as it stands.

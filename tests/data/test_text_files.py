@@ -156,6 +156,12 @@ def test_a_title_above_texts_that_may_be_one_column_is_refused(tmp_path):
     assert read(dl.read_csv(path, separator=";", skip_rows=2)).rows() == [("Quay", "north")]
 
 
+@pytest.mark.parametrize("separator", ";\t|")
+def test_a_sheets_padded_title_above_texts_is_left_out(tmp_path, separator):
+    path = write(tmp_path / "a.csv", "Stops,\n,\nname,zone\nQuay,north\n".replace(",", separator))
+    assert read(dl.read_csv(path)).to_dicts() == [{"name": "Quay", "zone": "north"}]
+
+
 GROUPED, UNCLEAR, POINTS = "km;n\n1.200;1\n2.500,5;2\n", "km;n\n1.200;3\n", "km;n\n1.200;3\n0.5;4\n"
 
 

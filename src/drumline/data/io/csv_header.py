@@ -153,7 +153,7 @@ def _is_one_column(
     expected: Collection[str],
 ) -> bool:
     """Whether what looks like a title above a table with the `other` separator is a column of texts."""
-    if len(expected) > 1 or not any(cells(records[0], other)):
+    if len(expected) > 1 or len(cells(records[0], other)) > 1:
         return False
     if any(len(cells(record, syntax)) > 1 for record in records) or csv_layout.values_below(table) > 1:
         return False
