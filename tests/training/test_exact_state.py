@@ -29,6 +29,8 @@ from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.changes import ChangeReader, ChangeWriter
 from drumline.training.member.carried.frames import calls_below, hidden_state
+from drumline.training.member.tracking import Tracker
+from tests.formats.test_carried_state import run
 
 SAVED_AT, STEPS = 3, 7
 EXACT, OBSTRUCTED = [], []
@@ -61,7 +63,7 @@ def start(program, name="fit.step"):
 
 
 def write(baseline):
-    writer = ChangeWriter(baseline, (), lambda _: None, lambda _: False)
+    writer = ChangeWriter(baseline, (), lambda _: None, lambda _: False, {})
     writer.write({})
     return writer
 
@@ -77,7 +79,7 @@ def check(program):
     results += [repr(step()) for _ in range(SAVED_AT, STEPS)]
 
     step, baseline = start(program)
-    ChangeReader(baseline, writer.streams, data, lambda _: None).apply({})
+    ChangeReader(baseline, writer.streams, data, lambda _: None, {}).apply({})
     generators.restore_generators(states)
     assert [repr(step()) for _ in range(SAVED_AT, STEPS)] == results[SAVED_AT:]
 
@@ -206,6 +208,21 @@ def library_object_on_the_global_generator():
 def estimator():
     model = pytest.importorskip("sklearn.neural_network").MLPRegressor(hidden_layer_sizes=[3])
     return lambda: model.partial_fit(np.random.rand(8, 2), np.arange(8)).coefs_[0].tolist()
+
+
+@exact
+def closures_that_share_a_variable():
+    total = 0
+
+    def add(again=True):
+        nonlocal total
+        total += 1
+        return again and add(False)
+
+    def read():
+        return total
+
+    return lambda: (add(), read())
 
 
 @exact
@@ -469,6 +486,40 @@ def test_reading_the_state_of_polars_generator_does_not_change_its_draws(monkeyp
 def test_a_function_that_mentions_a_module_with_a_class_of_its_own_travels():
     module = torch()
     assert pickle.loads(dumps(lambda: module.backends.cudnn.deterministic, "it"))() is False
+
+
+def with_a_late_closure(tracker, steps):
+    global counted
+    rate, counted, read, seen = 0, 0, None, []
+    for _ in steps:
+        read = read or (lambda: (rate, counted))  # noqa: B023
+        rate, counted = rate + 1, counted + 2
+        seen.append(read())
+    return seen
+
+
+def with_variables_read_by_name(tracker, steps):
+    last, steps = 0, [steps]  # The stand-in for the gang's iterator could not be saved.
+    for _ in steps.pop():
+        last = random.random()  # noqa: F841
+    return "{last}".format_map(vars())
+
+
+@pytest.mark.parametrize("is_sent", [False, True])
+@pytest.mark.parametrize("fit", [with_a_late_closure, with_variables_read_by_name])
+def test_what_the_frame_shares_comes_back(fit, is_sent):
+    def sent():
+        """A script's function reaches a worker with globals that are no module's."""
+        random.seed(0)
+        return (
+            types.FunctionType(fit.__code__, {"__name__": "__main__", "random": random}) if is_sent else fit
+        )
+
+    run(Tracker(), 3, snapshots := [], sent())
+    state, pieces = snapshots[-1]
+    for more in 0, 2:
+        resumed = run(Tracker(state, {key: bytes(each) for key, each in pieces.items()}), more, [], sent())
+        assert resumed == run(Tracker(), 3 + more, [], sent())
 
 
 def obstacle_of(loop):

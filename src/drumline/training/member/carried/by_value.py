@@ -6,14 +6,15 @@ import inspect
 import sys
 import weakref
 from collections import OrderedDict, deque
-from collections.abc import Callable, Generator
-from types import FunctionType, GeneratorType
+from collections.abc import Callable, Generator, Mapping
+from types import CellType, FunctionType, GeneratorType
 from typing import Any
 
 from drumline.runtime.ownership import is_users
 from drumline.training.member.carried.exempt import is_exempt
 from drumline.training.member.carried.kinds import (
     CONTAINERS,
+    Globals,
     contents,
     extras,
     kind_of,
@@ -22,6 +23,7 @@ from drumline.training.member.carried.kinds import (
 )
 
 _HOOKS = ("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
+_FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__", "__dict__")
 _VIEWS = {
     type(getattr(cls(), name)()): getattr(cls, name)
     for cls in (dict, OrderedDict)
@@ -34,6 +36,8 @@ def reduce(obj: Any) -> tuple[Any, ...] | None:
     cls: Any = type(obj)
     if cls is weakref.ref:  # A scheduler holds its optimiser by one.
         return None if obj() is None else (weakref.ref, (obj(),))
+    if cls is CellType:
+        return _cell, (), ("attributes", contents(obj, "attributes"), {}), None, None, _fill
     if cls in _VIEWS:
         return _VIEWS[cls], tuple(gc.get_referents(obj))
     if cls is GeneratorType:
@@ -45,6 +49,19 @@ def reduce(obj: Any) -> tuple[Any, ...] | None:
         return None
     limit = obj.maxlen if isinstance(obj, deque) else None
     return _blank, (cls, limit), (kind, held, extras(obj)), None, None, _fill
+
+
+def reduce_function(function: FunctionType, known: Mapping[int, Globals]) -> tuple[Any, ...] | None:
+    """Keeps its cells and globals shared, where `cloudpickle` copies them. `known` is by namespace."""
+    namespace, module = function.__globals__, sys.modules.get(function.__globals__.get("__name__", ""))
+    home = module if module and vars(module) is namespace else known.get(id(namespace))
+    named: Any = sys.modules.get(function.__module__)
+    for name in function.__qualname__.split("."):
+        named = getattr(named, name, None)
+    if home is None or named is function:
+        return None
+    fields = {name: getattr(function, name) for name in _FUNCTION_FIELDS}
+    return _function, (function.__code__, home, function.__closure__), fields, None, None, _set_fields
 
 
 @functools.cache
@@ -72,10 +89,30 @@ def _fill(obj: Any, state: tuple[Any, ...]) -> None:
         put_back(obj, "attributes", attributes)
 
 
+def _cell() -> CellType:
+    return CellType()
+
+
+def _function(code: Any, home: Any, cells: Any) -> FunctionType:
+    return FunctionType(code, home.namespace if type(home) is Globals else vars(home), closure=cells)
+
+
+def _set_fields(function: FunctionType, fields: dict[str, Any]) -> None:
+    for name, value in fields.items():
+        setattr(function, name, value)
+
+
 def _finished() -> Generator[None, None, None]:
     (generator := (None for _ in ())).close()
     return generator
 
 
 # Checkpoints refer to these by their keys, so the code is free to move.
-FUNCTIONS: dict[str, Callable[..., Any]] = {"blank": _blank, "fill": _fill, "finished": _finished}
+FUNCTIONS: dict[str, Callable[..., Any]] = {
+    "blank": _blank,
+    "fill": _fill,
+    "finished": _finished,
+    "cell": _cell,
+    "function": _function,
+    "set fields": _set_fields,
+}

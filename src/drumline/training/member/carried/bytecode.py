@@ -4,6 +4,7 @@ import dis
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 from functools import cache, lru_cache
+from itertools import pairwise
 from types import CodeType
 
 _NO_FALL_THROUGH = frozenset(
@@ -117,7 +118,14 @@ def _live_variables(code: CodeType) -> list[frozenset[str]]:
     """By instruction: the usual backward data-flow analysis. Closures may read their cells at any time."""
     instructions = _instructions(code)
     always = frozenset(code.co_cellvars + code.co_freevars)
-    if _READS_ANY_VARIABLE.intersection(global_names(code)):
+    # Pandas reads `@name` in a query from the caller's frame.
+    texts = [each for each in code.co_consts if type(each) is str]
+    always |= {name for name in code.co_varnames if any(f"@{name}" in text for text in texts)}
+    calls_vars = any(
+        each.argval == "vars" and after.opname in ("CALL", "PRECALL") and not after.arg
+        for each, after in pairwise(instructions)
+    )
+    if calls_vars or _READS_ANY_VARIABLE.intersection(global_names(code)):
         always |= frozenset(code.co_varnames)
     index_of = {each.offset: index for index, each in enumerate(instructions)}
     handlers = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]

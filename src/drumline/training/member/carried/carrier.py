@@ -126,7 +126,9 @@ class Carrier:
             return obj in sources or any(obj in frames.wrappers_of(source) for source in sources)
 
         memory = _by_memory(tracked)
-        writer = ChangeWriter(self.baseline, memory, self.epoch_index, is_the_loops)
+        writer = ChangeWriter(
+            self.baseline, memory, self.epoch_index, is_the_loops, self._frames(outer + calls)
+        )
         variables = self._variables(outer + calls)
         try:
             writer.write(variables)
@@ -154,7 +156,8 @@ class Carrier:
             if value.arrays
         }
         loop = unpack(saved.loop, pieces)
-        values = ChangeReader(self.baseline, streams, data, self.epoch_at).apply(self._variables(calls))
+        reader = ChangeReader(self.baseline, streams, data, self.epoch_at, self._frames(calls))
+        values = reader.apply(self._variables(calls))
         if not in_epoch and "numbers" in loop:  # All that format 2 holds of the epoch's start.
             values |= loop["numbers"].pop((), {})
             for path, numbers in loop["numbers"].items():

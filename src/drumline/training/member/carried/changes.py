@@ -12,7 +12,7 @@ import pickle
 import warnings
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
-from types import FunctionType
+from types import CellType, FrameType, FunctionType
 from typing import Any
 
 import numpy as np
@@ -34,10 +34,12 @@ from drumline.training.member.carried.baseline import (
     progress_of,
 )
 from drumline.training.member.carried.exempt import UNKNOWN, is_exempt, read_position
+from drumline.training.member.carried.frames import cell_of, variable_of
 from drumline.training.member.carried.kinds import (
     CACHE,
     CONTAINERS,
     PLAIN,
+    Globals,
     are_plain,
     contents,
     extras,
@@ -61,6 +63,7 @@ class ChangeWriter(ModulePickler):
         tracked_memory: Collection[Hashable],
         epoch_index: Callable[[object], int | None],
         is_the_loops: Callable[[object], bool],
+        frames: Mapping[str, FrameType],
     ) -> None:
         self._stream = io.BytesIO()
         super().__init__(self._stream, protocol=5)
@@ -70,7 +73,8 @@ class ChangeWriter(ModulePickler):
         self.obstacle: str | None = None
         self._baseline, self._nodes, self._tracked_memory = baseline, baseline.nodes, tracked_memory
         self._epoch_index, self._is_the_loops = epoch_index, is_the_loops
-        self._name = ""
+        self._name, self._frames = "", frames
+        self._namespaces: dict[int, Globals] = {}
         self._replaced: set[int] = set()  # Objects of the baseline that cannot be restored in place.
         self._owners: dict[Hashable, Any] = {}
         self._seen: dict[int, tuple[Any, Any]] = {}
@@ -137,6 +141,8 @@ class ChangeWriter(ModulePickler):
             return seen[1]
         if named := self._named.get(id(obj)):
             return named
+        if type(obj) is CellType and (variable := variable_of(obj, self._frames)):
+            return "cell", *variable
         kind = kind_of(obj)
         if kind in ("sequence", "link") and isinstance(obj, set | frozenset):
             self._sets[id(obj)] = obj
@@ -153,7 +159,8 @@ class ChangeWriter(ModulePickler):
         return self._seen[id(obj)][1]
 
     def reducer_override(self, obj: Any) -> Any:
-        return by_value.reduce(obj) or super().reducer_override(obj)
+        own = by_value.reduce_function(obj, self._namespaces) if type(obj) is FunctionType else None
+        return own or by_value.reduce(obj) or super().reducer_override(obj)
 
     def _survey(self) -> None:
         for node in self._nodes.values():
@@ -161,6 +168,8 @@ class ChangeWriter(ModulePickler):
                 self._note_owner(node.obj, node)
             elif node.kind == "whole" and self._has_changed(node):
                 self._replaced.add(id(node.obj))
+            elif node.cls is Globals:
+                self._namespaces.setdefault(id(node.obj.namespace), node.obj)
             elif node.kind == "link":
                 if self._has_unnamed_members(node):
                     self._replaced.add(id(node.obj))
@@ -316,7 +325,9 @@ class ChangeReader(StoredUnpickler):
         streams: Mapping[str, bytes],
         data: Mapping[str, list[Any]],
         epoch_at: Callable[[int], object],
+        frames: Mapping[str, FrameType],
     ) -> None:
+        self._frames = frames
         streams = dict(streams)
         self._placed = pickle.loads(streams.pop(OVERLAPS)) if OVERLAPS in streams else {}
         self._blocks: dict[int, Any] = {}
@@ -359,6 +370,8 @@ class ChangeReader(StoredUnpickler):
         match pid:
             case "path", path if (found := self._baseline.find(pickle.loads(path))) is not MISSING:
                 return found
+            case "cell", label, name:
+                return cell_of(self._frames.get(label), name)
             case "function", name:
                 return by_value.FUNCTIONS[name]
             case "global", name:

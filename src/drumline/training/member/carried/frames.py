@@ -6,7 +6,7 @@ import inspect
 import itertools
 import sys
 from collections.abc import Iterator, Mapping
-from types import FrameType, GeneratorType, WrapperDescriptorType
+from types import CellType, FrameType, GeneratorType, WrapperDescriptorType
 from typing import Any, NamedTuple
 
 from drumline.training.member.carried.bytecode import Site, site_at
@@ -53,6 +53,35 @@ def write_variables(frame: FrameType, values: Mapping[str, Any]) -> None:
         view[name] = values[name]
     if sys.version_info < (3, 13):
         ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), ctypes.c_int(0))
+
+
+def variable_of(cell: CellType, frames: Mapping[str, FrameType]) -> tuple[str, str] | None:
+    """The frame and variable that share this cell with a closure. A frame shows only a cell's contents."""
+    held = gc.get_referents(cell)
+    cell.cell_contents = marker = object()
+    try:
+        shown = ((label, read_variables(frame)) for label, frame in frames.items())
+        return next(((label, name) for label, now in shown for name in now if now[name] is marker), None)
+    finally:
+        _refill(cell, held)
+
+
+def cell_of(frame: FrameType | None, name: str) -> CellType:
+    """A new one if the function has been edited, and has no such cell."""
+    if frame is None or name not in frame.f_code.co_cellvars + frame.f_code.co_freevars:
+        return CellType()
+    held = [value for each, value in read_variables(frame).items() if each == name]
+    write_variables(frame, {name: (marker := object())})
+    [cell] = [each for each in gc.get_referrers(marker) if type(each) is CellType]
+    _refill(cell, held)
+    return cell
+
+
+def _refill(cell: CellType, held: list[Any]) -> None:
+    if held:
+        cell.cell_contents = held[0]
+    else:
+        del cell.cell_contents
 
 
 def hidden_state(calls: list[ActiveCall], first: list[ActiveCall], outer: list[ActiveCall]) -> str | None:
