@@ -1,0 +1,92 @@
+# Exact state, and whose code a module is
+
+[Carried state](carried-state.md) says how a checkpoint finds and restores what a loop carries. This entry is about what
+happens to an object that the walk does not understand.
+
+## The problem
+
+In 0.3.0 such an object was treated as the nearest kind that was known, or left out. Each check by a new reader found more that
+came back wrong with no error: the attributes of a list's subclass, the number of children that a NumPy generator had spawned,
+Polars' global generator, a `DataLoader`'s iterator, and `tuple(... for batch in ...)`, which Python 3.14 compiles to a loop that no
+pattern of ours matched. The default was the fault: whatever was not recognised was assumed to be harmless.
+
+## The rule
+
+State is saved exactly, or it is an obstacle, and the loop is saved where the obstacle is gone. Only a list of files,
+connections, locks, loggers, progress bars and objects with no state is exempt (`carried/exempt.py`).
+
+| Option for an object that cannot be pickled | Outcome |
+|---|---|
+| Leave it out, and name it after a restart | What 0.3.0 did. The result is wrong |
+| Always an obstacle | Not built. One lock inside a library's object would end all checkpoints |
+| Digest what can be seen of it, and obstruct if that changes | Not built. It needs a second walk, and gives up on objects that could be saved |
+| **Look into its attributes, if its class is all Python, and judge what is native** | Chosen. It reuses the restore in place. A `threading.Event` comes back, and a `DataLoader`'s iterator stops at its sampler's generator |
+
+Threads, processes and futures are not looked into, since their attributes are only a handle. A tracked object whose `state_dict`
+the user wrote answers for what cannot be seen inside it, because that is the documented way to save such state.
+
+## What else was of these kinds
+
+`tests/training/test_exact_state.py` makes each kind of state twice, in set-up and inside the loop, since the first is restored in
+place and the second is pickled.
+
+| State | What was lost | Now |
+|---|---|---|
+| Subclasses of containers, arrays, tensors and `Random`, and attributes set on a parameter | The attributes. A restore also ran the subclass's `append` or `__setitem__` a second time | Contents go through the native base's methods, and attributes are saved beside them |
+| A library's object that holds NumPy's global generator, as `scipy.stats.norm()` and scikit-learn's networks do | It got a private copy | The global generators are pickled by name |
+| A closure that the loop made | `cloudpickle` copies cells and globals, so it no longer saw the frame's variables | Cells are shared again. A frame shows only a cell's contents, so a marker object finds the cell |
+| `torch.from_numpy`, `.numpy()`, overlapping slices, `p.data = ...` | The sharing of memory | Arrays are grouped by address, and laid out as they were |
+| A generator under way | Its progress was judged by its variables, which `while True: yield rng.random()` never changes | An obstacle. One that has ended comes back ended |
+| A user's function inside a library's object; a module imported in a function | Their globals | Walked, or saved |
+| `functools.cache` | The entries, which matter if the function draws a number | Saved. With a `maxsize` they lie in a native list, so new entries are an obstacle |
+| A file that is only read | The position | Restored. An obstacle if a text file hides it |
+| Hooks on a gradient | All that the loop added | An obstacle |
+
+## Polars' generator
+
+Polars can set its seed, but cannot report its state. Seeding it anew at each snapshot would make results depend on timing, and at each
+step would change the numbers of existing programs. Making any seed an obstacle would punish the usual `seed_everything`.
+So the state is the seed and a count of draws. A snapshot draws once more, finds that draw by repeating the seed's sequence from the last known
+count, and then repeats the sequence once more to undo it. A draw through `Series.shuffle` took 62 µs, and one row of `list.sample` 10 µs, so
+the latter skips ahead. The cost grows with the draws since the seed, and the default interval stretches to pay for it. A program that never seeds
+Polars pays nothing.
+
+## Bytecode
+
+A loop used to be a comprehension if it matched a pattern. Now it is a plain `for` only if it assigns its item first, adds to nothing below its
+iterator on the value stack, and leaves the stack as it found it. An unknown instruction on a variable counts as a read. Any native iterator
+around the batches is an obstacle, where before only those of `itertools` and four built-ins were looked for.
+
+## What went wrong on the way
+
+- We first told Python classes from native ones by their flags and `__new__`. Polars' Rust iterators have neither sign, so one was
+  "looked into", found empty, and passed as unchanged. The size of an instance gives them away.
+- The search for shared memory was to run only when a tensor's storage could not be resized, which marks sharing with NumPy. Our own packing calls
+  `.numpy()` on every tensor, so it always ran. It is now unconditional, and quick for contiguous tensors.
+- Checkpoints of 0.3.0 hold no attributes for a subclass, whose own methods used to keep them in step. Those are still restored in the old way.
+
+## Cost
+
+The code that runs in a step without a snapshot is unchanged. The least CPU time of 38 snapshots in one process, in ms, in three alternating
+runs on a host with a load of 80 on 32 cores:
+
+| Model, tracked with Adam | Before | After |
+|---|---|---|
+| 2 small layers | 2.10, 1.19, 1.66 | 2.02, 1.47, 1.37 |
+| 100 small layers | 41.5, 29.9, 31.5 | 50.3, 30.4, 32.8 |
+
+The default interval holds snapshots to 0.6% of the time, whatever they cost.
+
+Of about 35 families of ordinary objects made in set-up (layers, optimisers, schedulers, `torch.compile`, TorchScript, torchmetrics,
+scikit-learn, SciPy, pandas, pydantic, Matplotlib), two are now obstacles: an XGBoost `DMatrix`, and a `joblib.Parallel` that has been used.
+
+## Whose code a module is
+
+Three tests went by the interpreter's folders, so a library on `PYTHONPATH` counted as the user's: it was sent to every worker, fingerprinted and walked.
+`runtime/ownership.py` now asks whether a distribution in the same entry of `sys.path` records the package. A submitted PyTorch job then reached its end in 6 s with
+the libraries on `PYTHONPATH`, and in 6 s with them installed.
+
+- `importlib.metadata.packages_distributions` would parse every record in every worker. We list one folder, and read the record that is named like the package first.
+- Files in the interpreter's own folders count as installed with no look at all. System package managers leave no records there, and stored fingerprints treat them so.
+- An editable install records only its `.pth` file. The `.egg-info` that a build leaves in a source tree has no version in its name, and is passed over.
+- Stored fingerprints describe a library's module that has no file, such as `torch._C._nn`, as if it were the user's. They still do.
