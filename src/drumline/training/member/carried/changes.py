@@ -33,7 +33,7 @@ from drumline.training.member.carried.baseline import (
     pickle_digest,
     progress_of,
 )
-from drumline.training.member.carried.exempt import UNKNOWN, is_exempt, read_position
+from drumline.training.member.carried.exempt import UNKNOWN, is_constant, is_exempt, read_position
 from drumline.training.member.carried.frames import cell_of, variable_of
 from drumline.training.member.carried.kinds import (
     CACHE,
@@ -97,8 +97,8 @@ class ChangeWriter(ModulePickler):
                 entries[str(node.path[0])].append((node.path, EXTRAS, *change))
         for name, value in variables.items():
             # An unchanged name for a mutable object is saved too: `track` may lead set-up to another.
-            is_constant = kind_of(value) in ("value", "link") and id(value) not in self._replaced
-            if not is_constant or self._baseline.roots.get(name, MISSING) is not value:
+            is_immutable = kind_of(value) in ("value", "link") and id(value) not in self._replaced
+            if not is_immutable or self._baseline.roots.get(name, MISSING) is not value:
                 entries[name].append(((name,), VARIABLE, value))
             if kind_of(value) == "array":
                 self._note_owner(value)
@@ -187,6 +187,8 @@ class ChangeWriter(ModulePickler):
             return not is_same_table(obj, node.copy)
         if isinstance(node.digest, tuple):
             return not self._baseline.is_view(obj) and pickle_digest(obj) != node.digest
+        if is_constant(obj):
+            return False
         progress = progress_of(obj)
         if progress == inspect.GEN_CLOSED:
             return progress != node.digest

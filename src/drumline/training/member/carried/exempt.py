@@ -16,12 +16,16 @@ _LOCKS = """_thread.lock _thread.RLock threading.Condition threading.Semaphore t
 _LOGGERS = """logging loguru structlog torch.utils.tensorboard tensorboard tensorboardX wandb mlflow comet_ml
     neptune clearml aim dvclive lightning.fabric.loggers.logger.Logger prometheus_client"""
 _PROGRESS_BARS = "tqdm rich progressbar alive_progress fastprogress"
-# These are as set-up made them whenever a step ends.
-_STATELESS = """_struct.Struct weakref.ReferenceType weakref.ProxyType weakref.CallableProxyType _abc
-    contextlib._GeneratorContextManager contextlib._BaseExitStack concurrent.futures.thread threadpoolctl
-    functools.cached_property torch.jit.ScriptFunction torch.ScriptMethod torch.ConcreteModuleType
-    torch.ParameterDict torch.BufferDict torch.ModuleDict numpy.ufunc"""
-_EXEMPT = frozenset(f"{_FILES} {_CONNECTIONS} {_LOCKS} {_LOGGERS} {_PROGRESS_BARS} {_STATELESS}".split())
+# These hold nothing between two steps.
+_IDLE = """weakref.ReferenceType weakref.ProxyType weakref.CallableProxyType _abc threadpoolctl
+    contextlib._GeneratorContextManager contextlib._BaseExitStack concurrent.futures.thread
+    functools.cached_property"""
+_EXEMPT = frozenset(f"{_FILES} {_CONNECTIONS} {_LOCKS} {_LOGGERS} {_PROGRESS_BARS} {_IDLE}".split())
+# These never change, so set-up makes them again. One that the loop made would be lost.
+_CONSTANT = frozenset(
+    {"_struct.Struct", "numpy.ufunc", "torch.jit.ScriptFunction", "torch.ScriptMethod"}
+    | {"torch.ConcreteModuleType", "torch.ParameterDict", "torch.BufferDict", "torch.ModuleDict"}
+)
 # Their attributes are only a handle on work that goes on elsewhere.
 _RUNNING = frozenset({"threading.Thread", "multiprocessing", "subprocess", "concurrent.futures", "asyncio"})
 UNKNOWN = -1
@@ -33,6 +37,10 @@ def is_exempt(obj: Any) -> bool:
             return bool(obj.execute("pragma database_list").fetchone()[2])  # Else it lies in memory.
         return True
     return not _EXEMPT.isdisjoint(_names_of(type(obj)))  # type: ignore[arg-type]
+
+
+def is_constant(obj: object) -> bool:
+    return not _CONSTANT.isdisjoint(_names_of(type(obj)))  # type: ignore[arg-type]
 
 
 def runs_elsewhere(obj: object) -> bool:
