@@ -146,7 +146,7 @@ def shrink_to_one(add, queue, ticket):
 
 DEFECTS = {
     "a gang waits instead of shrinking": ("progress", wrapped(gang_queue.GangQueue, "add", never_shrink)),
-    "broken links are used": ("progress", (gang_queue.Ticket, "in_reach", lambda _, room: room)),
+    "broken links are used": ("recovery", (gang_queue.Ticket, "in_reach", lambda _, room: room)),
     "a repair goes unheard": ("recovery", (gang_queue.GangQueue, "update", lambda *_: None)),
     "a flapping node gets work": ("recovery", (Joins, "probation_s", lambda *_: 0)),
     "a start has no deadline": ("generation progress", (GenerationState, "_on_start_tick", lambda _: [])),

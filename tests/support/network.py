@@ -121,8 +121,10 @@ class Network:
         """From now on every packet takes this much longer, and no host can be cut off."""
         ports = [f"port{host}" for host in range(len(self.addresses))]
         command = [sys.executable, "-P", Path(__file__).with_name("slow_switch.py"), str(seconds), *ports]
+        # Linux shares the CPU between sessions. In the tests' own, a busy host held frames for seconds.
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
         self._slow_switch = subprocess.Popen(
-            [*self._switch.prefix, *command], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+            [*self._switch.prefix, *command], **pipes, start_new_session=True
         )
         assert self._slow_switch.stdout.readline()
         for host in range(len(self.addresses)):
