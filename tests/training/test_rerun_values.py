@@ -162,6 +162,28 @@ def test_an_unfinished_run_whose_file_was_replaced_begins_anew(cluster):
     assert answer_of(cluster, program, "starts anew") == [0, 50]
 
 
+def test_an_unfinished_run_notices_a_replacement_of_the_same_size_and_time(cluster):
+    program = f"""{LAKE}
+def replace():
+    was = os.stat(lake / "first.parquet")
+    os.rename(lake, top / "old"), land("first", range(100))
+    os.utime(lake / "first.parquet", ns=(was.st_atime_ns, was.st_mtime_ns))
+
+answer(*train_and_lose_machine(rows, before_loss=replace))
+"""
+    assert answer_of(cluster, program, "starts anew") == [0, TOTAL]
+
+
+@pytest.mark.parametrize(("factor", "expected"), [(1, [4, TOTAL]), (2, [0, 2 * TOTAL])])
+def test_an_unfinished_run_goes_on_unless_a_rewritten_file_changes_its_steps(cluster, factor, expected):
+    program = f"""
+pl.DataFrame({{"factor": [{factor} if again else 1], "pid": os.getpid()}}).write_csv(top / "settings.csv")
+fit = lambda gang: summing(pl.read_csv(top / "settings.csv")["factor"].item())(gang)
+answer(*train_and_lose_machine(dl.range(100), fit, name=None))
+"""
+    assert answer_of(cluster, program) == expected
+
+
 @pytest.mark.parametrize(
     ("change", "expected"),
     [

@@ -17,7 +17,7 @@ from drumline.data.io.hive import check_dates, partition_schema, partition_value
 from drumline.data.io.listing import Listing, Piece, cut
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
-from drumline.data.io.storage import File, Inode, Storage
+from drumline.data.io.storage import File, Storage
 from drumline.data.logical.expressions import conjuncts
 from drumline.errors import InputError, PlanError
 
@@ -239,17 +239,6 @@ class FileSource:
 
     def pin(self) -> bytes:
         return self._listing.pin()
-
-    def last_written(self) -> float:
-        """The Unix time of the newest change to a file. It is 0 if they are gone."""
-        try:
-            files = self.listed_files()
-        except InputError:
-            return 0
-        times = (
-            each.version.changed_ns if isinstance(each.version, Inode) else each.modified_ns for each in files
-        )
-        return max(times) / 1e9
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
         return cut(self._listing.pinned_files(pinned), target_bytes)

@@ -1,6 +1,7 @@
 """What a call asks for, in digests that are the same in every attempt that asks for the same."""
 
 import functools
+import socket
 import types
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, Protocol
@@ -102,18 +103,17 @@ def request_form(plan: Plan) -> Any:
     forms: dict[Plan, Any] = {}
 
     def settings(node: Plan) -> Any:
-        if isinstance(node, Materialized):
-            return forms[node]
-        if isinstance(node, Scan):
-            if isinstance(source := node.source, FileSource):
-                return source_form(source), source.named_paths
-            return source_form(source), source.schema, source.pin()
-        return list(settings_of(node).values())
+        return forms[node] if isinstance(node, Materialized) else _settings(node)
 
     for node in nodes_of([plan]):
         if isinstance(node, Materialized):
             forms[node] = plan_form(_origin(node), settings)
     return plan_form(plan, settings)
+
+
+def query_form(plan: Plan) -> Any:
+    """The same, but materialized rows count by their content. They may end a long chain of queries."""
+    return plan_form(plan, _settings)
 
 
 def input_digests(plans: Iterable[Plan]) -> tuple[str, str]:
@@ -122,7 +122,14 @@ def input_digests(plans: Iterable[Plan]) -> tuple[str, str]:
     rows = [node.version for node in nodes if isinstance(node, Materialized)]
     sources = fixed_sources(nodes)
     listed, versions = [each.pin() for each in sources], [each.versions() for each in sources]
-    return Digester().digest([listed, rows]), Digester().digest(versions)
+    host = socket.gethostname() if any(each.storage.is_local for each in sources) else ""
+    return digest_of([listed, rows]), f"{digest_of(versions)} {host}"
+
+
+def is_same_version(old: str, new: str, may_be_a_copy: bool) -> bool:
+    """Compares the second of two `input_digests`. Another host may have its own copy of the files."""
+    (old_digest, _, old_host), (new_digest, _, new_host) = old.partition(" "), new.partition(" ")
+    return old_digest == new_digest or (may_be_a_copy and old_host != new_host)
 
 
 def fixed_sources(nodes: Iterable[Plan]) -> list[FixedFiles]:
@@ -143,6 +150,14 @@ def nodes_of(plans: Iterable[Plan]) -> list[Plan]:
     for plan in plans:
         visit(plan)
     return list(found)
+
+
+def _settings(node: Plan) -> Any:
+    if not isinstance(node, Scan):
+        return list(settings_of(node).values())
+    if isinstance(source := node.source, FileSource):
+        return source_form(source), source.named_paths
+    return source_form(source), source.schema, source.pin()
 
 
 def _origin(node: Materialized) -> Plan:

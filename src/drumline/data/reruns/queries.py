@@ -24,8 +24,7 @@ from drumline.data.reruns.description import (
     Description,
     describe,
     fixed_sources,
-    nodes_of,
-    request_form,
+    query_form,
     times_follow,
 )
 from drumline.data.reruns.listings import FixedFiles
@@ -41,7 +40,7 @@ class KeptQuery(Struct, frozen=True):
     request: str  # A digest of its plan, apart from any times.
     readings: list[Reading]
     interval: Interval
-    settings: dict[int, bytes]  # Pickled where they hold a time, by the node's position in `nodes_of`.
+    settings: dict[int, bytes]  # Pickled where they hold a time, by the node's position in `walk`.
     listings: list[tuple[str, list[str] | None]]  # For each source a digest, and its paths if they hold one.
     count: int = 1  # How often it was made.
 
@@ -67,7 +66,7 @@ class Queries:
 
     def settle(self, plan: Plan) -> Plan:
         """The plan to run, with its files fixed. One that is made more often than before sees the present."""
-        now = describe(request_form(plan))
+        now = describe(query_form(plan))
         for kept, earlier in self._earlier(plan, now):
             self._repeats[_key(kept)] += 1
             if self._repeats[_key(kept)] <= kept.count:
@@ -78,10 +77,10 @@ class Queries:
 
     def earlier_forms(self, plan: Plan) -> list[Plan]:
         """The plan with the files and times that each unfinished run had for it."""
-        return [earlier for _, earlier in self._earlier(plan, describe(request_form(plan)))]
+        return [earlier for _, earlier in self._earlier(plan, describe(query_form(plan)))]
 
     def remember(self, plan: Plan) -> None:
-        now, sources = describe(request_form(plan)), fixed_sources(walk(plan))
+        now, sources = describe(query_form(plan)), fixed_sources(walk(plan))
         if not sources and not now.readings:
             return
         listings = [(each.digest, _timed_paths(each)) for each in sources]
@@ -129,7 +128,7 @@ class Queries:
 
     def _rebuilt(self, plan: Plan, kept: KeptQuery, has_moved: bool) -> Plan | None:
         if has_moved:
-            [plan] = with_settings([plan], kept.settings)
+            plan = with_settings(plan, list(walk(plan)), kept.settings)
         sources, fixed = _file_sources(plan), dict[Source, Source]()
         if len(sources) != len(kept.listings):
             return None
@@ -138,7 +137,7 @@ class Queries:
                 return None
             fixed[source] = before
         plan = _with_sources(plan, fixed)
-        return plan if not has_moved or describe(request_form(plan)).readings == kept.readings else None
+        return plan if not has_moved or describe(query_form(plan)).readings == kept.readings else None
 
 
 @functools.cache
@@ -151,7 +150,7 @@ def settled(session: Session, plan: Plan) -> Plan:
     if not (log := call_log_of(session)).is_kept:
         return plan
     plan = queries_of(log).settle(plan)
-    write_history_of(log).check_read([plan])
+    write_history_of(log).check_read(walk(plan))
     return plan
 
 
@@ -160,13 +159,14 @@ def with_fixed_files(plan: Plan) -> Plan:
     return _with_sources(plan, {source: FixedFiles(source) for source in unfixed})
 
 
-def with_settings(plans: Sequence[Plan], settings: Mapping[int, bytes]) -> list[Plan]:
-    pickled = {node: settings.get(position) for position, node in enumerate(nodes_of(plans))}
+def with_settings(plan: Plan, nodes: Sequence[Plan], settings: Mapping[int, bytes]) -> Plan:
+    """`settings` are pickled, by a position in `nodes`."""
+    pickled = {node: settings.get(position) for position, node in enumerate(nodes)}
 
     def change(old: Plan, node: Plan) -> Plan:
         return dataclasses.replace(node, **pickle.loads(kept)) if (kept := pickled[old]) else node
 
-    return [rebuild(plan, change) for plan in plans]
+    return rebuild(plan, change)
 
 
 def _with_sources(plan: Plan, sources: Mapping[Source, Source]) -> Plan:
@@ -182,9 +182,9 @@ def _file_sources(plan: Plan) -> list[FileSource]:
 
 
 def _timed_settings(plan: Plan) -> dict[int, bytes]:
-    found, own = {}, set(walk(plan))
-    for position, node in enumerate(nodes_of([plan])):
-        if node in own and not isinstance(node, Materialized | Scan):
+    found = {}
+    for position, node in enumerate(walk(plan)):
+        if not isinstance(node, Materialized | Scan):
             described = describe(settings := settings_of(node))
             if described.readings and described.unstable == describe(None).unstable:  # No ref outlasts us.
                 found[position] = dumps(settings, node.operator)

@@ -26,7 +26,8 @@ def named_by(texts: Set[str]) -> set[str]:
 
 def digests_of(paths: Iterable[str], unchanged_since: float) -> dict[str, str]:
     """When a call has ended. What changed while it ran is its output, and the program's folder its code."""
-    outside = (path for path in paths if not path.startswith(os.path.join(sys.path[0], "")))
+    program = os.path.join(os.path.dirname(sys.modules["__main__"].__file__ or ""), "")
+    outside = (path for path in paths if not path.startswith(program))
     inputs = [path for path in outside if _changed_at(path) < unchanged_since]
     return {path: _digest(path) for path in sorted(inputs, key=len)[:MOST_FILES]}
 

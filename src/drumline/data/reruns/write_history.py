@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from drumline.data.logical.plan import Plan
 from drumline.data.reruns.clock_readings import Interval, Reading
-from drumline.data.reruns.description import fixed_sources, nodes_of
+from drumline.data.reruns.description import fixed_sources
 from drumline.errors import ResumeError
 from drumline.runtime.reruns.call_log import CallLog
 from drumline.runtime.session import Session
@@ -58,9 +58,9 @@ class WriteHistory:
     def writer_of(self, path: str) -> int | None:
         return self._by_tag.get(path.removesuffix(".parquet").rpartition("-")[2])
 
-    def writers(self, plans: Iterable[Plan]) -> set[int]:
-        """The writes whose files these plans read."""
-        sources = fixed_sources(nodes_of(plans)) if self.notes else []
+    def writers(self, nodes: Iterable[Plan]) -> set[int]:
+        """The writes whose files these nodes scan."""
+        sources = fixed_sources(nodes) if self.notes else []
         found = {self.writer_of(file.path) for source in sources for file in source.files()}
         return {index for index in found if index is not None}
 
@@ -73,10 +73,10 @@ class WriteHistory:
             seen.add(found)
         return ancestor in seen
 
-    def check_read(self, plans: Iterable[Plan]) -> None:
+    def check_read(self, nodes: Iterable[Plan]) -> None:
         """Refuse to read a folder if the write that this attempt last passed over there has been replaced."""
         log = self._log
-        for index in filter(log.is_unclaimed, self.writers(plans) if log.earlier else ()):
+        for index in filter(log.is_unclaimed, self.writers(nodes) if log.earlier else ()):
             if log.last_write.get(folder := self.notes[index].folder, index) < index:
                 raise ResumeError(
                     f"the program was started again, and reads {folder} between two writes that had both "

@@ -19,6 +19,7 @@ from drumline.data.reruns.description import (
     describe,
     digest_of,
     input_digests,
+    is_same_version,
     nodes_of,
     parts_of,
     request_form,
@@ -67,7 +68,7 @@ class _WriteCall:
     def __init__(self, log: CallLog, plan: Plan, folder: publish.Folder) -> None:
         self._log, self._plan, self._folder, self._history = log, plan, folder, write_history_of(log)
         notes, described = self._history.notes, describe(request_form(plan))
-        self._writers = self._history.writers([plan])
+        self._writers = self._history.writers(nodes_of([plan]))
         listed, versions = input_digests([plan])
         self._note = WriteNote(
             folder.url,
@@ -147,10 +148,11 @@ class _WriteCall:
 
     def _has_same_inputs(self, earlier: _Earlier) -> bool:
         old, new = earlier.note, self._note
-        if self._has_run_ahead(earlier.index):  # It needs these files, and may be on another machine's copy.
-            return old.listed in (new.listed, "")
-        is_listed_alike = (old.listed, old.versions) == (new.listed, new.versions)
-        return is_listed_alike and not side_files.changes(old.side_files)
+        is_needed = self._has_run_ahead(earlier.index)
+        if not old.listed:  # Release 0.3.0 made it.
+            return is_needed
+        is_alike = old.listed == new.listed and is_same_version(old.versions, new.versions, is_needed)
+        return is_alike and not side_files.changes(old.side_files)
 
     def _has_run_ahead(self, index: int) -> bool:
         """Whether the program is on its way back to a run that began after that call, and has not ended."""

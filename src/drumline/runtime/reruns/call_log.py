@@ -4,9 +4,8 @@ import contextlib
 import os
 import secrets
 import threading
-from collections.abc import Iterator
 from contextvars import ContextVar
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -52,6 +51,7 @@ class CallLog:
         if self.is_kept and session.caller.attempt:
             logged = session.run(session.leader.call(ListCalls(session.caller)))
             self.earlier = [call for call in logged if call.index < _FIRST_WORKER_INDEX]
+        self._decoded: dict[type, list[tuple[LoggedCall, Any]]] = {}
         self._unclaimed = {call.index: call for call in self.earlier}
         # A worker cannot count the job's calls, so it takes numbers that no other process has.
         first = unlogged_index() if in_worker() else 0
@@ -76,12 +76,15 @@ class CallLog:
         unfinished = (call.index for call in self.unclaimed if call.state == "open")
         return [] if self.has_begun_run else [at for at in unfinished if attempts.get(at) == newest]
 
-    def notes(self, kind: type[T]) -> Iterator[tuple[LoggedCall, T]]:
+    def notes(self, kind: type[T]) -> list[tuple[LoggedCall, T]]:
         """The earlier attempts' notes of one kind, claimed or not."""
-        for call in self.earlier:
-            if call.note:
+        if kind not in self._decoded:
+            found = []
+            for call in (call for call in self.earlier if call.note):
                 with contextlib.suppress(msgspec.ValidationError):  # It is of another kind.
-                    yield call, msgspec.msgpack.decode(call.note, type=kind)
+                    found.append((call, msgspec.msgpack.decode(call.note or b"", type=kind)))
+            self._decoded[kind] = found
+        return self._decoded[kind]
 
     def claim(self, index: int) -> bool:
         """Take an earlier call, unless another thread has."""

@@ -22,7 +22,7 @@ from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import CheckpointUnreadable, FilesRead, Launch, MemberCutOff, MemberHeartbeat
-from drumline.training.read_files import watch_reads
+from drumline.training.reruns.read_files import watch_reads
 
 
 class Member:

@@ -1,11 +1,9 @@
 """PyTorch's global generator: the same on all ranks while models are built, and each rank's own after."""
 
-import importlib.util
-import sys
-from collections.abc import Callable
-from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any, Literal
+
+from drumline.runtime.on_import import on_import
 
 # From when the generator is shared. Without data, nothing else tells set-up from a rank's own sampling.
 Sharing = Literal["from the start", "from the first parameter", "never"]
@@ -16,10 +14,7 @@ _seeds: "_Seeds | None" = None
 def seed_torch(shared_seed: int, own_seed: int, sharing: Sharing) -> None:
     global _seeds
     _seeds = _Seeds(shared_seed, own_seed, sharing)
-    if torch := sys.modules.get("torch"):
-        _seeds.attach(torch)
-    else:
-        sys.meta_path.insert(0, _OnTorchImport(_seeds.attach))
+    on_import("torch", _seeds.attach)
 
 
 def end_set_up() -> None:
@@ -69,28 +64,3 @@ class _Seeds:
         resumed, self._paused = self._paused, self._torch.get_rng_state()
         self._torch.set_rng_state(resumed)
         return True
-
-
-class _OnTorchImport:
-    """For a function that imports PyTorch in its body. Importing it for everyone would cost seconds."""
-
-    def __init__(self, callback: Callable[[ModuleType], None]) -> None:
-        self._callback, self._searching = callback, False
-
-    def find_spec(self, name: str, path: object, target: object = None) -> ModuleSpec | None:
-        if name != "torch" or self._searching:
-            return None
-        self._searching = True
-        try:
-            spec = importlib.util.find_spec(name)
-        finally:
-            self._searching = False
-        if spec and spec.loader:
-            execute = spec.loader.exec_module
-
-            def execute_and_call_back(module: ModuleType) -> None:
-                execute(module)
-                self._callback(module)
-
-            spec.loader.exec_module = execute_and_call_back  # type: ignore[method-assign]
-        return spec

@@ -25,7 +25,7 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     on_main_thread: bool
     kept: OldPlanNote = OldPlanNote()
     files: dict[str, str] = {}  # Once the run has ended, a digest of each file that its function opened.
-    named_files: dict[str, str] = {}  # Likewise, of the others that its function names.
+    named_files: dict[str, str] = {}  # Of the others that it names, from its start or its end.
     ended_at: float = 0
     keys: tuple[str, ...] = ()
     attempt: int = 0

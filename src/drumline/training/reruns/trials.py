@@ -5,8 +5,9 @@ from dataclasses import replace
 
 from msgspec import Struct, structs
 
-from drumline.errors import Error, TaskError
+from drumline.errors import Error, GangFailedError, ResumeError, TaskError
 from drumline.protocol.control_messages import GetRun, Run, SavedCheckpoint
+from drumline.runtime.failures import in_one_line
 from drumline.runtime.reruns.call_log import unlogged_index
 from drumline.runtime.session import Session
 from drumline.training import repeats
@@ -88,8 +89,8 @@ class _Trial(Coordinator):
             run = await (self._find_run() if self._has_own_inputs else self._open_run())
             self._progress.run = run.id
             await self._train_or_fail(run)
-        except TaskError:
-            return Differs(["an exception"])
+        except (TaskError, ResumeError, GangFailedError) as error:
+            return NotCompared(f"repeating the run ended in {in_one_line(error)}")
         finally:
             if self._has_own_inputs:
                 await self._inputs.close()
