@@ -117,4 +117,4 @@ The digest also missed a module that `fn` imports in its body, so editing one st
 imports would miss `importlib`. But every module of the user's reaches the workers through the driver, so the record now holds a
 digest of each one that was served. Any edit to one of them, even of a comment, turns the stop into a printed difference.
 
-[The order of sets](set-order.md) has a page of its own.
+[The order of sets](set-order.md) and [objects that are not understood](exact-state.md) have pages of their own.

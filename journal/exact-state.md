@@ -57,6 +57,9 @@ A loop used to be a comprehension if it matched a pattern. Now it is a plain `fo
 iterator on the value stack, and leaves the stack as it found it. An unknown instruction on a variable counts as a read. Any native iterator
 around the batches is an obstacle, where before only those of `itertools` and four built-ins were looked for.
 
+On Python 3.11, 3.12, 3.13 and 3.15, the rule agreed with the syntax tree on every loop that we tried from the standard library: over
+1,000 `for` statements and about 150 comprehensions on each.
+
 ## What went wrong on the way
 
 - We first told Python classes from native ones by their flags and `__new__`. Polars' Rust iterators have neither sign, so one was
@@ -77,8 +80,10 @@ runs on a host with a load of 80 on 32 cores:
 
 The default interval holds snapshots to 0.6% of the time, whatever they cost.
 
-Of about 35 families of ordinary objects made in set-up (layers, optimisers, schedulers, `torch.compile`, TorchScript, torchmetrics,
+Of 37 small programs with ordinary objects made in set-up (layers, optimisers, schedulers, `torch.compile`, TorchScript, torchmetrics,
 scikit-learn, SciPy, pandas, pydantic, Matplotlib), two are now obstacles: an XGBoost `DMatrix`, and a `joblib.Parallel` that has been used.
+State that 0.3.0 wrote for the 37 comes back right in 34, and the other three are those that 0.3.0 could not restore either.
+`python -m tests.training.loops 1000 45` found no difference, and 32 programs went on from a checkpoint, the same 32 as with 0.3.0.
 
 ## Whose code a module is
 
