@@ -59,7 +59,7 @@ def test_status_shows_ranks_and_what_a_job_waits_for_with_names_as_text(cluster)
         assert all(fields <= entry.keys() for entry in status[kind])
     assert status["gangs"][0]["name"] == name
     text = cluster.cli("status").stdout
-    assert r"Ranks of [bold]x[/oops]\x1b[2J" in text and "all-reduce" in text
+    assert r"Ranks of [bold]x[/oops]\x1b[2J" in text and "exchange" in text
     assert status["jobs"][1]["waiting_for"] in text
     assert "\x1b" not in text + cluster.cli("events").stdout + cluster.cli("checkpoints", "list").stdout
 

@@ -19,6 +19,7 @@ from drumline.protocol.status_messages import (
     RecordMetrics,
     ReportProgress,
     StageProgress,
+    StepTimes,
 )
 from tests.control.harness import Bench
 
@@ -123,7 +124,7 @@ def test_a_cancelled_run_keeps_its_outcome_epoch_and_stages():
 def test_a_stalled_gang_has_no_rate_time_left_or_slowest_rank():
     bench = Bench()
     program, run = training(bench)
-    members = [MemberStatus(0, "n0", all_reduce_s=9), MemberStatus(1, "n0", compute_s=9)]
+    members = [MemberStatus(0, "n0", 1, StepTimes(0, 0, 9)), MemberStatus(1, "n0", 2, StepTimes(0, 9, 0))]
     for stall, expected in ((None, (5, 60, 1)), ("rank 0", (None, None, None))):
         progress = GangProgress(run.id, members=members, stall=stall, rows_per_s=5, left_s=60)
         program.call(ReportProgress(program.caller, Progress(gangs=[progress])))
@@ -149,5 +150,5 @@ def test_old_runs_lose_their_metrics_and_forgotten_ones_leave_no_record(monkeypa
 
 @pytest.mark.parametrize(("compute_s", "slowest"), [([9, 9.2, 9.1], None), ([5, 5, 9], 2), ([0, 0], None)])
 def test_only_a_clearly_slower_rank_is_named(compute_s, slowest):
-    members = [MemberStatus(rank, "n0", None, 0, s, 10 - s) for rank, s in enumerate(compute_s)]
+    members = [MemberStatus(rank, "n0", None, StepTimes(0, s, 10 - s)) for rank, s in enumerate(compute_s)]
     assert slowest_rank(members) == slowest

@@ -55,6 +55,9 @@ QUIET_BROWSER = [
 def link(shared_cluster):
     shared_cluster.start(PROGRAM)
     shared_cluster.wait_for_status(lambda status: any(gang["saved_step"] for gang in status["gangs"]))
+    shared_cluster.wait_for_status(
+        lambda status: all(each["recent"] for each in status["gangs"][0]["members"])
+    )
     server = shared_cluster.start_cli("dashboard", "--port", "0")
     return wait_for(lambda: re.search(r"(http://\S+?)/\?token=(\w+)\n", server.stdout), "the link")
 
@@ -95,7 +98,9 @@ def test_prometheus_can_parse_the_metrics(link, shared_cluster):
     }
     [saved] = samples["drumline_gang_saved_step"]
     assert saved.labels["name"] == NAME and saved.value > 0
-    assert len(samples["drumline_rank_seconds"]) == 6
+    assert len(samples["drumline_rank_step_seconds"]) == 6
+    step = {sample.labels["phase"]: sample.value for sample in samples["drumline_gang_step_seconds"]}
+    assert step.keys() == {"rows", "work", "exchange"} and step["work"] >= 0.01
 
 
 def test_the_page_shows_the_run_as_text_and_loads_nothing_from_elsewhere(link, page):

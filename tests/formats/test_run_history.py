@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from drumline.protocol.status_messages import GetMetrics
+from drumline.protocol.status_messages import GetMetrics, StepTimes
 from tests.control.harness import Bench
 
 
@@ -17,6 +17,7 @@ def test_a_stored_history_opens_whole():
     [job], [gang] = bench.status().jobs, bench.status().gangs
     assert [(stage.name, stage.done, stage.tasks, stage.rows) for stage in job.stages] == [("scan", 3, 4, 70)]
     assert (gang.state, gang.epoch, gang.epochs, gang.step) == ("cancelled", 2, 5, 4)
-    assert (gang.started_at, gang.ended_at, gang.members[0].compute_s) == (100, 160, 2)
+    assert (gang.started_at, gang.ended_at) == (100, 160)
+    assert gang.members[0].recent == gang.overall == StepTimes(1 / 4, 2 / 4, 3 / 4)  # It stored totals.
     history = bench.send(GetMetrics(gang.run)).result()
     assert history.columns() == {"step": [1, 2, 3, 4], "loss": [0.5, 0.25, 0.125, float("inf")]}

@@ -16,14 +16,16 @@ from drumline.protocol.status_messages import (
     GangStatus,
     GetStatus,
     JobStatus,
-    MemberStatus,
     NodeStatus,
     Status,
+    StepTimes,
 )
 from drumline.runtime.display import duration, epoch_of
 
 MAX_ROWS = 32
 RECENT_ENDED = 5
+SLOWEST_NODES = 8
+STEP_COLUMNS = ["rows", "own work", "exchange", "step"]
 
 
 def status(json: Json = False, dir: Dir = None) -> None:
@@ -165,7 +167,7 @@ def _show_gangs(gangs: Sequence[GangStatus]) -> None:
             gang.generation,
             epoch_of(gang.epoch, gang.epochs),
             gang.step,
-            gang.rows_per_s and f"{gang.rows_per_s:,.0f}",
+            None if gang.rows_per_s is None else f"{gang.rows_per_s:,.0f}",
             None if gang.left_s is None else duration(gang.left_s),
             None if gang.saved_step is None else f"{gang.saved_step} on {holders_of(gang)}",
             last_values(gang),
@@ -178,19 +180,36 @@ def _show_gangs(gangs: Sequence[GangStatus]) -> None:
     for gang in gangs:
         if gang.move:
             print(f"Run {gang.name or gang.run} {gang.move}.")
+        if gang.idle_s:
+            print(f"Run {gang.name or gang.run} has ended no step for {duration(gang.idle_s)}.")
         if gang.state == "running" and gang.members:
+            _show_steps(gang)
             _show_members(gang)
 
 
+def _show_steps(gang: GangStatus) -> None:
+    nodes = [(f"now, on {node.node}", node.recent) for node in gang.nodes if node.recent]
+    title = f"A step of {gang.name or gang.run}, in ms"
+    if len(nodes) > SLOWEST_NODES:
+        title += f" (the slowest {SLOWEST_NODES} of {len(nodes):,} nodes; --json has all)"
+    spans = [("over the run", gang.overall), ("now", gang.recent), *nodes[:SLOWEST_NODES]]
+    if rows := [(name, *_in_ms(times)) for name, times in spans if times]:
+        print_table(["mean rank", *STEP_COLUMNS], rows, title)
+
+
 def _show_members(gang: GangStatus) -> None:
-    members, title = gang.members, f"Ranks of {gang.name or gang.run}"
+    members, title = gang.members, f"Ranks of {gang.name or gang.run} now, in ms a step"
     if len(members) > MAX_ROWS:
-        title += f" (the slowest {MAX_ROWS} of {len(members)}; --json has all)"
-        members = sorted(members, key=lambda member: -member.data_s - member.compute_s)[:MAX_ROWS]
-    rows = [(member.rank, member.node, member.pid, *_time_shares(member)) for member in members]
-    print_table(["rank", "node", "pid", "data", "compute", "all-reduce"], rows, title)
+        title += f" (the slowest {MAX_ROWS} of {len(members):,}; --json has all)"
+        members = sorted(members, key=lambda member: -member.recent.own_s if member.recent else 0)[:MAX_ROWS]
+    rows = [
+        (each.rank, each.node, each.pid, *_in_ms(each.recent), "slowest" * (each.rank == gang.slowest_rank))
+        for each in members
+    ]
+    print_table(["rank", "node", "pid", *STEP_COLUMNS, ""], rows, title)
 
 
-def _time_shares(member: MemberStatus) -> list[str]:
-    spent = (member.data_s, member.compute_s, member.all_reduce_s)
-    return [f"{seconds:.1f} s ({seconds / (sum(spent) or 1):.0%})" for seconds in spent]
+def _in_ms(times: StepTimes | None) -> list[str | None]:
+    if not times:
+        return [None] * len(STEP_COLUMNS)
+    return [f"{1000 * each:,.2f}" for each in (times.rows_s, times.work_s, times.exchange_s, times.total_s)]

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from drumline.control import schema
+from drumline.control.old_progress import load_progress
 from drumline.control.outbox import Outbox
 from drumline.control.schema import MetricsRecord, ProgressRecord, StagesRecord, SummariesRecord
 from drumline.protocol.metric_history import MetricHistory
@@ -18,7 +19,7 @@ STORE_INTERVAL_S = 10.0
 CHANGES_PER_LOG = 60  # Then the log is written anew, as one record.
 POINTS_OF_ENDED_RUNS = 500_000
 STAGES_KEPT, MAX_STAGE_NAME_LENGTH = 200, 200
-MEMBERS_KEPT = 2048
+MEMBERS_KEPT, NODES_KEPT = 2048, 256
 MAX_SUMMARIES_BYTES = 512 * 2**10  # More than a driver sends, and less than one write takes.
 
 
@@ -41,7 +42,7 @@ class Archive:
 
     def __init__(self, outbox: Outbox, stored: Mapping[str, bytes]) -> None:
         self._outbox = outbox
-        progress = schema.load(stored, ProgressRecord)
+        progress = load_progress(stored)
         self._runs = {each.id: _ArchivedRun(each.progress, has_ended=each.has_ended) for each in progress}
         for record in schema.load(stored, MetricsRecord):
             run = self._run(record.run)
@@ -98,6 +99,7 @@ class Archive:
         brief = replace(
             run.progress,
             members=run.progress.members[:MEMBERS_KEPT] if has_ended else [],
+            nodes=run.progress.nodes[:NODES_KEPT] if has_ended else [],
             metrics=run.metrics.latest(),
             name=None,
         )

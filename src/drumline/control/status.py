@@ -28,7 +28,7 @@ SHORTAGES = {
     "disk": "disk space on node {node}, whose store is full",
     "store": "room in the store of node {node}, which is spilling",
 }
-# A rank is named as the slowest if its own work is this much over the median rank's, as a share of its time.
+# The slowest rank is named if its rows and work exceed the median rank's by this share of a step.
 SLOWEST_MARGIN = 0.1
 
 
@@ -163,14 +163,18 @@ class StatusBoard:
             stall=progress.stall if state == "running" and is_fresh else None,
             rows_per_s=progress.rows_per_s if is_moving else None,
             left_s=progress.left_s if is_moving else None,
-            slowest_rank=None if progress.stall else slowest_rank(members),
+            idle_s=progress.idle_s if is_moving else None,
+            recent=progress.recent if is_moving else None,
+            overall=progress.overall,
+            nodes=progress.nodes,
+            slowest_rank=None if progress.stall or progress.idle_s else slowest_rank(members),
         )
 
 
 def slowest_rank(members: list[MemberStatus]) -> int | None:
-    if not members:
+    times = {member.rank: member.recent for member in members if member.recent}
+    if not times:
         return None
-    work_s = [member.data_s + member.compute_s for member in members]
-    slowest = members[work_s.index(most_s := max(work_s))]
-    is_clear = most_s - median_low(work_s) > SLOWEST_MARGIN * (most_s + slowest.all_reduce_s)
-    return slowest.rank if is_clear else None
+    rank = max(times, key=lambda each: times[each].own_s)
+    lead_s = times[rank].own_s - median_low(each.own_s for each in times.values())
+    return rank if lead_s > SLOWEST_MARGIN * times[rank].total_s else None

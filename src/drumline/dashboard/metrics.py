@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from drumline.protocol.status_messages import Status
+from drumline.protocol.status_messages import Status, StepTimes
 
 # Each is a metric's name, the field that it shows, and its help. A name that ends in _total is a counter's.
 NODE_METRICS = [
@@ -53,6 +53,18 @@ def _of_fields(
         yield _family(f"{prefix}_{name}", text, labels, ((key, getattr(item, field)) for key, item in items))
 
 
+def _phases(
+    name: str, text: str, labels: list[str], steps: Sequence[tuple[list[str], StepTimes | None]]
+) -> Metric:
+    samples = (
+        ([*key, phase], getattr(times, f"{phase}_s"))
+        for key, times in steps
+        if times
+        for phase in ("rows", "work", "exchange")
+    )
+    return _family(name, text, [*labels, "phase"], samples)
+
+
 def _by_state(name: str, counts: Mapping[str, int]) -> Metric:
     return _family(
         name, f"How many {name} are in each state.", ["state"], (([s], n) for s, n in counts.items())
@@ -81,15 +93,12 @@ class _Collector:
         yield _family("gang_stalled", "1 while a rank seems to hang.", labels, stalled)
         reported = (([*key, name], value) for key, gang in gangs for name, value in gang.metrics.items())
         yield _family("gang_reported", "The last value given to gang.report.", [*labels, "metric"], reported)
-        phases = (
-            ([*key, str(member.rank), phase], getattr(member, f"{phase}_s"))
-            for key, gang in gangs
-            for member in gang.members
-            for phase in ("data", "compute", "all_reduce")
-        )
-        yield _family(
-            "rank_seconds_total", "A rank's time in this generation.", [*labels, "rank", "phase"], phases
-        )
+        of_gangs = [(key, gang.recent) for key, gang in gangs]
+        yield _phases("gang_step_seconds", "The mean rank's recent step.", labels, of_gangs)
+        of_nodes = [([*key, node.node], node.recent) for key, gang in gangs for node in gang.nodes]
+        yield _phases("gang_node_step_seconds", "Likewise, on one node.", [*labels, "node"], of_nodes)
+        of_ranks = [([*key, str(each.rank)], each.recent) for key, gang in gangs for each in gang.members]
+        yield _phases("rank_step_seconds", "One rank's recent step.", [*labels, "rank"], of_ranks)
 
 
 def render(status: Status) -> bytes:

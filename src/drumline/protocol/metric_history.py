@@ -3,6 +3,8 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterable
+from itertools import pairwise
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -57,35 +59,61 @@ class Series(Struct):
         return zip(self.steps, self.values, strict=True)
 
 
+class TimesOverSteps(NamedTuple):
+    """How many steps were timed, the mean rank's seconds in them, and the slowest rank's rows and work."""
+
+    steps: float
+    rows_s: float
+    work_s: float
+    exchange_s: float
+    slowest_s: float
+
+
 class MetricHistory(Struct):
     """A run's series from step `start` on. From a later start, it is a change to an older copy."""
 
     start: int = 0
     series: dict[str, Series] = {}
+    times: dict[str, Series] = {}  # The running sum of each field of `TimesOverSteps`.
 
     def has_room_for(self, name: str) -> bool:
         return name in self.series or (len(self.series) < NAMES_KEPT and len(name) <= MAX_NAME_LENGTH)
 
     def since(self, step: int) -> "MetricHistory":
-        return MetricHistory(step, {name: series.since(step) for name, series in self.series.items()})
+        series, times = ({name: s.since(step) for name, s in of.items()} for of in (self.series, self.times))
+        return MetricHistory(step, series, times)
 
     def apply(self, change: "MetricHistory") -> None:
         """Replace everything from the change's start on."""
-        if not change.start:
-            self.series.clear()
-        for series in self.series.values():
-            series.cut(change.start)
-        for name, newer in change.series.items():
-            if self.has_room_for(name):
-                series = self.series.setdefault(name, Series())
-                series.thin(newer.stride)
-                series.extend(newer.points())
+        for ours, theirs in ((self.series, change.series), (self.times, change.times)):
+            if not change.start:
+                ours.clear()
+            for series in ours.values():
+                series.cut(change.start)
+            for name, newer in theirs.items():
+                if ours is self.times or self.has_room_for(name):
+                    series = ours.setdefault(name, Series())
+                    series.thin(newer.stride)
+                    series.extend(newer.points())
+
+    def last_times(self) -> TimesOverSteps:
+        columns = (self.times.get(name, Series()).values for name in TimesOverSteps._fields)
+        return TimesOverSteps(*(values[-1] if values else 0 for values in columns))
+
+    def mean_steps(self) -> list[dict[str, float]]:
+        """For each span of the run, its last `step` and the seconds of its mean step."""
+        columns = [self.times.get(name, Series()) for name in TimesOverSteps._fields]
+        added = ([b - a for a, b in pairwise([0, *series.values])] for series in columns)
+        return [
+            {"step": step} | {n: s / steps for n, s in zip(TimesOverSteps._fields[1:], seconds, strict=True)}
+            for step, steps, *seconds in zip(columns[0].steps, *added, strict=True)
+        ]
 
     def latest(self) -> dict[str, float]:
         return {name: series.values[-1] for name, series in self.series.items() if series.values}
 
     def count_points(self) -> int:
-        return sum(len(series.steps) for series in self.series.values())
+        return sum(len(series.steps) for series in (*self.series.values(), *self.times.values()))
 
     def columns(self) -> dict[str, list[int] | list[float | None]]:
         """A table with a row for each step. A name that was not reported at a step has None there."""

@@ -23,13 +23,34 @@ class StageProgress(Struct):
     ended: bool = False  # Its query has, perhaps without needing every task.
 
 
+class StepTimes(Struct, frozen=True, gc=False):
+    """The mean seconds of a step, for one rank or over several."""
+
+    rows_s: float  # Waiting for batches, and gathering them.
+    work_s: float
+    exchange_s: float  # In collectives, with the wait for the other ranks.
+
+    @property
+    def own_s(self) -> float:
+        """What the other ranks may have to wait for."""
+        return self.rows_s + self.work_s
+
+    @property
+    def total_s(self) -> float:
+        return self.own_s + self.exchange_s
+
+
+class NodeTimes(Struct):
+    node: str
+    recent: StepTimes | None  # None once the gang has left it.
+    overall: StepTimes
+
+
 class MemberStatus(Struct):
     rank: int
     node: str
     pid: int | None = None
-    data_s: float = 0
-    compute_s: float = 0
-    all_reduce_s: float = 0
+    recent: StepTimes | None = None
 
 
 class GangProgress(Struct):
@@ -47,6 +68,10 @@ class GangProgress(Struct):
     stall: str | None = None
     rows_per_s: float | None = None
     left_s: float | None = None
+    idle_s: float | None = None  # This and the rest are as in `GangStatus`.
+    recent: StepTimes | None = None
+    overall: StepTimes | None = None
+    nodes: list[NodeTimes] = []
 
 
 class Progress(Struct):
@@ -124,11 +149,15 @@ class GangStatus(Struct):
     started_at: float | None = None
     ended_at: float | None = None
     error: str | None = None  # In one line.
-    slowest_rank: int | None = None  # If one clearly keeps the others waiting.
-    # These three are set only while it runs.
+    slowest_rank: int | None = None  # If one has clearly kept the others waiting in recent steps.
+    overall: StepTimes | None = None  # The mean rank's, over the run.
+    nodes: list[NodeTimes] = []  # The slowest first.
+    # The rest are set only while it runs.
     stall: str | None = None  # The ranks that seem to hang.
     rows_per_s: float | None = None
     left_s: float | None = None
+    idle_s: float | None = None  # Since the last step, if that is unusually long.
+    recent: StepTimes | None = None  # The mean rank's.
 
     @property
     def has_ended(self) -> bool:

@@ -53,17 +53,17 @@ export function plot(name, curves, width) {
 }
 
 export function rankTimes({ members, slowest_rank }, width) {
-  const phases = [["amber", "data"], ["blue", "compute"], ["grey", "all_reduce"]];
+  const phases = [["amber", "rows"], ["blue", "work"], ["grey", "exchange"]];
   const pitch = width / members.length;
   const slowest = members.find(({ rank }) => rank === slowest_rank);
   const columns = members.flatMap((member, index) => {
-    const total = phases.reduce((sum, [, phase]) => sum + member[`${phase}_s`], 0) || 1;
+    const total = phases.reduce((sum, [, phase]) => sum + (member.recent?.[`${phase}_s`] ?? 0), 0) || 1;
     let top = 138;
     return phases.map(([colour, phase]) => {
-      const height = (member[`${phase}_s`] / total) * 128;
+      const height = ((member.recent?.[`${phase}_s`] ?? 0) / total) * 128;
       top -= height;
       return svg("rect", { class: colour, x: index * pitch, y: top, width: pitch > 6 ? pitch * 0.85 : pitch, height },
-        hint(`rank ${member.rank} on ${member.node}: ${short(member[`${phase}_s`])} s in ${phase}`));
+        hint(`rank ${member.rank} on ${member.node}: ${short(member.recent?.[`${phase}_s`] ?? 0)} s in ${phase}`));
     });
   });
   return html("div", { class: "plot" }, html("h3", {}, "Time of each rank", legend(phases)), canvas(width, 158,

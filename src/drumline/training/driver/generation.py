@@ -86,11 +86,8 @@ class Generation:
         self._session.lend([lease.id for lease in self._leases], self._snapshot_group, lent)
 
     def show_in(self, progress: GangProgress) -> None:
-        """Become the run's running generation. Each rank's times go on from its predecessor's."""
-        members = self._progress.members
-        for old, new in zip(progress.members, members, strict=False):
-            new.data_s, new.compute_s, new.all_reduce_s = old.data_s, old.compute_s, old.all_reduce_s
-        progress.generation, progress.members = self.number, members
+        """Become the run's running generation."""
+        progress.generation, progress.members = self.number, self._progress.members
         self._progress, self._is_on_trial = progress, False
         self._recorder.begin_generation()
         for rank, metrics in self._trial_metrics:
@@ -147,6 +144,8 @@ class Generation:
     async def _tick(self) -> None:
         while True:
             self._handle(state.Ticked())
+            if not self._is_on_trial:
+                self._recorder.tick()
             await asyncio.sleep(TICK_S)
 
     async def _stop(self, output_wait_s: float) -> None:
@@ -155,6 +154,8 @@ class Generation:
             kill(member)
         self._saver.close()
         self._show_stall(None)
+        if not self._is_on_trial:
+            self._recorder.tick()
         if output_wait_s and not self._session.thread.failure:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(output_wait_s):
@@ -212,15 +213,11 @@ class Generation:
             self._wait_shown.enter_context(self._session.waiting_for(description))
 
     def _show_progress(self, report: MemberProgress) -> None:
-        progress, rank = self._progress, report.sender.rank
-        member = progress.members[rank]
-        member.data_s += report.data_s
-        member.compute_s += report.compute_s
-        member.all_reduce_s += report.all_reduce_s
+        progress = self._progress
         progress.rows += report.rows
         if report.step >= progress.step:
             progress.epoch, progress.epochs, progress.step = report.epoch, report.epochs, report.step
-        if rank == 0 and not self._is_on_trial:
+        if not self._is_on_trial:
             self._recorder.measure_speed(report)
         self._record(report)
 

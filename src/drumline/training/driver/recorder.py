@@ -1,4 +1,4 @@
-"""What the members report, as the run's history, its rate and its time left."""
+"""What the members report, as the run's history, its step times, its rate and its time left."""
 
 import time
 from array import array
@@ -11,9 +11,12 @@ from drumline.protocol.metric_history import MAX_NAME_LENGTH, NAMES_KEPT, Metric
 from drumline.protocol.status_messages import GangProgress, GetMetrics, RecordMetrics
 from drumline.runtime.session import Session
 from drumline.training.driver.inputs import Inputs
+from drumline.training.driver.step_times import StepTimesRecord
 from drumline.training.messages import MemberProgress
 
 RATE_WINDOW_S = 30.0
+# A gang is idle once no step has ended for this long, and for this many times the usual gap.
+LEAST_IDLE_S, IDLE_GAPS = 2.0, 3
 
 
 class Recorder:
@@ -24,7 +27,7 @@ class Recorder:
     ) -> None:
         self.history = MetricHistory()
         self._session, self._progress, self._inputs, self._warn = session, progress, inputs, warn
-        self._speedometer = Speedometer()
+        self._speedometer, self._times = Speedometer(), StepTimesRecord(progress)
         self._ranks: dict[str, int] = {}  # Each name comes from the lowest rank that reports it.
 
     async def load(self, run: Run) -> None:
@@ -45,11 +48,22 @@ class Recorder:
 
     def begin_generation(self) -> None:
         self._speedometer = Speedometer()
-        self._progress.rows_per_s = self._progress.left_s = None
+        self._times.begin_generation()
+        progress = self._progress
+        progress.rows_per_s = progress.left_s = progress.idle_s = progress.recent = None
 
     def measure_speed(self, report: MemberProgress) -> None:
-        rows_per_epoch = None if report.epoch else self._inputs.estimate_rows()
-        self._speedometer.update(self._progress, report, rows_per_epoch)
+        """Call it with each report of every rank, from one copy of each."""
+        self._times.add(report)
+        if report.sender.rank == 0:
+            rows_per_epoch = None if report.epoch else self._inputs.estimate_rows()
+            self._speedometer.update(self._progress, report, rows_per_epoch)
+
+    def tick(self) -> None:
+        """Call it about once a second while a generation runs, and as it ends."""
+        self._speedometer.notice_idling(self._progress)
+        if step := self._times.summarise(self.history):
+            self.tell_leader(step)
 
     def add(self, rank: int, reported: Mapping[str, bytes]) -> None:
         starts = []
@@ -90,6 +104,9 @@ class Speedometer:
     def update(self, progress: GangProgress, report: MemberProgress, rows_per_epoch: int | None) -> None:
         """Call it for one rank's reports. `rows_per_epoch` is an estimate, for the first epoch."""
         marks = self._marks
+        if marks and (report.step, report.epoch) == (marks[-1].step, marks[-1].epoch):
+            return
+        progress.idle_s = None
         marks.append(now := _Mark(self._clock(), progress.rows, report.step, report.epoch))
         while len(marks) > 2 and marks[1].time < now.time - RATE_WINDOW_S:
             marks.popleft()
@@ -107,3 +124,12 @@ class Speedometer:
         else:
             done, left = now.epoch - then.epoch, report.epochs - report.epoch
         progress.left_s = max(left, 0) * seconds / done if done else None
+
+    def notice_idling(self, progress: GangProgress) -> None:
+        """Members that wait send no reports, so the last rate would stay."""
+        if len(marks := self._marks) < 2:
+            return
+        idle_s, usual_s = self._clock() - marks[-1].time, (marks[-1].time - marks[0].time) / (len(marks) - 1)
+        if idle_s > max(LEAST_IDLE_S, IDLE_GAPS * usual_s):
+            progress.idle_s, progress.left_s = idle_s, None
+            progress.rows_per_s = progress.rows_per_s and 0
