@@ -1,4 +1,4 @@
-"""On a slow network a gang reduces through hubs, and makes batches in the middle of its collectives."""
+"""A gang that spans machines reduces through relays, and makes batches in the middle of its collectives."""
 
 import pytest
 
@@ -11,16 +11,12 @@ PROGRAM = """
     import polars as pl
     import drumline as dl
     from drumline.training import api
-    from drumline.training.collectives import group, link
+    from drumline.training.collectives import group
     from drumline.training.loader import service
 
     has_hubs, has_text, gate = sys.argv[1] == "True", sys.argv[2] == "True", sys.argv[3:]
 
     class FarMember(api.Member):
-        def run(self, launch):
-            link.Link.round_trip_s = lambda _: 0.01
-            return super().run(launch)
-
         def introduce(self):
             peer, pid = super().introduce()
             return group.Peer(peer.address, peer.node, host=peer.node), pid
@@ -67,7 +63,7 @@ PROGRAM = """
                 if (epoch.index, gang.step) in [(1, 100), (2, 167)]:  # Mid-epoch, and at the last batch.
                     break
             validate(most=None)
-        assert gang._group._waits_for_network == has_hubs == (prepared > 0)
+        assert isinstance(gang._group.exchange, group.RelayExchange) == has_hubs == (prepared > 0)
         return state.tolist()
 
     options = {"workers": 8, "name": "run", "checkpoint_every": 10}

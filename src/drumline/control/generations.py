@@ -16,6 +16,7 @@ from drumline.control.schema import RunRecord
 from drumline.control.slots import HeldLease, Machine
 from drumline.errors import Error, GangRefusedError
 from drumline.protocol.control_messages import AdmitGang, GenerationAborted, Placement, SavedCheckpoint
+from drumline.protocol.move_messages import LeaseRelays
 from drumline.protocol.types import Artifact, Lease
 from drumline.rpc.frames import FencedError
 
@@ -40,6 +41,7 @@ class GangRun:
     members: dict[int, HeldLease] = field(default_factory=dict)  # By rank, of the live generation.
     nodes: frozenset[str] = frozenset()  # Of the newest generation that this leader has started.
     standby: Standby | None = None
+    relays: dict[tuple[int, int], HeldLease] = field(default_factory=dict)  # By generation and rank.
     abort_reason: str = "it was aborted while another controller led"
     resumed: str = field(init=False)  # The run whose checkpoint stands until its own first commit is durable.
 
@@ -135,12 +137,31 @@ class Generations:
         self._outbox.when_durable(publish)
         return generation, members
 
+    def lease_relays(self, gang: GangRun, request: LeaseRelays) -> list[Lease]:
+        generation, nodes = request.generation, request.nodes
+        is_on_trial = gang.trial and gang.trial.generation == generation
+        if not (gang.is_live(generation) or is_on_trial) or set(nodes.values()) - self._table.machines.keys():
+            return []
+        for id, node in nodes.items():
+            if (generation, -1 - id) not in gang.relays:
+                lease_id, run = self._table.new_lease_id(), gang.record.id
+                lease = Lease(lease_id, request.caller, run, node, 0, "gang", generation, -1 - id)
+                gang.relays[generation, lease.rank] = self._table.add(lease, self._outbox.now)
+        return [gang.relays[generation, -1 - id].lease for id in nodes]
+
+    def on_lease_ended(self, gang: GangRun, lease: Lease, reason: str) -> None:
+        """The driver decides what a relay's end means."""
+        if lease.rank < 0:
+            self._table.remove(gang.relays.pop((lease.generation, lease.rank)))
+        else:
+            self.abort(gang, lease.generation, reason)
+
     def abort(self, gang: GangRun, generation: int, reason: str) -> None:
         if gang.standby and gang.standby.generation == generation:
             self._end_standby(gang, reason)
         if not gang.is_live(generation):
             return
-        for held in gang.members.values():
+        for held in (*gang.members.values(), *gang.relays.values()):
             held.machine.abort_reasons[held.lease.id] = reason
         self.end(gang)
         gang.abort_reason = reason
@@ -151,7 +172,11 @@ class Generations:
     def adopt(self, gang: GangRun, lease: Lease) -> None:
         """Take over a member's lease that an earlier leader granted."""
         if gang.is_live(lease.generation):
-            gang.members[lease.rank] = self._table.add(lease, self._outbox.now)
+            held = self._table.add(lease, self._outbox.now)
+            if lease.rank < 0:
+                gang.relays[lease.generation, lease.rank] = held
+            else:
+                gang.members[lease.rank] = held
 
     def reply_placement(
         self, gang: GangRun, calls: list[RequestId], generation: int, members: dict[int, HeldLease]
@@ -202,9 +227,10 @@ class Generations:
         self._end_standby(gang, "the running generation has ended")
         gang.record.live = False
         self._outbox.save(gang.record)
-        for held in gang.members.values():
+        for held in (*gang.members.values(), *gang.relays.values()):
             self._table.remove(held)
         gang.members.clear()
+        gang.relays.clear()
 
     def leave_queue(self, run: str, error: Error) -> None:
         if ticket := self._queue.remove(run):

@@ -15,7 +15,7 @@ from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol import status_messages as status
 from drumline.protocol.call_messages import ListCalls, NoteCall
-from drumline.protocol.move_messages import BeginTrial, ExplainStay, FinishMove, PlanMove
+from drumline.protocol.move_messages import BeginTrial, ExplainStay, FinishMove, LeaseRelays, PlanMove
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already.
 NEEDS_CURRENT_RECORDS = (
@@ -79,6 +79,7 @@ class ProgramService:
             messages.FindCheckpoint: runs.reply_checkpoint,
             messages.FinishUnchanged: answering(lambda request: runs.finish_unchanged(run_of(request))),
             PlanMove: answering(moves.plan),
+            LeaseRelays: answering(lambda request: generations.lease_relays(run_of(request), request)),
             BeginTrial: moves.begin_trial,
             FinishMove: answering(moves.finish),
             ExplainStay: answering(moves.explain_stay),

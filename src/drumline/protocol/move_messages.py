@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from drumline.errors import Error
 from drumline.protocol.control_messages import AdmitGang, Placement
-from drumline.protocol.types import Caller
+from drumline.protocol.types import Caller, Lease
 from drumline.rpc.frames import Request
 
 LONGEST_TRIAL_S = 120.0
@@ -66,3 +66,12 @@ class ExplainStay(Request[None], id=304):
     caller: Caller
     run: str
     reason: str
+
+
+class LeaseRelays(Request[list[Lease]], id=305):
+    """A lease without slots for each relay, in order. There are none if the generation or a node is gone."""
+
+    caller: Caller
+    run: str
+    generation: int
+    nodes: dict[int, str]  # By the relay's id. Its lease has the rank -1 - id.

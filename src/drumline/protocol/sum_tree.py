@@ -18,3 +18,11 @@ def sum_tree(size: int) -> Tree:
 
 def ranks_in(tree: Tree) -> list[int]:
     return [tree] if isinstance(tree, int) else ranks_in(tree[0]) + ranks_in(tree[1])
+
+
+def additions_in(tree: Tree) -> list[tuple[int, int]]:
+    """Pairs of ranks, in order. Each adds the second's vector to the first's."""
+    if isinstance(tree, int):
+        return []
+    lower, upper = tree
+    return [*additions_in(lower), *additions_in(upper), (ranks_in(lower)[0], ranks_in(upper)[0])]

@@ -22,6 +22,7 @@ from drumline.training.checkpoints.reader import CheckpointReader, read_with_ret
 from drumline.training.driver.run_state import TrainSpec
 from drumline.training.member.actor import Member
 from drumline.training.member.handle import Epoch, Gang, Pending
+from drumline.training.member.relay import RelayActor
 from drumline.training.messages import InitialState, MemberSpec
 from drumline.training.reruns.calls import run_call
 from drumline.training.reruns.loads import settled_name
@@ -117,6 +118,7 @@ def train(
     libraries = tuple(name for names in PRELOADED if names[0] in sys.modules for name in names)
     spec = TrainSpec(
         member_class=Member,
+        relay_class=RelayActor,
         member=MemberSpec(function, libraries, seed, every_steps, bool(deterministic)),
         code=code_digest(fn) if name and deterministic else None,
         plans=_plans(data=data, validation=validation),

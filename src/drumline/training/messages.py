@@ -68,6 +68,7 @@ class Launch(Struct, frozen=True):
     snapshot_group: str  # Where in its node's store the member puts its snapshots.
     resumption: Resumption | None
     trial_steps: int = 0  # In a move, the steps after which the member pauses to be compared.
+    relay: str | None = None  # The address of its node's, if the gang spans machines.
 
 
 class FromMember(Request[R], id=0):

@@ -13,42 +13,13 @@ import drumline as dl
 from drumline.rpc import handshake
 from drumline.rpc.auth import WrongKeyError, dial
 from drumline.rpc.frames import FencedError
-from drumline.training.collectives import hubs, pairs
-from drumline.training.collectives.group import (
-    CollectiveGroup,
-    Listener,
-    Peer,
-    PeerLostError,
-)
-from drumline.training.collectives.link import Link
-from drumline.training.collectives.routes import PAIRS, Route, SumRoutes
+from drumline.training.collectives import pairs
+from drumline.training.collectives.group import CollectiveGroup, Listener, Peer, PeerLostError
+from drumline.training.collectives.relay import exchange, team_end
+from drumline.training.collectives.relay.layout import MOST_HUBS, Route, first_layout, route_for
+from drumline.training.collectives.relay.reports import CallsUnmatched
 from drumline.training.collectives.waiting import BRIEF_SPIN_S, LONG_SPIN_S
-
-
-def run(size, fn, nodes=None, spans_hosts=False):
-    """Return each rank's value or error. A rank's links close when it ends."""
-    key = os.urandom(16)
-    listeners = [Listener(key, "127.0.0.1", None, b"token") for _ in range(size)]
-    peers = [
-        Peer(each.address, (node := f"n{nodes[rank] if nodes else rank}"), node if spans_hosts else "host")
-        for rank, each in enumerate(listeners)
-    ]
-
-    def member(rank):
-        group = CollectiveGroup(listeners[rank], rank, peers, 3)
-        try:
-            return fn(group)
-        except dl.Error as error:
-            return error
-        finally:
-            group.close()
-
-    with ThreadPoolExecutor(size) as pool:
-        return list(pool.map(member, range(size)))
-
-
-def vector(rank, count, dtype):
-    return (np.random.default_rng([rank, count]).normal(size=count) * 1000).astype(dtype)
+from tests.training.collectives.gangs import RelayedGang, added_in_order, run, vector
 
 
 @pytest.mark.parametrize("size", [1, 2, 3, 4, 7, 11, 16])
@@ -88,22 +59,16 @@ def test_bits_do_not_depend_on_the_schedule_or_the_placement(size, monkeypatch):
     assert len(seen) == 1
 
 
-def added_in_order(vectors):
-    """The order of release 0.2.0, on which the bits of its saved runs depend."""
-    surplus = len(vectors) - 2 ** (len(vectors).bit_length() - 1)
-    level = [vectors[2 * i] + vectors[2 * i + 1] for i in range(surplus)] + vectors[2 * surplus :]
-    while len(level) > 1:
-        level = [lower + upper for lower, upper in zip(level[::2], level[1::2], strict=True)]
-    return level[0]
-
-
-@pytest.mark.parametrize("route", [PAIRS, Route("hubs", 0), Route("hubs", 1), Route("hubs", 3)], ids=str)
+@pytest.mark.parametrize("route", ["direct", "all to all", "one hub", "three hubs", "two groups"])
 @pytest.mark.parametrize("nodes", ["aaaaa", "aaaabbbbcccc", "aaabbbbbbcd", "abcabcabcaab", "abbbbbbb"])
 @pytest.mark.parametrize("is_far", [False, True], ids=["plain", "encrypted"])
 def test_every_route_adds_in_the_same_order_on_any_placement(route, nodes, is_far, monkeypatch):
     monkeypatch.setattr(handshake, "_needs_tls", lambda sock, _: is_far and sock.family != socket.AF_UNIX)
-    monkeypatch.setattr(SumRoutes, "choose", lambda *_: route)
-    monkeypatch.setattr(hubs, "SEGMENT_BYTES", 2**20)
+    teams = len(set(nodes))
+    routes = {"all to all": Route(1, teams), "three hubs": Route(min(3, teams), 1)}
+    routes["two groups"] = Route(max(teams // 2, 1), min(2, teams))
+    monkeypatch.setattr(team_end, "route_for", lambda *_: routes.get(route, Route(1, 1)))
+    monkeypatch.setattr(exchange, "SEGMENT_BYTES", 2**20)
     counts = [0, 1, 2, 10_499, 40_001, 1, 300_001, 7]
 
     def member(group):
@@ -113,29 +78,25 @@ def test_every_route_adds_in_the_same_order_on_any_placement(route, nodes, is_fa
         ]
 
     sums = [added_in_order([vector(rank, count, "f4") for rank in range(len(nodes))]) for count in counts]
-    assert run(len(nodes), member, nodes, spans_hosts=True) == [[(s.tobytes(),) * 2 for s in sums]] * len(
-        nodes
-    )
+    outcomes = run(len(nodes), member, nodes, spans_hosts=route != "direct")
+    assert outcomes == [[(s.tobytes(),) * 2 for s in sums]] * len(nodes)
 
 
-def test_a_node_sends_one_vector_and_shares_memory_with_no_other(monkeypatch):
-    monkeypatch.setattr(SumRoutes, "choose", lambda *_: Route("hubs", 2))
+def test_a_node_sends_one_vector_and_shares_memory_with_no_other():
+    def sent(relay):
+        socks = [wire.link.sock for wire in relay._wires._wires.values() if wire.link]
+        infos = [sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 208) for sock in socks]
+        return sum(int.from_bytes(info[200:], "little") for info in infos)  # `tcpi_bytes_sent`
 
     def member(group):
-        def sent():
-            far = [link.sock for link in group._links.values() if not link.inside_node]
-            infos = [sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 208) for sock in far]
-            return sum(int.from_bytes(info[200:], "little") for info in infos)  # `tcpi_bytes_sent`
-
-        before = sent()
         group.all_reduce(np.ones(10_000, "f4"))
-        group._shared[-1 - group.rank] = 1
-        size = sent() - before
+        (slot := group.exchange._board.slots[0])[-1 - group.rank] = 1
         group.barrier()
-        return size // 40_000, [rank for rank in range(64) if group._shared[-1 - rank]]
+        return [rank for rank in range(64) if slot[-1 - rank]]
 
-    last_node = run(64, member, nodes=[rank // 4 for rank in range(64)], spans_hosts=True)[-4:]
-    assert last_node == [(vectors, [60, 61, 62, 63]) for vectors in (1, 0, 0, 0)]
+    with RelayedGang([rank // 4 for rank in range(64)]) as gang:
+        assert gang.run(member)[-4:] == [[60, 61, 62, 63]] * 4
+        assert sent(gang.relays[15]) // 40_000 == 1
 
 
 def test_asynchronous_calls_return_at_once_and_finish_in_order():
@@ -252,13 +213,8 @@ def test_a_slow_peer_is_waited_for_even_with_full_socket_buffers():
     assert run(2, member) == [50_000_000] * 2
 
 
-@pytest.fixture
-def slow_network(monkeypatch):
-    monkeypatch.setattr(Link, "round_trip_s", lambda _: 0.01)
-
-
 @pytest.mark.parametrize(("size", "per_node"), [(8, 1), (11, 1), (16, 2), (23, 3), (32, 4)])
-def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node, slow_network, monkeypatch):
+def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node):
     def member(group):
         results = []
         for count in 0, 1, 3_000, 10_499, 32_768, 32_769, 300_000:
@@ -266,19 +222,23 @@ def test_hubs_give_the_bits_of_pairwise_exchanges(size, per_node, slow_network, 
             mine = vector(group.rank, count, "f4")
             results += group.all_reduce(mine, "max").tobytes(), group.all_reduce(mine, out=mine).tobytes()
             results.append(group.agreed_flags)
+            group.agreed_flags = 0
         group.flags = group.rank == size - 1
         group.barrier()
-        return group._routes.choose(0) != PAIRS, (*results, group.agreed_flags, *group.all_gather(group.rank))
+        return isinstance(group.exchange, exchange.RelayExchange), (
+            *results,
+            group.agreed_flags,
+            *group.all_gather(group.rank),
+        )
 
     nodes = [rank // per_node for rank in range(size)]
     [(with_hubs, slow)] = set(run(size, member, nodes=nodes, spans_hosts=True))
     assert with_hubs
-    monkeypatch.setattr(SumRoutes, "choose", lambda *_: PAIRS)
     assert set(run(size, member)) == {(False, slow)}
 
 
 @pytest.mark.parametrize(("size", "per_node"), [(8, 1), (23, 3)])
-def test_hubs_share_small_objects_and_large_ones(size, per_node, slow_network):
+def test_hubs_share_small_objects_and_large_ones(size, per_node):
     def offers(length):
         return [bytes([rank]) * (length if rank == 5 else rank) for rank in range(size)]
 
@@ -286,7 +246,7 @@ def test_hubs_share_small_objects_and_large_ones(size, per_node, slow_network):
         for length in 0, 1_000, 50_000, 3_000_000:
             group.flags = 2 * (group.rank == 7)
             assert group.all_gather(offers(length)[group.rank]) == offers(length)
-            assert group.agreed_flags == 2
+            assert group.take_flag(2) and not group.agreed_flags
             assert group.broadcast(offers(length)[group.rank], root=5) == offers(length)[5]
         return group.all_gather(group.rank), group.broadcast(group.rank, root=size - 1)
 
@@ -295,7 +255,7 @@ def test_hubs_share_small_objects_and_large_ones(size, per_node, slow_network):
 
 
 @pytest.mark.parametrize(("cores", "light_s"), [(1, BRIEF_SPIN_S), (2, LONG_SPIN_S)])
-def test_members_poll_for_long_only_if_cores_are_spare(cores, light_s, slow_network, monkeypatch):
+def test_members_poll_for_long_only_if_cores_are_spare(cores, light_s, monkeypatch):
     def member(group):
         polls = []
         for size in 40_000, 600_000, 40_000:
@@ -308,7 +268,7 @@ def test_members_poll_for_long_only_if_cores_are_spare(cores, light_s, slow_netw
 
 
 @pytest.mark.parametrize(("cores", "is_bound"), [(1, False), (2, True), (3, True), (4, False)])
-def test_members_that_fill_a_host_sleep_on_cores_of_their_own(cores, is_bound, slow_network, monkeypatch):
+def test_members_that_fill_a_host_sleep_on_cores_of_their_own(cores, is_bound, monkeypatch):
     allowed, own = set(range(10, 10 + cores)), threading.local()
 
     def member(group):
@@ -326,24 +286,19 @@ def test_members_that_fill_a_host_sleep_on_cores_of_their_own(cores, is_bound, s
 @pytest.mark.parametrize(
     ("nodes", "per_node", "size", "route"),
     [
-        (1, 8, 42_000, PAIRS),
-        (1, 8, 2**22, Route("hubs", 0)),
-        (4, 8, 42_000, Route("hubs", 0)),
-        (32, 8, 4, Route("hubs", 1)),
-        (32, 8, 42_000, Route("hubs", 3)),
-        (32, 8, 2**22, Route("hubs", 24)),
-        (1024, 1, 2**22, PAIRS),
+        (4, 8, 42_000, Route(1, 4)),
+        (4, 8, 2**22, Route(4, 1)),
+        (32, 8, 4, Route(1, 1)),
+        (32, 8, 42_000, Route(3, 1)),
+        (32, 8, 2**22, Route(24, 1)),
+        (1024, 1, 2**22, Route(24, 1)),
     ],
 )
 def test_the_route_follows_the_gang_and_the_vector(nodes, per_node, size, route):
-    routes = SumRoutes([Peer("", str(node), str(node)) for node in range(nodes) for _ in range(per_node)])
-    routes.round_trip_s = 0.001
-    assert routes.choose(size) == route
-    assert len(routes.partners(nodes * per_node - 1)) <= hubs.MOST_HUBS + 10
-
-
-def test_a_fast_network_gets_no_hubs():
-    assert run(32, lambda group: group._routes.choose(42_000), spans_hosts=True) == [PAIRS] * 32
+    peers = [Peer("", str(node), str(node)) for node in range(nodes) for _ in range(per_node)]
+    layout = first_layout(peers, [""] * nodes)
+    assert route_for(size, nodes, len(layout.hubs)) == route
+    assert len(layout.partners(nodes - 1)) <= MOST_HUBS
 
 
 @pytest.mark.parametrize("odd_rank", [0, 1, 2, 9, 14])
@@ -356,14 +311,14 @@ def test_a_fast_network_gets_no_hubs():
         lambda g: g.all_reduce(np.zeros(3_000_000)),
     ],
 )
-def test_hubs_name_an_unmatched_call(odd_rank, odd_call, slow_network):
+def test_hubs_name_an_unmatched_call(odd_rank, odd_call):
     def member(group):
         return odd_call(group) if group.rank == odd_rank else group.all_reduce(np.zeros(5_000))
 
-    outcomes = run(16, member, nodes=[rank // 2 for rank in range(16)], spans_hosts=True)
-    assert all(isinstance(outcome, dl.Error) for outcome in outcomes)
-    named = [str(outcome) for outcome in outcomes if isinstance(outcome, dl.GangFailedError)]
-    assert named and all(f"rank {odd_rank} " in text for text in named)
+    with RelayedGang([rank // 2 for rank in range(16)]) as gang:
+        members = gang.start(member)
+        message = gang.await_report(CallsUnmatched).message
+        assert f"rank {odd_rank} " in message and not any(each.done() for each in members)
 
 
 @pytest.mark.parametrize("dtype", ["f4", "f8", "i8"])

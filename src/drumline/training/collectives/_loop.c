@@ -66,7 +66,6 @@ typedef struct {
     unsigned char flags;
     int op, dtype;
     double spin_s;
-    PyObject *meanwhile;
     Py_buffer buffers[BUFFERS];
     Wire *wires;
     /* These have room for one entry for each instruction. */
@@ -158,12 +157,11 @@ static int await_any(Call *call, int count) {
     return 0;
 }
 
-static int move_frames(Call *call, int count, int is_long) {
+static int move_frames(Call *call, int count) {
     Frame **pending = call->pending;
     for (int at = 0; at < count; at++) pending[at] = &call->frames[at];
     for (int at = 0; at < count; at++)
         if (pending[at]->sending && advance(call, pending[at])) return -1;
-    if (is_long && call->meanwhile != Py_None && IN_PYTHON(call, PyObject_CallNoArgs(call->meanwhile))) return -1;
     for (;;) {
         int left = 0;
         for (int at = 0; at < count; at++) {
@@ -199,7 +197,7 @@ static int carry_out(Call *call, const Instruction *next, const Instruction *end
             *part++ = (struct iovec){first, size};
             frame[-1].end = part;
         } else if (next->code == WAIT) {
-            if (move_frames(call, frame - call->frames, next->argument)) return -1;
+            if (move_frames(call, frame - call->frames)) return -1;
             frame = call->frames, part = call->parts;
         } else if (next->code == COMBINE) {
             combine(call->op, call->dtype, second, address_of(call, next->spans[2]), first, size);
@@ -263,16 +261,26 @@ static PyObject *py_run(PyObject *module, PyObject *args) {
     PyObject *links;
     const char *instructions;
     Py_ssize_t bytes;
-    if (!PyArg_ParseTuple(args, "y#O!y#b(ii)(y*w*w*w*)dO", &instructions, &bytes, &PyTuple_Type, &links, &call.stamp,
+    if (!PyArg_ParseTuple(args, "y#O!y#b(ii)(y*w*w*w*)d", &instructions, &bytes, &PyTuple_Type, &links, &call.stamp,
                           &call.stamp_bytes, &call.flags, &call.op, &call.dtype, buffers, buffers + 1, buffers + 2,
-                          buffers + 3, &call.spin_s, &call.meanwhile))
+                          buffers + 3, &call.spin_s))
         return NULL;
     int failed = run(&call, links, (const Instruction *)instructions, bytes / sizeof(Instruction));
     for (int at = 0; at < BUFFERS; at++) PyBuffer_Release(&buffers[at]);
     return failed ? NULL : PyLong_FromLong(call.flags);
 }
 
-static PyMethodDef methods[] = {{"run", py_run, METH_VARARGS}, {NULL}};
+static PyObject *py_combine(PyObject *module, PyObject *args) {
+    Py_buffer lower, upper, out;
+    int op, dtype;
+    if (!PyArg_ParseTuple(args, "(ii)y*y*w*", &op, &dtype, &lower, &upper, &out)) return NULL;
+    int ok = lower.len == out.len && upper.len == out.len && out.len % (dtype == FLOAT32 ? 4 : 8) == 0;
+    if (ok) combine(op, dtype, lower.buf, upper.buf, out.buf, out.len);
+    PyBuffer_Release(&lower), PyBuffer_Release(&upper), PyBuffer_Release(&out);
+    return ok ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "the vectors differ in length");
+}
+
+static PyMethodDef methods[] = {{"run", py_run, METH_VARARGS}, {"combine", py_combine, METH_VARARGS}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loop", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__loop(void) {

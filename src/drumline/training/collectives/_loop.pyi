@@ -1,4 +1,3 @@
-from collections.abc import Callable
 from typing import Any
 
 from drumline.training.collectives.link import Link
@@ -11,13 +10,15 @@ def run(
     combiner: tuple[int, int],
     buffers: tuple[Any, Any, Any, Any],
     spin_s: float,
-    meanwhile: Callable[[], None] | None,
     /,
 ) -> int:
     """Carry out a `Schedule` without the GIL, and return the union of all flags that it has seen.
 
     The combiner is sum, min or max; and float32, float64 or int64; each from 0. The buffers are contiguous,
-    and in the order of `Buffer`. A wait polls for `spin_s` before it sleeps. A long one calls `meanwhile`.
+    and in the order of `Buffer`. A wait polls for `spin_s` before it sleeps.
     Bytes go through `link.move`, which encrypts, unless that is None. Errors are raised by `link.fail`,
     `link.refuse` and `link.check_health`, which is called while nothing moves.
     """
+
+def combine(combiner: tuple[int, int], lower: Any, upper: Any, out: Any, /) -> None:
+    """Combine two contiguous vectors as `run` does. `out` is one of them, or apart from both."""

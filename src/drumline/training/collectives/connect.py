@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from drumline import linux
 from drumline.rpc.auth import Gate, introduce
+from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.sockets import new_socket, receive_exactly, split_address
 from drumline.training.collectives.link import Link
 
@@ -39,6 +40,20 @@ class Listener:
         inside.listen(socket.SOMAXCONN)
         self.gate.add_listener(inside)
 
+    def read_hello(self, sock: socket.socket, generation: int) -> int | None:
+        """The caller's number, if it belongs to this generation."""
+        try:
+            sock.settimeout(CONNECT_TIMEOUT_S)
+            password, theirs, peer = HELLO.unpack(receive_exactly(sock, HELLO.size))
+        except (OSError, ConnectionLostError):
+            return None  # The dialler notices too, and reports the pair.
+        return int(peer) if hmac.compare_digest(password, self.password) and theirs == generation else None
+
+
+def team_of(rank: int, peers: Sequence[Peer]) -> list[int]:
+    """The ranks on this one's node."""
+    return [other for other, peer in enumerate(peers) if peer.node == peers[rank].node]
+
 
 def _name_inside_node(key: bytes, address: str) -> bytes:
     """Members of one node skip TCP. The name is abstract, so it leaves no file, and cannot be guessed."""
@@ -57,13 +72,12 @@ def connect(
         for peer in (peer for peer in partners if peer < rank):
             inside_node = peers[peer].node == peers[rank].node
             links[peer] = Link(socket.socket(socket.AF_UNIX) if inside_node else new_socket(), rank, peer)
-            dials.append(dialler.submit(_dial, links[peer], peers[peer].address, listener, generation))
+            dials.append(dialler.submit(dial_peer, links[peer], peers[peer].address, listener, generation))
         while len(links) < len(partners):
             for sock in listener.gate.admit(timeout_s=FAILED_DIAL_CHECK_S):
-                password, theirs, peer = _read_hello(sock)
-                is_ours = hmac.compare_digest(password, listener.password) and theirs == generation
-                if is_ours and peer in partners and peer not in links:
-                    links[peer] = Link(sock, rank, peer)
+                caller = listener.read_hello(sock, generation)
+                if caller is not None and caller in partners and caller not in links:
+                    links[caller] = Link(sock, rank, caller)
                 else:
                     sock.close()
             for dial in filter(Future.done, dials):
@@ -87,7 +101,7 @@ def share_memory(
     leader, *followers = members
     if not followers:
         return bytearray()
-    fd = linux.memfd_create("drumline-sums") if rank == leader else _receive_descriptor(links[leader])
+    fd = linux.memfd_create("drumline-sums") if rank == leader else receive_descriptors(links[leader], 1)[0]
     try:
         if rank == leader:
             os.ftruncate(fd, size)
@@ -99,15 +113,15 @@ def share_memory(
         os.close(fd)
 
 
-def _receive_descriptor(link: Link) -> int:
+def receive_descriptors(link: Link, count: int) -> list[int]:
     link.await_bytes()
     with link.blaming_peer():
-        if not (descriptors := socket.recv_fds(link.sock, 1, 1)[1]):
+        if not (descriptors := socket.recv_fds(link.sock, 1, count)[1]):
             raise ConnectionResetError
-    return descriptors[0]
+    return descriptors
 
 
-def _dial(link: Link, address: str, listener: Listener, generation: int) -> None:
+def dial_peer(link: Link, address: str, listener: Listener, generation: int) -> None:
     with link.blaming_peer():
         link.sock.settimeout(CONNECT_TIMEOUT_S)
         link.sock.connect(
@@ -117,11 +131,3 @@ def _dial(link: Link, address: str, listener: Listener, generation: int) -> None
         sock = introduce(link.sock, address, listener.token, link.await_bytes)
         sock.sendall(HELLO.pack(listener.password, generation, link.rank))
         link.use(sock)
-
-
-def _read_hello(sock: socket.socket) -> tuple[bytes, int, int]:
-    try:
-        sock.settimeout(CONNECT_TIMEOUT_S)
-        return HELLO.unpack(receive_exactly(sock, HELLO.size))
-    except OSError:
-        return b"", -1, -1  # The dialler notices too, and reports the pair.

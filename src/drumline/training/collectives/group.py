@@ -6,18 +6,19 @@ from concurrent.futures import Future
 from functools import lru_cache
 from itertools import accumulate, pairwise
 from time import perf_counter
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal
 
 import cloudpickle
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
-from drumline.training.collectives import _loop
 from drumline.training.collectives.background import Background
-from drumline.training.collectives.connect import Listener, Peer, connect, share_memory
-from drumline.training.collectives.link import Link, PeerLostError
-from drumline.training.collectives.routes import PAIRS, Route, SumRoutes
-from drumline.training.collectives.schedule import Schedule
+from drumline.training.collectives.connect import Listener, Peer, team_of
+from drumline.training.collectives.direct import DirectExchange
+from drumline.training.collectives.exchange import ADD_WORDS, COMBINERS, Array, Combiner, Exchange
+from drumline.training.collectives.link import PeerLostError
+from drumline.training.collectives.pairs import partners
+from drumline.training.collectives.relay.exchange import RelayExchange
 from drumline.training.collectives.stamp import DTYPES, POSITION, Call
 from drumline.training.collectives.waiting import Waiting
 
@@ -25,32 +26,24 @@ __all__ = ["CollectiveGroup", "Listener", "Peer", "PeerLostError"]
 
 # The first round of `all_gather` and `broadcast` has this much room, shared by all that offer an object.
 FIRST_ROUND_BYTES = 4 * 2**10
-COMBINERS = {"sum": 0, "mean": 0, "min": 1, "max": 2}
 _WORD = np.dtype(np.int64)
-_ADD_WORDS = COMBINERS["sum"], DTYPES.index("int64") - 1
 _NOTHING = np.empty(0, _WORD)
-
-Combiner = tuple[int, int]  # The operation and the type, as `_loop` numbers them.
-Array = NDArray[Any]
-
-
-class _Segment(NamedTuple):
-    elements: slice
-    instructions: bytes
-    links: tuple[Link, ...]
 
 
 class CollectiveGroup:
-    """One member's links to the others, and the calls that all members make in the same order.
+    """The calls that all members make in the same order.
 
     Every frame carries the generation, the position and the call, and is refused unless all three are the
     receiver's own. A result's bits depend only on the inputs and the number of ranks. `flags` is a byte that
-    goes with each call, and `agreed_flags` is the union of all ranks' in the last call that has finished.
+    goes with each call until all ranks have seen it. All then get it from `take_flag`, after the same call.
 
     It is for one thread. An abort needs no way in, since it ends the process.
     """
 
-    def __init__(self, listener: Listener, rank: int, peers: Sequence[Peer], generation: int) -> None:
+    def __init__(
+        self, listener: Listener, rank: int, peers: Sequence[Peer], generation: int, relay: str | None = None
+    ) -> None:
+        """`relay` is the address of this node's relay, if the gang has them."""
         self.rank, self.size, self.generation = rank, len(peers), generation
         self.epoch = self.batch = self.calls = 0
         self.flags = self.agreed_flags = 0
@@ -60,17 +53,16 @@ class CollectiveGroup:
         self.library_waited_s = 0.0  # On the connections that a library has of its own.
         self._blocked_s = 0.0
         self._waiting = Waiting(rank, peers)
-        self._routes = routes = SumRoutes(peers)
-        self._links = connect(listener, rank, peers, routes.partners(rank), generation)
-        self.linked_ranks = sorted(self._links)
-        members = routes.hubs.members[routes.hubs.leader_of[rank]]
-        self._shared = share_memory(self._links, rank, members, routes.hubs.shared_bytes(rank))
-        self._scratch = np.empty(0, np.uint8)
         self._describe = lru_cache(256)(self._describe_reduction)
-        self._segments = lru_cache(256)(self._plan_segments)
-        self._waits_for_network = False
-        if len(routes.hubs.members) > 1:
-            self._measure_links()
+        self.team = team_of(rank, peers)
+        self.linked_ranks = sorted(partners(rank, self.size).all)
+        self.exchange: Exchange
+        if relay:
+            listener.gate.close()
+            self.exchange = RelayExchange(listener, relay, rank, self.team, generation)
+        else:
+            self.exchange = DirectExchange(listener, rank, peers, generation)
+        self.expect_batches(0)
 
     @property
     def waited_s(self) -> float:
@@ -78,13 +70,18 @@ class CollectiveGroup:
 
     def expect_batches(self, size: int) -> None:
         """About this many bytes of rows will arrive for each step."""
-        if self._waits_for_network:
+        if isinstance(self.exchange, RelayExchange):
             self._waiting.expect_slow_network(size)
 
     def close(self) -> None:
         self.background.close()
-        for link in self._links.values():
-            link.close()
+        self.exchange.close()
+
+    def take_flag(self, flag: int) -> bool:
+        """Whether the ranks have agreed on this flag since it was last taken."""
+        if is_agreed := bool(self.agreed_flags & flag):
+            self.agreed_flags &= ~flag
+        return is_agreed
 
     def all_reduce(self, array: ArrayLike, op: str = "sum", out: Array | None = None) -> Array:
         given = np.asarray(array, order="C")
@@ -102,11 +99,11 @@ class CollectiveGroup:
         result = np.empty_like(given) if out is None else _usable_output(given, out)
         if result is not given:
             result[...] = given
-        stamp, flags, vector = self._stamp(call), self.flags, result.ravel()
+        stamp, vector = self._stamp(call), result.ravel()
 
         def carry_out() -> Array:
             # Polling would take the core from the arithmetic that this call is meant to overlap.
-            self._reduce(stamp, flags, combiner, vector, vector, 0, None)
+            self._agree(self.exchange.reduce(stamp, self.flags, combiner, vector, vector, 0, None))
             then(delivered := self._deliver(result, op, out))
             return delivered
 
@@ -125,20 +122,11 @@ class CollectiveGroup:
         return list(map(pickle.loads, self._gather(Call(what), cloudpickle.dumps(obj), self.rank, self.size)))
 
     def barrier(self) -> None:
-        self._reduce_now(Call("barrier").pack(), _ADD_WORDS, _NOTHING, _NOTHING)
+        self._reduce_now(Call("barrier").pack(), ADD_WORDS, _NOTHING, _NOTHING)
 
     def mark(self, what: Literal["step", "epoch end", "return"]) -> None:
         """A barrier with a name of its own, so that the error can say where each rank was."""
-        self._reduce_now(Call(what).pack(), _ADD_WORDS, _NOTHING, _NOTHING)
-
-    def _measure_links(self) -> None:
-        trips = [link.round_trip_s() for link in self._links.values() if not link.inside_node]
-        total_s, count = self.all_reduce([sum(trips), float(len(trips))])
-        self._routes.round_trip_s = float(total_s / count)
-        self._segments.cache_clear()
-        self.calls, self._blocked_s = 0, 0.0
-        self._waits_for_network = self._routes.choose(0) != PAIRS
-        self.expect_batches(0)
+        self._reduce_now(Call(what).pack(), ADD_WORDS, _NOTHING, _NOTHING)
 
     def _describe_reduction(
         self, op: str, dtype: np.dtype[Any], shape: tuple[int, ...]
@@ -152,72 +140,31 @@ class CollectiveGroup:
         call = Call(f"all_reduce(op={op!r})", dtype.name, shape).pack(int(np.prod(shape)))
         return call, (COMBINERS[op], DTYPES.index(dtype.name) - 1)
 
-    def _plan_segments(self, width: int, count: int) -> list[_Segment]:
-        route, usual = self._routes.choose(count * width), self._routes.choose(0)
-        length = self._routes.segment_bytes(route) // width
-        parts = [slice(at, min(at + length, count)) for at in range(0, count or 1, length)]
-        # Ranks that made unmatched calls could take different routes, and wait for each other for ever. So
-        # every call begins on the same kind of route, where some rank sees the mismatch.
-        check = [] if route.kind == usual.kind else [(usual, slice(0, 0))]
-        compile_once = lru_cache(self._compile)
-        return [
-            _Segment(part, *compile_once(way, (part.stop - part.start) * width, width))
-            for way, part in check + [(route, part) for part in parts]
-        ]
-
-    def _compile(self, route: Route, size: int, width: int) -> tuple[bytes, tuple[Link, ...]]:
-        return self._load(self._routes.schedule(route, self.rank, size, width))
-
-    def _load(self, schedule: Schedule) -> tuple[bytes, tuple[Link, ...]]:
-        if schedule.scratch_bytes > len(self._scratch):
-            self._scratch = np.empty(schedule.scratch_bytes, np.uint8)
-        return schedule.instructions.tobytes(), tuple(self._links[peer] for peer in schedule.peers)
-
     def _stamp(self, call: bytes) -> bytes:
         self.calls += 1
         return POSITION.pack(self.generation, self.epoch, self.batch, self.calls) + call
 
-    def _reduce_now(
-        self,
-        call: bytes,
-        combiner: Combiner,
-        source: Array,
-        target: Array,
-        segments: list[_Segment] | None = None,
-    ) -> None:
+    def _reduce_now(self, call: bytes, combiner: Combiner, source: Array, target: Array) -> None:
+        self._call_now(self.exchange.reduce, call, combiner, source, target)
+
+    def _call_now(self, method: Callable[..., int], call: bytes, *arguments: Any) -> None:
         if self.background.is_busy:
             self.background.finish()
         started, stamp, waiting = perf_counter(), self._stamp(call), self._waiting
         try:
-            self._reduce(
-                stamp, self.flags, combiner, source, target, waiting.spin_s, self._on_long_wait, segments
-            )
+            if flags := method(stamp, self.flags, *arguments, waiting.spin_s, self._on_long_wait):
+                self._agree(flags)
         finally:
             waiting.unbind()
         self._blocked_s += perf_counter() - started
 
+    def _agree(self, flags: int) -> None:
+        self.agreed_flags |= flags
+        self.flags &= ~flags
+
     def _on_long_wait(self) -> None:
         self.meanwhile()
         self._waiting.bind_to_own_core()
-
-    def _reduce(
-        self,
-        stamp: bytes,
-        flags: int,
-        combiner: Combiner,
-        source: Array,
-        target: Array,
-        spin_s: float,
-        meanwhile: Callable[[], None] | None,
-        segments: list[_Segment] | None = None,
-    ) -> None:
-        if self.size == 1:
-            target[:] = source
-        else:
-            for part, instructions, links in segments or self._segments(source.itemsize, len(source)):
-                buffers = source[part], target[part], self._scratch, self._shared
-                flags = _loop.run(instructions, links, stamp, flags, combiner, buffers, spin_s, meanwhile)
-        self.agreed_flags = flags
 
     def _deliver(self, result: Array, op: str, out: Array | None) -> Array:
         if op == "mean":
@@ -237,7 +184,7 @@ class CollectiveGroup:
             cells[index, 0] = len(offer)
             if len(offer) <= room:
                 rooms[index].data[: len(offer)] = offer
-        self._reduce_now(call.pack(), _ADD_WORDS, vector := cells.ravel(), vector)
+        self._reduce_now(call.pack(), ADD_WORDS, vector := cells.ravel(), vector)
         lengths = cells[:, 0].tolist()
         if max(lengths) <= room:
             return [each.data[:length] for each, length in zip(rooms, lengths, strict=True)]
@@ -249,15 +196,11 @@ class CollectiveGroup:
 
     def _gather_large(self, call: Call, offer: bytes | None, lengths: list[int]) -> list[memoryview]:
         starts = list(accumulate(lengths, initial=0))
-        # Pairs can pass on just the bytes that they have, which is half the work of a sum.
-        is_sum = self._routes.choose(starts[-1]) != PAIRS
-        words = (np.zeros if is_sum else np.empty)(-(-starts[-1] // _WORD.itemsize), _WORD)
+        words = np.zeros(-(-starts[-1] // _WORD.itemsize), _WORD)
         offers = [words.view(np.uint8).data[start:end] for start, end in pairwise(starts)]
         if offer:
             offers[self.rank][:] = offer
-        schedule = None if is_sum else self._routes.pairs.gather(self.rank, starts)
-        segments = [_Segment(slice(None), *self._load(schedule))] if schedule else None
-        self._reduce_now(call.pack(starts[-1]), _ADD_WORDS, words, words, segments)
+        self._call_now(self.exchange.gather, call.pack(starts[-1]), starts, words)
         return offers
 
 

@@ -9,7 +9,6 @@ from collections.abc import Iterator
 from typing import NoReturn
 
 from drumline.errors import Error
-from drumline.rpc.sockets import least_round_trip_s
 from drumline.rpc.tls import TlsSocket
 from drumline.training.collectives.stamp import mismatch
 
@@ -72,9 +71,6 @@ class Link:
         (poller := select.poll()).register(self.fd, select.POLLIN)
         while not poller.poll(HEALTH_CHECK_MS):
             self.check_health()
-
-    def round_trip_s(self) -> float:
-        return least_round_trip_s(self.sock)
 
     def check_health(self) -> None:
         if self.inside_node:

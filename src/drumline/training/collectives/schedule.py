@@ -62,9 +62,8 @@ class Schedule:
     def receive(self, peer: int, *payload: ByteSpan) -> None:
         self._add_frame(_Code.RECEIVE, peer, payload)
 
-    def wait(self, is_long: bool = False) -> None:
-        """A long wait is one for the network, in which the member can do other work once it has sent."""
-        self._add(_Code.WAIT, is_long)
+    def wait(self) -> None:
+        self._add(_Code.WAIT, 0)
 
     def combine(self, lower: ByteSpan, upper: ByteSpan, out: ByteSpan) -> None:
         """The lower ranks' value goes first everywhere, which settles NaN payloads and signed zeros."""

@@ -46,7 +46,12 @@ class Call(NamedTuple):
         return CALL.pack(*codes, self.root, length, hash(self.shape), *shown)
 
 
-def _describe(stamp: bytes) -> str:
+def is_checked(stamp: bytes) -> bool:
+    """Whether two copies of a rank must contribute the same. A snapshot's pieces may hold timings."""
+    return OPERATIONS[stamp[POSITION.size]] != "snapshot"
+
+
+def describe(stamp: bytes) -> str:
     _, epoch, batch, sequence = POSITION.unpack_from(stamp)
     code, dtype, dimensions, root, length, _, *shown = CALL.unpack_from(stamp, POSITION.size)
     operation = OPERATIONS[code]
@@ -72,7 +77,7 @@ def mismatch(rank: int, mine: bytes, peer: int, theirs: bytes) -> Error:
     if other != generation:
         return FencedError(f"rank {peer} sent a frame of generation {other} to generation {generation}")
     sides = sorted([(rank, mine), (peer, theirs)])
-    story = ", but ".join(f"rank {who} {_describe(stamp)}" for who, stamp in sides)
+    story = ", but ".join(f"rank {who} {describe(stamp)}" for who, stamp in sides)
     return GangFailedError(
         f"the ranks made unmatched collective calls: {story}. All must make the same calls."
     )

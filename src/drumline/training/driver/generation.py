@@ -13,16 +13,20 @@ from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection
 from drumline.runtime.api import ActorHandle, exit_of, kill, remote
 from drumline.runtime.failures import in_one_line
+from drumline.runtime.tasks.remote import ActorClass
 from drumline.training import messages
 from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.checkpoints.saver import Saver
 from drumline.training.collectives.group import Peer
+from drumline.training.collectives.relay.layout import spans_machines
 from drumline.training.driver import generation_state as state
+from drumline.training.driver.relays import Relays
 from drumline.training.driver.run_state import RunState
 from drumline.training.driver.stalls import TICK_S
 from drumline.training.failures import GenerationLostError
 from drumline.training.messages import Launch, MemberProgress, Sender, SnapshotTaken, StepSummary
 from drumline.training.move_messages import AwaitOrder, Paused, Probed
+from drumline.training.relay_messages import FromRelay
 
 OUTPUT_WAIT_S = 1.0
 
@@ -51,6 +55,8 @@ class Generation:
         self._roll_called = asyncio.Event()
         self._members: list[ActorHandle] = []
         self._tasks = BackgroundTasks(lambda error: self._handle(state.DriverFailed(error)))
+        self._key = os.urandom(32)
+        self._relays = Relays(session, self._run, self.number, self._tasks, self._handle)
         self._wait_shown = contextlib.ExitStack()
         self._recorder, self._check = owner.recorder, owner.check
         self._trial_metrics: list[tuple[int, Mapping[str, bytes]]] = []
@@ -62,12 +68,10 @@ class Generation:
         unsubscribe = self._session.routes.subscribe(topic, _NOTICES, self._on_message)
         output_wait_s = OUTPUT_WAIT_S
         try:
-            key, member_class = os.urandom(32), self._owner.spec.member_class
-            preload = (member_class.__module__, *self._spec.libraries)
-            member = remote(member_class).options(inline=True, preload=preload, threads=self._spec.threads)
+            member = self._remote(self._owner.spec.member_class)
             for rank, lease in enumerate(self._leases):
                 placed = member.options(lease=lease, label=f"rank {rank}")
-                self._members.append(placed.remote(key))
+                self._members.append(placed.remote(self._key))
                 self._tasks.spawn(self._follow_member(rank))
             self._tasks.spawn(self._tick())
             return await self._outcome
@@ -99,7 +103,7 @@ class Generation:
         for instruction in self._state.handle(event):
             match instruction:
                 case state.LaunchMembers(peers):
-                    self._launch(peers)
+                    self._tasks.spawn(self._launch(peers))
                 case state.CallRoll():
                     self._roll_called.set()
                 case state.SetTimer(after_s, later):
@@ -125,16 +129,26 @@ class Generation:
             self._handle(state.MemberStarted(rank, peer))
         self._handle(state.MemberExited(rank, await exit_of(member)))
 
-    def _launch(self, peers: list[Peer]) -> None:
+    def _remote(self, actor: type) -> ActorClass:
+        """Relays are forked from the members' warm parent, so a node needs no second one."""
+        preload = (self._owner.spec.member_class.__module__, *self._spec.libraries)
+        return remote(actor).options(inline=True, preload=preload, threads=self._spec.threads)
+
+    async def _launch(self, peers: list[Peer]) -> None:
+        relays: dict[int, str] | None = {}
+        if spans_machines(peers):
+            relays = await self._relays.start(self._remote(self._owner.spec.relay_class), self._key, peers)
+        if relays is None:
+            return
         for rank in range(len(self._members)):
-            self._tasks.spawn(self._run_member(rank, peers))
+            self._tasks.spawn(self._run_member(rank, peers, relays.get(rank)))
         self._tasks.spawn(self._save())
 
-    async def _run_member(self, rank: int, peers: list[Peer]) -> None:
+    async def _run_member(self, rank: int, peers: list[Peer], relay: str | None) -> None:
         sender = Sender(self._run, self.number, rank)
         resumption = self._start.resumption(rank, len(peers)) if self._start else None
         driver, group = self._session.address, self._snapshot_group
-        launch = Launch(sender, self._spec, driver, peers, group, resumption, self._trial_steps)
+        launch = Launch(sender, self._spec, driver, peers, group, resumption, self._trial_steps, relay)
         with contextlib.suppress(ActorDiedError):  # `_follow_member` reports why.
             self._handle(await self._members[rank].run.remote(launch))
 
@@ -152,6 +166,7 @@ class Generation:
         self._tasks.cancel()
         for member in self._members:
             kill(member)
+        self._relays.stop()
         self._saver.close()
         self._show_stall(None)
         if not self._is_on_trial:
@@ -166,6 +181,8 @@ class Generation:
         match message:
             case messages.AwaitRollCall():
                 return self._tasks.spawn(self._await_roll_call())
+            case FromRelay():
+                self._relays.on_report(message)
             case SnapshotTaken():
                 return self._on_snapshot(message)
             case AwaitOrder() | Probed() | Paused():

@@ -25,6 +25,7 @@ class TrainSpec:
     """The checked arguments of `train`."""
 
     member_class: type  # The actor that runs `member.function`.
+    relay_class: type
     member: MemberSpec
     code: str | None  # The function's digest, by which a resume knows whether the steps must repeat.
     plans: dict[str, Plan]

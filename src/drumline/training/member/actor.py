@@ -42,7 +42,9 @@ class Member:
         except ConnectionLostError as error:
             return MemberCutOff(launch.sender, str(error))
         try:
-            group = CollectiveGroup(self._listener, rank, launch.peers, launch.sender.generation)
+            group = CollectiveGroup(
+                self._listener, rank, launch.peers, launch.sender.generation, launch.relay
+            )
             link.notify(MemberHeartbeat(launch.sender, "drumline", "", True))  # It has connected.
             tracker = self._load_state(launch, link)
             snapshots = Snapshots(launch, link, group, self._worker.store, tracker)

@@ -33,7 +33,8 @@ from drumline.training.messages import Launch, NoEpochsLeft
 T = TypeVar("T")
 Batch = dict[str, np.ndarray]
 
-SNAPSHOT_FLAG, ORDER_FLAG, KEEP_START_FLAG = 1, 2, 4
+SNAPSHOT_FLAG, ORDER_FLAG = 1, 2
+SWITCH_START_FLAG = 4  # Begin or cease to keep each epoch's first state.
 SHARE_BATCH_ROWS = 2**16
 
 
@@ -407,11 +408,13 @@ class StepController:
             self._check_restored()
             self._epoch = self.batch_rows = None
             self._snapshots.drop_start()
-            if self._snapshots.wants_start(self.step, self.step - first_step, monotonic() - began_at):
-                self._group.flags |= KEEP_START_FLAG
+            wants_start = self._snapshots.wants_start(
+                self.step, self.step - first_step, monotonic() - began_at
+            )
+            if not self._group.rank and "data" in self.loaders and wants_start != keeps_start:
+                self._group.flags |= SWITCH_START_FLAG
             self.collective(self._group.mark, "epoch end")
-            self._group.flags &= ~KEEP_START_FLAG
-            keeps_start = bool(self._group.agreed_flags & KEEP_START_FLAG) and "data" in self.loaders
+            keeps_start ^= self._group.take_flag(SWITCH_START_FLAG)
             index += 1
             self._next_epoch, self._next_batch = index, None
             if self._snapshots.is_put_off:
@@ -433,11 +436,11 @@ class StepController:
                 group.flags |= ORDER_FLAG
         if self._orders.compared_from:
             self.guarded(self._orders.on_step, self.step)
-        if flags := group.agreed_flags:
-            group.flags &= ~flags
-            if flags & ORDER_FLAG:
+        if group.agreed_flags:
+            if group.take_flag(ORDER_FLAG):
+                group.flags &= ~ORDER_FLAG
                 self.guarded(self._orders.carry_out)
-            if flags & SNAPSHOT_FLAG or self._orders.steps_to_compare:
+            if group.take_flag(SNAPSHOT_FLAG) or self._orders.steps_to_compare:
                 self._is_snapshot_owed = True
         if self._is_snapshot_owed or (every_steps and self.step % every_steps == 0):
             self._take_snapshot()

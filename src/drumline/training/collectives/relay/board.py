@@ -1,0 +1,102 @@
+"""The memory that a copy's members share with their relay."""
+
+import mmap
+import os
+import struct
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from drumline import linux
+from drumline.training.collectives import _atomics
+from drumline.training.collectives.relay.frames import STAMP_BYTES, Bytes
+
+SEGMENT_BYTES = 8 * 2**20  # The longest vector for one call. Only what is used takes memory.
+RESULTS_KEPT = 4  # A member whose work others have done may be this far behind.
+_LINE = 128
+_OFFERED, _DELIVERED, _LINES_AT = 0, _LINE, 2 * _LINE
+_NOTE = struct.Struct(f"<qqBBB?{STAMP_BYTES}s")
+
+
+class Note(NamedTuple):
+    """Describes a member's vector, or a result."""
+
+    call: int
+    size: int
+    op: int
+    dtype: int
+    flags: int
+    is_checked: bool  # Whether a team's copies must contribute the same.
+    stamp: bytes
+
+
+class Board:
+    """A slot is filled only after the last result is out, and that needs all slots to have been read.
+
+    Members are numbered within their team. Any of them may fill another's slot, once in each call.
+    """
+
+    def __init__(self, members: int, memory_fd: int, bell_fd: int) -> None:
+        self.members, self.fds = members, (memory_fd, bell_fd)
+        self.bell = bell_fd  # Readable once all slots are full.
+        self._notes_at = _LINES_AT + members * _LINE
+        self._memory = mmap.mmap(memory_fd, _size_for(members))
+        vectors = np.frombuffer(self._memory, np.uint8, offset=_vectors_at(members)).reshape(
+            -1, SEGMENT_BYTES
+        )
+        self.slots: list[Bytes] = list(vectors[:members])
+        self.results: list[Bytes] = list(vectors[members:])
+        self._taken = memoryview(self._memory)[_LINES_AT : self._notes_at].cast("q")[:: _LINE // 8]
+
+    @classmethod
+    def create(cls, members: int) -> Self:
+        """It has no name, so no other process can open it, and it ends with its users."""
+        os.ftruncate(memory := linux.memfd_create("drumline-sums"), _size_for(members))
+        return cls(members, memory, os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC))
+
+    def close(self) -> None:
+        for fd in self.fds:
+            os.close(fd)
+
+    # A member's side.
+
+    def begin_at(self, member: int, call: int) -> None:
+        _atomics.store(self._memory, _LINES_AT + member * _LINE, call)
+
+    def offer(self, member: int, note: Note) -> None:
+        """The slot has been filled."""
+        _NOTE.pack_into(self._memory, self._notes_at + member * _LINE, *note)
+        if _atomics.add(self._memory, _OFFERED, 1) % self.members == 0:
+            os.eventfd_write(self.bell, 1)
+
+    def await_result(self, call: int, spin_s: float) -> tuple[Note, Bytes]:
+        """Call `begin_at` with the next call once it has been copied."""
+        _atomics.wait_until(self._memory, _DELIVERED, call + 1, spin_s)
+        note = self._note(self.members + call % RESULTS_KEPT)
+        return note, self.results[call % RESULTS_KEPT][: note.size]
+
+    # The relay's side.
+
+    def take_offers(self) -> list[Note]:
+        os.eventfd_read(self.bell)
+        return [self._note(member) for member in range(self.members)]
+
+    def has_room_for(self, call: int) -> bool:
+        return min(self._taken) > call - RESULTS_KEPT
+
+    def deliver(self, note: Note, slices: list[Bytes]) -> None:
+        place = note.call % RESULTS_KEPT
+        np.concatenate(slices, out=self.results[place][: note.size])
+        _NOTE.pack_into(self._memory, self._notes_at + (self.members + place) * _LINE, *note)
+        _atomics.store(self._memory, _DELIVERED, note.call + 1, True)
+
+    def _note(self, line: int) -> Note:
+        return Note(*_NOTE.unpack_from(self._memory, self._notes_at + line * _LINE))
+
+
+def _vectors_at(members: int) -> int:
+    return _LINES_AT + (2 * members + RESULTS_KEPT) * _LINE
+
+
+def _size_for(members: int) -> int:
+    return _vectors_at(members) + (members + RESULTS_KEPT) * SEGMENT_BYTES

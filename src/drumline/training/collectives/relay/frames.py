@@ -1,0 +1,47 @@
+"""What relays send to each other."""
+
+import struct
+from collections.abc import Callable
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from drumline.training.collectives.stamp import CALL, POSITION
+
+Bytes = NDArray[np.uint8]
+STAMP_BYTES = POSITION.size + CALL.size
+NO_BYTES: Bytes = np.empty(0, np.uint8)
+
+
+class Kind(IntEnum):
+    PART = 0  # A team's partial sums of one slice, to a hub.
+    SUM = 1  # A hub's answer.
+    PROPOSE = 2  # This and the rest pass between a team's copies. See `flags.py`.
+    ACCEPT = 3
+    CONFIRM = 4
+    CANCEL = 5
+
+
+class Header(NamedTuple):
+    """A digest of 0 stands for none."""
+
+    kind: int
+    call: int  # Counts a generation's exchanges through relays.
+    flags: int
+    op: int = 0
+    dtype: int = 0
+    post: int = 0
+    slices: int = 0
+    groups: int = 0
+    length: int = 0
+    # Of a part's payload. In an answer, of the part that counted for the receiver's team.
+    part_digest: int = 0
+    # Of an answer's payload and flags. In a part, of the whole result of the call before.
+    sum_digest: int = 0
+    stamp: bytes = b""
+
+
+HEADER = struct.Struct(f"<BqBBBHHHqQQ{STAMP_BYTES}s")
+Send = Callable[[int, Header, Bytes], None]  # To a relay, by its id. The payload must not change afterwards.

@@ -1,0 +1,47 @@
+"""What a relay tells the driver."""
+
+from msgspec import Struct
+
+
+class Arrivals(Struct, array_like=True):
+    """One copy's parts, as a hub saw them."""
+
+    count: int = 0
+    turn_s: float = 0  # Summed: from the hub's last answer to the arrival.
+    held_s: float = 0  # Summed: how long the hub waited for this copy alone.
+
+
+class RelayProgress(Struct, frozen=True, tag=True):
+    """Sent a few times a second. The times are since the last one."""
+
+    version: int  # Of the newest layout whose links are all up, or -1.
+    received: int  # One more than the newest call whose result is here.
+    delivered: int  # Likewise, of those that the members have been given.
+    backlog_bytes: int
+    calls: int
+    own_s: float  # Summed over those calls: from one result until the last member's next vector.
+    arrivals: dict[int, Arrivals]  # By relay, if this one holds post 0.
+
+
+class LinkLost(Struct, frozen=True, tag=True):
+    relay: int
+    silent: bool
+
+
+class CallsUnmatched(Struct, frozen=True, tag=True):
+    message: str
+
+
+class CopyDiffers(Struct, frozen=True, tag=True):
+    """This copy contributed something else than the one that counted. Its members never get that result."""
+
+    where: str
+
+
+class ResultsDiffer(Struct, frozen=True, tag=True):
+    """Two hubs of one post gave different answers, so the teams have gone apart. The call is not answered."""
+
+    where: str
+
+
+Report = RelayProgress | LinkLost | CallsUnmatched | CopyDiffers | ResultsDiffer

@@ -1,0 +1,36 @@
+"""The additions of `sum_tree`, shared between a team's relay and the hubs. Pure."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from drumline.protocol.sum_tree import Tree, ranks_in, sum_tree
+
+
+class Join(NamedTuple):
+    """What a subtree's sum is added to. A subtree is named by its first and last rank."""
+
+    sibling: tuple[int, int]
+    parent: tuple[int, int]
+    is_lower: bool
+
+
+class Trees:
+    """A team whose ranks are not one subtree sends a partial sum for each of its subtrees."""
+
+    def __init__(self, teams: Sequence[Sequence[int]]) -> None:
+        self._team_of = {rank: team for team, ranks in enumerate(teams) for rank in ranks}
+        self.subtrees: list[list[Tree]] = [[] for _ in teams]
+        self.names: list[list[tuple[int, int]]] = [[] for _ in teams]
+        self.joins: dict[tuple[int, int], Join] = {}
+        self._cut(sum_tree(len(self._team_of)))
+
+    def _cut(self, tree: Tree) -> tuple[int, int]:
+        ranks = ranks_in(tree)
+        name, teams = (ranks[0], ranks[-1]), {self._team_of[rank] for rank in ranks}
+        if isinstance(tree, int) or len(teams) == 1:
+            self.subtrees[team := teams.pop()].append(tree)
+            self.names[team].append(name)
+        else:
+            lower, upper = map(self._cut, tree)
+            self.joins |= {lower: Join(upper, name, True), upper: Join(lower, name, False)}
+        return name

@@ -1,0 +1,222 @@
+"""A relay's links. Nothing here blocks, so a slow or paused peer holds up no other."""
+
+import os
+import select
+import socket
+from collections import deque
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+
+import numpy as np
+
+from drumline.rpc.frames import ConnectionLostError
+from drumline.rpc.sockets import drop_written, new_socket
+from drumline.training.collectives.connect import DIALS_AT_ONCE, Listener, dial_peer
+from drumline.training.collectives.link import Link, PeerLostError, lost
+from drumline.training.collectives.relay.frames import HEADER, NO_BYTES, Bytes, Header
+from drumline.training.collectives.relay.reports import LinkLost, Report
+
+MOST_UNSENT_BYTES = 512 * 2**20
+
+
+class Poller:
+    """Calls back when a descriptor is ready. An asyncio loop would add a turn to every frame."""
+
+    def __init__(self) -> None:
+        self.epoll = select.epoll()
+        self._callbacks: dict[int, Callable[[], None]] = {}
+
+    def add(self, fd: int, callback: Callable[[], None]) -> None:
+        self._callbacks[fd] = callback
+        self.epoll.register(fd, select.EPOLLIN)
+
+    def remove(self, fd: int) -> None:
+        del self._callbacks[fd]
+        self.epoll.unregister(fd)
+
+    def run_once(self, timeout_s: float) -> None:
+        for fd, _ in self.epoll.poll(timeout_s):
+            if callback := self._callbacks.get(fd):
+                callback()
+
+
+class _Wire:
+    """Frames to and from one relay. They queue until the link is up."""
+
+    def __init__(self) -> None:
+        self.link: Link | None = None
+        self.is_dialled = self.is_lost = self.awaits_room = False
+        self.unsent: deque[deque[bytes | memoryview]] = deque()
+        self.unsent_bytes = 0
+        self._header_bytes = bytearray(HEADER.size)
+        self._header: Header | None = None
+        self._payload, self._unread = NO_BYTES, memoryview(self._header_bytes)
+
+    def flush(self, sock: socket.socket) -> None:
+        """One frame in each write, so that no TLS record spans two, and polling sees each."""
+        while self.unsent:
+            self.unsent_bytes -= (count := sock.sendmsg(frame := self.unsent[0]))
+            drop_written(frame, count)
+            if not frame:
+                self.unsent.popleft()
+
+    def read(self, sock: socket.socket) -> tuple[Header, Bytes]:
+        while True:
+            while self._unread:
+                if not (count := sock.recv_into(self._unread)):
+                    raise ConnectionResetError
+                self._unread = self._unread[count:]
+            if header := self._header:
+                self._header, self._unread = None, memoryview(self._header_bytes)
+                return header, self._payload
+            self._header = header = Header(*HEADER.unpack(self._header_bytes))
+            self._payload = np.empty(header.length, np.uint8)
+            self._unread = self._payload.data
+
+
+class Wires:
+    """Of two relays, the newer dials. A relay that a layout has dropped is never heard again."""
+
+    def __init__(
+        self,
+        id: int,
+        listener: Listener,
+        generation: int,
+        poller: Poller,
+        on_frame: Callable[[int, Header, Bytes], None],
+        on_member: Callable[[socket.socket], None],
+        tell: Callable[[Report], None],
+    ) -> None:
+        self._id, self._listener, self._generation, self._poller = id, listener, generation, poller
+        self._on_frame, self._on_member, self._tell = on_frame, on_member, tell
+        self._wires: dict[int, _Wire] = {}
+        self._known: set[int] = set()
+        self._partners: set[int] = set()
+        self._newest = id
+        self._dialler = ThreadPoolExecutor(DIALS_AT_ONCE)
+        self._dialled: deque[tuple[Link, Future[None]]] = deque()
+        self._dial_bell = os.eventfd(0, os.EFD_CLOEXEC)
+        poller.add(self._dial_bell, self._on_dialled)
+        poller.add(listener.gate.fileno(), self._admit)
+
+    @property
+    def are_up(self) -> bool:
+        return all(self._wires[id].link for id in self._partners)
+
+    def use(self, addresses: Mapping[int, str], partners: set[int]) -> None:
+        self._known, self._partners, self._newest = set(addresses), partners, max(self._newest, *addresses)
+        for id in [id for id in self._wires if self._is_dropped(id)]:
+            self._close(self._wires.pop(id))
+        for id in sorted(partners):
+            wire = self._wires.setdefault(id, _Wire())
+            if id < self._id and not wire.is_dialled:
+                wire.is_dialled, link = True, Link(new_socket(), self._id, id)
+                dial = self._dialler.submit(dial_peer, link, addresses[id], self._listener, self._generation)
+                dial.add_done_callback(partial(self._ring, link))
+
+    def send(self, relay: int, header: Header, payload: Bytes) -> None:
+        if (wire := self._wires.get(relay)) is None or wire.is_lost:
+            return
+        wire.unsent.append(deque((HEADER.pack(*header), payload.data)))
+        wire.unsent_bytes += HEADER.size + header.length
+        if wire.link and not wire.awaits_room:
+            self._flush(wire, wire.link)
+        elif wire.unsent_bytes > MOST_UNSENT_BYTES:
+            self._lose(wire, lost(self._id, relay, TimeoutError()))
+
+    def check_health(self) -> None:
+        for wire in self._wires.values():
+            try:
+                if wire.link:
+                    wire.link.check_health()
+            except PeerLostError as error:
+                self._lose(wire, error)
+
+    def close(self) -> None:
+        self._dialler.shutdown(wait=False, cancel_futures=True)
+        self._listener.gate.close()
+        for wire in self._wires.values():
+            self._close(wire)
+
+    def _is_dropped(self, id: int) -> bool:
+        return id <= self._newest and id not in self._known
+
+    def _ring(self, link: Link, dial: Future[None]) -> None:
+        self._dialled.append((link, dial))
+        os.eventfd_write(self._dial_bell, 1)
+
+    def _on_dialled(self) -> None:
+        os.eventfd_read(self._dial_bell)
+        while self._dialled:
+            link, dial = self._dialled.popleft()
+            if not (error := dial.exception()):
+                self._adopt(link)
+                continue
+            link.close()
+            if wire := self._wires.get(link.peer):
+                self._lose(wire, error if isinstance(error, PeerLostError) else _reset(link))
+
+    def _admit(self) -> None:
+        for sock in self._listener.gate.admit():
+            self._poller.add(sock.fileno(), partial(self._greet, sock))
+
+    def _greet(self, sock: socket.socket) -> None:
+        self._poller.remove(sock.fileno())
+        if (id := self._listener.read_hello(sock, self._generation)) is None:
+            sock.close()
+        elif sock.family == socket.AF_UNIX:
+            self._on_member(sock)
+        else:
+            self._adopt(Link(sock, self._id, id))
+
+    def _adopt(self, link: Link) -> None:
+        wire = None if self._is_dropped(link.peer) else self._wires.setdefault(link.peer, _Wire())
+        if wire is None or wire.link or wire.is_lost:
+            link.close()
+            return
+        wire.link = link
+        self._poller.add(link.fd, partial(self._on_ready, wire, link))
+        self._flush(wire, link)
+
+    def _on_ready(self, wire: _Wire, link: Link) -> None:
+        if wire.awaits_room:
+            self._flush(wire, link)
+        try:
+            header, payload = wire.read(link.sock)
+        except BlockingIOError:
+            return
+        except (OSError, ConnectionLostError) as error:
+            self._lose(
+                wire, lost(link.rank, link.peer, error) if isinstance(error, OSError) else _reset(link)
+            )
+            return
+        self._on_frame(link.peer, header, payload)
+
+    def _flush(self, wire: _Wire, link: Link) -> None:
+        try:
+            wire.flush(link.sock)
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            self._lose(wire, lost(link.rank, link.peer, error))
+            return
+        if wire.awaits_room != bool(wire.unsent):
+            wire.awaits_room = bool(wire.unsent)
+            self._poller.epoll.modify(link.fd, select.EPOLLIN | (select.EPOLLOUT if wire.unsent else 0))
+
+    def _lose(self, wire: _Wire, error: PeerLostError) -> None:
+        if not wire.is_lost:
+            self._close(wire)
+            self._tell(LinkLost(error.peer, error.silent))
+
+    def _close(self, wire: _Wire) -> None:
+        if wire.link:
+            self._poller.remove(wire.link.fd)
+            wire.link.close()
+        wire.link, wire.is_lost, wire.awaits_room = None, True, False
+        wire.unsent.clear()
+
+
+def _reset(link: Link) -> PeerLostError:
+    return lost(link.rank, link.peer, ConnectionResetError())

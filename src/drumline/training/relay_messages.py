@@ -1,0 +1,27 @@
+"""What passes between the driver and a generation's relays."""
+
+from msgspec import Struct
+
+from drumline.rpc.frames import Request
+from drumline.training.collectives.relay.layout import Layout
+from drumline.training.collectives.relay.reports import Report
+from drumline.training.messages import FromMember, Sender
+
+
+class RelayLaunch(Struct, frozen=True):
+    sender: Sender  # Its rank is the first of the relay's team.
+    relay: int
+    driver: str
+    layout: Layout
+
+
+class FromRelay(FromMember[None], id=1301):
+    relay: int
+    report: Report
+
+
+class RelayOrder(Request[None], id=1302):
+    """Sent on the connection that the relay's reports come by."""
+
+    layout: Layout
+    own_flags: int = 0  # For the relay's own members, with their next result.
