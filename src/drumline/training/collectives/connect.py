@@ -1,8 +1,6 @@
 """Connects a member to its partners, afresh in each generation."""
 
 import hmac
-import mmap
-import os
 import socket
 import struct
 from collections.abc import Mapping, Sequence
@@ -94,23 +92,16 @@ def connect(
     return links
 
 
-def share_memory(
-    links: Mapping[int, Link], rank: int, members: Sequence[int], size: int
-) -> mmap.mmap | bytearray:
-    """Map one block in a node's members. It has no name, so no other can open it, and it ends with them."""
+def share_memory(links: Mapping[int, Link], rank: int, members: Sequence[int], name: str) -> int:
+    """Empty memory for a node's members. No other process can open it, and it ends with them."""
     leader, *followers = members
-    if not followers:
-        return bytearray()
-    fd = linux.memfd_create("drumline-sums") if rank == leader else receive_descriptors(links[leader], 1)[0]
-    try:
-        if rank == leader:
-            os.ftruncate(fd, size)
-            for follower in followers:
-                with links[follower].blaming_peer():
-                    socket.send_fds(links[follower].sock, [b"."], [fd])
-        return mmap.mmap(fd, size)
-    finally:
-        os.close(fd)
+    if rank != leader:
+        return receive_descriptors(links[leader], 1)[0]
+    fd = linux.memfd_create(name)
+    for follower in followers:
+        with links[follower].blaming_peer():
+            socket.send_fds(links[follower].sock, [b"."], [fd])
+    return fd
 
 
 def receive_descriptors(link: Link, count: int) -> list[int]:

@@ -1,5 +1,7 @@
 """Sums on one host, over links between the members themselves."""
 
+import mmap
+import os
 from collections.abc import Callable, Sequence
 from functools import lru_cache
 from typing import NamedTuple
@@ -32,7 +34,10 @@ class DirectExchange:
         in_team = team[1:] if rank == team[0] else team[:1]
         linked = sorted({*partners(rank, len(peers)).all, *in_team})
         self._links = connect(listener, rank, peers, linked, generation)
-        self._shared = share_memory(self._links, rank, team, (len(team) + 1) * SEGMENT_BYTES)
+        self.pieces_fd = share_memory(self._links, rank, team, "drumline-pieces")
+        with open(share_memory(self._links, rank, team, "drumline-sums"), "r+b") as memory:
+            memory.truncate(size := (len(team) + 1) * SEGMENT_BYTES)
+            self._shared = mmap.mmap(memory.fileno(), size)
         self._scratch = np.empty(0, np.uint8)
         self._segments = lru_cache(256)(self._plan_segments)
 
@@ -73,6 +78,7 @@ class DirectExchange:
     def close(self) -> None:
         for link in self._links.values():
             link.close()
+        os.close(self.pieces_fd)
 
     def _adds_in_memory(self, size: int) -> bool:
         return self._has_one_node and size >= one_node.LEAST_BYTES

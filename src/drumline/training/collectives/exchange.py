@@ -19,6 +19,8 @@ class Exchange(Protocol):
     A wait polls for `spin_s` before it sleeps. Before a wait for the network, it calls `meanwhile`.
     """
 
+    pieces_fd: int  # Empty memory that the members of this node share, for `PieceTable`.
+
     def reduce(
         self,
         stamp: bytes,

@@ -6,7 +6,7 @@ from concurrent.futures import Future
 from functools import lru_cache
 from itertools import accumulate, pairwise
 from time import perf_counter
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 import cloudpickle
 import numpy as np
@@ -26,6 +26,7 @@ __all__ = ["CollectiveGroup", "Listener", "Peer", "PeerLostError"]
 
 # The first round of `all_gather` and `broadcast` has this much room, shared by all that offer an object.
 FIRST_ROUND_BYTES = 4 * 2**10
+T = TypeVar("T")
 _WORD = np.dtype(np.int64)
 _NOTHING = np.empty(0, _WORD)
 
@@ -48,7 +49,7 @@ class CollectiveGroup:
         self.epoch = self.batch = self.calls = 0
         self.flags = self.agreed_flags = 0
         # Runs while a round trip between nodes is under way. It must neither wait nor raise.
-        self.meanwhile: Callable[[], None] = lambda: None
+        self.meanwhile: Callable[[], object] = lambda: None
         self.background = Background()
         self.library_waited_s = 0.0  # On the connections that a library has of its own.
         self._blocked_s = 0.0
@@ -67,6 +68,10 @@ class CollectiveGroup:
     @property
     def waited_s(self) -> float:
         return self._blocked_s + self.background.waited_s + self.library_waited_s
+
+    @property
+    def spin_s(self) -> float:
+        return self._waiting.spin_s
 
     def expect_batches(self, size: int) -> None:
         """About this many bytes of rows will arrive for each step."""
@@ -87,7 +92,7 @@ class CollectiveGroup:
         given = np.asarray(array, order="C")
         call, combiner = self._describe(op, given.dtype, given.shape)
         result = np.empty_like(given) if out is None else _usable_output(given, out)
-        self._reduce_now(call, combiner, given.ravel(), result.ravel())
+        self.reduce(call, combiner, given.ravel(), result.ravel())
         return self._deliver(result, op, out)
 
     def all_reduce_async(
@@ -122,11 +127,26 @@ class CollectiveGroup:
         return list(map(pickle.loads, self._gather(Call(what), cloudpickle.dumps(obj), self.rank, self.size)))
 
     def barrier(self) -> None:
-        self._reduce_now(Call("barrier").pack(), ADD_WORDS, _NOTHING, _NOTHING)
+        self.reduce(Call("barrier").pack(), ADD_WORDS, _NOTHING, _NOTHING)
 
     def mark(self, what: Literal["step", "epoch end", "return"]) -> None:
         """A barrier with a name of its own, so that the error can say where each rank was."""
-        self._reduce_now(Call(what).pack(), ADD_WORDS, _NOTHING, _NOTHING)
+        self.reduce(Call(what).pack(), ADD_WORDS, _NOTHING, _NOTHING)
+
+    def reduce(self, call: bytes, combiner: Combiner, source: Array, target: Array) -> None:
+        self._call_now(self.exchange.reduce, call, combiner, source, target)
+
+    def begin_call(self) -> bytes:
+        """Returns the first part of its stamp."""
+        if self.background.is_busy:
+            self.background.finish()
+        return self._stamp(b"")
+
+    def collect(self, relay: RelayExchange) -> tuple[bytes, Array]:
+        """End a call whose offers were made to the relay itself. Returns the stamp and the result's bytes."""
+        note, result = self._wait_in(relay.collect)
+        self._agree(note.flags)
+        return note.stamp, result
 
     def _describe_reduction(
         self, op: str, dtype: np.dtype[Any], shape: tuple[int, ...]
@@ -144,19 +164,17 @@ class CollectiveGroup:
         self.calls += 1
         return POSITION.pack(self.generation, self.epoch, self.batch, self.calls) + call
 
-    def _reduce_now(self, call: bytes, combiner: Combiner, source: Array, target: Array) -> None:
-        self._call_now(self.exchange.reduce, call, combiner, source, target)
-
     def _call_now(self, method: Callable[..., int], call: bytes, *arguments: Any) -> None:
-        if self.background.is_busy:
-            self.background.finish()
-        started, stamp, waiting = perf_counter(), self._stamp(call), self._waiting
+        if flags := self._wait_in(method, self.begin_call() + call, self.flags, *arguments):
+            self._agree(flags)
+
+    def _wait_in(self, method: Callable[..., T], *arguments: Any) -> T:
+        started, waiting = perf_counter(), self._waiting
         try:
-            if flags := method(stamp, self.flags, *arguments, waiting.spin_s, self._on_long_wait):
-                self._agree(flags)
+            return method(*arguments, waiting.spin_s, self._on_long_wait)
         finally:
             waiting.unbind()
-        self._blocked_s += perf_counter() - started
+            self._blocked_s += perf_counter() - started
 
     def _agree(self, flags: int) -> None:
         self.agreed_flags |= flags
@@ -184,7 +202,7 @@ class CollectiveGroup:
             cells[index, 0] = len(offer)
             if len(offer) <= room:
                 rooms[index].data[: len(offer)] = offer
-        self._reduce_now(call.pack(), ADD_WORDS, vector := cells.ravel(), vector)
+        self.reduce(call.pack(), ADD_WORDS, vector := cells.ravel(), vector)
         lengths = cells[:, 0].tolist()
         if max(lengths) <= room:
             return [each.data[:length] for each, length in zip(rooms, lengths, strict=True)]

@@ -1,6 +1,7 @@
 """What every frame between members carries. `_loop` refuses a frame whose stamp is not the receiver's own."""
 
 import struct
+from functools import lru_cache
 from typing import NamedTuple
 
 from drumline.errors import Error, GangFailedError
@@ -19,6 +20,7 @@ OPERATIONS = (
     "return",
     "snapshot",
     "epochs",
+    "map_reduce",
 )
 MARKS = {
     "step": "finished a step with no collective call",
@@ -29,6 +31,11 @@ MARKS = {
 }
 DTYPES = ("", "float32", "float64", "int64")
 SHOWN_DIMENSIONS = 3
+OTHER_CONSTANTS = (
+    "map_reduce's function names a number or string that differs between ranks, such as the length of a "
+    "rank's own batch. Take that from the rows that the function is given. All ranks must also pass the "
+    "loader's batch, or all a dict of their own"
+)
 
 POSITION = struct.Struct("<Iqqq")  # Generation, epoch, batch, sequence number.
 CALL = struct.Struct(f"<BBBIqq{SHOWN_DIMENSIONS}q")
@@ -38,7 +45,14 @@ class Call(NamedTuple):
     operation: str
     dtype: str = ""
     shape: tuple[int, ...] = ()
-    root: int = 0
+    root: int = 0  # For `map_reduce`, a digest of what the ranks must have in common.
+
+    @staticmethod
+    @lru_cache(64)
+    def unpack(packed: bytes) -> "Call":
+        """Of a shape, it has only the dimensions that are shown."""
+        code, dtype, dimensions, root, _, _, *shown = CALL.unpack(packed)
+        return Call(OPERATIONS[code], DTYPES[dtype], tuple(shown[:dimensions]), root)
 
     def pack(self, length: int = 0) -> bytes:
         shown = (*self.shape, *[0] * SHOWN_DIMENSIONS)[:SHOWN_DIMENSIONS]
@@ -76,6 +90,8 @@ def mismatch(rank: int, mine: bytes, peer: int, theirs: bytes) -> Error:
     generation, other = POSITION.unpack_from(mine)[0], POSITION.unpack_from(theirs)[0]
     if other != generation:
         return FencedError(f"rank {peer} sent a frame of generation {other} to generation {generation}")
+    if describe(mine) == describe(theirs) and "map_reduce" in describe(mine):
+        return GangFailedError(f"ranks {rank} and {peer} {describe(mine)}, but {OTHER_CONSTANTS}")
     sides = sorted([(rank, mine), (peer, theirs)])
     story = ", but ".join(f"rank {who} {describe(stamp)}" for who, stamp in sides)
     return GangFailedError(

@@ -49,7 +49,7 @@ class Batches:
             self.rows = batch.length
             yield batch.arrays
 
-    def prepare(self) -> None:
+    def prepare(self) -> Arrays | None:
         """Make the next batch now, if its rows are here. An error is kept until that batch is due."""
         if self._prepared is None:
             self._may_wait = False
@@ -58,6 +58,7 @@ class Batches:
             except Exception as error:
                 self._prepared = error
             self._may_wait = True
+        return self._prepared.arrays if isinstance(self._prepared, RowBatch) else None
 
     def _make(self, step: int, start_step: int) -> Iterator[RowBatch | None]:
         """Yields None where it would have to wait and may not. Batches before `start_step` are dropped."""
@@ -158,10 +159,9 @@ class Loader:
         self._batches = Batches(reader, rules, self._recipient.rank, size, start_step, self._most_ahead_bytes)
         return self._batches
 
-    def prepare(self) -> None:
+    def prepare(self) -> Arrays | None:
         """Prepare the newest pass's next batch. An abandoned pass shares its reader, so it must not."""
-        if self._batches is not None:
-            self._batches.prepare()
+        return None if self._batches is None else self._batches.prepare()
 
     def close(self) -> None:
         if self._reader is not None:

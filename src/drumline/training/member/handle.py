@@ -8,6 +8,8 @@ import numpy as np
 
 from drumline.runtime.arguments import whole_number
 from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.member.map_reduce.purity import refuse_in_piece
+from drumline.training.member.map_reduce.sharing import Function
 from drumline.training.member.steps import Batch, Epoch, Pending, StepController
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Launch
@@ -24,12 +26,18 @@ class Gang:
     def __init__(
         self, launch: Launch, group: CollectiveGroup, tracker: Tracker, steps: StepController
     ) -> None:
-        self.rank, self.size = launch.sender.rank, len(launch.peers)
+        self.size = len(launch.peers)
         self.generation = launch.sender.generation
         data = launch.spec.tickets.get("data")
         self._weighs_last_batch = data is not None and data.rules.version == 1  # As that run began.
         self._group, self._tracker, self._steps = group, tracker, steps
         self._one_model = steps.one_model
+
+    @property
+    def rank(self) -> int:
+        if self._steps.pieces.is_computing:
+            refuse_in_piece("read gang.rank")
+        return self._group.rank
 
     @property
     def step(self) -> int:
@@ -40,6 +48,8 @@ class Gang:
     @property
     def batch_rows(self) -> int | None:
         """The length of this rank's current batch, or None outside a batch."""
+        if self._steps.pieces.is_computing:
+            refuse_in_piece("read gang.batch_rows")
         return self._steps.batch_rows
 
     def track(self, **objects: object) -> None:
@@ -77,6 +87,16 @@ class Gang:
         self._steps.on_reduced(result)
         return result
 
+    def map_reduce(self, fn: Function, batch: Batch, piece_rows: int = 512) -> np.ndarray:
+        """Return the sum of `fn(rows)` over the pieces of every rank's batch: the same bits on every rank.
+
+        A node's members share its pieces, so a slow core holds the gang up less than with `all_reduce`. `fn`
+        may use only its rows and state that all ranks share, and may change only scratch space.
+        """
+        result = self._steps.map_reduce(fn, batch, whole_number(piece_rows, "piece_rows", 1))
+        self._steps.on_reduced(result)
+        return result
+
     def all_reduce_async(
         self,
         array: np.ndarray,
@@ -107,6 +127,8 @@ class Gang:
     def report(self, **numbers: SupportsFloat) -> None:
         """Record these numbers in the run's history, and show them. Cheap enough for every step."""
         steps, reporter = self._steps, self._steps.reporter
+        if steps.pieces.is_computing:
+            refuse_in_piece("report")
         if steps.shown_step is not None:  # This code has run before, and the history has its numbers.
             return
         is_in_step = steps.batch_rows is not None and not steps.is_validating
@@ -114,6 +136,8 @@ class Gang:
         for name, number in numbers.items():
             # PyTorch warns about float() of a tensor that has a gradient.
             value = float(number.item() if hasattr(number, "item") else number)
+            if value != value:
+                steps.guarded(steps.pieces.purity.check_reported, name, value)
             reporter.metrics[name] += step, value
         if not is_in_step and monotonic() >= reporter.send_at:
             reporter.send(steps.step)

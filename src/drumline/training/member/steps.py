@@ -19,6 +19,8 @@ from drumline.training.loader.batches import Loader
 from drumline.training.loader.resizing import Resizes
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.epoch_values import EpochValues
+from drumline.training.member.map_reduce.purity import Purity, refuse_in_piece
+from drumline.training.member.map_reduce.sharing import Function, MapReduce
 from drumline.training.member.orders import Orders
 from drumline.training.member.reporter import Reporter
 from drumline.training.member.resizing import schedules
@@ -142,6 +144,7 @@ class StepController:
             self.resizer = Resizer(resumption, launch.spec.seed, link, group, tracker, snapshots.tell)
             tracker.resize = self.resizer.restore
         self.batch_rows: int | None = None
+        self._is_in_batch = False  # A training batch, and not one for validation.
         self.is_validating = False
         self.guarded, self.halt_for = link.guarded, link.halt_for
         self.reporter = Reporter(link, group)
@@ -157,6 +160,7 @@ class StepController:
         self._had_finished = bool(resumption and resumption.saved.artifact.final)
         self._summariser = Summariser(link, tracker, snapshots, launch.spec.deterministic)
         self.one_model = snapshots.one_model
+        self.pieces = MapReduce(group, Purity(group, tracker, self.one_model.arithmetic), launch.spec.seed)
         self._summariser.begin_at(start.step)
         if resumption:
             orders.at_checkpoint(start)
@@ -171,9 +175,17 @@ class StepController:
 
     def collective(self, call: Callable[..., T], *arguments: Any) -> T:
         """Make a collective call. Its flags tell all ranks whether a snapshot follows this step."""
+        if self.pieces.is_computing:
+            refuse_in_piece("make a collective call")
         if monotonic() >= self._snapshots.ask_at and self._snapshots.is_due():
             self._group.flags |= SNAPSHOT_FLAG
         return self.guarded(call, *arguments)
+
+    def map_reduce(self, fn: Function, batch: Batch, piece_rows: int) -> np.ndarray:
+        """Where it is called seeds the pieces, so that must be the same when code runs again."""
+        step = -1 if not self._epochs_called else self.step if self.shown_step is None else self.shown_step
+        place = step, self._epoch.index if self._epoch else -1, self._is_in_batch
+        return self.collective(self.pieces, fn, batch, piece_rows, place)
 
     def start_all_reduce(
         self, array: np.ndarray, op: str, out: np.ndarray | None, then: Callable[[np.ndarray], object] | None
@@ -258,8 +270,13 @@ class StepController:
                 self._summariser.before_step()
             self.batch_rows = rows
             self._tracker.gradient_weights.add_batch(rows)
+            self.pieces.on_batch(epoch.index, group.batch, batch)
+            group.meanwhile, self._is_in_batch = self._prepare_batch, True
             yield batch
+            self._is_in_batch = False
             self._check_current(epoch)
+            if self.pieces.purity.is_poisoned:
+                self.guarded(self.pieces.purity.check_step)
             if group.calls == calls:
                 self.collective(group.mark, "step")
             elif group.background.is_busy:
@@ -326,6 +343,10 @@ class StepController:
 
             change = schedules.StepChange(resumption, self._group.size * size, self.reporter.epochs, count)
             change.check(tracker, leaves, marks, values.saved_marks)
+
+    def _prepare_batch(self) -> None:
+        if (batch := self.loaders["data"].prepare()) and self._is_in_batch:
+            self.pieces.on_next_batch(self._group.epoch, self._group.batch + 1, batch)
 
     def _resizes_for(self, epoch: Epoch, size: int) -> Resizes:
         """Only the epoch in which this generation began can have any."""
@@ -407,6 +428,8 @@ class StepController:
                 raise
             self._check_restored()
             self._epoch = self.batch_rows = None
+            self._is_in_batch = False
+            self.pieces.end_batches()
             self._snapshots.drop_start()
             wants_start = self._snapshots.wants_start(
                 self.step, self.step - first_step, monotonic() - began_at

@@ -1,14 +1,17 @@
 """A member's end of its relay."""
 
+import os
 import socket
 from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from drumline.errors import Error
 from drumline.training.collectives.connect import Listener, dial_peer, receive_descriptors
 from drumline.training.collectives.exchange import ADD_WORDS, Array, Combiner
 from drumline.training.collectives.link import Link
 from drumline.training.collectives.relay.board import SEGMENT_BYTES, Board, Note
+from drumline.training.collectives.relay.frames import Bytes
 from drumline.training.collectives.stamp import is_checked, mismatch
 
 
@@ -22,7 +25,8 @@ class RelayExchange:
         link = Link(socket.socket(socket.AF_UNIX), rank, rank)
         try:
             dial_peer(link, address, listener, generation)
-            self._board = Board(len(team), *receive_descriptors(link, 2))
+            memory, bell, self.pieces_fd = receive_descriptors(link, 3)
+            self._board = Board(len(team), memory, bell)
         finally:
             link.close()
         self.begin_at(0)
@@ -45,14 +49,13 @@ class RelayExchange:
         given, out, agreed = source.view(np.uint8), target.view(np.uint8), 0
         for start in range(0, len(given) or 1, SEGMENT_BYTES):
             segment = given[start : start + SEGMENT_BYTES]
-            self._board.slots[self._member][: len(segment)] = segment
-            note = Note(self.call, len(segment), *combiner, flags & ~agreed, is_checked(stamp), stamp)
-            self._board.offer(self._member, note)
+            self.slot_of(self._member, len(segment))[:] = segment
+            self.offer(self._member, stamp, flags & ~agreed, combiner, len(segment))
             if meanwhile:
                 meanwhile()
             note, result = self._board.await_result(self.call, spin_s)
             if note.stamp != stamp:
-                raise mismatch(self._rank, stamp, self._team[self._member - 1], note.stamp)
+                raise self.mismatch(stamp, note.stamp)
             out[start : start + SEGMENT_BYTES] = result
             agreed |= note.flags
             self.begin_at(self.call + 1)
@@ -69,5 +72,24 @@ class RelayExchange:
     ) -> int:
         return self.reduce(stamp, flags, ADD_WORDS, words, words, spin_s, meanwhile)
 
+    def slot_of(self, member: int, size: int) -> Bytes:
+        return self._board.slots[member][:size]
+
+    def offer(self, member: int, stamp: bytes, flags: int, combiner: Combiner, size: int) -> None:
+        """That member's slot has its vector for this call."""
+        self._board.offer(member, Note(self.call, size, *combiner, flags, is_checked(stamp), stamp))
+
+    def collect(self, spin_s: float, meanwhile: Callable[[], None]) -> tuple[Note, Bytes]:
+        """End a call in which any member may have made this one's offer."""
+        meanwhile()
+        note, result = self._board.await_result(self.call, spin_s)
+        result = result.copy()
+        self.begin_at(self.call + 1)
+        return note, result
+
+    def mismatch(self, own: bytes, theirs: bytes) -> Error:
+        return mismatch(self._rank, own, self._team[self._member - 1], theirs)
+
     def close(self) -> None:
         self._board.close()
+        os.close(self.pieces_fd)

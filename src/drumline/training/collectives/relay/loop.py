@@ -80,7 +80,7 @@ class Relay:
     def _on_member(self, sock: socket.socket) -> None:
         with sock, contextlib.suppress(OSError):  # The driver hears of a member's end.
             if self.team:
-                socket.send_fds(sock, [b"."], self.team.board.fds)
+                socket.send_fds(sock, [b"."], [*self.team.board.fds, self.team.pieces_fd])
 
     def _report(self) -> None:
         # By the wall clock, which machines share, so that all pay in one step.

@@ -8,6 +8,7 @@ from time import perf_counter
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from drumline import linux
 from drumline.protocol.sum_tree import additions_in, ranks_in
 from drumline.training.collectives._loop import combine
 from drumline.training.collectives.relay.board import Board, Note
@@ -44,6 +45,7 @@ class TeamEnd:
         assert team is not None
         self._team, self._ranks = team, layout.teams[team]
         self.board, self.agreement = Board.create(len(self._ranks)), FlagAgreement(send)
+        self.pieces_fd = linux.memfd_create("drumline-pieces")  # Only the members map it.
         place = self._ranks.index
         self._additions = [
             (place(ranks_in(tree)[0]), [(place(one), place(other)) for one, other in additions_in(tree)])

@@ -1,0 +1,48 @@
+"""Gradients through `gang.map_reduce`."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import torch
+
+from drumline.training.member.handle import Gang
+from drumline.training.member.steps import Batch
+
+
+def shared_backward(
+    gang: Gang,
+    module: torch.nn.Module,
+    loss: Callable[[Batch], torch.Tensor],
+    batch: Batch,
+    piece_rows: int = 512,
+) -> float:
+    """Set each `.grad` to the gradient of the mean loss over all ranks' rows, and return that loss.
+
+    `loss(rows)` is the mean over some rows, and has the limits of `gang.map_reduce`'s function. A parameter
+    that no piece used gets `None`, and a sparse gradient is made dense.
+    """
+    parameters = [parameter for parameter in module.parameters() if parameter.requires_grad]
+    sizes = [parameter.numel() for parameter in parameters]
+    dtype = np.float64 if any(parameter.dtype == torch.float64 for parameter in parameters) else np.float32
+
+    def sums_of(rows: Batch) -> np.ndarray:
+        """The gradients times the rows, a count for each parameter, the loss times the rows, and the rows."""
+        sums = np.zeros(sum(sizes) + len(sizes) + 2, dtype)
+        if count := len(next(iter(rows.values()))):
+            gradients: Any = torch.autograd.grad(mean := loss(rows), parameters, allow_unused=True)
+            *pieces, rest = torch.from_numpy(sums).split([*sizes, len(sizes) + 2])  # type: ignore[no-untyped-call]
+            for piece, gradient in zip(pieces, gradients, strict=True):
+                if gradient is not None:
+                    torch.mul(gradient.to_dense().reshape(-1).to(piece.dtype), count, out=piece)
+            rest.numpy()[:] = [*(each is not None for each in gradients), mean.item() * count, count]
+        return sums
+
+    sums_of.__wrapped__ = loss  # type: ignore[attr-defined]
+    gang._one_model.share(module, torch.nn.Module.named_parameters)
+    sums = gang.map_reduce(sums_of, batch, piece_rows)
+    sums /= max(sums[-1], 1)
+    *pieces, uses = torch.from_numpy(sums).split([*sizes, len(sizes) + 2])  # type: ignore[no-untyped-call]
+    for parameter, piece, is_used in zip(parameters, pieces, uses.tolist(), strict=False):
+        parameter.grad = piece.view(parameter.shape).to(parameter.dtype) if is_used else None
+    return float(sums[-2])

@@ -1,0 +1,187 @@
+"""The memory in which a node's members share the pieces of their batches. See journal/pieces.md."""
+
+import mmap
+import os
+import pickle
+import struct
+from collections.abc import Iterator, Mapping
+from functools import lru_cache
+from math import prod
+from typing import NamedTuple
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from drumline.errors import GangFailedError
+from drumline.training.collectives import _atomics
+from drumline.training.collectives._loop import combine
+from drumline.training.collectives.exchange import Array, Combiner
+from drumline.training.collectives.relay.board import SEGMENT_BYTES
+from drumline.training.collectives.stamp import CALL, OTHER_CONSTANTS, Call
+
+MOST_PIECES = 16  # Of one batch.
+MOST_BATCH_BYTES, MOST_RESULT_BYTES = 256 * 2**20, SEGMENT_BYTES  # Only what is used takes memory.
+SHELVES = 6  # For each member.
+SLOW = 1.5  # A member whose pieces take this many times the usual may leave the last ones to the others.
+_LINE = 128
+_TAKERS, _PACES_AT = 0, _LINE
+_KEY, _TAKEN, _DONE, _ABOUT = 0, 8, 16, 24  # In a shelf's line.
+_ABOUT_ROWS = struct.Struct("<qQq")  # Their number, the digest of their form, and the owner's flags.
+
+Rows = Mapping[str, Array]
+Form = tuple[
+    tuple[str, np.dtype[np.generic], tuple[int, ...]], ...
+]  # Each column's name, type and row shape.
+
+
+class Shelf(NamedTuple):
+    """Where each member puts its rows for one call. No member is far enough ahead to reuse it too soon."""
+
+    number: int
+    key: int  # Above 0, and another for each use.
+
+
+class Piece(NamedTuple):
+    member: int  # Whose batch it is from.
+    number: int
+    of: int  # The number of pieces in that batch.
+    rows: dict[str, Array]
+
+
+class PieceTable:
+    """Each piece is taken once, by any member of the node. Its result lies in a cell of its own."""
+
+    def __init__(self, fd: int, members: int, member: int) -> None:
+        self._member, self._own_first = member, [(member + turn) % members for turn in range(members)]
+        self._lines_at = _PACES_AT + -(-8 * members // _LINE) * _LINE
+        self._calls_at = self._lines_at + members * SHELVES * _LINE
+        rows_at = self._calls_at + members * MOST_PIECES * _LINE
+        cells_at = rows_at + members * SHELVES * MOST_BATCH_BYTES
+        os.ftruncate(fd, size := cells_at + members * MOST_PIECES * MOST_RESULT_BYTES)
+        self._memory = mmap.mmap(fd, size)
+        everything = np.frombuffer(self._memory, np.uint8)
+        self._shelves = everything[rows_at:cells_at].reshape(members, SHELVES, -1)
+        self._cells = [list(each) for each in everything[cells_at:].reshape(members, MOST_PIECES, -1)]
+        self._paces = memoryview(self._memory)[_PACES_AT : _PACES_AT + 8 * members].cast("d")
+        self._columns = lru_cache(4 * members * SHELVES)(self._lay_out)
+        self._digest_of_form = lru_cache(16)(lambda form: xxh3_64_intdigest(repr(form).encode()))
+
+    def put(self, shelf: Shelf, rows: Rows, count: int, form: Form, flags: int) -> None:
+        columns, rest = self._columns(self._member, shelf.number, count, form)
+        for name, column in columns.items():
+            column[...] = rows[name]
+        if len(columns) < len(form):
+            objects = pickle.dumps({name: rows[name] for name in rows if name not in columns}, 5)
+            _check_size(MOST_BATCH_BYTES - len(rest) + len(objects))
+            rest.data[: len(objects)] = objects
+        line = self._line(self._member, shelf)
+        struct.pack_into("<qq", self._memory, line + _TAKEN, 0, 0)
+        _ABOUT_ROWS.pack_into(self._memory, line + _ABOUT, count, self._digest_of_form(form), flags)
+        _atomics.store(self._memory, line + _KEY, shelf.key)
+
+    def take(self, shelf: Shelf, form: Form, piece_rows: int) -> Iterator[Piece]:
+        """Yield pieces until none is left on the shelves that are full, beginning with this member's own."""
+        pace_s, usual_s = self._paces[self._member], sorted(self._paces)[(len(self._paces) - 1) // 2]
+        if pace_s > SLOW * usual_s > 0:
+            self._paces[self._member] *= 0.98  # So that one which is left nothing is timed again.
+            pieces = self._pieces(shelf, form, piece_rows)
+            while not self._others_end_sooner(shelf, piece_rows, pace_s / usual_s) and (
+                piece := next(pieces, None)
+            ):
+                yield piece
+            return
+        _atomics.add(self._memory, _TAKERS, 1)
+        yield from self._pieces(shelf, form, piece_rows)
+        _atomics.add(self._memory, _TAKERS, -1)
+        # A slow member may have filled its shelf since, and have counted on this one.
+        yield from self._pieces(shelf, form, piece_rows)
+
+    def finish(self, shelf: Shelf, piece: Piece, call: bytes, result: Array, seconds: float) -> bool:
+        """Returns True if this was the last of its batch. `call` describes the result."""
+        self._cells[piece.member][piece.number][: result.nbytes] = result.reshape(-1).view(np.uint8)
+        at = self._call_at(piece.member, piece.number)
+        self._memory[at : at + CALL.size] = call
+        # A single long piece says little: the core may be sound again.
+        pace_s = self._paces[self._member] or seconds
+        self._paces[self._member] = 0.75 * pace_s + 0.25 * min(seconds, 2 * pace_s)
+        return _atomics.add(self._memory, self._line(piece.member, shelf) + _DONE, 1) == piece.of
+
+    def wake(self, shelf: Shelf, piece: Piece) -> None:
+        _atomics.store(self._memory, self._line(piece.member, shelf) + _DONE, piece.of, True)
+
+    def await_own(self, shelf: Shelf, count: int, spin_s: float) -> None:
+        _atomics.wait_until(self._memory, self._line(self._member, shelf) + _DONE, count, spin_s)
+
+    def call_of(self, member: int, count: int) -> bytes:
+        starts = [self._call_at(member, number) for number in range(count)]
+        call, *others = {self._memory[at : at + CALL.size] for at in starts}
+        if any(Call.unpack(each).root != Call.unpack(call).root for each in others):
+            raise GangFailedError(OTHER_CONSTANTS)
+        if others:
+            raise GangFailedError("map_reduce's function must return the same shape and type for every piece")
+        return call
+
+    def flags_of(self, shelf: Shelf, member: int) -> int:
+        return int(_ABOUT_ROWS.unpack_from(self._memory, self._line(member, shelf) + _ABOUT)[2])
+
+    def add_up(self, member: int, count: int, combiner: Combiner, out: Array) -> None:
+        """From the first piece to the last. `out` is of bytes."""
+        total, *others = (cell[: len(out)] for cell in self._cells[member][:count])
+        if not others:
+            out[:] = total
+        for other in others:
+            combine(combiner, total, other, out)
+            total = out
+
+    def _pieces(self, shelf: Shelf, form: Form, piece_rows: int) -> Iterator[Piece]:
+        memory = self._memory
+        for member in self._own_first:
+            line = self._line(member, shelf)
+            if _atomics.add(memory, line + _KEY, 0) != shelf.key:
+                continue
+            rows, digest, _ = _ABOUT_ROWS.unpack_from(memory, line + _ABOUT)
+            if digest != self._digest_of_form(form):
+                raise GangFailedError("the ranks gave map_reduce batches with other columns or types")
+            count, length = cut(rows, piece_rows)
+            while (number := _atomics.add(memory, line + _TAKEN, 1) - 1) < count:
+                columns, rest = self._columns(member, shelf.number, rows, form)
+                if len(columns) < len(form):
+                    found = columns | pickle.loads(rest.data)
+                    columns = {name: found[name] for name, *_ in form}
+                part = slice(number * length, (number + 1) * length)
+                yield Piece(member, number, count, {name: column[part] for name, column in columns.items()})
+
+    def _others_end_sooner(self, shelf: Shelf, piece_rows: int, slowness: float) -> bool:
+        left = 0
+        for member in self._own_first:
+            key, taken, _, rows = struct.unpack_from("<4q", self._memory, self._line(member, shelf))
+            left += max(cut(rows, piece_rows)[0] - taken, 0) if key == shelf.key else 0
+        takers = _atomics.add(self._memory, _TAKERS, 0)
+        return takers > 0 and left / takers + 1 < slowness
+
+    def _lay_out(self, member: int, shelf: int, rows: int, form: Form) -> tuple[dict[str, Array], Array]:
+        """The columns of numbers, which are aligned alike on every shelf, and the room for the others."""
+        room, columns, at = self._shelves[member, shelf], {}, 0
+        for name, dtype, shape in form:
+            if not dtype.hasobject:
+                _check_size(end := at + rows * prod(shape) * dtype.itemsize)
+                columns[name] = np.ndarray((rows, *shape), dtype, room, at)
+                at = -(-end // _LINE) * _LINE
+        return columns, room[at:]
+
+    def _line(self, member: int, shelf: Shelf) -> int:
+        return self._lines_at + (member * SHELVES + shelf.number) * _LINE
+
+    def _call_at(self, member: int, number: int) -> int:
+        return self._calls_at + (member * MOST_PIECES + number) * _LINE
+
+
+def cut(rows: int, piece_rows: int) -> tuple[int, int]:
+    """How many pieces a batch has, and the length of all but the last. An empty batch is one piece."""
+    count = min(-(-rows // piece_rows), MOST_PIECES) or 1
+    return count, -(-rows // count)
+
+
+def _check_size(size: int) -> None:
+    if size > MOST_BATCH_BYTES:
+        raise ValueError(f"a batch for map_reduce may have at most {MOST_BATCH_BYTES // 2**20} MiB")

@@ -1,0 +1,249 @@
+"""A member's part in `map_reduce`: it shelves its rows, computes pieces, and gets the sum."""
+
+import contextlib
+import pickle
+import struct
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from functools import cached_property, lru_cache
+from math import prod
+from time import perf_counter
+from types import CodeType
+from typing import Any, NamedTuple
+
+import numpy as np
+from xxhash import xxh3_64, xxh32_intdigest
+
+from drumline.training.collectives.exchange import COMBINERS, Array, Combiner
+from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.collectives.pieces import (
+    MOST_RESULT_BYTES,
+    SHELVES,
+    Form,
+    Piece,
+    PieceTable,
+    Shelf,
+    cut,
+)
+from drumline.training.collectives.relay.exchange import RelayExchange
+from drumline.training.collectives.stamp import DTYPES, SHOWN_DIMENSIONS, Call
+from drumline.training.member.map_reduce.constants import code_of, constants_of
+from drumline.training.member.map_reduce.purity import Findings, Purity, Rows
+from drumline.training.member.map_reduce.seeds import PieceSeeds
+
+Function = Callable[[Rows], Any]
+Place = tuple[int, int, bool]  # The step, the epoch, and whether it is in a batch.
+STEP_SHELVES = 4  # For the loader's batches, which are shelved a step early. The rest are for other rows.
+# A function is checked in its first calls, and from then on in one of this many.
+FIRST_CHECKS, CHECK_EVERY = 3, 1021
+_SEED = struct.Struct("<qq?qqq")
+
+
+class _Shelved(NamedTuple):
+    digest: int
+    form: Form
+    rows: int
+
+
+class MapReduce:
+    """The bits never depend on who computed a piece: its rows, its seeds and its place in the sum are fixed.
+
+    While steps use it, the loader's next batch is shelved during the wait for the sum. So the others can
+    compute all of a member's pieces before that member has even woken.
+    """
+
+    def __init__(self, group: CollectiveGroup, purity: Purity, seed: int) -> None:
+        self.is_computing = False
+        self.purity = purity
+        self.findings: defaultdict[str, Findings] = defaultdict(Findings)  # By function.
+        self.expects_batch = False  # Whether the last step's batch was given to it.
+        self._group, self._seed, self._seeds = group, str(seed).encode(), PieceSeeds()
+        self._member = group.team.index(group.rank)
+        self._batch: tuple[Shelf, Rows, list[Array]] | None = None  # This step's, until it is used.
+        self._shelved: dict[int, _Shelved] = {}  # By key.
+        self._other_calls = 0
+        self._place: Place | None = None
+        self._calls_in_place = 0
+
+    def on_batch(self, epoch: int, index: int, batch: Rows) -> None:
+        """The loader hands it out."""
+        if self._batch:
+            self.expects_batch = False
+            self._shelved.pop(self._batch[0].key, None)
+        self._batch = (shelf := _shelf_of(epoch, index)), batch, list(batch.values())
+        if self.expects_batch and shelf.key not in self._shelved:
+            self._shelve(shelf, batch)
+
+    def on_next_batch(self, epoch: int, index: int, batch: Rows) -> None:
+        """Flags go with the rows, so a member that has any shelves them only when it is there itself."""
+        shelf = _shelf_of(epoch, index)
+        if self.expects_batch and not (self._batch or self._group.flags or shelf.key in self._shelved):
+            with contextlib.suppress(ValueError):  # It is raised when that batch is due.
+                self._shelve(shelf, batch)
+
+    def end_batches(self) -> None:
+        self.purity.cure()
+        self._batch, self._shelved = None, {}
+
+    def __call__(self, fn: Function, batch: Rows, piece_rows: int, place: Place) -> Array:
+        group, found = self._group, self.findings[_name_of(code_of(fn))]
+        self._calls_in_place = self._calls_in_place + 1 if place == self._place else 0
+        self._place = place
+        self.purity.cure()
+        shelf, form, rows = self._shelf_for(batch)
+        count, length = cut(rows, piece_rows)
+        calls, scratch = found.calls, None
+        if calls < FIRST_CHECKS or calls % CHECK_EVERY == 0:
+            piece = {column: values[:length] for column, values in batch.items()}
+            with self._seeds:
+                scratch = self.purity.check(fn, lambda rows: self._compute(fn, rows, b""), piece, found)
+            self.purity.compare_constants(_constants(fn, found, piece_rows))
+        found.calls += 1
+        terms = xxh32_intdigest(repr((_constants(fn, found, piece_rows), shelf.number)).encode())
+        if isinstance(relay := group.exchange, RelayExchange):
+            result = self._share_with_relay(relay, fn, shelf, form, piece_rows, terms)
+        else:
+            result = self._share_directly(fn, shelf, form, piece_rows, terms, count)
+        if scratch and calls < FIRST_CHECKS and place[2]:
+            self.purity.poison(scratch)
+        return result
+
+    @cached_property
+    def _table(self) -> PieceTable:
+        return PieceTable(self._group.exchange.pieces_fd, len(self._group.team), self._member)
+
+    def _share_with_relay(
+        self, relay: RelayExchange, fn: Function, shelf: Shelf, form: Form, piece_rows: int, terms: int
+    ) -> Array:
+        """Whoever ends a batch's last piece offers its sum, so the node need not wait for that rank."""
+        table, position = self._table, self._group.begin_call()
+        for piece, result in self._complete_batches(fn, shelf, form, piece_rows, terms):
+            call, combiner = table.call_of(piece.member, piece.of), _combiner_of(result.dtype)
+            table.add_up(piece.member, piece.of, combiner, relay.slot_of(piece.member, result.nbytes))
+            relay.offer(
+                piece.member, position + call, table.flags_of(shelf, piece.member), combiner, result.nbytes
+            )
+        stamp, total = self._group.collect(relay)
+        _, dtype, shape, _ = Call.unpack(stamp[len(position) :])
+        if stamp != (own := position + _call_for(dtype or "float32", shape, terms)):
+            raise relay.mismatch(own, stamp)
+        return total.view(dtype).reshape(shape)
+
+    def _share_directly(
+        self, fn: Function, shelf: Shelf, form: Form, piece_rows: int, terms: int, count: int
+    ) -> Array:
+        table = self._table
+        for piece, _ in self._complete_batches(fn, shelf, form, piece_rows, terms):
+            if piece.member != self._member:
+                table.wake(shelf, piece)
+        table.await_own(shelf, count, self._group.spin_s)
+        _, dtype, shape, _ = Call.unpack(table.call_of(self._member, count))
+        total = (result := np.empty(shape, dtype)).reshape(-1)
+        table.add_up(self._member, count, combiner := _combiner_of(result.dtype), total.view(np.uint8))
+        self._group.reduce(_call_for(dtype, shape, terms), combiner, total, total)
+        return result
+
+    def _complete_batches(
+        self, fn: Function, shelf: Shelf, form: Form, piece_rows: int, terms: int
+    ) -> Iterator[tuple[Piece, Array]]:
+        """Compute pieces while there are any, and yield each that was the last of its batch."""
+        assert self._place
+        table, team = self._table, self._group.team
+        with self._seeds:
+            for piece in table.take(shelf, form, piece_rows):
+                began, where = perf_counter(), (self._calls_in_place, team[piece.member], piece.number)
+                result = self._compute(fn, piece.rows, _SEED.pack(*self._place, *where))
+                call = _call_for(result.dtype, result.shape, terms)
+                if table.finish(shelf, piece, call, result, perf_counter() - began):
+                    yield piece, result
+
+    def _compute(self, fn: Function, rows: Rows, key: bytes) -> Array:
+        self._seeds.seed(self._seed + key)
+        self.is_computing = True
+        try:
+            result = fn(rows)
+        finally:
+            self.is_computing = False
+        array = np.array(None) if isinstance(result, tuple | dict) else np.asarray(result, order="C")
+        _call_for(array.dtype, array.shape, 0)
+        return array
+
+    def _shelf_for(self, batch: Rows) -> tuple[Shelf, Form, int]:
+        given = self._batch
+        if not given or batch is not given[1] or list(map(id, batch.values())) != list(map(id, given[2])):
+            self._other_calls += 1
+            shelf = Shelf(STEP_SHELVES + self._other_calls % (SHELVES - STEP_SHELVES), self._other_calls)
+            self._table.put(
+                shelf, batch, count := _length_of(batch), form := _form_of(batch), self._group.flags
+            )
+            return shelf, form, count
+        shelf, self._batch, self.expects_batch = given[0], None, True
+        if shelf.key not in self._shelved:
+            self._shelve(shelf, batch)
+        shelved = self._shelved.pop(shelf.key)
+        if shelved.digest != _digest_of(batch):
+            raise ValueError(
+                "the batch was changed in place before map_reduce, and other members may already have used "
+                "its rows. Change them inside the function, or pass a new dict: dict(batch, x=2 * batch['x'])"
+            )
+        return shelf, shelved.form, shelved.rows
+
+    def _shelve(self, shelf: Shelf, batch: Rows) -> None:
+        self._table.put(shelf, batch, count := _length_of(batch), form := _form_of(batch), self._group.flags)
+        self._shelved[shelf.key] = _Shelved(_digest_of(batch), form, count)
+
+
+def _constants(fn: Function, found: Findings, piece_rows: int) -> dict[str, Any]:
+    constants = constants_of(fn) | {"piece_rows": piece_rows}
+    for each in found.scratch_constants:
+        constants.pop(each, None)
+    return constants
+
+
+def _shelf_of(epoch: int, index: int) -> Shelf:
+    return Shelf(index % STEP_SHELVES, (epoch << 36) + index + 1)
+
+
+def _name_of(code: CodeType | None) -> str:
+    """The same in every process."""
+    return f"{code.co_qualname}:{code.co_firstlineno}" if code else ""
+
+
+def _form_of(batch: Rows) -> Form:
+    return tuple([(name, column.dtype, column.shape[1:]) for name, column in batch.items()])
+
+
+def _length_of(batch: Rows) -> int:
+    columns = batch.values() if isinstance(batch, dict) else ()
+    lengths = {len(each) if type(each) is np.ndarray and each.ndim else -1 for each in columns}
+    if len(lengths) != 1 or -1 in lengths:
+        raise TypeError("map_reduce takes a batch, or another dict of NumPy arrays that have one length")
+    return lengths.pop()
+
+
+def _digest_of(batch: Rows) -> int:
+    digest = xxh3_64()
+    for column in batch.values():
+        digest.update(pickle.dumps(column) if column.dtype.hasobject else column.ravel().view(np.uint8).data)
+    return digest.intdigest()
+
+
+@lru_cache(64)
+def _combiner_of(dtype: np.dtype[Any]) -> Combiner:
+    return COMBINERS["sum"], DTYPES.index(dtype.name) - 1
+
+
+@lru_cache(256)
+def _call_for(dtype: Any, shape: tuple[int, ...], terms: int) -> bytes:
+    dtype = np.dtype(dtype)
+    if dtype.name not in DTYPES or not dtype.isnative or len(shape) > SHOWN_DIMENSIONS:
+        raise TypeError(
+            "map_reduce's function must return one array of float32, float64 or int64 with at most "
+            f"{SHOWN_DIMENSIONS} dimensions, not {dtype} of shape {shape}"
+        )
+    if (size := prod(shape) * dtype.itemsize) > MOST_RESULT_BYTES:
+        raise ValueError(
+            f"map_reduce's function returned {size:,} bytes, and the limit is {MOST_RESULT_BYTES >> 20} MiB. "
+            "Adding that much for each piece would cost more than sharing gains, so use all_reduce"
+        )
+    return Call("map_reduce", dtype.name, shape, terms).pack(prod(shape))

@@ -1,0 +1,275 @@
+"""`gang.map_reduce`, on one host and through relays."""
+
+import random
+import time
+from functools import partial
+
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.training.collectives.pieces import cut
+from drumline.training.driver import generation
+from tests.training.collectives.gangs import added_in_order
+from tests.training.programs import crash_once_saved
+
+ROWS, BATCH, PIECE = 3_001, 100, 30
+
+
+@pytest.fixture(params=["direct", "relays"])
+def route(request, connected, monkeypatch):
+    monkeypatch.setattr(generation, "spans_machines", lambda _: request.param == "relays")
+
+
+def rows(count=ROWS):
+    x = (pl.col("id") % 97 / 97).cast(pl.Float32)
+    return dl.range(count).with_columns(x=x, y=3 * x, text=pl.col("id").cast(pl.String))
+
+
+def sums_of(weight, piece):
+    assert piece["text"].tolist() == list(map(str, piece["id"].tolist()))
+    error = weight * piece["x"] - piece["y"]
+    return np.array([error @ piece["x"], len(error), np.sin(piece["id"]).sum()], np.float32)
+
+
+def by_hand(gang, fn, batch):
+    count, length = cut(len(batch["id"]), PIECE)
+    pieces = [
+        {name: each[n * length :][:length].copy() for name, each in batch.items()} for n in range(count)
+    ]
+    total, *others = map(fn, pieces)
+    return added_in_order(gang.all_gather(sum(others, total)))
+
+
+def test_it_adds_fixed_pieces_in_a_fixed_order(route):
+    def fit(gang):
+        weight, seen = np.zeros(1, np.float32), 0
+        fn = partial(sums_of, weight)
+        for epoch in gang.epochs(2):
+            for batch in epoch.batches(BATCH):
+                time.sleep(random.random() ** 4 * 0.02)
+                sums = gang.map_reduce(fn, batch, PIECE)
+                if gang.step % 3 == 0:
+                    assert sums.tobytes() == by_hand(gang, fn, batch).tobytes()
+                    assert sums.tobytes() == gang.map_reduce(fn, batch, PIECE).tobytes()
+                weight -= sums[0] / sums[1]
+                seen += sums[1]
+            held = sum(gang.map_reduce(fn, batch)[1] for batch in gang.validation(1))
+        return round(float(weight[0])), seen, held
+
+    assert dl.train(fit, rows(), validation=rows(7), workers=5).values == [(3, 2 * ROWS, 7)] * 5
+
+
+def noisy(name=None, late=None):
+    """Draws from the global generators inside the pieces and outside them."""
+
+    def fit(gang):
+        weight, draws = np.zeros(2), []
+        gang.track(weight=weight)
+
+        def fn(piece):
+            return (
+                np.array([np.random.normal(size=len(piece["x"])) @ piece["x"], random.random()])
+                + weight / 100
+            )
+
+        for epoch in gang.epochs(2):
+            weight += gang.map_reduce(fn, {"x": np.ones(70 + gang.rank)}, PIECE)
+            for batch in epoch.batches(BATCH):
+                if name:
+                    crash_once_saved(gang, name, 10, at=12)
+                time.sleep(0.02 * (gang.rank == late))
+                weight += (sums := gang.map_reduce(fn, batch, PIECE))
+                draws.append((sums[1], random.random(), np.random.random()))
+        return weight.tobytes(), draws
+
+    return fit
+
+
+@pytest.fixture(scope="module")
+def clean(connected):
+    return dl.train(noisy(), rows(), workers=4).values
+
+
+def test_pieces_have_seeds_of_their_own_and_leave_the_members_streams_alone(clean):
+    def without(gang):
+        return [(random.random(), np.random.random()) for _ in range(16)]
+
+    assert [[each[1:] for each in draws] for _, draws in clean] == dl.train(without, workers=4).values
+    assert len({each[0] for each in clean[0][1]}) == 16
+
+
+def test_the_bits_depend_neither_on_who_computes_nor_on_a_restart(route, clean, request):
+    result = dl.train(
+        noisy(name := request.node.name, late=1), rows(), workers=4, name=name, checkpoint_every=5
+    )
+    assert (result.generations, result.values) == (2, clean)
+
+
+def test_a_node_computes_a_late_members_pieces_and_the_gang_gets_the_sum(connected, monkeypatch, tmp_path):
+    monkeypatch.setattr(generation, "spans_machines", lambda _: True)
+
+    def fit(gang):
+        is_late = False
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                done, pieces = tmp_path / str(gang.step), gang._steps.pieces
+                # Its rows are shelved as it takes the batch, and its neighbour waits for that.
+                shelved = gang.step == 20 and gang.all_gather(pieces.expects_batch)
+                while shelved and gang.rank == gang._group.team[1] and not done.exists():
+                    is_late = True
+                    time.sleep(0.01)
+                assert gang.map_reduce(lambda piece: np.array([len(piece["id"])]), batch, 5) == 60
+                done.touch()
+        return is_late
+
+    assert sum(dl.train(fit, dl.range(1800), workers=6, step_timeout=20, max_restarts=0).values) >= 1
+
+
+class Model:
+    def __init__(self):
+        self.sums, self.seen, self.worst, self.loss = np.zeros(2), 0, 0.0, 0.0
+        self.rng = np.random.default_rng(0)
+
+    def backward(self, piece):
+        self.sums[:] = piece["x"].sum(), len(piece["x"])
+        self.loss = float(self.sums[0])
+        return self.sums
+
+
+def counts(gang, model, batch):
+    def fn(piece):
+        model.seen += 1
+        return model.backward(piece)
+
+    return fn
+
+
+def keeps_worst(gang, model, batch):
+    def fn(piece):
+        model.worst = max(model.worst, float(piece["x"].sum()))
+        return model.backward(piece)
+
+    return fn
+
+
+def uses_rank(gang, model, batch):
+    scale = gang.rank
+    return lambda piece: model.backward(piece) * scale
+
+
+def uses_own_length(gang, model, batch):
+    length = len(batch["x"])
+    return lambda piece: model.backward(piece) / length
+
+
+def changes_batch(gang, model, batch):
+    batch["x"] *= 2
+    return model.backward
+
+
+@pytest.mark.parametrize(
+    ("make", "words"),
+    [
+        (counts, r"changes fn\.model\S*\.seen"),
+        (keeps_worst, r"(changes|among:) .*model\S*\.worst"),
+        (lambda gang, model, batch: lambda piece: model.rng.random(2), r"changes fn\.model\S*\.rng"),
+        (uses_rank, r"differs between ranks 0 and 1, among: fn\.scale"),
+        (
+            lambda gang, model, batch: lambda piece: model.backward(batch),
+            r"differs between ranks .*fn\.batch",
+        ),
+        (uses_own_length, "such as the length of a rank's own batch"),
+        (lambda gang, model, batch: lambda piece: np.array([time.time()]), "two results for the same rows"),
+        (lambda gang, model, batch: lambda piece: np.array([gang.rank]), "may not read gang.rank"),
+        (
+            lambda gang, model, batch: lambda piece: np.array([gang.batch_rows]),
+            "may not read gang.batch_rows",
+        ),
+        (
+            lambda gang, model, batch: lambda piece: gang.all_reduce(np.ones(1)),
+            "may not make a collective call",
+        ),
+        (lambda gang, model, batch: lambda piece: (np.ones(1), "x"), "one array of float32"),
+        (lambda gang, model, batch: lambda piece: np.ones(2**21), "limit is 8 MiB"),
+        (lambda gang, model, batch: lambda piece: np.ones(len(piece["x"])), "same shape|unmatched"),
+        (changes_batch, "changed in place"),
+    ],
+)
+def test_a_function_that_would_depend_on_timing_is_stopped_by_name(route, make, words):
+    def fit(gang):
+        model = Model()
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(BATCH):
+                gang.map_reduce(make(gang, model, batch), batch, PIECE)
+
+    with pytest.raises(dl.Error, match=words):
+        dl.train(fit, rows(), workers=4)
+
+
+@pytest.mark.parametrize(
+    ("use", "words"),
+    [
+        (lambda gang, model, totals: totals.append(model.loss / 2), r"fit\.totals\S* came from .*\.loss"),
+        (lambda gang, model, totals: totals.append(model.sums + 1), r"fit\.totals\S* came from .*\.sums"),
+        (lambda gang, model, totals: gang.report(loss=model.loss), "the reported loss came from"),
+        (lambda gang, model, totals: gang.track(sums=model.sums), "changes sums, which is tracked"),
+    ],
+)
+def test_scratch_space_may_not_be_read_after_the_call(connected, use, words):
+    def fit(gang):
+        model, totals = Model(), []
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(BATCH):
+                gang.map_reduce(model.backward, batch, PIECE)
+                use(gang, model, totals)
+        return totals
+
+    with pytest.raises(dl.GangFailedError, match=words):
+        dl.train(fit, rows(), workers=2)
+
+
+def test_a_hung_piece_counts_as_a_stall(route):
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(BATCH):
+                gang.map_reduce(
+                    lambda piece: np.array([time.sleep(999 * (2_000 in piece["id"])) or 0]), batch
+                )
+
+    with pytest.raises(dl.GangFailedError, match="step_timeout"):
+        dl.train(fit, dl.range(ROWS), workers=2, step_timeout=1, max_restarts=0, shuffle=False)
+
+
+def test_pytorch_gets_the_gradients_of_all_rows_and_repeats_its_dropout(route):
+    torch = pytest.importorskip("torch")
+    from drumline.torch import average_gradients, shared_backward
+
+    def fit(gang, dropout, is_shared=True):
+        layers = torch.nn.Linear(1, 8), torch.nn.Dropout(dropout), torch.nn.Linear(8, 1)
+        model = torch.nn.ModuleDict({"used": torch.nn.Sequential(*layers), "unused": torch.nn.Linear(1, 1)})
+        optimiser = torch.optim.SGD(model.parameters(), lr=0.05, weight_decay=0.01)
+        gang.track(model=model)
+
+        def loss(piece):
+            predicted = model.used(torch.from_numpy(piece["x"])[:, None])[:, 0]
+            return torch.nn.functional.mse_loss(predicted, torch.from_numpy(piece["y"]))
+
+        for epoch in gang.epochs(2):
+            for batch in epoch.batches(BATCH):
+                time.sleep(random.SystemRandom().random() ** 4 * 0.02)
+                if is_shared:
+                    gang.report(loss=shared_backward(gang, model, loss, batch, PIECE))
+                else:
+                    optimiser.zero_grad()
+                    loss(batch).backward()
+                    average_gradients(gang, model)
+                optimiser.step()
+        return torch.nn.utils.parameters_to_vector(model.parameters()).detach().numpy()
+
+    def weights(*arguments):
+        return dl.train(lambda gang: fit(gang, *arguments), rows(), workers=4).values[0]
+
+    np.testing.assert_allclose(plain := weights(0), weights(0, False), atol=1e-5)
+    assert weights(0.5).tobytes() == weights(0.5).tobytes() != plain.tobytes()
