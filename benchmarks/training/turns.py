@@ -1,9 +1,10 @@
 """Designs of a step take short turns on one running cluster, since shared machines drift within minutes.
 
-A design is a list of settings, such as `workers=168,pieces,replicas=2`. See `Design`. One that begins with `!` is a
-command, such as a peer or another release, which prints its own line:
+A design is a list of the settings in `Design`, such as `workers=168,pieces,replicas=2`. One that begins with
+`!` is a command that prints its own line, such as a peer or another release:
 
-    python -m benchmarks.training.turns workers=256 workers=256,pieces '!mpiexec -n 256 python benchmarks/peers/mpi_step.py'
+    python -m benchmarks.training.turns workers=256 workers=256,pieces \\
+        '!mpiexec -n 256 python benchmarks/peers/mpi_step.py'
 
 Each turn prints one JSON line, in milliseconds. It fails unless all rows were summed and the ranks agree.
 """
