@@ -138,6 +138,9 @@ A ratio of two such values is then taken over the remaining ranks' rows. A bare 
 prints the names. Integers, arrays and gradients are still refused, because they are counts that should be exact, or reach the model.
 That also refuses a running count of correct rows, and a loss and its count that share one small array.
 
+Rank 0 always stays. So state that no other rank has changed since it was made, such as a copy of the best model that only rank 0
+keeps, loses nothing and is let through. Added ranks copy another rank than 0 for that reason.
+
 The first checkpoint of a run with `min_workers` compares the ranks' marks and names such state. It cannot spoil a running gang to
 tell scratch values, so it names those too, with the condition.
 

@@ -36,8 +36,8 @@ would be smaller, but that checkpoint may be deleted, or replaced if the two run
 A copy at every epoch's start would dominate a run of many short epochs. So rank 0 says, in the flags of the collective that ends
 an epoch, whether the next one keeps its first state. It does unless the last two epochs were short, and a snapshot that falls due
 in such an epoch waits for its end. With `checkpoint_every` in steps, it is also kept whenever a multiple is near. The decision
-changes when a checkpoint is taken, and never what the program computes. Two epochs are looked at because a first one is often a
-short warm-up. A long epoch after two short ones has no checkpoint before its end.
+changes when a checkpoint is taken, and never what the program computes. A single short epoch counts only if it read all its
+batches, since it may have been a warm-up. A long epoch after two short ones has no checkpoint before its end.
 
 
 

@@ -167,7 +167,7 @@ def test_an_epochs_first_state_is_handed_over_once():
 
 def test_a_snapshot_in_an_epoch_whose_first_state_was_not_kept_waits_for_its_end():
     def fit(gang):
-        Snapshots.wants_start = lambda *_: False
+        Snapshots.wants_start = lambda *_, **__: False
         began_at, total = gang.step, 0
         for epoch in gang.epochs(3):
             for _ in epoch.batches(5):
@@ -188,4 +188,4 @@ def test_short_epochs_keep_their_first_state_only_if_a_snapshot_is_near():
                 pass
         return [index for index, is_kept in enumerate(kept) if is_kept]
 
-    assert train(fit, "near", checkpoint_every=95).values == [[0, 1, 8, 9]] * 2
+    assert train(fit, "near", checkpoint_every=95).values == [[0, 8, 9]] * 2

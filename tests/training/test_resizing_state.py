@@ -42,6 +42,29 @@ def test_a_running_loss_a_timer_and_the_best_model_are_no_obstacle(capsys):
     )
 
 
+@pytest.mark.parametrize(("before", "after"), [(2, 1), (3, 2), (2, 4)])
+def test_what_only_rank_0_keeps_is_no_obstacle(before, after, request):
+    def fit(gang, name, stop=None):
+        weights, best, log = np.zeros(2, int), None, []
+        for epoch in gang.epochs(2):
+            steps = []
+            for _ in epoch.batches(40):
+                stop_once_saved(gang, name, stop)
+                weights += 1
+                if gang.rank == 0:
+                    steps.append(gang.step)
+            if gang.rank == 0:
+                best = weights.copy() if best is None else best
+                log.append({"epoch": epoch.index, "steps": steps})
+        return best is not None and best[0], [step for each in log for step in each["steps"]]
+
+    fit = partial(fit, name=(name := request.node.name))
+    stopped(partial(fit, stop=7), name, before)
+    result = train(fit, name, after, resume=True)
+    first_epoch = -(-ROWS // (40 * before))
+    assert result.values == [(first_epoch, list(range(result.steps))), *[(False, [])] * (after - 1)]
+
+
 def test_a_single_numbers_gradient_in_mid_accumulation_is_still_refused():
     torch = pytest.importorskip("torch")
 

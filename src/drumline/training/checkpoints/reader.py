@@ -52,7 +52,10 @@ class CheckpointReader:
 
     def resumption(self, rank: int, workers: int) -> Resumption:
         ranks, inline = self.manifest.ranks, self.manifest.inline
-        state, rows, compared = ranks[rank % len(ranks)], self._rows, []
+        # An added rank copies any other than rank 0, which often keeps things for the whole gang.
+        sources = ranks[1:] or ranks
+        state = ranks[rank] if rank < len(ranks) else sources[rank % len(sources)]
+        rows, compared = self._rows, []
         if workers != len(ranks):
             rows, compared = [0] * workers, [ranks[0], *ranks[rank + workers :: workers]]
         digests = (digest for each in (state, *compared) for digest in each.digests())

@@ -62,13 +62,13 @@ class Snapshots:
         if self._paces:
             self._notices.append(notice)
 
-    def wants_start(self, step: int, epoch_steps: int, epoch_s: float) -> bool:
+    def wants_start(self, step: int, epoch_steps: int, epoch_s: float, is_whole: bool) -> bool:
         """After an epoch, rank 0 says whether to keep the next one's first state. Others say no.
 
         Without it, a snapshot waits for the epoch's end. Short epochs would otherwise pay for a copy each.
         """
         self._epochs.append((epoch_steps, epoch_s))
-        if not self._paces or len(self._epochs) < 2:
+        if not self._paces or (len(self._epochs) < 2 and not is_whole):  # It may have been a warm-up.
             return self._paces
         steps, seconds = max(each[0] for each in self._epochs), max(each[1] for each in self._epochs)
         if self.every_steps:

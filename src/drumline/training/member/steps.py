@@ -406,6 +406,8 @@ class StepController:
         self.guarded(self.one_model.at_loop_start)
         tracker, was_saved_here = self._tracker, self._start.batch is None or self._start.epoch >= count
         self.guarded(tracker.arrive, "epochs", self._epochs_iterator())
+        if self.resizer:
+            self.resizer.note_set_up()
         if self._wants_survey:
             self._survey = Survey(tracker, self._group)
         self.guarded(tracker.restore, "epochs", was_saved_here)
@@ -432,7 +434,7 @@ class StepController:
             self.pieces.end_batches()
             self._snapshots.drop_start()
             wants_start = self._snapshots.wants_start(
-                self.step, self.step - first_step, monotonic() - began_at
+                self.step, self.step - first_step, monotonic() - began_at, is_whole=self._next_epoch > index
             )
             if not self._group.rank and "data" in self.loaders and wants_start != keeps_start:
                 self._group.flags |= SWITCH_START_FLAG

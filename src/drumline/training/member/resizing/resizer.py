@@ -10,7 +10,7 @@ from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import RankState
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member import in_place
-from drumline.training.member.carried.marks import Leaf, leaves_of, marks_of
+from drumline.training.member.carried.marks import Leaf, Marks, leaves_of, marks_of
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import global_generators
 from drumline.training.member.resizing import differences
@@ -39,6 +39,7 @@ class Resizer:
         self._link, self._group, self._tracker = link, group, tracker
         self._scratch = ScratchTest(self._refuse)
         self.has_spoiled = False  # On any rank.
+        self._set_up: Marks = {}
         self.older: set[str] | None = None  # In mid-epoch, what the code above the batch loop did not make.
         states = [resumption.state, *resumption.compared]
         # The names whose contents differ, for those that no comparison in place will see.
@@ -48,6 +49,10 @@ class Resizer:
             for name in state.tracked.keys() | resumption.state.tracked.keys()
             if state.tracked.get(name) != resumption.state.tracked.get(name)
         }
+
+    def note_set_up(self) -> None:
+        """Call where the loop over epochs begins, before anything is restored."""
+        self._set_up = marks_of(self._leaves(self._tracker.carrier.live_variables()))
 
     def restore(self, restore: Callable[[RankState], None]) -> None:
         """Call at the place where the checkpoint was saved. `restore` puts one rank's state there."""
@@ -91,28 +96,33 @@ class Resizer:
             self._refuse(self._scratch.names, f". Without them, the first step raised {error!r}")
 
     def _compare(self, restore: Callable[[RankState], None]) -> tuple[Differences, set[str]]:
-        """Returns the measurements that differ apart from the rest. Ends with this member's own state."""
-        tracker, (first, *others) = self._tracker, self._resumption.compared
+        """Returns the measurements that differ apart from the rest. Ends with this member's own state.
+
+        Rank 0 always stays, so what no other rank has changed since it was made needs no handing on.
+        """
+        tracker, resumption = self._tracker, self._resumption
         reference, found, not_measured, changed = None, [], set(), set()
-        for state in (first, *others, self._resumption.state):
+        states = [*resumption.compared, resumption.state]
+        for state in states:
             restore(state)
             leaves = self._leaves(tracker.carrier.live_variables())
             reference = reference or Reference(leaves)
             found.append(reference.differences(leaves))
             not_measured |= leaves.keys() - differences.measurements(leaves)
-            if self.older is not None:
-                made = tracker.marks_in(state)
-                marks = marks_of({name: leaves[name] for name in leaves.keys() - self.older})
-                changed |= {name for name, mark in marks.items() if mark not in made}
+            if state is not states[0] and (self._group.rank or state is not states[-1]):
+                made = () if self.older is None else tracker.marks_in(state)
+                changed |= {
+                    name
+                    for name, mark in marks_of(leaves).items()
+                    if mark != self._set_up.get(name) and (name in (self.older or ()) or mark not in made)
+                }
         statistics = differences.statistics(leaves)
         own = {name: bits for name, bits in merged(found).items() if name not in statistics}
-        gathered = self._group.all_gather((own, not_measured & own.keys(), changed))
-        every = merged([each for each, _, _ in gathered])
-        # That code has run again in this member, so what no batch loop had changed needs no handing on.
-        remade = set() if self.older is None else every.keys() - self.older
-        left_alone = remade.difference(*(each for _, _, each in gathered))
-        rest = set().union(*(each for _, each, _ in gathered)) - left_alone
-        return {name: every[name] for name in rest}, every.keys() - rest - left_alone
+        gathered = self._group.all_gather((own, not_measured & own.keys()))
+        every = merged([each for each, _ in gathered])
+        lost = set().union(*self._group.all_gather(changed & every.keys()))
+        rest = lost & set().union(*(each for _, each in gathered))
+        return {name: every[name] for name in rest}, lost - rest
 
     def _leaves(self, variables: dict[str, Any]) -> dict[str, Leaf]:
         objects = self._tracker.objects

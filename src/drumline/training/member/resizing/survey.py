@@ -24,8 +24,8 @@ class Survey:
         changed = {
             name for name, mark in marks.items() if mark not in (self._set_up.get(name), made.get(name))
         }
-        first, changed_in_first = self._group.broadcast((marks, changed))
-        own = [name for name in changed | changed_in_first if first.get(name, 0) != marks.get(name, 0)]
+        first = self._group.broadcast(marks)  # What only rank 0 has changed is no obstacle, since it stays.
+        own = [name for name in changed if first.get(name) != marks[name]]
         found = []
         if names := set().union(*self._group.all_gather(own)):
             found.append(
