@@ -67,10 +67,25 @@ Digesting only the third step would cost a third as much. It was not built, sinc
 
 These are the least CPU times of 15 calls in one process, on a busy host. A member finds its arithmetic once, in 0.8 ms.
 
+`benchmarks/training/repeat_check.py` trains on two ranks at the default interval. It gives the share of a member's CPU time that passes between two loop
+bodies, which also holds the reading of batches and the snapshots. Digests of sums added at most 0.07%. These are three alternating runs, on 32 cores with a load of up to 80.
+The new code also keeps each epoch's first state.
+
+| Model | Run | 0.3.0 | Now |
+|---|---|---|---|
+| 2 small layers | 15 s | 3.74, 3.98, 2.31% | 2.43, 2.58, 2.87% |
+| 100 small layers | 15 s | 2.06, 2.38, 1.98% | 3.10, 3.00, 5.95% |
+| 100 small layers | 75 s | 2.04, 1.51, 1.18% | 2.32, 1.75, 1.73% |
+| 100 MB with Adam | 50 s | 0.97, 1.18, 0.53% | 0.78, 1.40, 1.12% |
+| 400 MB, nearly all frozen | 50 s | 0.59, 0.73, 0.54% | 0.96, 1.58, 1.11% |
+
+So a run of about a minute pays under 1% more, but one of 15 s with many small tensors can pay more than that. The likely cause is the start: the first
+snapshot has no summaries before it, and the interval goes by the cheapest of the last three.
+
 ## A test that failed under load
 
 `test_a_gang_stays_if_new_members_would_not_be_the_same[hidden total]` got another reason on a host with a load of about 100. On two cores
 shared with six busy loops, it failed in one of four runs of 0.3.0, with "although node n2 is 1.7x slower, and a step takes 34.3 ms instead of
 19.9 ms: the slowdown has passed". The load had changed the pace between the probe and the pause, so the first attempt ended before any trial. That
 is the right decision, and the gang tries again after a wait. But the test took the first "gang stays" as the last word, and lifted the throttle.
-It now waits for the attempt that gives its reason. It still requires that the gang never moves, and ends with a clean run's bits.
+It now waits for the attempt that gives its reason. It still requires that the gang never moves, and ends with a clean run's bits. Under the same load it passed five runs of five, two of them after a first attempt that ended in that way.
