@@ -56,7 +56,7 @@ class PieceTable:
         self._lines_at = _PACES_AT + -(-8 * members // _LINE) * _LINE
         self._calls_at = self._lines_at + members * SHELVES * _LINE
         rows_at = self._calls_at + members * MOST_PIECES * _LINE
-        cells_at = rows_at + members * SHELVES * MOST_BATCH_BYTES
+        self._cells_at = cells_at = rows_at + members * SHELVES * MOST_BATCH_BYTES
         os.ftruncate(fd, size := cells_at + members * MOST_PIECES * MOST_RESULT_BYTES)
         self._memory = mmap.mmap(fd, size)
         everything = np.frombuffer(self._memory, np.uint8)
@@ -98,13 +98,15 @@ class PieceTable:
 
     def finish(self, shelf: Shelf, piece: Piece, call: bytes, result: Array, seconds: float) -> bool:
         """Returns True if this was the last of its batch. `call` describes the result."""
-        self._cells[piece.member][piece.number][: result.nbytes] = result.reshape(-1).view(np.uint8)
-        at = self._call_at(piece.member, piece.number)
+        member, number, count, _ = piece
+        at = self._cells_at + (member * MOST_PIECES + number) * MOST_RESULT_BYTES
+        self._memory[at : at + result.nbytes] = result.data
+        at = self._call_at(member, number)
         self._memory[at : at + CALL.size] = call
         # A single long piece says little: the core may be sound again.
         pace_s = self._paces[self._member] or seconds
         self._paces[self._member] = 0.75 * pace_s + 0.25 * min(seconds, 2 * pace_s)
-        return _atomics.add(self._memory, self._line(piece.member, shelf) + _DONE, 1) == piece.of
+        return _atomics.add(self._memory, self._line(member, shelf) + _DONE, 1) == count
 
     def wake(self, shelf: Shelf, piece: Piece) -> None:
         _atomics.store(self._memory, self._line(piece.member, shelf) + _DONE, piece.of, True)
@@ -134,22 +136,27 @@ class PieceTable:
             total = out
 
     def _pieces(self, shelf: Shelf, form: Form, piece_rows: int) -> Iterator[Piece]:
-        memory = self._memory
+        memory, own_digest = self._memory, self._digest_of_form(form)
         for member in self._own_first:
             line = self._line(member, shelf)
             if _atomics.add(memory, line + _KEY, 0) != shelf.key:
                 continue
             rows, digest, _ = _ABOUT_ROWS.unpack_from(memory, line + _ABOUT)
-            if digest != self._digest_of_form(form):
+            if digest != own_digest:
                 raise GangFailedError("the ranks gave map_reduce batches with other columns or types")
             count, length = cut(rows, piece_rows)
+            columns = None
             while (number := _atomics.add(memory, line + _TAKEN, 1) - 1) < count:
-                columns, rest = self._columns(member, shelf.number, rows, form)
-                if len(columns) < len(form):
-                    found = columns | pickle.loads(rest.data)
-                    columns = {name: found[name] for name, *_ in form}
+                columns = columns or self._shelved(member, shelf, rows, form)
                 part = slice(number * length, (number + 1) * length)
                 yield Piece(member, number, count, {name: column[part] for name, column in columns.items()})
+
+    def _shelved(self, member: int, shelf: Shelf, rows: int, form: Form) -> Rows:
+        columns, rest = self._columns(member, shelf.number, rows, form)
+        if len(columns) == len(form):
+            return columns
+        found = columns | pickle.loads(rest.data)
+        return {name: found[name] for name, *_ in form}
 
     def _others_end_sooner(self, shelf: Shelf, piece_rows: int, slowness: float) -> bool:
         left = 0
@@ -176,6 +183,7 @@ class PieceTable:
         return self._calls_at + (member * MOST_PIECES + number) * _LINE
 
 
+@lru_cache(64)
 def cut(rows: int, piece_rows: int) -> tuple[int, int]:
     """How many pieces a batch has, and the length of all but the last. An empty batch is one piece."""
     count = min(-(-rows // piece_rows), MOST_PIECES) or 1

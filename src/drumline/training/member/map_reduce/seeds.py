@@ -2,6 +2,7 @@
 
 import random
 import sys
+from _random import Random
 from typing import Any, Self
 
 import numpy as np
@@ -10,31 +11,34 @@ from xxhash import xxh3_128_intdigest
 
 
 class PieceSeeds:
-    """Inside its block, `seed` starts streams for one piece. After it, the member's own streams go on."""
+    """Inside its block, `seed` starts streams for one piece. After it, the member's own streams go on.
+
+    It runs between pieces, with cold caches, so it skips the libraries' wrappers.
+    """
 
     def __init__(self) -> None:
-        # Seeding or copying NumPy's usual generator would take several times as long.
-        self._bits = np.random.PCG64()
+        self._python: Any = vars(random)["_inst"]
+        self._bits = np.random.PCG64()  # NumPy's usual generator takes far longer to seed.
         self._state: Any = self._bits.state
 
     def __enter__(self) -> Self:
-        self._torch = sys.modules.get("torch")
-        self._python, self._numpy = random.getstate(), mtrand.get_bit_generator()
-        self._of_torch = self._torch and self._torch.default_generator.get_state()
-        mtrand.set_bit_generator(self._bits)
+        self._torch = getattr(sys.modules.get("torch"), "default_generator", None)
+        self._of_python, self._of_numpy = self._python.getstate(), mtrand.get_bit_generator()
+        self._of_torch = self._torch and self._torch.get_state()
         return self
 
     def seed(self, key: bytes) -> None:
         self._state["state"]["state"] = number = xxh3_128_intdigest(key)
         self._state["state"]["inc"] = number >> 64 | 1
         self._bits.state = self._state
-        mtrand.set_bit_generator(self._bits)  # It forgets a normal draw that was kept for later.
-        random.seed(number >> 32)
+        mtrand.set_bit_generator(self._bits)  # This also forgets a normal draw that was kept for later.
+        Random.seed(self._python, number >> 64)
+        self._python.gauss_next = None
         if self._torch:
-            self._torch.default_generator.manual_seed(number % 2**63)
+            self._torch.manual_seed(number % 2**63)
 
     def __exit__(self, *_: object) -> None:
-        random.setstate(self._python)
-        mtrand.set_bit_generator(self._numpy)
+        self._python.setstate(self._of_python)
+        mtrand.set_bit_generator(self._of_numpy)
         if self._torch:
-            self._torch.default_generator.set_state(self._of_torch)
+            self._torch.set_state(self._of_torch)

@@ -5,7 +5,7 @@ import pickle
 import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from math import prod
 from time import perf_counter
 from types import CodeType
@@ -36,11 +36,11 @@ Place = tuple[int, int, bool]  # The step, the epoch, and whether it is in a bat
 STEP_SHELVES = 4  # For the loader's batches, which are shelved a step early. The rest are for other rows.
 # A function is checked in its first calls, and from then on in one of this many.
 FIRST_CHECKS, CHECK_EVERY = 3, 1021
-_SEED = struct.Struct("<qq?qqq")
+_PIECE = struct.Struct("<qq")
 
 
 class _Shelved(NamedTuple):
-    digest: int
+    digest: int | None  # If the rows were shelved before the call.
     form: Form
     rows: int
 
@@ -90,19 +90,24 @@ class MapReduce:
         self._calls_in_place = self._calls_in_place + 1 if place == self._place else 0
         self._place = place
         self.purity.cure()
-        shelf, form, rows = self._shelf_for(batch)
+        shelf, shelved = self._shelf_for(batch)
+        digest, form, rows = shelved
         count, length = cut(rows, piece_rows)
         calls, scratch = found.calls, None
         if calls < FIRST_CHECKS or calls % CHECK_EVERY == 0:
             piece = {column: values[:length] for column, values in batch.items()}
             with self._seeds:
-                scratch = self.purity.check(fn, lambda rows: self._compute(fn, rows, b""), piece, found)
+                scratch = self.purity.check(fn, partial(self._try_out, fn), piece, found)
             self.purity.compare_constants(_constants(fn, found, piece_rows))
         found.calls += 1
         terms = xxh32_intdigest(repr((_constants(fn, found, piece_rows), shelf.number)).encode())
         if isinstance(relay := group.exchange, RelayExchange):
-            result = self._share_with_relay(relay, fn, shelf, form, piece_rows, terms)
+            position = group.begin_call()
+            self._offer_batches(relay, position, fn, shelf, form, piece_rows, terms)
+            _check_unchanged(batch, digest)  # Now that the node no longer waits for this member.
+            result = self._collect(relay, position, terms)
         else:
+            _check_unchanged(batch, digest)
             result = self._share_directly(fn, shelf, form, piece_rows, terms, count)
         if scratch and calls < FIRST_CHECKS and place[2]:
             self.purity.poison(scratch)
@@ -112,17 +117,26 @@ class MapReduce:
     def _table(self) -> PieceTable:
         return PieceTable(self._group.exchange.pieces_fd, len(self._group.team), self._member)
 
-    def _share_with_relay(
-        self, relay: RelayExchange, fn: Function, shelf: Shelf, form: Form, piece_rows: int, terms: int
-    ) -> Array:
+    def _offer_batches(
+        self,
+        relay: RelayExchange,
+        position: bytes,
+        fn: Function,
+        shelf: Shelf,
+        form: Form,
+        piece_rows: int,
+        terms: int,
+    ) -> None:
         """Whoever ends a batch's last piece offers its sum, so the node need not wait for that rank."""
-        table, position = self._table, self._group.begin_call()
+        table = self._table
         for piece, result in self._complete_batches(fn, shelf, form, piece_rows, terms):
             call, combiner = table.call_of(piece.member, piece.of), _combiner_of(result.dtype)
             table.add_up(piece.member, piece.of, combiner, relay.slot_of(piece.member, result.nbytes))
             relay.offer(
                 piece.member, position + call, table.flags_of(shelf, piece.member), combiner, result.nbytes
             )
+
+    def _collect(self, relay: RelayExchange, position: bytes, terms: int) -> Array:
         stamp, total = self._group.collect(relay)
         _, dtype, shape, _ = Call.unpack(stamp[len(position) :])
         if stamp != (own := position + _call_for(dtype or "float32", shape, terms)):
@@ -147,28 +161,34 @@ class MapReduce:
         self, fn: Function, shelf: Shelf, form: Form, piece_rows: int, terms: int
     ) -> Iterator[tuple[Piece, Array]]:
         """Compute pieces while there are any, and yield each that was the last of its batch."""
-        assert self._place
-        table, team = self._table, self._group.team
+        table, team, key = (
+            self._table,
+            self._group.team,
+            self._seed + repr((self._place, self._calls_in_place)).encode(),
+        )
         with self._seeds:
             for piece in table.take(shelf, form, piece_rows):
-                began, where = perf_counter(), (self._calls_in_place, team[piece.member], piece.number)
-                result = self._compute(fn, piece.rows, _SEED.pack(*self._place, *where))
+                began = perf_counter()
+                result = self._compute(fn, piece.rows, key + _PIECE.pack(team[piece.member], piece.number))
                 call = _call_for(result.dtype, result.shape, terms)
                 if table.finish(shelf, piece, call, result, perf_counter() - began):
                     yield piece, result
 
+    def _try_out(self, fn: Function, rows: Rows) -> Array:
+        result = self._compute(fn, rows, b"")
+        _call_for(result.dtype, result.shape, 0)  # It refuses what cannot be summed.
+        return result
+
     def _compute(self, fn: Function, rows: Rows, key: bytes) -> Array:
-        self._seeds.seed(self._seed + key)
+        self._seeds.seed(key)
         self.is_computing = True
         try:
             result = fn(rows)
         finally:
             self.is_computing = False
-        array = np.array(None) if isinstance(result, tuple | dict) else np.asarray(result, order="C")
-        _call_for(array.dtype, array.shape, 0)
-        return array
+        return np.array(None) if isinstance(result, tuple | dict) else np.asarray(result, order="C")
 
-    def _shelf_for(self, batch: Rows) -> tuple[Shelf, Form, int]:
+    def _shelf_for(self, batch: Rows) -> tuple[Shelf, _Shelved]:
         given = self._batch
         if not given or batch is not given[1] or list(map(id, batch.values())) != list(map(id, given[2])):
             self._other_calls += 1
@@ -176,17 +196,11 @@ class MapReduce:
             self._table.put(
                 shelf, batch, count := _length_of(batch), form := _form_of(batch), self._group.flags
             )
-            return shelf, form, count
+            return shelf, _Shelved(None, form, count)
         shelf, self._batch, self.expects_batch = given[0], None, True
         if shelf.key not in self._shelved:
             self._shelve(shelf, batch)
-        shelved = self._shelved.pop(shelf.key)
-        if shelved.digest != _digest_of(batch):
-            raise ValueError(
-                "the batch was changed in place before map_reduce, and other members may already have used "
-                "its rows. Change them inside the function, or pass a new dict: dict(batch, x=2 * batch['x'])"
-            )
-        return shelf, shelved.form, shelved.rows
+        return shelf, self._shelved.pop(shelf.key)
 
     def _shelve(self, shelf: Shelf, batch: Rows) -> None:
         self._table.put(shelf, batch, count := _length_of(batch), form := _form_of(batch), self._group.flags)
@@ -219,6 +233,14 @@ def _length_of(batch: Rows) -> int:
     if len(lengths) != 1 or -1 in lengths:
         raise TypeError("map_reduce takes a batch, or another dict of NumPy arrays that have one length")
     return lengths.pop()
+
+
+def _check_unchanged(batch: Rows, digest: int | None) -> None:
+    if digest is not None and digest != _digest_of(batch):
+        raise ValueError(
+            "the batch was changed in place before map_reduce, and other members may already have used its "
+            "rows. Change them inside the function, or pass a new dict: dict(batch, x=2 * batch['x'])"
+        )
 
 
 def _digest_of(batch: Rows) -> int:
