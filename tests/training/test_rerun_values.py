@@ -247,6 +247,11 @@ lose_machine(), (top / "loaded").write_text(str(first + dl.load_checkpoint("base
     assert (cluster.work / "loaded").read_text() == "[1, 2]"
 
 
+def test_what_a_thread_saw_of_a_running_run_is_not_given_again(cluster):
+    program = 'train_and_lose_machine(dl.range(100)), answer(dl.load_checkpoint("held").step)'
+    assert answer_of(cluster, program) == [10]
+
+
 WARM_ROUNDS = """
 def one_round(day):
     start = dl.load_checkpoint("daily").state["total"].item()

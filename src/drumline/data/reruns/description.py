@@ -1,7 +1,6 @@
 """What a call asks for, in digests that are the same in every attempt that asks for the same."""
 
 import functools
-import socket
 import types
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, Protocol
@@ -13,6 +12,7 @@ from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, Scan, walk
 from drumline.data.reruns.clock_readings import ClockDigester, Interval, Reading, all_follow_clock
 from drumline.data.reruns.listings import FixedFiles
+from drumline.linux import machine_name
 
 _LONGEST_PATH = 4096
 _MOST_NAMES = 256
@@ -122,7 +122,7 @@ def input_digests(plans: Iterable[Plan]) -> tuple[str, str]:
     rows = [node.version for node in nodes if isinstance(node, Materialized)]
     sources = fixed_sources(nodes)
     listed, versions = [each.pin() for each in sources], [each.versions() for each in sources]
-    host = socket.gethostname() if any(each.storage.is_local for each in sources) else ""
+    host = machine_name() if any(each.storage.is_local for each in sources) else ""
     return digest_of([listed, rows]), f"{digest_of(versions)} {host}"
 
 

@@ -58,8 +58,7 @@ class Queries:
 
     def __init__(self, log: CallLog) -> None:
         self._log, self._lock = log, threading.Lock()
-        unfinished = {call.index for call in log.earlier if call.state == "open"}
-        self._kept = [note for _, note in log.notes(QueriesNote) if note.run in unfinished]
+        self._kept = [note for _, note in log.notes(QueriesNote) if note.run in log.unfinished]
         self._repeats: Counter[tuple[object, ...]] = Counter()
         self._made: dict[tuple[object, ...], KeptQuery] = {}  # Oldest first.
         self._marks = {digest: marks for note in self._kept for digest, marks in note.marks.items()}

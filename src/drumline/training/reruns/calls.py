@@ -135,6 +135,7 @@ class _Call:
         for plan in spec.plans.values():
             self._queries.remember(plan)
         kept_at, index = log.new_index(), log.new_index()
+        log.unfinished.add(index)
         if name:
             log.last_run[name] = index
         named = side_files.digests_of(side_files.named_by(self._matcher.texts), time.time())
@@ -175,6 +176,7 @@ class _Call:
         return finished
 
     def _note_end(self, index: int, note: TrainNote, opened: set[str], began: float) -> None:
+        self._log.unfinished.discard(index)
         files = side_files.digests_of(opened, began)
         named = side_files.digests_of(side_files.named_by(self._matcher.texts) - opened, began)
         self._log.note(index, structs.replace(note, files=files, named_files=named, ended_at=time.time()))

@@ -85,4 +85,6 @@ def loads_of(log: CallLog) -> Loads:
 def settled_name(session: Session, name: str, is_warm_start: bool) -> str:
     """What to look up for a name: in a submitted program, the id of the run that answers it, if any does."""
     log = call_log_of(session)
-    return loads_of(log).run_of(name, is_warm_start) if log.is_kept else name
+    if not log.is_kept or log.last_run.get(name) in log.unfinished:  # Another thread is following that run.
+        return name
+    return loads_of(log).run_of(name, is_warm_start)
