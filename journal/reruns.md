@@ -10,6 +10,8 @@ filter on `now()` changed the data's fingerprint, and the job ended.
 The two possible mistakes are not equal. Taking a call for another gives a wrong result. Failing to recognise a call
 costs time. Every doubtful case below was settled for the second.
 
+[Rules instead of guesses](#rules-instead-of-guesses) is today's design. The sections before it describe release 0.3.0.
+
 ## Training calls
 
 | Option | Verdict |
@@ -138,6 +140,86 @@ and gave last night's model. Loads are now noted, and pass over only the runs th
 **What is left.** A program with no loop and no variable for its round gets the first start's result. A loop that fetches one name
 for two rounds is taken at its word, and so are a pool's items, and items that are computed from the rewritten folder by something other
 than the usual Parquet readers. The code grew, which was not the plan: evidence of a round takes more than a list of suspects.
+
+## Rules instead of guesses
+
+Release 0.3.0 failed in both directions. A tracker's run id in `fn`, or a file that landed after a `Scaler` was fitted, sent a
+named run back to step 0. And `for name in ["latest"]` gave the second day the first day's result. Each patch above had added a
+shape of loop, and each check had found another. So the 650 lines that read source, variables and the heap were deleted.
+
+The code did not shrink: the three `reruns` packages have about 1,850 lines, against about 1,470 before. What went is the part
+whose behaviour no reader could predict. The manual's page went from 1,201 words to about 500.
+
+### A value that differs
+
+| Option | Verdict |
+|---|---|
+| Take the name at its word | A rate from a random search would be changed in mid-run |
+| Compare the steps after the checkpoint | Blind to a value that a tracked optimizer or the first weights took in, since the checkpoint puts the old one back. And the program may die before any later step is stored |
+| Hold each commit until a later step is stored | Not built. A long step would delay its checkpoint |
+| Compare the first steps | Blind to a value that the code below the loop uses, which is all that is left of a finished run |
+| **The first steps, and then the later steps or the code below the loop** | Chosen |
+
+The first steps run in an unnamed run of their own, so that they can neither save over the real one nor shadow its name. That
+run first opened its own inputs. The fault test in which a successor must adopt the surviving blocks caught it: 228 scans were
+made again, where 96 are allowed. It now borrows the unfinished run's inputs. The code below the loop runs on the final checkpoint,
+which also saves the model into the new attempt's temporary folder. Small PyTorch, XGBoost and Lightning programs that held a
+fresh id and folder all kept their runs, whether killed in mid-run or after it.
+
+Steps cannot be compared at another gang size, on another kind of processor or with `deterministic=False`. Going on would keep the
+checkpoint, but might mix two rates in one model, so a new run begins. A gang with `min_workers` that loses a machine along with its
+program meets this, unless the id is in `dl.once`. Three steps are evidence and no proof: a value that is first used in a
+later epoch takes effect unnoticed.
+
+Equal calls of one job get the same trial, since something unseen may tell them apart.
+
+### Late files and times
+
+| Option | Verdict |
+|---|---|
+| Record each encoder's fit | Misses a mean that is computed by hand, and a vocabulary can be larger than a record |
+| Give every query the run's listing | Wrong if a file landed between the fit and the call, which is usual when the fit takes an hour |
+| Replay every listing of the job, in order | A loop that skips finished days would see the first day's files |
+| **The unfinished run keeps each query that led to it** | Chosen. Once the program is back at the run, or asks more often than before, it sees the present |
+
+A record holds 1 MiB, so a listing is kept as a digest and four bytes for each file. That is 200 KB for 50,000 files, and the
+limit is about 190,000. Past it, a late file begins a new run. Beginning a query over 50,000 files took 0.93 to 1.02 s in
+a submitted program, against 0.68 to 0.72 s, and over one file about 1 ms against 0.3 ms, on a busy host.
+
+The second day's file had the size of the first, and can have its time too. So inodes and ETags count. Only an unfinished run on
+another machine goes by size and time, since that machine may have its own copy.
+
+Polars opens files unseen by the audit hook. So a file also counts if a string or path in `fn` names it. A wrong guess
+there only repeats work. A file that an earlier attempt changed after the run is either the run's result or the next round's
+input, and is refused.
+
+### Writes in place
+
+`write; mark done; die` and `write; die` leave the same notes, and the next call is equal in both. One must be applied and the
+other passed over, so no rule without a key is right for both. Two things do tell: a key, and an unfinished run after the write,
+since no program skips ahead of that. All else is refused, including straight programs that 0.3.0 got right by their line
+numbers. That is the main price of this design.
+
+Whether a plan reads a later write's rows is now read from the tags in its files' names. That replaced the writes that were owed
+until a query came, and with them the import circle.
+
+### Seeds, names and `once`
+
+Seeding when Drumline is imported would overwrite a seed that the program had set above that line, and miss earlier draws.
+`sitecustomize` would reach child processes. So a small starter seeds, and then runs the script as `__main__`.
+
+A name's answers are recorded in order, for each run of that name that the program has come to. The first version also recorded
+what a thread saw while the run was going, and so told the next attempt that a finished run had no checkpoint. A program that
+skips a finished round by its own marks asks the first round's question again, and gets its answer. If it then trains under that
+name it is refused. If it only loads, nothing shows that it has skipped.
+
+### Evidence
+
+SWEEP
+
+In the random-fault runs, submitted programs now hold a fresh id. Fourteen seeds of three epochs, chosen because they stop or kill
+the program, passed under 64 faults. A job that 0.3.0 began, with a write in place and a filter on `now()`, went on from its
+checkpoint after the upgrade.
 
 ## The fingerprint
 
