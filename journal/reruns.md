@@ -147,7 +147,7 @@ Release 0.3.0 failed in both directions. A tracker's run id in `fn`, or a file t
 named run back to step 0. And `for name in ["latest"]` gave the second day the first day's result. Each patch above had added a
 shape of loop, and each check had found another. So the 650 lines that read source, variables and the heap were deleted.
 
-The code did not shrink: the three `reruns` packages have about 1,850 lines, against about 1,470 before. What went is the part
+The code did not shrink: the three `reruns` packages have about 1,850 lines, against 1,465 before. What went is the part
 whose behaviour no reader could predict. The manual's page went from 1,201 words to about 500.
 
 ### A value that differs
@@ -211,11 +211,13 @@ Seeding when Drumline is imported would overwrite a seed that the program had se
 A name's answers are recorded in order, for each run of that name that the program has come to. The first version also recorded
 what a thread saw while the run was going, and so told the next attempt that a finished run had no checkpoint. A program that
 skips a finished round by its own marks asks the first round's question again, and gets its answer. If it then trains under that
-name it is refused. If it only loads, nothing shows that it has skipped.
+name it is refused. If it only loads, and no more often than before, nothing shows that it has skipped.
 
 ### Evidence
 
-SWEEP
+The generator in `tests/training/rounds` now crosses ten shapes of loop with five kinds of call. Seeds 0 to 49 gave 293 stops and no
+wrong result. All 159 with runs or staged writes were right, and so were all 81 writes in place under a key. Of the 53 without a
+key, 45 were refused.
 
 In the random-fault runs, submitted programs now hold a fresh id. Fourteen seeds of three epochs, chosen because they stop or kill
 the program, passed under 64 faults. A job that 0.3.0 began, with a write in place and a filter on `now()`, went on from its

@@ -391,6 +391,9 @@ lose_machine(), answer("no refusal")
 ONE_ROUND_PER_START = {
     "native read": "day = pending()[0]\nstage(day)\nresult = trained()",
     "dataset": "stage(pending()[0])\nresult = trained(summing(), dl.read_csv(top / 'day.csv'))[1]",
+    "native folder": "(top / 'in').mkdir(exist_ok=True)\n"
+    "pl.DataFrame({'id': pending()[:1]}).write_parquet(top / 'in' / f'{len(sys.argv)}.parquet')\n"
+    "result = trained(lambda gang: pl.read_parquet(top / 'in').item())",
     "write": "stage(pending()[0])\ndl.read_csv(top / 'day.csv').write_parquet(top / 'out', overwrite=True)\n"
     "result = dl.read_parquet(top / 'out').collect().item()",
 }

@@ -1,6 +1,7 @@
 """The files that the user's functions read by themselves, which are as much a call's as its datasets'."""
 
 import contextlib
+import glob
 import hashlib
 import os
 import stat
@@ -14,14 +15,19 @@ _MOST_FOLDERS = 16
 
 
 def named_by(texts: Set[str]) -> set[str]:
-    """The files that a string or path names, alone or below a folder that another names.
+    """The files, globs and Parquet folders that a text names, alone or below a folder that another names.
 
     Native code, such as Polars, opens files unseen. A file that is wrongly taken for read only repeats work.
     """
     names = sorted((text for text in texts if text.isprintable()), key=len)[:_MOST_TEXTS]
     folders = [name for name in names if name.strip("/.") and os.path.isdir(name)][:_MOST_FOLDERS]
-    joined = (os.path.join(folder, name.lstrip("/")) for folder in folders for name in names)
-    return set(filter(os.path.isfile, [*names, *joined]))
+    paths = [*names, *(os.path.join(folder, name.lstrip("/")) for folder in folders for name in names)]
+    patterns = [path for path in paths if "*." in path]
+    patterns += [
+        f"{glob.escape(path)}/*.parquet" for path in paths if path.strip("/.") and os.path.isdir(path)
+    ]
+    matched = (path for pattern in patterns for path in sorted(glob.glob(pattern))[:MOST_FILES])
+    return set(filter(os.path.isfile, [*paths, *matched]))
 
 
 def digests_of(paths: Iterable[str], unchanged_since: float) -> dict[str, str]:

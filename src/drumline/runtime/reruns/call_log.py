@@ -51,7 +51,9 @@ class CallLog:
         if self.is_kept and session.caller.attempt:
             logged = session.run(session.leader.call(ListCalls(session.caller)))
             self.earlier = [call for call in logged if call.index < _FIRST_WORKER_INDEX]
-        self.unfinished = {call.index for call in self.earlier if call.state == "open"}  # Runs, of any attempt.
+        self.unfinished = {
+            call.index for call in self.earlier if call.state == "open"
+        }  # Runs, of any attempt.
         self._decoded: dict[type, list[tuple[LoggedCall, Any]]] = {}
         self._unclaimed = {call.index: call for call in self.earlier}
         # A worker cannot count the job's calls, so it takes numbers that no other process has.

@@ -33,7 +33,9 @@ class LoadNote(Struct, frozen=True, tag="load 1"):
 class Loads:
     def __init__(self, log: CallLog) -> None:
         self._log, self._lock = log, threading.Lock()
-        self._noted = {note.question: (call.index, note) for call, note in log.notes(LoadNote)}
+        self._noted = {
+            note.question: (call.index, note) for call, note in log.notes(LoadNote) if note.answers
+        }
         self._asked: Counter[_Question] = Counter()
         self._answered_again: dict[str, int] = {}  # By name, the index of an earlier attempt's note.
 
@@ -44,17 +46,12 @@ class Loads:
         with self._lock:
             index, note = self._noted.get(fresh.question) or (log.new_index(), fresh)
             self._asked[fresh.question] += 1
-            if index < log.first_index:
-                self._answered_again[name] = index
             left = self._asked[fresh.question]
             for run, times in note.answers:
                 if (left := left - times) <= 0:
+                    self._answered_again[name] = index
                     return run
-            # Releases 0.1.0 and 0.2.0 kept no notes, and 0.3.0 did not say what asked.
-            since = min(
-                [index, *(at for at, old in self._noted.values() if old.name == name and not old.answers)]
-            )
-            ahead = [call.run for call in log.unclaimed if call.run and (call.index > since or not call.note)]
+            ahead = self._runs_ahead(name, index)
             saved = log.session.run(log.session.leader.call(FindCheckpoint(name, ahead, is_warm_start)))
             run = saved.artifact.owner if saved else ""
             if note.answers and note.answers[-1][0] == run:
@@ -64,6 +61,20 @@ class Loads:
             self._noted[fresh.question] = index, note
             log.note(index, note)
             return run
+
+    def _runs_ahead(self, name: str, index: int) -> list[str]:
+        """Those to pass over. A program that asks more often than before has skipped any that have ended."""
+        # Releases 0.1.0 and 0.2.0 kept no notes, and 0.3.0 only the place of the question.
+        places = [
+            call.index for call, old in self._log.notes(LoadNote) if old.name == name and not old.answers
+        ]
+        since = min(places, default=self._log.first_index)
+        return [
+            call.run
+            for call in self._log.unclaimed
+            if call.run
+            and (not call.note or call.index > since or (call.index > index and call.state == "open"))
+        ]
 
     def check_new_run(self, name: str | None) -> None:
         """Refuse a run that may have been meant to start from one that the name has just passed over."""
