@@ -21,6 +21,7 @@ import polars as pl
 from link_copies import TRIPS_APART
 from model import Model
 from nightly import feature_rows
+from timeline import Timeline
 
 import drumline as dl
 
@@ -81,6 +82,18 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int) -> dict:
     return {"weights": weights, "epochs": audit.epochs, "times": figures}
 
 
+def first_steps(gang: dl.Gang, steps: int, batch_size: int) -> float:
+    """When this rank was given its first batch."""
+    model, given_at = Model(), None
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(batch_size):
+            given_at = given_at or time.time()
+            model.update(gang.all_reduce(model.backward(batch["x"], batch["y"])))
+            if gang.step >= steps:
+                break
+    return given_at
+
+
 def rows_of_copies(data: str, copies: int) -> dl.Dataset:
     """The example's `feature_rows`, over the copies that `link_copies.py` made."""
     logs = dl.read_csv(f"{data}/copies-{copies}", schema=f.LOG_SCHEMA, hive_partitioning=True)
@@ -130,13 +143,24 @@ def main() -> None:
     parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
     parser.add_argument("--slots", type=int, default=1, help="for each worker")
     parser.add_argument("--copies", type=int, help="read this many copies, from link_copies.py")
+    parser.add_argument("--timeline", action="store_true", help="print each stage's load: see timeline.py")
+    parser.add_argument("--steps", type=int, help="stop after so many, to time the first. Nothing is checked")
     args = parser.parse_args()
     answer = Path(args.data, f"reference-{args.copies}.json" if args.copies else "reference.json")
     expected, figures, found = json.loads(answer.read_text()), {}, []
 
-    dl.connect()
-    connected = time.time()
+    session = dl.connect()
+    connected, timeline = time.time(), Timeline(session, STARTED) if args.timeline else None
     rows = rows_of_copies(args.data, args.copies) if args.copies else feature_rows(args.data)
+    marks = {"connected": connected, "listed": time.time()}
+    if args.steps:
+        result = dl.train(
+            partial(first_steps, steps=args.steps, batch_size=args.batch), rows, workers=args.workers
+        )
+        marks |= {"first step": (first := float(np.mean(result.values))), "end": time.time()}
+        if timeline:
+            timeline.report(marks)
+        return print(json.dumps({"first_step_s": first - STARTED}))
     if args.materialize or not args.epochs:
         rows = rows.materialize()
         figures |= {"rows_ready_at": time.time(), "prep_s": time.time() - connected}
@@ -157,6 +181,8 @@ def main() -> None:
         found = problems(ranks, expected, args.epochs, figures["loss"])
     elif (count := rows.count()) != expected["rows"]:
         found = [f"{count} rows, not {expected['rows']}"]
+    if timeline:
+        timeline.report(marks | {name[:-3]: at for name, at in figures.items() if name.endswith("_at")})
     print(json.dumps(figures), flush=True)
     if found:
         sys.exit("The run does not count: " + "; ".join(found))

@@ -93,3 +93,74 @@ def test_an_old_copy_with_the_right_size_and_time_is_compared(
     with refusal if changed_at else contextlib.nullcontext(), storage.open(listed) as stream:
         stream.read()
     assert sum(read) == most_read
+
+
+@pytest.fixture
+def hosts(tmp_path, monkeypatch):
+    """Twenty listed files of a large input, a node with copies of them, and the calls that it makes."""
+    storage, calls = local.LocalStorage(None, 1 << 40), []
+    for host in "node", "program":
+        (tmp_path / host).mkdir()
+        for index in range(20):
+            (path := tmp_path / host / str(index)).write_bytes(bytes(300_000))
+            os.utime(path, (1000, 1000))
+    monkeypatch.chdir(tmp_path / "program")
+    files = [storage.find(str(index)) for index in range(20)]
+    monkeypatch.chdir(tmp_path / "node")
+
+    def in_program(_, function, claims):
+        calls.append(claims)
+        with contextlib.chdir(tmp_path / "program"):
+            return function(claims)
+
+    def read_all():
+        for file in files:
+            with storage.open(file) as stream:
+                stream.read()
+
+    monkeypatch.setattr(local, "call_in_session", in_program)
+    monkeypatch.setattr(local, "in_worker", lambda: True)
+    monkeypatch.setattr(local, "current_worker", lambda: SimpleNamespace(node=SimpleNamespace(id="n1")))
+    return SimpleNamespace(read_all=read_all, calls=calls)
+
+
+def test_a_task_asks_the_program_once_for_its_clock_and_once_for_all_files(hosts):
+    for _ in range(2):
+        with local.checking_copies():
+            hosts.read_all()
+    assert list(map(len, hosts.calls)) == [0, 20, 20]
+
+
+def test_a_stale_copy_is_reported_in_place_of_the_error_that_it_caused(hosts, tmp_path):
+    (path := tmp_path / "node" / "13").write_bytes(bytes(50_000) + b"x" + bytes(249_999))
+    os.utime(path, (1000, 1000))  # Between the samples, but this copy is newer than the listing.
+    with pytest.raises(dl.DataLostError, match="copy of 13 on node n1 differs"), local.checking_copies():
+        hosts.read_all()
+        raise dl.InputError("a bad value")
+
+
+def test_a_change_to_the_programs_file_during_the_task_is_noticed(hosts, tmp_path):
+    with pytest.raises(dl.DataLostError, match="has changed since"), local.checking_copies():
+        hosts.read_all()
+        (tmp_path / "program" / "7").write_bytes(bytes(300_000))
+
+
+@pytest.mark.parametrize("ahead_s", [-3600, 3600])
+def test_a_copy_that_is_newer_than_the_listing_is_compared_whole_whatever_the_clocks(
+    hosts, monkeypatch, ahead_s
+):
+    first_false, shift_ns = local._first_false, ahead_s * 10**9
+
+    def by_another_clock(claims):
+        differing, now_ns = first_false(claims)
+        return differing, now_ns + shift_ns
+
+    monkeypatch.setattr(local, "_first_false", by_another_clock)
+    storage = local.LocalStorage(None, 1 << 40)
+    with contextlib.chdir("../program"):
+        listed = storage.find("0")
+    listed = listed._replace(version=listed.version._replace(seen_ns=listed.version.seen_ns + shift_ns))
+    os.utime("0", (1000, 1000))
+    with storage.open(listed) as stream:
+        stream.read()
+    assert hosts.calls[-1][0].ranges == [(0, 300_000)]

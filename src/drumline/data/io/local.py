@@ -4,7 +4,7 @@ Sizes and times cannot tell: a lookup table in which one digit was corrected has
 `rsync -a` and `tar` set the time. So a worker that finds another inode than the listed one asks the process
 that listed it whether that one is unchanged. If the file or the whole input is small, or the worker's copy
 has another time or has changed since the listing, the bytes that it reads are compared too. Otherwise a
-sample is, since the lister cannot read a terabyte for its workers.
+sample is, since the lister cannot read a terabyte for its workers. A task asks once, for all its files.
 """
 
 import contextlib
@@ -13,8 +13,10 @@ import io
 import logging
 import os
 import time
-from collections.abc import Iterator
-from typing import Any
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from contextvars import ContextVar
+from typing import Any, NamedTuple
 
 import xxhash
 
@@ -32,12 +34,41 @@ _SAMPLES, _SAMPLE_BYTES = 8, 4 << 10
 _SECOND_NS = 10**9
 
 
+class _Claim(NamedTuple):
+    """That these ranges of the listed file have this digest, as a worker's copy has."""
+
+    listed: File
+    ranges: list[tuple[int, int]] | None  # None for the sample.
+    digest: bytes
+    is_time_kept: bool
+
+
+_unchecked: ContextVar["dict[LocalStorage, list[_Claim]]"] = ContextVar("unchecked")
+
+
+@contextlib.contextmanager
+def checking_copies() -> Iterator[None]:
+    """Compares the copies that are read within it at its end, in one call. Use no result before that.
+
+    A copy that differs is reported in place of any error that it may have caused.
+    """
+    claims: dict[LocalStorage, list[_Claim]] = defaultdict(list)
+    token = _unchecked.set(claims)
+    try:
+        yield
+    finally:
+        _unchecked.reset(token)
+        for storage in list(claims):
+            storage.check(claims.pop(storage))
+
+
 class LocalStorage:
     is_local = True
 
     def __init__(self, lister: str | None = None, input_bytes: int = 0) -> None:
         self.input_bytes = input_bytes  # Of all the files that were last listed.
         self._lister = lister  # The session that lists the files, unless that is the driver's.
+        self._clock_offset_ns: int | None = None  # The lister's clock is at most this far ahead of ours.
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A task that runs a query lists its own host's files, and then sends this to the executors."""
@@ -76,7 +107,10 @@ class LocalStorage:
             raise InputError(f"{file.path}: cannot be opened: {error.strerror}.") from None
         with raw:
             here = _file(file.path, os.fstat(raw.fileno()))
-            must_compare = not _is_same(file, here) and self._must_compare(file, here, raw)
+            is_copy = not _is_same(file, here)
+            must_compare = is_copy and self._must_compare(file, here)
+            if is_copy and not must_compare and isinstance(file.version, Inode):
+                self._claim(_Claim(file, None, _digest_of(raw.fileno(), _sampled_ranges(file)), True))
             # Its own descriptor is not closed with it, since decompressors close what they read.
             stream = io.FileIO(raw.fileno(), closefd=False)
             watched = _WatchedReads(stream) if must_compare else None
@@ -85,10 +119,25 @@ class LocalStorage:
             finally:
                 _check(here, _look_up(file.path))  # By its path, which a reader may have opened again.
                 if watched:
-                    self._compare(file, here, watched)
+                    is_time_kept = _same_time(here.modified_ns, file.modified_ns)
+                    self._claim(_Claim(file, watched.ranges, watched.digest.digest(), is_time_kept))
 
-    def _must_compare(self, listed: File, here: File, copy: io.FileIO) -> bool:
-        """For what may be this host's own copy. Hosts' clocks differ, so ages are compared, not times."""
+    def check(self, claims: "Sequence[_Claim]") -> None:
+        """Has the lister compare these with its own files."""
+        asked_ns = time.time_ns()
+        differing, lister_ns = call_in_session(self._lister, _first_false, claims)
+        self._clock_offset_ns = lister_ns - asked_ns
+        if differing:
+            raise _differs(differing)
+
+    def _claim(self, claim: _Claim) -> None:
+        if (unchecked := _unchecked.get(None)) is None:
+            self.check([claim])
+        else:
+            unchecked[self].append(claim)
+
+    def _must_compare(self, listed: File, here: File) -> bool:
+        """Whether a sample is too little for what may be this host's own copy."""
         if here.size != listed.size or not in_worker():
             raise changed(listed, here)
         is_small = here.size <= _SMALL_BYTES or self.input_bytes <= _SMALL_INPUT_BYTES
@@ -96,17 +145,11 @@ class LocalStorage:
             return True
         if not isinstance(listed.version, Inode) or not isinstance(here.version, Inode):
             return False
-        age_ns, sample = call_in_session(self._lister, _age_and_sample, listed)
-        if sample != _digest_of(copy, _sampled_ranges(listed)):
-            raise _differs(listed)
-        unchanged_for_ns = here.version.seen_ns - here.version.changed_ns
+        if self._clock_offset_ns is None:
+            self.check([])
+        assert self._clock_offset_ns is not None
         # Some file systems round the ctime down to a second.
-        return unchanged_for_ns < age_ns + _SECOND_NS
-
-    def _compare(self, listed: File, here: File, read: "_WatchedReads") -> None:
-        is_time_kept = _same_time(here.modified_ns, listed.modified_ns)
-        if call_in_session(self._lister, _digest, listed, read.ranges, is_time_kept) != read.digest.digest():
-            raise _differs(listed)
+        return here.version.changed_ns + self._clock_offset_ns + _SECOND_NS > listed.version.seen_ns
 
 
 def _differs(listed: File) -> DataLostError:
@@ -144,21 +187,23 @@ class _WatchedReads(io.RawIOBase):
 # In the process that listed the file.
 
 
-def _age_and_sample(listed: File) -> tuple[int, bytes]:
-    """The nanoseconds since the listing, and a digest of the file's sample."""
-    assert isinstance(listed.version, Inode)
-    sample = _digest(listed, _sampled_ranges(listed), is_time_kept=True)
-    return time.time_ns() - listed.version.seen_ns, sample
+def _first_false(claims: Sequence[_Claim]) -> tuple[File | None, int]:
+    """The first file whose copy differs, and the time."""
+    return next((each.listed for each in claims if _digest(each) != each.digest), None), time.time_ns()
 
 
-def _digest(listed: File, ranges: list[tuple[int, int]], is_time_kept: bool) -> bytes:
+def _digest(claim: _Claim) -> bytes:
+    listed = claim.listed
     try:
-        with io.FileIO(listed.path) as file:
-            digest = _digest_of(file, ranges)
-            _check(listed, _file(listed.path, os.fstat(file.fileno())))
+        descriptor = os.open(listed.path, os.O_RDONLY)
     except FileNotFoundError:
         raise changed(listed, None) from None
-    if not is_time_kept:
+    try:
+        digest = _digest_of(descriptor, _sampled_ranges(listed) if claim.ranges is None else claim.ranges)
+        _check(listed, _file(listed.path, os.fstat(descriptor)))
+    finally:
+        os.close(descriptor)
+    if not claim.is_time_kept:
         _advise_once()
     return digest
 
@@ -180,11 +225,11 @@ def _sampled_ranges(file: File) -> list[tuple[int, int]]:
     return [(start, start + _SAMPLE_BYTES) for start in starts]
 
 
-def _digest_of(file: io.FileIO, ranges: list[tuple[int, int]]) -> bytes:
+def _digest_of(descriptor: int, ranges: list[tuple[int, int]]) -> bytes:
     digest = xxhash.xxh3_128()
     for start, stop in ranges:
         for at in range(start, stop, _CHUNK_BYTES):
-            digest.update(os.pread(file.fileno(), min(_CHUNK_BYTES, stop - at), at))
+            digest.update(os.pread(descriptor, min(_CHUNK_BYTES, stop - at), at))
     return digest.digest()
 
 

@@ -2,6 +2,8 @@
 
 import pickle
 import threading
+from collections.abc import Generator
+from contextlib import closing
 from itertools import islice
 from typing import Any
 
@@ -9,6 +11,7 @@ import msgspec
 import polars as pl
 
 from drumline import linux
+from drumline.data.io.local import checking_copies
 from drumline.data.logical import overflow
 from drumline.data.operators import allocators, codec
 from drumline.data.operators.batching import flat_map, handed_over
@@ -49,7 +52,8 @@ class Executor:
         loaded = self._programs[task.group]
         context = Context(self._store, task, self._cache, loaded.version, compresses)
         try:
-            loaded.sink(context, _frames_with_rows(context, loaded))
+            with checking_copies(), closing(_frames_with_rows(context, loaded)) as frames:
+                loaded.sink(context, frames)
         except Error:
             raise
         except (Exception, pl.exceptions.PanicException) as error:
@@ -60,7 +64,7 @@ class Executor:
         return output
 
 
-def _frames_with_rows(context: Context, program: StageProgram) -> Frames:
+def _frames_with_rows(context: Context, program: StageProgram) -> Generator[pl.DataFrame, None, None]:
     """If there are none, records the schema of an empty one, so that an empty dataset has columns."""
     empty, has_rows = None, False
 
