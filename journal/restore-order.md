@@ -39,7 +39,32 @@ in such an epoch waits for its end. With `checkpoint_every` in steps, it is also
 changes when a checkpoint is taken, and never what the program computes. A single short epoch counts only if it read all its
 batches, since it may have been a warm-up. A long epoch after two short ones has no checkpoint before its end.
 
+## What it costs
 
+`benchmarks/training/epoch_starts.py` gives a member's CPU time outside the loop's body, as a share of the time inside it. Each run took
+18 to 33 s, with Adam and the default interval. These are the ranges of three alternating runs on a host with a load of 40 to 100. The
+new code also has the exact check of repeated steps, which was not measured apart.
+
+| Model | Epochs | 0.3.0 | Now |
+|---|---|---|---|
+| 2 small layers | 4 | 7.6–8.4% | 6.5–7.9% |
+| 2 small layers | 40 | 7.8–8.1% | 6.5–7.3% |
+| 100 small layers | 4 | 2.8–4.0% | 3.1–3.9% |
+| 100 small layers | 40 | 10.4–11.2% | 3.7–3.9% |
+| 100 MB in 8 layers | 4 | 1.2–1.4% | 1.5–2.9% |
+| 100 MB in 8 layers | 40 | 2.0–2.6% | 1.2–2.3% |
+
+Short epochs are cheaper than they were, since 0.3.0 made its marks in every epoch. The large model's four epochs cost 0.3 to 1.5 points
+more, which misses the aim of 1% in two runs of three. The likely cause is the first copies, which a run of 24 s cannot pay off: the
+first epoch's is made before the optimiser has any state, so the second is expected to be cheaper than it is. The first four rows
+were measured when a second epoch always kept its state.
+
+A later snapshot in an epoch does not pay for the first state. In `carried_state.py`, its median took 51 to 55 ms for the large model,
+against 42 to 50 ms with 0.3.0, and 3.1 to 4.5 ms for the smallest, against 3.0 to 4.4 ms. A member holds the copy until the epoch's first
+snapshot.
+
+With habits added that read state below `track` and above the batch loop, and that prune or add a buffer, 120 generated loops gave
+the same bits with and without faults.
 
 ## Structure
 
