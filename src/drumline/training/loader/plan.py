@@ -13,9 +13,11 @@ Checkpoints hold positions in this plan. A run's record keeps the sizes in `Rule
 change freely. Any other change to what the plan computes needs a new `VERSION`.
 """
 
+import math
+from array import array
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -182,16 +184,20 @@ class EpochPlan:
         self.forming = ShuffleWindow(0, 0, 0, 0, 0)  # What is known so far of the window after those.
         self._blocks_of, self._labels_of = blocks_of, labels_of
         self._labels = _LabelCounts()
+        self._last_blocks: tuple[ShuffleWindow | None, list[tuple[int, int, Block]]] = None, []
 
     @property
     def complete(self) -> bool:
         return self.forming.start == len(self.order)
 
-    def extend(self) -> None:
-        """Form the windows whose partitions have all become known."""
-        partitions = len(self.order)
+    def extend(self, most_blocks: float = math.inf) -> int:
+        """Form the windows whose partitions have all become known. Returns how many blocks it looked at."""
+        partitions, seen = len(self.order), 0
         start, stop, row_index, rows, size = self.forming
-        while stop < partitions and (blocks := self._blocks_of(self.order[stop])) is not None:
+        while stop < partitions and seen < most_blocks:
+            if (blocks := self._blocks_of(self.order[stop])) is None:
+                break
+            seen += len(blocks) or 1
             group_end = self.group_end(stop)
             stop += 1
             for block in blocks:
@@ -207,6 +213,7 @@ class EpochPlan:
                 self._labels.begin_window()
                 start, row_index, rows, size = stop, row_index + rows, 0, 0
         self.forming = ShuffleWindow(start, stop, row_index, rows, size)
+        return seen
 
     def _may_end(self, window: ShuffleWindow) -> bool:
         rules, count = self.rules, window.stop - window.start
@@ -234,22 +241,29 @@ class EpochPlan:
         """The window of a row, or `len(windows)` if that is not formed yet or the epoch is over."""
         return bisect_right(self.windows, row_index, key=lambda window: window.end_index)
 
-    def blocks(self, window: ShuffleWindow) -> Iterator[tuple[int, int, Block]]:
+    def blocks(self, window: ShuffleWindow) -> list[tuple[int, int, Block]]:
         """Each block with rows, in the dataset's order, after its partition and its index there."""
-        for partition in sorted(self.order[window.start : window.stop]):
-            for index, block in enumerate(self._blocks_of(partition) or ()):
-                if block.rows:
-                    yield partition, index, block
+        if self._last_blocks[0] != window:
+            blocks = [
+                (partition, index, block)
+                for partition in sorted(self.order[window.start : window.stop])
+                for index, block in enumerate(self._blocks_of(partition) or ())
+                if block.rows
+            ]
+            self._last_blocks = window, blocks
+        return self._last_blocks[1]
 
 
-def _in_groups(rules: Rules, epoch: int, partitions: int) -> tuple[list[int], list[int]]:
+def _in_groups(rules: Rules, epoch: int, partitions: int) -> tuple[Sequence[int], Sequence[int]]:
     """Order the partitions in groups that each span the whole dataset. Also return where the groups end."""
     if not rules.shuffle:
-        return list(range(partitions)), list(range(1, partitions + 1))
+        return range(partitions), range(1, partitions + 1)
     groups = max(1, partitions // rules.width(epoch, partitions))
     # Each stretch of `groups` neighbours gives one partition to each group, and consecutive groups get
     # partitions that lie far apart.
     spread = np.argsort(np.arange(groups, dtype=np.uint64) * _GOLDEN)
-    turns = (rules.draw((-(-partitions // groups), 1), _GROUPS, epoch) % groups).astype(np.intp)
-    group_of = spread[(np.arange(groups) + turns) % groups].reshape(-1)[:partitions]
-    return np.argsort(group_of, kind="stable").tolist(), np.bincount(group_of).cumsum().tolist()
+    turns = (rules.draw((-(-partitions // groups),), _GROUPS, epoch) % groups).astype(np.int64)
+    members = (np.argsort(spread)[:, None] - turns) % groups + np.arange(len(turns)) * groups
+    exists = members < partitions
+    # A list of 800,000 numbers would be slow to make, to free, and for the garbage collector to search.
+    return array("q", members[exists].tobytes()), exists.sum(axis=1).cumsum().tolist()

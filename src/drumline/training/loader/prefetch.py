@@ -10,6 +10,8 @@ from drumline.training.loader.blocks import Labels
 from drumline.training.loader.plan import MB, EpochPlan, Rules
 
 MOST_DEMANDED = 8192
+BLOCKS_PER_TURN = 1024  # About 5 ms of planning.
+PAST_THE_END = 2**62  # The row that a gang awaits when it wants to know how many there are.
 GUESSED_PARTITION_BYTES = 16 * MB  # Until one has been seen.
 
 
@@ -38,23 +40,38 @@ class PrefetchPolicy:
         self._plans: dict[int, EpochPlan] = {}
         self._positions = [EpochRow(0, 0)] * rules.workers
         self._awaited: dict[int, EpochRow] = {}  # By rank.
-        self._urgent: tuple[EpochRow, EpochRow] | None = None  # A cache of `_urgent_span`.
+        self._urgent: tuple[EpochRow, EpochRow, int | None] | None = None  # A cache of `_urgent_span`.
         self._told_epochs = False
         self._epochs: int | None = None
         self._demanded = (-1, 0, 0)  # An epoch, and a stretch of its order that may run into the next one's.
+        self._counted: tuple[int, int] | None = None  # An epoch, and roughly how much of it was known.
+        self._allowance = BLOCKS_PER_TURN
+        self.rows: int | None = None  # In each epoch, once a plan has been completed.
         self._released = 0  # A prefix of the last epoch's order.
 
     def workers_in(self, epoch: int) -> int:
         """The size of the gang that began the epoch, which settles its plan."""
         return self._began_with.get(epoch, self._rules.workers)
 
+    def begin_turn(self) -> None:
+        """Plans grow only a little in each turn, so that ranks get answers while a large one is made."""
+        self._allowance = BLOCKS_PER_TURN
+
+    @property
+    def needs_turn(self) -> bool:
+        """Whether a plan may be shorter than what is known of the partitions allows."""
+        return self._allowance <= 0
+
     def plan(self, epoch: int) -> EpochPlan:
         if epoch not in self._plans:
             assert self.partitions is not None
             rules = replace(self._rules, workers=self.workers_in(epoch))
             self._plans[epoch] = EpochPlan(rules, epoch, self.partitions, self._blocks_of, self._labels_of)
-        self._plans[epoch].extend()
-        return self._plans[epoch]
+        plan = self._plans[epoch]
+        self._allowance -= plan.extend(self._allowance)
+        if plan.complete:
+            self.rows = plan.forming.first_index
+        return plan
 
     def keeps(self, epoch: int) -> bool:
         return epoch in self._plans
@@ -90,26 +107,33 @@ class PrefetchPolicy:
         """The partitions to demand, most urgent first, or None if as before. Then those to release.
 
         Whatever the budget, the demand covers the slowest rank's window and each awaited position's.
+        While rows are counted, it also covers the next partitions that have never been made.
         """
-        self._urgent = slowest, furthest = self._urgent or self._urgent_span()
+        self._urgent = slowest, furthest, counted_epoch = self._urgent or self._urgent_span()
         self._plans = {epoch: plan for epoch, plan in self._plans.items() if epoch >= slowest.epoch}
         plan = self.plan(slowest.epoch)
         window = plan.window_at(slowest.row_index)
+        if window == len(plan.windows) and self.needs_turn:
+            return None, []
         start = plan.windows[window].start if window < len(plan.windows) else plan.forming.start
 
         read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
         stop = 2 * len(plan.order) if read_again else self._within(budget_bytes, plan, window)
         stop = min(stop, start + MOST_DEMANDED)
         needed = self._needed(furthest, plan.epoch)
+        counting = None if counted_epoch is None else self.plan(counted_epoch)
         return (
-            self._demand(plan, start, max(stop, needed), needed),
+            self._demand(plan, start, max(stop, needed), needed, counting),
             self._release(plan, start, budget_bytes) if self._told_epochs and not read_again else [],
         )
 
-    def _urgent_span(self) -> tuple[EpochRow, EpochRow]:
+    def _urgent_span(self) -> tuple[EpochRow, EpochRow, int | None]:
+        """The first and last positions that must be read, and the epoch whose rows are being counted."""
         # A member of an old generation may have reported for a rank that is really further back.
-        urgent = [min(self._positions), *self._awaited.values()]
-        return min(urgent), max(urgent)
+        slowest, awaited = min(self._positions), self._awaited.values()
+        furthest = max([slowest, *(each for each in awaited if each.row_index != PAST_THE_END)])
+        counted = next((each.epoch for each in awaited if each.row_index == PAST_THE_END), None)
+        return min([slowest, *awaited]), furthest, counted
 
     def _needed(self, position: EpochRow, base_epoch: int) -> int:
         """Where the partitions that a position needs end, counting on from the base epoch's order."""
@@ -131,17 +155,27 @@ class PrefetchPolicy:
         unmade = max(0, budget_bytes - plan.forming.size) // _partition_bytes(plan)
         return min(len(plan.order), plan.forming.stop + unmade)
 
-    def _demand(self, plan: EpochPlan, start: int, stop: int, needed: int) -> list[int] | None:
+    def _demand(
+        self, plan: EpochPlan, start: int, stop: int, needed: int, counting: EpochPlan | None
+    ) -> list[int] | None:
         epoch, last_start, last_stop = self._demanded
         # Sending a demand takes time in proportion to its length, so small changes to it are held back.
         slack = max(0, last_stop - plan.forming.stop) // 4
         has_moved = (epoch, last_start) != (plan.epoch, start)
-        if not has_moved and needed <= last_stop and abs(stop - last_stop) <= slack:
+        counted = counting and (counting.epoch, counting.forming.stop // (MOST_DEMANDED // 4))
+        if (
+            not has_moved
+            and counted == self._counted
+            and needed <= last_stop
+            and abs(stop - last_stop) <= slack
+        ):
             return None
-        self._demanded = plan.epoch, start, stop
-        demand = plan.order[start:stop]
+        self._demanded, self._counted = (plan.epoch, start, stop), counted
+        demand = list(plan.order[start:stop])
         if stop > len(plan.order):
             demand += self.plan(plan.epoch + 1).order[: stop - len(plan.order)]
+        if counting:
+            demand += counting.order[counting.forming.stop : counting.forming.stop + MOST_DEMANDED]
         return list(dict.fromkeys(demand))
 
     def _release(self, plan: EpochPlan, start: int, budget_bytes: int) -> list[int]:
@@ -149,7 +183,7 @@ class PrefetchPolicy:
         if _partition_bytes(plan) * len(plan.order) <= budget_bytes:
             return []
         released, self._released = self._released, start
-        return plan.order[released:start]
+        return list(plan.order[released:start])
 
 
 def _partition_bytes(plan: EpochPlan) -> int:
