@@ -114,23 +114,33 @@ class Store(ObjectReader):
         return self._put(name, map(_as_bytes, buffers), keep)
 
     def _put(self, name: str, parts: Iterable[memoryview], keep: Keep) -> ObjectInfo:
-        views, pins = list(filter(None, parts)), self._pins
-        size = sum(map(len, views))
+        views = list(filter(None, parts))
         for _ in attempts(FULL_DISK_TIMEOUT_S, FULL_DISK_RETRY_S):
-            for memory_only in (False, True):
-                if (place := self._call(m.Reserve(pins.client, size, keep, memory_only))) is None:
-                    continue
-                try:
-                    if self._write(place, views):
-                        return self._call(m.Seal(pins.client, place.handle, name))
-                except BaseException:
-                    pins.release(place.handle)
-                    raise
-                pins.release(place.handle)
+            if info := self._try_to_put(name, views, keep):
+                return info
+        size = sum(map(len, views))
         raise OutOfSpaceError(
             f"node {self._node.id} has no room for {size:,} bytes: its store is full, and its "
             f"disk has refused writes for {FULL_DISK_TIMEOUT_S:.0f} s. Free some disk space, or add nodes."
         )
+
+    def put_if_room(self, name: str, buffer: Buffer, keep: Keep) -> ObjectInfo | None:
+        """Like `put`, but it does not wait for a full disk."""
+        return self._try_to_put(name, [_as_bytes(buffer)], keep)
+
+    def _try_to_put(self, name: str, views: list[memoryview], keep: Keep) -> ObjectInfo | None:
+        pins, size = self._pins, sum(map(len, views))
+        for memory_only in (False, True):
+            if (place := self._call(m.Reserve(pins.client, size, keep, memory_only))) is None:
+                continue
+            try:
+                if self._write(place, views):
+                    return self._call(m.Seal(pins.client, place.handle, name))
+            except BaseException:
+                pins.release(place.handle)
+                raise
+            pins.release(place.handle)
+        return None
 
     def put_buckets(
         self, name: str, buckets: Mapping[int, Buffer | list[Buffer]], keep: Keep, compresses: bool = True
@@ -153,6 +163,26 @@ class Store(ObjectReader):
         The node fetches a remote object once.
         """
         return self._view(self._call(m.Pin(self._pins.client, name, list(sources), keep)))
+
+    def holds(self, name: str) -> bool:
+        try:
+            self._pins.release(self._pin_own(name).handle)
+        except m.UnreadableError:
+            return False
+        return True
+
+    def read(self, name: str) -> bytes:
+        """A copy of one of the node's objects. Unlike `get`, it maps no pages of the arena."""
+        pins, place = self._pins, self._pin_own(name)
+        try:
+            if pins.arena_fd is not None and place.file is None:
+                return os.pread(pins.arena_fd, place.size, place.offset)
+            return bytes(self._copy(place, 0, place.size))
+        finally:
+            pins.release(place.handle)
+
+    def _pin_own(self, name: str) -> m.Place:
+        return self._call(m.Pin(self._pins.client, name, [], Keep.CACHED))
 
     def gather(self, ranges: Sequence[Range], is_ahead: bool = False, kept: Sequence[int] = ()) -> Gathering:
         """Have the node read these ranges, back to back, into one temporary buffer."""
@@ -230,7 +260,7 @@ class Store(ObjectReader):
     def _pin_at(self, source: str, count: int) -> PinObject | None:
         if source != self.address or count > MAX_READS_IN_PLACE or self._pins.arena_fd is None:
             return None
-        return lambda name: self._reading(self._call(m.Pin(self._pins.client, name, [], Keep.CACHED)))
+        return lambda name: self._reading(self._pin_own(name))
 
     def _view(self, place: m.Place) -> memoryview:
         with self._reading(place) as (read, size):

@@ -96,7 +96,14 @@ def unpack(packed: Packed, pieces: Mapping[str, bytes]) -> Any:
     """Return a fresh copy, which shares no memory with `pieces`."""
 
     def join(digests: list[str]) -> bytearray:
-        return bytearray().join(pieces[digest] for digest in digests)
+        joined, end = bytearray(), 0
+        for digest in digests:  # One at a time, since `pieces` may make a copy of each.
+            piece = pieces[digest]
+            joined = joined or bytearray(len(piece) * len(digests))  # Only the last piece is shorter.
+            joined[end : end + len(piece)] = piece
+            end += len(piece)
+        del joined[end:]
+        return joined
 
     stream = io.BytesIO(data := join(packed.pickle))
     obj = (unpickler := StoredUnpickler(stream, buffers=map(join, packed.buffers))).load()

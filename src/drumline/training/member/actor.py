@@ -6,11 +6,10 @@ import sys
 # Loaded before the training function runs, or a move would take it for one of that function's libraries.
 import numcodecs  # noqa: F401
 
-from drumline.errors import DataLostError, Error
+from drumline.errors import Error
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.context import current_worker
 from drumline.runtime.failures import task_error
-from drumline.storage.artifact_client import read_part_blocking
 from drumline.training.checkpoints.set_layouts import load_in_hash_order
 from drumline.training.collectives.group import CollectiveGroup, Listener, Peer
 from drumline.training.member.driver_link import DriverLink
@@ -18,10 +17,11 @@ from drumline.training.member.generators import seed_generators
 from drumline.training.member.handle import Gang
 from drumline.training.member.heartbeats import send_heartbeats
 from drumline.training.member.orders import Orders
+from drumline.training.member.saved_pieces import SavedPieces
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
-from drumline.training.messages import CheckpointUnreadable, FilesRead, Launch, MemberCutOff, MemberHeartbeat
+from drumline.training.messages import FilesRead, Launch, MemberCutOff, MemberHeartbeat
 from drumline.training.reruns.read_files import watch_reads
 
 
@@ -80,16 +80,6 @@ class Member:
     def _load_state(self, launch: Launch, link: DriverLink) -> Tracker:
         if not (resumption := launch.resumption):
             return Tracker(initial=launch.spec.initial)
-        holders, pieces = resumption.saved.holders, dict(resumption.inline)
-        first = launch.sender.rank % len(holders)  # Spreads the reads over the holders.
-        holders = holders[first:] + holders[:first]
-        try:
-            states = resumption.state, *resumption.compared
-            for digest in {digest for state in states for digest in state.digests()} - pieces.keys():
-                pieces[digest] = read_part_blocking(
-                    self._worker.key, holders, resumption.saved.artifact, digest
-                )
-        except DataLostError as error:
-            link.halt(CheckpointUnreadable(launch.sender, str(error)))
+        pieces = SavedPieces(self._worker, launch, resumption, link)
         artifact = resumption.saved.artifact
         return Tracker(resumption.state, pieces, artifact.final or artifact.owner != launch.sender.run)

@@ -1,0 +1,66 @@
+"""The pieces of the checkpoint that a member starts from. The members of a node fetch each one once."""
+
+import contextlib
+import fcntl
+import random
+import zlib
+from collections.abc import Iterator, Mapping
+
+from drumline.errors import DataLostError
+from drumline.protocol.store_messages import Keep
+from drumline.runtime.context import WorkerContext
+from drumline.storage.artifact_client import read_part_blocking
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.messages import CheckpointUnreadable, Launch, Resumption
+
+
+class SavedPieces(Mapping[str, bytes]):
+    """Keeps them in the node's store until the generation ends, and copies one out whenever it is used.
+
+    So they take none of the member's memory, and outlast the checkpoint. A failure halts the member.
+    """
+
+    def __init__(self, worker: WorkerContext, launch: Launch, start: Resumption, link: DriverLink) -> None:
+        self._worker, self._link, self._artifact = worker, link, start.saved.artifact
+        self._prefix = f"{launch.snapshot_group}/saved-"
+        self._in_memory = dict(start.inline)
+        self._digests = {digest for state in (start.state, *start.compared) for digest in state.digests()}
+        # Ranks differ in their first holder and their order of pieces, which spreads the reads.
+        first = launch.sender.rank % len(start.saved.holders)
+        self._holders = start.saved.holders[first:] + start.saved.holders[:first]
+        missing = sorted(self._digests - self._in_memory.keys())
+        random.Random(launch.sender.rank).shuffle(missing)
+        try:
+            for digest in missing:
+                self._fetch(digest)
+        except DataLostError as error:
+            link.halt(CheckpointUnreadable(launch.sender, str(error)))
+
+    def __getitem__(self, digest: str) -> bytes:
+        if digest in self._in_memory or digest not in self._digests:
+            return self._in_memory[digest]
+        return self._link.guarded(self._worker.store.read, self._prefix + digest)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._digests)
+
+    def __len__(self) -> int:
+        return len(self._digests)
+
+    def _fetch(self, digest: str) -> None:
+        store, name = self._worker.store, self._prefix + digest
+        with self._alone_on_node(name):
+            if not store.holds(name):
+                piece = read_part_blocking(self._worker.key, self._holders, self._artifact, digest)
+                if not store.put_if_room(name, piece, Keep.RECOVERY):
+                    self._in_memory[digest] = piece
+
+    @contextlib.contextmanager
+    def _alone_on_node(self, name: str) -> Iterator[None]:
+        """The lock only saves reads, so a disk that refuses its file stops nothing."""
+        with contextlib.ExitStack() as stack:
+            with contextlib.suppress(OSError):
+                self._worker.scratch.mkdir(parents=True, exist_ok=True)
+                file = stack.enter_context((self._worker.scratch / "saved-pieces.lock").open("ab"))
+                fcntl.lockf(file, fcntl.LOCK_EX, 1, zlib.crc32(name.encode()))
+            yield
