@@ -62,7 +62,7 @@ async def saved(session, rows, name):
         if stream.failed.done():
             raise stream.failed.result()
         await asyncio.sleep(0.05)
-    pieces = b"".join(stream.record())
+    pieces = b"".join(await stream.record())
     stream.close()
     return record.decode(pieces)
 

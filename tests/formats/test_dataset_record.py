@@ -74,7 +74,7 @@ def record_of(plan, saved=None):
                 if stream.failed.done():
                     raise stream.failed.result()
                 await asyncio.sleep(0.01)
-            return b"".join(stream.record())
+            return b"".join(await stream.record())
         finally:
             stream.close()
 

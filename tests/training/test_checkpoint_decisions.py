@@ -35,7 +35,7 @@ def test_ranks_with_different_batch_sizes_are_named():
 
 
 def test_equal_models_are_stored_once():
-    artifact, [root, model] = StagedCheckpoint([taken(0), taken(1)]).to_artifact({"data": [b"pins"]})
+    artifact, [root, model] = StagedCheckpoint([taken(0), taken(1)]).to_artifact({"data": [("p", b"pins")]})
     assert model.objects == [("store", "name")]
     manifest = decode_manifest(root.inline)
     assert (root.digest, manifest.parts) == (artifact.root, ["model"])

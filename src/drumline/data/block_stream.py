@@ -1,7 +1,7 @@
 """A plan's rows as stored blocks, made on demand for a consumer that reads them straight from the nodes."""
 
 import asyncio
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 from drumline.data.logical.lowered import Materialized
@@ -9,7 +9,6 @@ from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.operators.blocks import Compressor, Encoder, WriteEncoded
 from drumline.data.operators.context import Sink
-from drumline.data.operators.work import Output
 from drumline.data.planner import record
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
@@ -21,7 +20,6 @@ from drumline.runtime.session import Session
 __all__ = ["Block", "BlockStream", "Encoder", "Plan", "open_block_stream"]
 
 LAST = "last"
-PARTITIONS_PER_PIECE = 8192
 PARTITIONS_PER_CHECK = 256
 RAW_SHARE = 3 / 4  # Of one host's stores. Rows that take less stay uncompressed.
 
@@ -62,7 +60,7 @@ class BlockStream(Query):
         self._stage: Stage | None = None
         self._wanted: Sequence[int] = ()
         self._evenly = False
-        self._pieces: dict[int, tuple[object, bytes]] = {}
+        self._writer = record.RecordWriter(self.saved, self.stages)
 
     async def start(self) -> int:
         """Runs what must come before the last stage, and returns the number of partitions."""
@@ -125,27 +123,11 @@ class BlockStream(Query):
             for partition in released:
                 self.engine.scheduler.release(self._stage, partition)
 
-    def record(self) -> list[bytes]:
-        """Joined, these are `saved`. A piece changes only when its own tasks have run."""
-        last = self._stage
-        encode = partial(record.encode_piece, self.saved.version)
-        earlier = {key: stage for key, stage in self.stages.items() if stage is not last}
-
-        def before_last() -> bytes:
-            outputs = [entry for key, stage in earlier.items() for entry in _made(key, stage, 0, None)]
-            outputs += [(key, *made) for key, each in self.saved.outputs.items() for made in each.items()]
-            return encode(outputs, self.saved)
-
-        planned = len(self.saved.choices), len(self.saved.bucket_sizes), last is None
-        state = [stage.unknown for stage in earlier.values()], planned
-        pieces = [self._piece(-1, state, before_last)]
-        for start in range(0, len(last.needs), PARTITIONS_PER_PIECE) if last is not None else ():
-            assert last is not None
-            stop = start + PARTITIONS_PER_PIECE
-            made = _made(LAST, last, start, stop)
-            unknown = last.unknown and sum(output is None for output in last.outputs[start:stop])
-            pieces.append(self._piece(start, unknown, partial(encode, made)))
-        return pieces
+    async def record(self) -> list[bytes]:
+        """Joined, these are `saved`. Most are the same objects as in the last call."""
+        while self._writer.seal_piece():
+            await asyncio.sleep(0)
+        return self._writer.pieces()
 
     def close(self) -> None:
         """Frees its executors and objects."""
@@ -173,11 +155,6 @@ class BlockStream(Query):
         is_one_host = len({split_address(node.store_address)[0] for node in nodes}) == 1
         return int(sum(node.store_capacity for node in nodes) * RAW_SHARE) if is_one_host else 0
 
-    def _piece(self, number: int, state: object, encode: Callable[[], bytes]) -> bytes:
-        if number not in self._pieces or self._pieces[number][0] != state:
-            self._pieces[number] = state, encode()
-        return self._pieces[number][1]
-
 
 def _materialized_plans(plan: Plan) -> record.MaterializedPlans:
     """Of the plan's materialized inputs, of theirs, and so on."""
@@ -189,7 +166,3 @@ def _materialized_plans(plan: Plan) -> record.MaterializedPlans:
                 found[query.pinned.fingerprint] = query.saved.version, query.saved.choices
                 pending.append(query.pinned.plan)
     return found
-
-
-def _made(key: str, stage: Stage, start: int, stop: int | None) -> Iterator[tuple[str, int, Output]]:
-    yield from ((key, task, output) for task, output in enumerate(stage.outputs[start:stop], start) if output)

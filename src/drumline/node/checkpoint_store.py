@@ -20,7 +20,15 @@ import xxhash
 from drumline.errors import DataLostError, Error, OutOfSpaceError
 from drumline.node.disk import off_loop
 from drumline.protocol.control_messages import Replica
-from drumline.protocol.node_messages import ArtifactPart, CopyArtifact, ListParts, PruneArtifacts, ReadPart
+from drumline.protocol.node_messages import (
+    ArtifactPart,
+    CopyArtifact,
+    ListParts,
+    Offer,
+    PruneArtifacts,
+    ReadOffered,
+    ReadPart,
+)
 from drumline.protocol.store_messages import Range
 from drumline.protocol.types import Artifact
 from drumline.rpc.pool import ConnectionPool
@@ -82,13 +90,17 @@ class CheckpointStore:
             ArtifactPart(digest, extent.size) for digest, extent in self._find(artifact).layout.parts.items()
         ]
 
-    async def hold(self, artifact: Artifact, parts: Sequence[ArtifactPart]) -> None:
+    async def hold(
+        self, artifact: Artifact, parts: Sequence[ArtifactPart], offer: Offer | None = None
+    ) -> None:
         """Return once all of the artifact is fsynced here."""
         sources: dict[str, list[Source]] = {part.digest: [] for part in parts}
         for part in parts:
             if part.inline is not None:
                 sources[part.digest].append(partial(_given, part.inline))
             sources[part.digest] += [partial(self._from_store, *where, part.size) for where in part.objects]
+            if offer and not sources[part.digest]:
+                sources[part.digest].append(partial(self._from_writer, offer, part))
         await self._store(ArtifactManifest(artifact, {part.digest: part.size for part in parts}), sources)
 
     async def copy(self, order: CopyArtifact) -> None:
@@ -128,15 +140,14 @@ class CheckpointStore:
         held = self._find(artifact)
         if (extent := held.layout.parts.get(digest)) is None:
             raise DataLostError(f"{artifact.owner} at step {artifact.step} has no part {digest}")
-        # Checked once for each reader, at its last chunk, when the rest is in the page cache.
-        if offset + length > extent.size and not await off_loop(files.matches, extent, digest):
-            await self._discard_damaged(held)
-            raise DataLostError("its copy is damaged")
         try:
             return await off_loop(files.read, extent, offset, length)
         except OSError as error:
             await self._verify(held)
             raise DataLostError(f"its copy cannot be read: {error}") from None
+
+    async def check(self, artifact: Artifact) -> None:
+        await self._verify(self._find(artifact))
 
     async def prune(self, order: PruneArtifacts) -> None:
         keep = order.keep
@@ -252,6 +263,11 @@ class CheckpointStore:
             chunk = buffer[: size - offset]
             await self._read_object(Range(address, name, offset, len(chunk)), chunk)
             yield chunk
+
+    async def _from_writer(self, offer: Offer, part: ArtifactPart) -> AsyncIterator[bytes]:
+        for offset in range(0, part.size, CHUNK_BYTES):
+            request = ReadOffered(offer.topic, part.digest, offset, CHUNK_BYTES)
+            yield await self._pool.ask(offer.address, request, COPY_SILENCE_S)
 
     @contextlib.contextmanager
     def _disk_errors(self) -> Iterator[None]:

@@ -31,6 +31,7 @@ from drumline.protocol.control_messages import (
 from drumline.protocol.node_messages import (
     ECHO_TIMEOUT_S,
     Assign,
+    CheckArtifact,
     CopyArtifact,
     Echo,
     HoldArtifact,
@@ -111,6 +112,7 @@ class NodeDaemon:
         )
         self._routes.add(HoldArtifact, self._hold_artifact)
         self._routes.add(ReadPart, lambda _, request: self._checkpoints.read(request))
+        self._routes.add(CheckArtifact, lambda _, request: self._checkpoints.check(request.artifact))
         self._routes.add(ListParts, lambda _, request: self._checkpoints.list_parts(request.artifact))
         self._store.add_routes(self._routes)
         self._workers.add_routes(self._routes)
@@ -222,4 +224,4 @@ class NodeDaemon:
     async def _hold_artifact(self, _: Connection, request: HoldArtifact) -> None:
         if request.caller:
             self._check_caller(request.caller)
-        await self._checkpoints.hold(request.artifact, request.parts)
+        await self._checkpoints.hold(request.artifact, request.parts, request.offer)

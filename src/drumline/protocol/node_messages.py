@@ -118,12 +118,28 @@ class WorkerEnded(Request[None], id=511):
 
 
 class ArtifactPart(Struct, frozen=True):
-    """A part comes inline, or from an object in any of some stores, or is already held."""
+    """A part comes inline, or from an object in any of some stores, or is already held or on offer."""
 
     digest: str  # xxh3-128, in hex.
     size: int
     inline: bytes | None = None
     objects: list[tuple[str, str]] = []  # Store address and object name.
+
+
+class Offer(Struct, frozen=True):
+    """Where the writer of an artifact serves the parts that have no other source."""
+
+    address: str
+    topic: str
+
+
+class ReadOffered(Request[bytes], id=517):
+    """From a node to that writer. Up to `length` bytes."""
+
+    topic: str
+    digest: str
+    offset: int
+    length: int
 
 
 class HoldArtifact(Request[None], id=512):
@@ -132,6 +148,7 @@ class HoldArtifact(Request[None], id=512):
     caller: Caller | None
     artifact: Artifact
     parts: list[ArtifactPart]
+    offer: Offer | None = None
 
 
 class ReadPart(Request[bytes], id=513):
@@ -141,6 +158,12 @@ class ReadPart(Request[bytes], id=513):
     digest: str
     offset: int
     length: int
+
+
+class CheckArtifact(Request[None], id=518):
+    """From a reader that got wrong bytes. The node hashes its copy, and discards it if it is damaged."""
+
+    artifact: Artifact
 
 
 class LogChunk(Struct, frozen=True):

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Container, Iterator, Sequence
 import xxhash
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
-from drumline.protocol.node_messages import ArtifactPart, HoldArtifact, ReadPart
+from drumline.protocol.node_messages import ArtifactPart, CheckArtifact, HoldArtifact, Offer, ReadPart
 from drumline.protocol.types import Artifact, Caller, NodeInfo
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.channel import Channel
@@ -21,6 +21,7 @@ READ_SILENCE_S = 3.0
 HEDGE_AFTER_S, HEDGE_BYTES_PER_S = 1.5, 50e6
 HOLD_LIMIT_S, HOLD_LIMIT_BYTES_PER_S = 60.0, 1e6
 MAX_SOURCE_FAILURES = 3
+_DAMAGED = "its copy is damaged"
 
 
 def digest_of(data: bytes | bytearray | memoryview) -> str:
@@ -50,6 +51,7 @@ async def store_artifact(
     parts: list[ArtifactPart],
     prefer: Sequence[str] = (),
     busy: Container[str] = (),
+    offer: Offer | None = None,
 ) -> list[str]:
     """Return the ids of two nodes that have fsynced the artifact, or of the only node.
 
@@ -67,7 +69,7 @@ async def store_artifact(
     loop, size = asyncio.get_running_loop(), sum(part.size for part in parts)
     hedge_after_s = HEDGE_AFTER_S + size / HEDGE_BYTES_PER_S
     deadline = loop.time() + HOLD_LIMIT_S + size / HOLD_LIMIT_BYTES_PER_S
-    request, copies = HoldArtifact(caller, artifact, parts), 1 if len(nodes) == 1 else COPIES
+    request, copies = HoldArtifact(caller, artifact, parts, offer), 1 if len(nodes) == 1 else COPIES
     untried = _in_order_of_choice(nodes, artifact.owner, prefer, busy)
     asked: dict[asyncio.Task[None], NodeInfo] = {}
     overdue: set[NodeInfo] = set()
@@ -113,23 +115,22 @@ def _first_cause(failures: list[Error], copies: int) -> Error:
 async def stream_part(
     pool: ConnectionPool, holder: NodeInfo, artifact: Artifact, digest: str, silence_s: float
 ) -> AsyncIterator[bytes]:
-    """Yield a part's bytes from one holder, unchecked."""
-    offset, chunk = 0, None
+    """Yield a part's bytes from one holder. After the last, raises `DataLostError` if they were wrong."""
+    offset, chunk, hasher = 0, None, xxhash.xxh3_128()
     while chunk is None or len(chunk) == CHUNK_BYTES:
         chunk = await pool.ask(holder.address, ReadPart(artifact, digest, offset, CHUNK_BYTES), silence_s)
         offset += len(chunk)
+        hasher.update(chunk)
         yield chunk
+    if hasher.hexdigest() != digest:
+        with contextlib.suppress(Error):
+            await pool.ask(holder.address, CheckArtifact(artifact), silence_s)
+        raise DataLostError(_DAMAGED)
 
 
 def _attempts(holders: Sequence[NodeInfo]) -> list[tuple[NodeInfo, float]]:
     """Pass over a silent holder quickly, but before giving up allow for a slow disk."""
     return [(holder, silence_s) for silence_s in (READ_SILENCE_S, 5 * READ_SILENCE_S) for holder in holders]
-
-
-def _checked(chunks: list[bytes], digest: str) -> bytes:
-    if digest_of(data := b"".join(chunks)) != digest:
-        raise DataLostError("its copy is damaged")
-    return data
 
 
 def _no_copy(artifact: Artifact, problems: dict[str, Error]) -> DataLostError:
@@ -154,9 +155,7 @@ async def read_part(pool: ConnectionPool, holders: list[NodeInfo], artifact: Art
     problems: dict[str, Error] = {}
     for holder, silence_s in _attempts(holders):
         with _trying(holder, holders, problems):
-            return _checked(
-                [chunk async for chunk in stream_part(pool, holder, artifact, digest, silence_s)], digest
-            )
+            return b"".join([chunk async for chunk in stream_part(pool, holder, artifact, digest, silence_s)])
     raise _no_copy(artifact, problems)
 
 
@@ -172,5 +171,9 @@ def read_part_blocking(key: bytes, holders: list[NodeInfo], artifact: Artifact, 
                     chunks.append(
                         channel.call(ReadPart(artifact, digest, len(chunks) * CHUNK_BYTES, CHUNK_BYTES))
                     )
-            return _checked(chunks, digest)
+                if digest_of(data := b"".join(chunks)) == digest:
+                    return data
+                with contextlib.suppress(Error):
+                    channel.call(CheckArtifact(artifact))
+            raise DataLostError(_DAMAGED)
     raise _no_copy(artifact, problems)

@@ -272,7 +272,7 @@ def test_a_new_job_rebuilds_a_stream_against_its_record(cluster):
 rows = pipeline()
 stream = session.run(make(None, [3, 1]))
 assert not stream.ready(0) and stream.known(0) is None
-(HERE / "saved").write_bytes(b"".join(stream.record()))
+(HERE / "saved").write_bytes(b"".join(session.run(stream.record())))
 (HERE / "seen").write_text(f"{stream.fingerprint} {stream.known(3)[0].digest}")
 """,
     ).wait()

@@ -1,20 +1,26 @@
 """What a checkpoint keeps of a query, so that another driver rebuilds the same blocks and can tell."""
 
 import os
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
 from drumline.data.operators.work import Output, Part
+from drumline.data.scheduler.stage import Stage
 from drumline.data.versions import CURRENT, Version
 from drumline.errors import PlanError, ResumeError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
 
 VERSION = CURRENT.value
 _LENGTH_BYTES = 8
+PARTS_PER_PIECE = 8192  # About 10 ms of encoding.
+PIECES_PER_MERGE = 16  # A checkpoint lists every piece, so there must be few.
+HEAD_PIECE_BYTES = 8 * 2**20
 
 # Rows, size, digest, schema, blocks and layout. The schema and layout are positions in `texts`.
 _Part = tuple[int, int, str, int, int, int]
@@ -75,6 +81,60 @@ def encode_piece(
             piece.choices, piece.materialized = head.choices, head.materialized
     body = msgspec.msgpack.encode(piece)
     return len(body).to_bytes(_LENGTH_BYTES, "little") + body
+
+
+class RecordWriter:
+    """Encodes a running query's record as a log, so that the work is in proportion to what is new.
+
+    The head comes first, then the sealed pieces, which never change, and then the outputs since those.
+    """
+
+    def __init__(self, record: QueryRecord, stages: Mapping[str, Stage]) -> None:
+        self._record, self._stages = record, stages
+        self._head: tuple[object, list[bytes]] = None, []  # After the state that it was made from.
+        self._merged: list[bytes] = []
+        self._sealed: list[bytes] = []
+        self._taken: Counter[str] = Counter()  # How many of each stage's outputs have been met.
+        self._open: list[tuple[str, int, Output]] = []
+        self._open_parts = 0
+        self._tail: list[bytes] | None = []  # The open outputs, or None if they have yet to be encoded.
+
+    def seal_piece(self) -> bool:
+        """Take up to one piece of new outputs. Returns False once there are no more."""
+        for key, task, output in self._new_outputs():
+            self._taken[key] += 1
+            self._open.append((key, task, output))
+            self._open_parts += len(output.parts) or 1
+            self._tail = None
+            if self._open_parts >= PARTS_PER_PIECE:
+                self._sealed.append(encode_piece(self._record.version, self._open))
+                self._open, self._open_parts, self._tail = [], 0, []
+                if len(self._sealed) == PIECES_PER_MERGE:
+                    self._merged.append(b"".join(self._sealed))
+                    self._sealed = []
+                return True
+        return False
+
+    def pieces(self) -> list[bytes]:
+        """Joined, they are the record as of the last `seal_piece`."""
+        record = self._record
+        state = len(record.choices), len(record.bucket_sizes)  # Both only grow.
+        if state != self._head[0]:
+            head, step = encode_piece(record.version, (), record), HEAD_PIECE_BYTES
+            self._head = state, [head[at : at + step] for at in range(0, len(head), step)]
+        if self._tail is None:
+            self._tail = [encode_piece(record.version, self._open)]
+        return [*self._head[1], *self._merged, *self._sealed, *self._tail]
+
+    def _new_outputs(self) -> Iterator[tuple[str, int, Output]]:
+        # A stage takes over its saved outputs in their order, so one count serves before and after that.
+        for key, saved in self._record.outputs.items():
+            if self._taken[key] < len(saved):
+                yield from ((key, *each) for each in islice(saved.items(), self._taken[key], None))
+        for key, stage in self._stages.items():
+            for task in stage.recorded[self._taken[key] :]:
+                if output := stage.outputs[task]:
+                    yield key, task, output
 
 
 def version_of(pieces: bytes) -> int:

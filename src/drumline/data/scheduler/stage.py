@@ -1,5 +1,6 @@
 """What the driver knows of a stage: what each task needs, what it made, and where that is now."""
 
+from array import array
 from collections import Counter, deque
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -27,6 +28,7 @@ class Stage:
         self.is_broadcast = is_broadcast
         self.outputs: list[Output | None] = [None] * len(needs)  # Their contents never change once set.
         self.unknown = len(needs)  # How many of them are None.
+        self.recorded = array("q")  # The tasks of the others, in the order in which they were set.
         self.holders: list[str | None] = [None] * len(needs)
         self.missing = set(range(len(needs)))  # The tasks that have no holder.
         self.bytes_on: Counter[str] = Counter()  # By holder.
@@ -61,6 +63,7 @@ class Stage:
         """Whether the output is the task's first, or equal to its first."""
         if (first := self.outputs[task]) is None:
             self.unknown -= 1
+            self.recorded.append(task)
             self._recorded_bytes += output.size
         elif first != output and _contents(first) != _contents(output):
             return False

@@ -1,6 +1,5 @@
 """Joining the ranks' snapshots into one checkpoint. No I/O."""
 
-from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from drumline.errors import GangFailedError
@@ -14,6 +13,7 @@ from drumline.training.checkpoints.format import (
     Position,
     encode_manifest,
 )
+from drumline.training.checkpoints.offer import Records
 from drumline.training.messages import SnapshotTaken
 
 
@@ -47,8 +47,8 @@ class StagedCheckpoint:
         has_state = any(rank.state.tracked or rank.state.carried for rank in self.ranks)
         return has_state and (self.final or not self.obstacle)
 
-    def to_artifact(self, records: Mapping[str, Sequence[bytes]]) -> tuple[Artifact, list[ArtifactPart]]:
-        """Return the artifact and its parts, in which equal pieces appear once."""
+    def to_artifact(self, records: Records) -> tuple[Artifact, list[ArtifactPart]]:
+        """Return the artifact and its parts. Equal pieces appear once. A record's have no source."""
         inline: dict[str, bytes] = {}
         parts: dict[str, ArtifactPart] = {}
         for part in (part for rank in self.ranks for part in (*rank.lasting, *rank.parts)):
@@ -56,13 +56,12 @@ class StagedCheckpoint:
                 inline[part.digest] = part.inline
             else:
                 parts[part.digest] = part
-        record_digests = {name: [digest_of(piece) for piece in pieces] for name, pieces in records.items()}
-        for name, pieces in records.items():
-            for digest, piece in zip(record_digests[name], pieces, strict=True):
-                if len(piece) <= MAX_INLINE_BYTES:
-                    inline[digest] = piece
-                else:
-                    parts[digest] = ArtifactPart(digest, len(piece), inline=piece)
+        record_digests = {name: [digest for digest, _ in pieces] for name, pieces in records.items()}
+        for digest, piece in (each for pieces in records.values() for each in pieces):
+            if len(piece) <= MAX_INLINE_BYTES:
+                inline[digest] = piece
+            else:
+                parts[digest] = ArtifactPart(digest, len(piece))
         states = [rank.state for rank in self.ranks]
         manifest = Manifest(
             VERSION, self.position, self.resumable, states, record_digests, inline, list(parts)

@@ -15,6 +15,7 @@ from drumline.rpc.retry import attempts_async
 from drumline.runtime.session import Session
 from drumline.storage.artifact_client import store_artifact
 from drumline.training.checkpoints.assembler import CheckpointAssembler, StagedCheckpoint
+from drumline.training.checkpoints.offer import OfferedRecords
 from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.failures import GenerationLostError
 from drumline.training.messages import SnapshotTaken
@@ -29,7 +30,7 @@ class SavingRun(Protocol):
 
     pace: CheckpointPace
 
-    def records(self) -> Mapping[str, Sequence[bytes]]: ...
+    async def records(self) -> Mapping[str, Sequence[bytes]]: ...
     def summaries_after(self, artifact: Artifact) -> bytes: ...
     def on_saved(self, artifact: Artifact) -> None: ...
     def warn_once(self, topic: str, text: str) -> None: ...
@@ -51,6 +52,7 @@ class Saver:
         self._stalled = False
         self._retry_at = self._retry_delay_s = 0.0
         self._holders: list[str] = []
+        self._records = OfferedRecords(session.routes, session.address)
         self._lasting: dict[tuple[str, str], int] = {}  # By node and object: the last snapshot to use it.
 
     def add(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
@@ -88,6 +90,7 @@ class Saver:
 
     def close(self) -> None:
         self._answer()
+        self._records.close()
         for node in set(self._member_nodes):
             self._session.collector.delete(node, [], [self._group])
 
@@ -96,7 +99,7 @@ class Saver:
         if time.monotonic() < self._retry_at:
             return
         try:
-            await self._save(*staged.to_artifact(self._owner.records()))
+            await self._save(*await self._artifact_of(staged))
             self._retry_delay_s = 0
         except FencedError:
             raise
@@ -109,7 +112,7 @@ class Saver:
 
     async def _save_final(self, staged: StagedCheckpoint) -> Artifact:
         # Every try sends the same artifact, because a commit that timed out may still have been recorded.
-        made = staged.to_artifact(self._owner.records())
+        made = await self._artifact_of(staged)
         problem: Error
 
         def waiting() -> AbstractContextManager[None]:
@@ -126,11 +129,14 @@ class Saver:
                 ) from None
         raise type(problem)(f"the final checkpoint could not be saved: {problem}")
 
+    async def _artifact_of(self, staged: StagedCheckpoint) -> tuple[Artifact, list[ArtifactPart]]:
+        return staged.to_artifact(self._records.replace(await self._owner.records()))
+
     async def _save(self, artifact: Artifact, parts: list[ArtifactPart]) -> Artifact:
         session = self._session
-        nodes = list(session.nodes.values())
+        nodes, busy, offer = list(session.nodes.values()), set(self._member_nodes), self._records.offer
         self._holders = await store_artifact(
-            session.pool, nodes, session.caller, artifact, parts, self._holders, set(self._member_nodes)
+            session.pool, nodes, session.caller, artifact, parts, self._holders, busy, offer
         )
         commit = Commit(session.caller, artifact, self._holders, self._owner.summaries_after(artifact))
         timer = asyncio.get_running_loop().call_later(COMMIT_STALL_S, self._stall)

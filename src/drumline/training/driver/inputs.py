@@ -76,8 +76,8 @@ class Inputs:
             service.on_starved = partial(self._on_starved, dataset)
             service.failed.add_done_callback(self._on_failed)
 
-    def records(self) -> dict[str, list[bytes]]:
-        return {dataset: service.record() for dataset, service in self._services.items()}
+    async def records(self) -> dict[str, list[bytes]]:
+        return {dataset: await service.record() for dataset, service in list(self._services.items())}
 
     def estimate_rows(self) -> int | None:
         service = self._services.get("data")

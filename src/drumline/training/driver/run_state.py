@@ -81,8 +81,8 @@ class RunState:
             reports_reads=self.call.files_read is not None,
         )
 
-    def records(self) -> Mapping[str, Sequence[bytes]]:
-        return self.inputs.records()
+    async def records(self) -> Mapping[str, Sequence[bytes]]:
+        return await self.inputs.records()
 
     def summaries_after(self, artifact: Artifact) -> bytes:
         return self.check.to_store_with(artifact)

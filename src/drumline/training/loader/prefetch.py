@@ -162,7 +162,7 @@ class PrefetchPolicy:
         # Sending a demand takes time in proportion to its length, so small changes to it are held back.
         slack = max(0, last_stop - plan.forming.stop) // 4
         has_moved = (epoch, last_start) != (plan.epoch, start)
-        counted = counting and (counting.epoch, counting.forming.stop // (MOST_DEMANDED // 4))
+        counted = (counting.epoch, counting.forming.stop // (MOST_DEMANDED // 4)) if counting else None
         if (
             not has_moved
             and counted == self._counted

@@ -25,7 +25,7 @@ from drumline.training.loader.messages import (
     RowTicket,
 )
 from drumline.training.loader.plan import Rules
-from drumline.training.loader.prefetch import EpochRow, PrefetchPolicy
+from drumline.training.loader.prefetch import PAST_THE_END, EpochRow, PrefetchPolicy
 from drumline.training.loader.resizing import Resizes, batches_before, rows_before
 from drumline.training.loader.versions import BLOCK_FORMATS, header_of, read_header
 from drumline.training.loader.waiting import WaitingRoom
@@ -36,7 +36,6 @@ NODE_SHARE = 2 / 3  # Of one store. The free slots may all be on a few nodes.
 
 _ENDED = "the training call has ended"
 _COUNTING = -1  # Stands for a rank, when the gang waits to know how many rows there are.
-_PAST_THE_END = 2**62
 
 
 class _RowRequest(NamedTuple):
@@ -117,9 +116,9 @@ class RowService:
     def fingerprint(self) -> str:
         return self._stream.fingerprint
 
-    def record(self) -> list[bytes]:
+    async def record(self) -> list[bytes]:
         """What a checkpoint must hold. The pieces, joined, are a successor's `saved`."""
-        return [header_of(self._rules), *self._stream.record()]
+        return [header_of(self._rules), *await self._stream.record()]
 
     def estimate_rows(self) -> int | None:
         """The rows of an epoch, judged in the first one by the partitions that have been made."""
@@ -148,14 +147,16 @@ class RowService:
         self._stop(Error(_ENDED))
         self._stream.close()
 
-    def handle(self, connection: Connection, request: Any) -> asyncio.Future[Any] | None:
+    def handle(self, connection: Connection, request: Any) -> asyncio.Future[Any] | int | None:
         self._update_soon()
         match request:
             case AskForRows(rank=rank):
                 self._readers[rank] = connection
                 return self._ask(request)
+            case CountRows() if self._prefetch.rows is not None:
+                return self._prefetch.rows
             case CountRows():
-                end = EpochRow(request.epoch, _PAST_THE_END)
+                end = EpochRow(request.epoch, PAST_THE_END)
                 self._waiting.add(question := _RowRequest(self._loop.create_future(), _COUNTING), end)
                 self._prefetch.awaits(_COUNTING, end)
                 return question.answer
@@ -226,8 +227,11 @@ class RowService:
             return
         try:
             if self._prefetch.partitions is not None:
+                self._prefetch.begin_turn()
                 self._answer()
                 self._order()
+                if self._prefetch.needs_turn:
+                    self._update_soon()
         except Exception as error:
             self._fail(error)
         once = self._prefetch.is_read_once  # Until that is known, the gang waits for its first rows.
