@@ -11,7 +11,7 @@ def test_with_no_defect_no_checker_objects(planted, short_job):
 
 
 def test_1_an_all_reduce_that_counts_a_member_twice(planted, short_job):
-    line = "        if self.size == 1:\n"
+    line = "        self._call_now(self.exchange.reduce, call, combiner, source, target)\n"
     twice = "        if self.calls == 99 and self.rank == 3:\n            source = source * 2\n"
     found = without_faults(planted(("training/collectives/group.py", line, twice + line)), short_job)
     assert "the tokens" in found["exact_members"][0]
@@ -54,4 +54,5 @@ def test_6_rows_that_go_to_other_ranks_after_a_restart(planted, short_job):
         "Loader(ticket, group.rank",
         "Loader(ticket, (group.rank + group.generation) % group.size",
     )
-    assert list(with_a_restart(planted(edit), short_job)) == ["same_bits"]
+    unchecked = "training/api.py", "bool(deterministic)", "False"  # Or the run would stop by itself.
+    assert list(with_a_restart(planted(edit, unchecked), short_job)) == ["same_bits"]
