@@ -116,8 +116,8 @@ def double_daily(folder):
         return json.loads(progress.read_text()) if progress.exists() else {"days": 0}
 
     def double(days):
-        table = dl.read_parquet(folder / "doubling")
-        table.with_columns(pl.col("id") * 2).write_parquet(folder / "doubling", overwrite=True)
+        table = dl.read_parquet(folder / "doubling").with_columns(pl.col("id") * 2)
+        dl.once(f"double {days}", lambda: table.write_parquet(folder / "doubling", overwrite=True))
         (folder / "draft").write_text(json.dumps({"days": days}))
         (folder / "draft").rename(progress)
         if days % 3 == 1:
@@ -152,9 +152,9 @@ note(record, "attempt", run=run)
 if options.shared:
     folder = options.shared / run
     dl.range(5000, blocks=5).with_columns(nights=0).write_parquet(folder / "ledger")
-    for _ in range(2):
+    for night in range(2):
         ledger = dl.read_parquet(folder / "ledger").with_columns(pl.col("nights") + 1)
-        ledger.write_parquet(folder / "ledger", overwrite=True)
+        dl.once(f"night {night}", functools.partial(ledger.write_parquet, folder / "ledger", overwrite=True))
     if options.die_in == "days":
         day_by_day(folder)
     if options.die_in == "in place":
