@@ -15,6 +15,7 @@ from drumline.protocol.status_messages import (
     GangProgress,
     GetMetrics,
     MemberStatus,
+    NodeTimes,
     Progress,
     RecordMetrics,
     ReportProgress,
@@ -105,6 +106,19 @@ def test_the_largest_history_fits_into_one_write():
     program.commit(run, 1).result()
     check_size({"metrics/r1.0": bench.records["metrics/r1.0"]})
     assert len(bench.send(GetMetrics(run.id)).result().series) == NAMES_KEPT
+
+
+def test_the_times_of_the_largest_gang_fit_into_one_write():
+    bench = Bench()
+    program, run = training(bench)
+    times, nodes = StepTimes(0.1, 0.2, 0.3), [f"{index:064}" for index in range(10_000)]
+    members = [MemberStatus(rank, node, 2**22, times) for rank, node in enumerate(nodes)]
+    progress = GangProgress(run.id, members=members, nodes=[NodeTimes(node, times, times) for node in nodes])
+    program.call(ReportProgress(program.caller, Progress(gangs=[progress])))
+    bench.send(messages.CancelJob(program.caller.job)).result()
+    check_size({"progress/r1": bench.records["progress/r1"]})
+    bench.restart_controller()
+    assert bench.status().gangs[0].nodes == progress.nodes[: archive.NODES_KEPT]
 
 
 def test_a_cancelled_run_keeps_its_outcome_epoch_and_stages():

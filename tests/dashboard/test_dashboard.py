@@ -3,12 +3,13 @@
 import re
 import shutil
 import subprocess
+import time
 import urllib.error
 import urllib.request
 
 import msgspec
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 from tests.support.waiting import wait_for
@@ -43,12 +44,18 @@ FAILING = """
     print("<img src=y>")
     dl.train(fit, dl.range(100), workers=1, name="failing")
 """
-QUIET_BROWSER = [
-    "--disable-gpu",
-    "--disable-quic",
-    "--disable-background-networking",
-    "--disable-component-update",
-]
+HANDLES_ONE_ERROR = """
+    import drumline as dl
+
+    def fit(gang):
+        raise ValueError("handled\\nin two lines")
+
+    try:
+        dl.train(fit, workers=1)
+    except dl.TaskError:
+        print(*(f"line {number}" for number in range(200)), sep="\\n")
+    raise RuntimeError("refused")
+"""
 
 
 @pytest.fixture(scope="module")
@@ -60,15 +67,6 @@ def link(shared_cluster):
     )
     server = shared_cluster.start_cli("dashboard", "--port", "0")
     return wait_for(lambda: re.search(r"(http://\S+?)/\?token=(\w+)\n", server.stdout), "the link")
-
-
-@pytest.fixture
-def page():
-    if not (chromium := shutil.which("chromium")):
-        pytest.skip("needs Chromium")
-    with sync_playwright() as playwright:
-        expect.set_options(timeout=60_000)
-        yield playwright.chromium.launch(executable_path=chromium, args=QUIET_BROWSER).new_page()
 
 
 def get(url, token=None):
@@ -168,6 +166,42 @@ def test_a_failed_job_shows_its_traceback_and_log_and_its_run_can_be_compared(li
     assert page.locator("img").count() == 0
 
 
+def test_a_job_shows_the_error_that_ended_it_and_its_log_opens_at_the_end(link, page, shared_cluster):
+    shared_cluster.cli("submit", shared_cluster.write(HANDLES_ONE_ERROR), check=False)
+    page.goto(f"{link[0].strip()}#job={shared_cluster.json('runs')[-1]['job']}")
+    expect(page.locator("#run-trouble")).to_have_text(re.compile("failed: ValueError: handled$"))
+    expect(page.locator("#log")).to_contain_text("line 199")
+    expect(page.locator("#failure")).to_contain_text("RuntimeError: refused")
+    expect(page.locator("#failure")).not_to_contain_text(re.compile("handled|Loading"))
+    above, below = page.locator("#log").evaluate(
+        "log => [log.scrollTop, log.scrollHeight - log.clientHeight - log.scrollTop]"
+    )
+    assert above > 1000 and below < 2
+
+
+def test_a_move_is_marked_and_ends_no_generation(link, page):
+    now = time.time()
+    happened = [
+        (-1000, "generation started"),
+        (-900, "trial started"),
+        (-800, "gang moved"),
+        (-500, "generation aborted"),
+        (-400, "generation started"),
+        (-300, "gang stays"),
+    ]
+    events = [
+        {"serial": serial, "time": now + after_s, "kind": kind, "subject": "r1", "text": ""}
+        for serial, (after_s, kind) in enumerate(happened)
+    ]
+    page.route("**/api/events", lambda route: route.fulfill(json=events))
+    page.goto(f"{link[0].strip()}#run=r1")
+    expect(page.locator("#timeline .move")).to_have_count(3)
+    first, second = page.locator("#timeline .bar").evaluate_all(
+        "all => all.map((bar) => bar.getBBox().width)"
+    )
+    assert 0.79 < second / first < 1.2
+
+
 def test_every_job_and_event_can_be_reached_and_a_refresh_keeps_focus_and_selection(link, page):
     status = msgspec.json.decode(get(link[1] + "/api/status", link[2]))
     jobs = [status["jobs"][0] | {"id": f"j{i}", "state": "finished"} for i in range(70)]
@@ -198,7 +232,7 @@ def test_a_stall_and_its_reason_are_readable_on_a_phone(link, page, scheme):
     page.goto(link[0].strip())
     expect(page.locator("#gangs .state").first).to_have_text("stalled")
     too_wide = "all => all.filter((each) => each.scrollWidth > each.clientWidth).map((each) => each.id)"
-    assert page.locator("html, .scroll, #plots").evaluate_all(too_wide) == []
+    assert page.locator("html, .scroll, #plots, #step-times").evaluate_all(too_wide) == []
     card = luminance(page.locator("section").first.evaluate("each => getComputedStyle(each).backgroundColor"))
     for colour in page.locator(".state, a").evaluate_all(
         "all => all.map((each) => getComputedStyle(each).color)"

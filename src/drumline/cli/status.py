@@ -202,11 +202,11 @@ def _show_members(gang: GangStatus) -> None:
     if len(members) > MAX_ROWS:
         title += f" (the slowest {MAX_ROWS} of {len(members):,}; --json has all)"
         members = sorted(members, key=lambda member: -member.recent.own_s if member.recent else 0)[:MAX_ROWS]
-    rows = [
-        (each.rank, each.node, each.pid, *_in_ms(each.recent), "slowest" * (each.rank == gang.slowest_rank))
-        for each in members
-    ]
-    print_table(["rank", "node", "pid", *STEP_COLUMNS, ""], rows, title)
+    rows = [(member.rank, member.node, member.pid, *_in_ms(member.recent)) for member in members]
+    print_table(["rank", "node", "pid", *STEP_COLUMNS], rows, title)
+    for member in gang.members:
+        if member.rank == gang.slowest_rank:
+            print(f"The others wait for rank {member.rank} on {member.node}.")
 
 
 def _in_ms(times: StepTimes | None) -> list[str | None]:

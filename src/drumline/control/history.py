@@ -6,13 +6,14 @@ from collections.abc import Callable
 
 from drumline.control.outbox import Outbox
 from drumline.control.schema import EventRecord, number_of
+from drumline.protocol.error_text import headline, last_exception_at
 from drumline.protocol.status_messages import Event
 
 CHECKPOINT_SAVED = "checkpoint saved"
 EVENTS_KEPT = 1500
 SAVES_KEPT = 500
 MAX_TEXT_LENGTH = 500
-MAX_ERROR_LENGTH, ERROR_START_LENGTH = 8000, 200
+MAX_ERROR_LENGTH, ERROR_START_LENGTH, ERROR_MESSAGE_LENGTH = 8000, 200, 4000
 
 
 class EventLog:
@@ -40,13 +41,15 @@ class EventLog:
 
 
 def shortened(error: str) -> str:
-    """Keep its start, which names the error's class, and its end, which has the cause."""
+    """Keep its start, which names the error's class, its last frames, and the start of its message."""
+    if len(error) <= MAX_ERROR_LENGTH:
+        return error
+    if len(error) > (end := last_exception_at(error) + ERROR_MESSAGE_LENGTH):
+        error = f"{error[:end]} ..."
     if len(error) <= MAX_ERROR_LENGTH:
         return error
     return f"{error[:ERROR_START_LENGTH]} ... {error[ERROR_START_LENGTH + 5 - MAX_ERROR_LENGTH :]}"
 
 
 def summary_of(error: str) -> str:
-    """The first and last lines of a traceback, which say where it was raised and why."""
-    lines = error.strip().splitlines()
-    return " ".join([*lines[:1], *lines[1:][-1:]])[:MAX_TEXT_LENGTH]
+    return headline(error)[:MAX_TEXT_LENGTH]

@@ -261,7 +261,7 @@ class Jobs:
         if record.fruitless_attempts >= MAX_FRUITLESS_ATTEMPTS:
             reason += f", after {MAX_FRUITLESS_ATTEMPTS} restarts with no progress"
             return self.end(job, "failed", reason)
-        record.attempt += 1
+        record.attempt, record.traceback = record.attempt + 1, ""
         record.fruitless_attempts += 1
         record.incarnation, job.waiting_since = None, self._outbox.now
         self._close_attempt(job, f"job {record.id} is being started again: {reason}")

@@ -56,10 +56,9 @@ class StatusBoard:
         return self._archive.metrics(self._runs.get(request.run).record.id)
 
     def traceback(self, request: GetTraceback) -> str:
-        if not (job := self._jobs.all.get(request.id)):
-            return self._runs.get(request.id).record.error or ""
-        runs = self._runs.of_job(request.id)
-        return job.record.traceback or (runs[-1].record.error if runs else None) or ""
+        if job := self._jobs.all.get(request.id):  # Not its last run's error, which it may have handled.
+            return job.record.traceback
+        return self._runs.get(request.id).record.error or ""
 
     def status(self, all_wait_for: str | None) -> Status:
         lacking = {

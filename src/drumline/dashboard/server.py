@@ -64,10 +64,11 @@ def make_app(
 
     async def curves(run: str) -> object:
         history = await ask(GetMetrics(run))
-        return [
+        reported = [
             (name, [(step, for_json(value)) for step, value in history.series[name].points()])
             for name in history.latest()
         ]
+        return {"reported": reported, "spans": history.mean_steps()}
 
     async def prometheus(_: web.Request) -> web.Response:
         body = metrics.render(await ask(GetStatus()))

@@ -7,6 +7,7 @@ from types import TracebackType
 
 import drumline
 from drumline.errors import Error, TaskError
+from drumline.protocol.error_text import headline
 
 MAX_SUMMARY_CHARACTERS = 200
 _PACKAGE = os.path.dirname(drumline.__file__) + os.sep
@@ -28,9 +29,8 @@ def user_traceback(error: BaseException) -> str:
 
 def in_one_line(error: BaseException) -> str:
     """For a table. Of a remote traceback, this keeps where it was raised and what."""
-    lines = "".join(traceback.format_exception_only(error)).strip().splitlines()
-    ends = [lines[0].removeprefix("drumline.errors."), *lines[1:][-1:]]
-    return sendable(" ".join(ends))[:MAX_SUMMARY_CHARACTERS]
+    text = "".join(traceback.format_exception_only(error)).removeprefix("drumline.errors.")
+    return sendable(headline(text))[:MAX_SUMMARY_CHARACTERS]
 
 
 def passed_through_user_code(error: BaseException) -> bool:

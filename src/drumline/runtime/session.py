@@ -23,7 +23,7 @@ from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.collector import ObjectCollector
 from drumline.runtime.context import WorkerContext
 from drumline.runtime.display import ProgressDisplay
-from drumline.runtime.failures import in_one_line, user_traceback
+from drumline.runtime.failures import fatal_error, in_one_line, user_traceback
 from drumline.runtime.leases import LeasePools
 from drumline.runtime.loans import Loans
 from drumline.runtime.local_store import LocalStore
@@ -184,7 +184,8 @@ class Session(ClusterLink):
         self.node_links.close()
         if isinstance(self._job, Caller) and not self._worker and not ended_outside:
             self.leader.notify(ReportProgress(self.caller, self.progress))
-            if self._owns_job:  # A submitted job ends by its driver's exit code.
+            # A submitted job ends by its driver's exit code, and sends only an error that it dies of.
+            if self._owns_job or (error and error is fatal_error()):
                 with contextlib.suppress(Error, TimeoutError):
                     await asyncio.wait_for(self.leader.call(_farewell(self.caller, error)), CLOSE_TIMEOUT_S)
         self.leader.close()

@@ -1,4 +1,4 @@
-import { bytes, count, date, html, short, svg } from "./elements.js";
+import { bytes, count, date, html, ms, short, svg } from "./elements.js";
 
 const scale = (low, high, from, to) => (value) => from + ((value - low) / (high - low || 1)) * (to - from);
 const axisText = (value) => (short(value).length > 7 ? value.toExponential(1) : short(value));
@@ -7,7 +7,7 @@ const canvas = (width, height, ...children) =>
   svg("svg", { width, height, viewBox: `0 0 ${width} ${height}` }, ...children);
 // The whole text, or else its first two words, or nothing.
 const fitted = (text, width) => [text, text.split(" ", 2).join(" ")].find((each) => each.length * 6.5 + 12 < width) ?? "";
-const legend = (entries) => entries.map(([colour, name]) => html("span", { class: `legend ${colour}` }, ` ■ ${name.replace("_", "-")}`));
+const legend = (entries) => entries.map(([colour, name]) => html("span", { class: `legend ${colour}` }, ` ■ ${name}`));
 
 export const runLegend = (titles) => titles.map((title, index) => html("span", { class: `legend prose run${index}` }, `■ ${title} `));
 
@@ -52,26 +52,49 @@ export function plot(name, curves, width) {
   ));
 }
 
-export function rankTimes({ members, slowest_rank }, width) {
-  const phases = [["amber", "rows"], ["blue", "work"], ["grey", "exchange"]];
-  const pitch = width / members.length;
-  const slowest = members.find(({ rank }) => rank === slowest_rank);
-  const columns = members.flatMap((member, index) => {
-    const total = phases.reduce((sum, [, phase]) => sum + (member.recent?.[`${phase}_s`] ?? 0), 0) || 1;
-    let top = 138;
-    return phases.map(([colour, phase]) => {
-      const height = ((member.recent?.[`${phase}_s`] ?? 0) / total) * 128;
-      top -= height;
-      return svg("rect", { class: colour, x: index * pitch, y: top, width: pitch > 6 ? pitch * 0.85 : pitch, height },
-        hint(`rank ${member.rank} on ${member.node}: ${short(member.recent?.[`${phase}_s`] ?? 0)} s in ${phase}`));
-    });
-  });
-  return html("div", { class: "plot" }, html("h3", {}, "Time of each rank", legend(phases)), canvas(width, 158,
-    columns,
-    svg("text", { x: 0, y: 154 }, "rank 0"),
-    svg("text", { x: width / 2, y: 154, "text-anchor": "middle" }, slowest ? `slowest: rank ${slowest.rank} on ${slowest.node}` : ""),
-    svg("text", { x: width, y: 154, "text-anchor": "end" }, members.length - 1),
+const PHASES = [["amber", "rows", "rows_s"], ["blue", "own work", "work_s"], ["grey", "exchange", "exchange_s"]];
+export const phasesOf = (times) => PHASES.map(([, , field]) => times?.[field] ?? 0);
+export const stepOf = (times) => phasesOf(times).reduce((total, each) => total + each);
+
+// Columns of a step's phases, each from `left` to `right` in shares of the width. Above `top` they are cut off.
+function stacked(heading, columns, top, labels, width, line) {
+  const [x, y] = [scale(0, 1, 60, width - 6), (seconds) => scale(0, top, 138, 14)(Math.min(seconds, top * 1.08))];
+  const grid = [0, top / 2, top].map((seconds) => [
+    svg("line", { class: "grid", x1: x(0), x2: x(1), y1: y(seconds), y2: y(seconds) }),
+    svg("text", { x: 54, y: y(seconds) + 4, "text-anchor": "end" }, `${axisText(1000 * seconds)} ms`),
+  ]);
+  const bars = PHASES.map(([colour], phase) => columns.map(({ times, left, right, about }) => {
+    const parts = phasesOf(times);
+    const below = parts.slice(0, phase).reduce((total, each) => total + each, 0);
+    const upper = y(below + parts[phase]);
+    return svg("rect", { class: `phase ${colour}`, x: x(left), y: upper, width: x(right) - x(left), height: y(below) - upper },
+      hint(`${about}: ${PHASES.map(([, name], at) => `${name} ${ms(parts[at])} ms`).join(", ")}`));
+  }));
+  const steps = line ? columns.map(({ times, left, right }) => `${x(left)},${y(times[line.field])}H${x(right)}`) : [];
+  const key = [legend(PHASES), line ? html("span", { class: "legend run5" }, ` ― ${line.name}`) : []];
+  return html("div", { class: "plot" }, html("h3", {}, heading, key), canvas(width, 158, grid, bars,
+    steps.length ? svg("path", { class: "curve run5", d: `M${steps.join("L")}` }) : [],
+    svg("text", { x: x(0), y: 154 }, labels[0]),
+    svg("text", { x: x(1), y: 154, "text-anchor": "end" }, labels[1]),
   ));
+}
+
+export function rankTimes({ members }, when, width) {
+  const filled = width / members.length > 8 ? 0.85 : 1;
+  const columns = members.map(({ rank, node, recent }, at) => (
+    { times: recent, left: at / members.length, right: (at + filled) / members.length, about: `rank ${rank} on ${node}` }));
+  const top = Math.max(...members.map(({ recent }) => stepOf(recent)));
+  return stacked(`Each rank ${when}`, columns, top, ["rank 0", members.length - 1], width);
+}
+
+export function stepsOverRun(spans, width) {
+  const last = spans.at(-1).step;
+  const columns = spans.map((span, at) => (
+    { times: span, left: (spans[at - 1]?.step ?? 0) / last, right: span.step / last, about: `up to step ${count(span.step)}` }));
+  // One long wait would flatten all the rest.
+  const sorted = spans.map(stepOf).sort((a, b) => a - b);
+  const top = Math.min(sorted.at(-1), 2 * sorted[Math.floor(0.9 * (sorted.length - 1))]);
+  return stacked("The mean rank over the run", columns, top, ["step 0", count(last)], width, { field: "slowest_s", name: "slowest rank" });
 }
 
 export function timeline(events, isOver, width) {
@@ -79,13 +102,14 @@ export function timeline(events, isOver, width) {
   const start = events[0].time;
   const end = Math.max(events.at(-1).time, isOver ? start : Date.now() / 1000);
   const x = scale(start, end, 90, width - 8);
-  const turns = events.filter((event) => !event.kind.startsWith("checkpoint"));
+  const turns = events.filter((event) => /^generation |^run (finished|failed|cancelled)/.test(event.kind)); // A move ends no bar.
   const cancelling = turns.at(-1)?.kind === "run cancelled" && turns.at(-2); // Its members were ended for that.
   const marks = events.flatMap((event) => {
     const [left, about] = [x(event.time), hint(`${date(event.time)} ${event.kind}: ${event.text}`)];
     if (event.kind === "checkpoint saved") return svg("circle", { class: "green", cx: left, cy: 38, r: 3 }, about);
     if (/aborted|failed/.test(event.kind) && event !== cancelling) return svg("rect", { class: "red", x: left - 3, y: 0, width: 3, height: 28 }, about);
-    if (event.kind !== "generation started") return [];
+    if (/^(run|checkpoint) |aborted/.test(event.kind)) return [];
+    if (event.kind !== "generation started") return svg("path", { class: "amber move", d: `M${left},24l5,8h-10z` }, about);
     const length = Math.max(1, x(turns[turns.indexOf(event) + 1]?.time ?? end) - left);
     return [
       svg("rect", { class: "bar", x: left, y: 4, width: length, height: 20, rx: 3 }, about),

@@ -1,5 +1,5 @@
-import { nodeMap, plot, rankTimes, runLegend, timeline } from "./charts.js";
-import { byId, bytes, count, date, duration, html, short, show, table } from "./elements.js";
+import { nodeMap, phasesOf, plot, rankTimes, runLegend, stepOf, stepsOverRun, timeline } from "./charts.js";
+import { byId, bytes, count, date, duration, html, ms, short, show, table } from "./elements.js";
 
 const REFRESH_MS = 1000;
 const ANSWER_WAIT_MS = 2000;
@@ -8,6 +8,7 @@ const PAGE_ROWS = 50;
 const MAX_COMPARED = 5;
 const LEAST_PLOT_WIDTH = 380;
 const PLOT_GAP = 24;
+const SLOWEST_NODES = 4;
 const state = (name) => html("span", { class: `state ${name}` }, name);
 const prose = (text) => (text ? html("span", { class: "prose" }, text) : "");
 const meter = (value, max, text) => [html("progress", { value, max: max || 1 }), text];
@@ -16,6 +17,7 @@ const isOver = (item) => ["finished", "failed", "cancelled"].includes(item.state
 const activeFirst = (items) => [...items.filter((item) => !isOver(item)), ...items.filter(isOver).reverse()];
 const took = (item) => item.started_at && duration((item.ended_at ?? Date.now() / 1000) - item.started_at);
 const epochOf = (gang) => (gang.epochs ? `${count(Math.min(gang.epoch + 1, gang.epochs))} of ${count(gang.epochs)}` : null);
+const ownOf = (times) => times.rows_s + times.work_s;
 const titleOf = (gang) => `${gang.run} ${gang.name ?? ""}`.trim();
 
 const pages = {}; // The page that each table shows, from 0.
@@ -62,12 +64,13 @@ function showSummary({ nodes, jobs, gangs, controllers }) {
 }
 
 function showGangs(gangs, shown) {
-  const lastValues = (gang) => Object.entries(gang.metrics).slice(0, 3)
-    .map(([name, value]) => `${name} ${value === null ? "not finite" : short(value, 4)}`).join(", ");
-  const headings = ["Run", "State", "Started", "Took", "Epoch", "Step", "Rows/s", "Left", "Last reported", ""];
+  const lastValues = (gang) => Object.entries(gang.metrics)
+    .map(([name, value]) => `${name}\u00a0${value === null ? "not finite" : short(value, 4)}`).join(", ");
+  const headings = ["Run", "State", "Started", "Took", "Epoch", "Step", "ms/step", "Rows/s", "Left", "Last reported", ""];
   showTable("gangs", headings, gangs, (gang) => [
-    gang.run, link("run", gang.run, gang === shown, titleOf(gang)), state(gang.stall ? "stalled" : gang.state),
-    date(gang.started_at), took(gang), epochOf(gang), count(gang.step), count(gang.rows_per_s) ?? "",
+    gang.run, link("run", gang.run, gang === shown, titleOf(gang)), state(gang.stall ? "stalled" : gang.idle_s ? "waiting" : gang.state),
+    date(gang.started_at), took(gang), epochOf(gang), count(gang.step),
+    gang.recent && !gang.idle_s ? ms(stepOf(gang.recent)) : "", count(gang.rows_per_s) ?? "",
     gang.left_s === null ? "" : duration(gang.left_s), prose(lastValues(gang)),
     html("button", { "data-compare": gang.run, "aria-pressed": String(compared().includes(gang.run)) }, "Compare"),
   ], "No run has begun yet.");
@@ -81,7 +84,7 @@ function showJobs(jobs, shown) {
 }
 
 // The first of `runs` is the chosen one, and the rest are compared with it.
-function showRun(runs, events) {
+function showRun(runs, job, events) {
   byId("run").hidden = !runs.length;
   if (!runs.length) return;
   const [{ gang }] = runs;
@@ -94,16 +97,47 @@ function showRun(runs, events) {
   show("run-title", `Run ${gang.name ?? gang.run}`, html("span", { class: "faint" }, facts.filter(Boolean).join(", ")));
   const trouble = gang.stall ? `Stalled: it waits for ${gang.stall}` : gang.state === "failed" && gang.error;
   show("run-trouble", trouble ? html("p", { class: "trouble prose" }, trouble) : [],
+    gang.idle_s ? html("p", { class: "notice prose" }, `No step has ended for ${duration(gang.idle_s)}.`,
+      job?.waiting_for ? ` Its job waits for ${job.waiting_for}.` : "") : [],
     gang.move ? html("p", { class: "faint" }, `It ${gang.move}.`) : []);
   const room = byId("timeline").clientWidth;
   show("timeline", timeline(events.filter((event) => event.subject === gang.run), isOver(gang), room));
   show("compared", runs.length > 1 ? runLegend(runs.map((run) => titleOf(run.gang))) : []);
 
   const names = [...new Set(runs.flatMap(({ metrics }) => [...metrics.keys()]))];
-  const charts = names.map((name) => (width) => plot(name, runs.map(({ metrics }) => metrics.get(name) ?? []), width));
-  if (gang.members.length) charts.push((width) => rankTimes(gang, width));
+  showPlots("plots", names.map((name) => (width) => plot(name, runs.map(({ metrics }) => metrics.get(name) ?? []), width)));
+}
+
+function showPlots(id, charts) {
+  const room = byId(id).clientWidth;
   const across = Math.max(1, Math.min(charts.length, Math.floor(room / LEAST_PLOT_WIDTH)));
-  show("plots", charts.map((draw) => draw(Math.floor((room - PLOT_GAP * (across - 1)) / across))));
+  show(id, charts.map((draw) => draw(Math.floor((room - PLOT_GAP * (across - 1)) / across))));
+}
+
+function showSteps({ gang, spans } = {}) {
+  byId("steps").hidden = !gang?.overall;
+  if (!gang?.overall) return;
+  const when = isOver(gang) ? "at the end" : gang.idle_s || gang.stall ? "before the wait" : "now";
+  const slowest = gang.members.find(({ rank }) => rank === gang.slowest_rank);
+  show("steps-title", "Where a step goes", slowest
+    ? html("span", { class: "amber" }, `slowest ${when}: rank ${slowest.rank} on ${slowest.node}, with `,
+      `${ms(ownOf(slowest.recent))} ms in rows and own work`) : []);
+  showPlots("step-plots", [
+    spans.length && ((width) => stepsOverRun(spans, width)),
+    gang.members.some(({ recent }) => recent) && ((width) => rankTimes(gang, when, width)),
+  ].filter(Boolean));
+  show("step-times", stepTable(gang, "recent", when), stepTable(gang, "overall", "over the run"));
+}
+
+// The mean rank of the gang, and of its slowest nodes.
+function stepTable(gang, span, when) {
+  if (!gang[span]) return [];
+  const nodes = gang.nodes.filter((node) => node[span]).sort((a, b) => ownOf(b[span]) - ownOf(a[span]));
+  const row = (name, times) => [name, name, ...phasesOf(times).map(ms), html("b", {}, ms(stepOf(times)))];
+  const rows = [row("Mean rank", gang[span]), ...nodes.slice(0, SLOWEST_NODES).map((node) => row(`on ${node.node}`, node[span]))];
+  const cut = nodes.length > SLOWEST_NODES ? ` (the slowest ${SLOWEST_NODES} of ${count(nodes.length)} nodes)` : "";
+  return html("div", { "data-key": span }, html("h3", {}, `A step ${when}, in ms`, html("span", { class: "legend faint" }, cut)),
+    table(["Where", "Rows", "Own work", "Exchange", "Step"], rows));
 }
 
 // What has failed never changes, so its traceback and log are fetched once.
@@ -113,7 +147,7 @@ function showFailure(gang, job) {
   byId("failure").hidden = !id;
   if (!id) return;
   if (failure.id !== id || failure.hasLog !== hasLog) {
-    const details = (failure = { id, hasLog });
+    const details = (failure = { id, hasLog, scrolled: new Set() });
     const load = (part, path) => get(path, LOG_WAIT_MS)
       .catch((error) => `It could not be read: ${error.message}`).then((text) => (details[part] = text));
     load("traceback", `tracebacks/${id}`);
@@ -122,7 +156,12 @@ function showFailure(gang, job) {
   const block = (part, heading) => [html("h3", {}, heading), html("pre", { id: part, tabindex: 0 }, failure[part] ?? "Loading…")];
   show("failure", html("h2", {}, `Why ${id} failed`),
     failure.traceback === "" ? html("p", { class: "prose" }, job?.error) : block("traceback", "Traceback"),
-    hasLog ? block("log", "The end of its log") : html("p", { class: "faint" }, "A log is shown here once a submitted job has failed."));
+    hasLog ? block("log", `The end of ${job.id}'s log`) : html("p", { class: "faint" }, "A log is shown here once a submitted job has failed."));
+  // The cause is at the end of both. From then on, the scrolling is the reader's.
+  for (const part of ["traceback", "log"].filter((each) => failure[each] && !failure.scrolled.has(each))) {
+    byId(part).scrollTop = byId(part).scrollHeight;
+    failure.scrolled.add(part);
+  }
 }
 
 function showStages(job) {
@@ -172,12 +211,15 @@ async function refresh() {
     const [gangs, jobs] = [activeFirst(status.gangs), activeFirst(status.jobs)];
     const [gang, job] = choose(gangs, jobs);
     const others = compared().map((run) => gangs.find((each) => each.run === run));
-    const runs = await Promise.all([...new Set([gang, ...others])].filter(Boolean).map(
-      async (each) => ({ gang: each, metrics: new Map(await get(`runs/${each.run}/metrics`)) })));
+    const runs = await Promise.all([...new Set([gang, ...others])].filter(Boolean).map(async (each) => {
+      const { reported, spans } = await get(`runs/${each.run}/metrics`);
+      return { gang: each, metrics: new Map(reported), spans };
+    }));
     if (serial !== newestRefresh) return;
     showSummary(status);
     showGangs(gangs, gang);
-    showRun(runs, events);
+    showRun(runs, job, events);
+    showSteps(runs[0]);
     showJobs(jobs, job);
     showFailure(gang, job);
     showStages(job);

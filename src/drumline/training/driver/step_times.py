@@ -95,8 +95,12 @@ class StepTimesRecord:
             gang_new, gang_recent = gang_new.plus(new), gang_recent.plus(recent)
             self._nodes[node] = self._nodes.get(node, _Spent()).plus(new)
             recent_of[node] = recent_of.get(node, _Spent()).plus(recent)
-            progress.members[rank].recent = times = recent.per_step()
-            slowest_s, step = max(slowest_s, times.own_s if times else 0), max(step, member.step)
+            progress.members[rank].recent = recent.per_step()
+            if new.steps:
+                slowest_s, step = (
+                    max(slowest_s, (new.rows_s + new.work_s) / new.steps),
+                    max(step, member.step),
+                )
         nodes = [
             NodeTimes(node, recent_of.get(node, _Spent()).per_step(), overall)
             for node, spent in self._nodes.items()
