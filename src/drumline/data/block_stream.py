@@ -12,9 +12,9 @@ from drumline.data.operators.context import Sink
 from drumline.data.planner import record
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
+from drumline.data.scheduler.second_copies import SecondCopies, machine_of
 from drumline.data.scheduler.stage import Stage
 from drumline.data.stored_block import Block
-from drumline.rpc.sockets import split_address
 from drumline.runtime.session import Session
 
 __all__ = ["Block", "BlockStream", "Encoder", "Plan", "open_block_stream"]
@@ -60,6 +60,7 @@ class BlockStream(Query):
         self._stage: Stage | None = None
         self._wanted: Sequence[int] = ()
         self._evenly = False
+        self._second_copies: SecondCopies | None = None
         self._writer = record.RecordWriter(self.saved, self.stages)
 
     async def start(self) -> int:
@@ -93,6 +94,18 @@ class BlockStream(Query):
             self.engine.scheduler.even_out(self._stage, evenly)
             self.engine.wake()
 
+    def keep_second_copies(self, even_on_one_machine: bool) -> None:
+        """From now on, have each stored partition copied to another node, in the background."""
+        if self._stage is None or self._second_copies or self._closed:
+            return
+        if even_on_one_machine or not self._is_on_one_machine():
+            self._second_copies = SecondCopies(self.engine, self._stage)
+            self.on_change(self._second_copies.on_change)
+
+    def lacks_made_rows(self) -> bool:
+        """Whether any partition has been lost or released, and not made again."""
+        return self._stage is not None and len(self._stage.missing) > self._stage.unknown
+
     def ready(self, partition: int) -> bool:
         return self._stage is not None and partition not in self._stage.missing
 
@@ -100,10 +113,14 @@ class BlockStream(Query):
         """The partition's blocks, if it was ever made."""
         if (stage := self._stage) is None or (output := stage.outputs[partition]) is None:
             return None
-        source = self.engine.stores.address(holder) if (holder := stage.holders[partition]) else ""
+        nodes = stage.holders[partition], stage.seconds.get(partition)
+        source, second = (self.engine.stores.address(node) if node else "" for node in nodes)
         return [
             Block(
-                f"{stage.group}/{key}", source, part.rows, part.size, part.digest, part.layout, part.chunking
+                f"{stage.group}/{key}",
+                source,
+                *(part.rows, part.size, part.digest, part.layout, part.chunking),
+                second,
             )
             for key, part in output.objects(partition)
         ]
@@ -133,6 +150,8 @@ class BlockStream(Query):
         """Frees its executors and objects."""
         if self._starting:
             self._starting.cancel()
+        if self._second_copies:
+            self._second_copies.close()
         self.warn_of_bad_records()
         self.watchers.clear()
         super().close()
@@ -149,11 +168,13 @@ class BlockStream(Query):
         self.want(self._wanted)
         return self._stage
 
+    def _is_on_one_machine(self) -> bool:
+        return len(set(map(machine_of, self.engine.session.nodes.values()))) == 1
+
     def _raw_bytes(self) -> int:
         """Decompressing costs the consumer time, which only a network or a disk would repay."""
-        nodes = self.engine.session.nodes.values()
-        is_one_host = len({split_address(node.store_address)[0] for node in nodes}) == 1
-        return int(sum(node.store_capacity for node in nodes) * RAW_SHARE) if is_one_host else 0
+        capacity = sum(node.store_capacity for node in self.engine.session.nodes.values())
+        return int(capacity * RAW_SHARE) if self._is_on_one_machine() else 0
 
 
 def _materialized_plans(plan: Plan) -> record.MaterializedPlans:

@@ -15,3 +15,4 @@ class Block(Struct, frozen=True, gc=False):
     digest: str
     layout: bytes
     chunking: Chunking | None = None  # `size` and `digest` are those of the bytes before compression.
+    second: str = ""  # The address of another store that has it, if there is one.

@@ -44,11 +44,12 @@ class ObjectInfo(Struct, array_like=True, frozen=True):
     note: bytes  # Its maker's own record, such as a row count and digest. Small.
 
 
-class Range(Struct, array_like=True, frozen=True):
+class Range(Struct, array_like=True, frozen=True, gc=False):
     source: str  # The holder's store address.
     name: str
     offset: int
     length: int
+    second: str = ""  # Another store that has the object. A gather turns to it if the holder is slow.
 
 
 def by_source(wanted: Iterable[tuple[str, T]]) -> dict[str, list[T]]:
@@ -85,6 +86,15 @@ class DemoteGroup(Request[None], id=604):
     """Mark a group as kept only for recovery, so that it spills before anything else."""
 
     group: str
+
+
+class CopyObjects(Request[int], id=616):
+    """Fetch objects, and keep them for recovery. Returns their bytes. The first one gets the note."""
+
+    caller: Caller
+    source: str
+    names: list[str]
+    note: bytes
 
 
 # From a `Store` client. Its handles last until it releases them or its first connection closes.

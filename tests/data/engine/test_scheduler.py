@@ -94,6 +94,38 @@ def test_a_lost_node_costs_its_own_share_once():
     assert not any(name in ("side", "partial") for name, _ in world.runs), "copies of the side survive"
 
 
+def world_with_second_copies():
+    world = World()
+    world.scheduler.demand("feed", world.last, range(16))
+    world.settle()
+    for task, holder in enumerate(world.last.holders):
+        world.scheduler.copied(f"n{(int(holder[1]) + 1) % 4}", world.last, task, output())
+    world.runs.clear()
+    return world
+
+
+@pytest.mark.parametrize("lost", [["n0"], ["n0", "n2"], ["n0", "n1"], ["n1", "n0"]])
+def test_only_outputs_that_lost_both_copies_are_made_again(lost):
+    world = world_with_second_copies()
+    gone = {task for task in range(16) if {world.last.holders[task], world.last.seconds[task]} <= set(lost)}
+    for node in lost:
+        world.scheduler.node_lost(node)
+    world.settle()
+    assert {task for name, task in world.runs if name == "last"} == gone
+    assert bool(world.runs) == ("n1" in lost)
+    assert not {None, *lost} & {*world.last.holders, *world.last.seconds.values()}
+
+
+def test_a_release_deletes_both_copies_and_one_that_comes_late():
+    world = world_with_second_copies()
+    nodes = [world.last.holders[3], world.last.seconds[3], "late"]
+    world.scheduler.withdraw("feed")
+    world.scheduler.release(world.last, 3)
+    world.scheduler.copied("late", world.last, 3, output())
+    assert [each.node for each in world.scheduler.decide(world.now) if isinstance(each, s.Discard)] == nodes
+    assert 3 not in world.last.seconds
+
+
 def test_a_different_output_fails_the_demand_and_names_the_stage():
     world = World()
     world.scheduler.demand("query", world.pairs, range(16))

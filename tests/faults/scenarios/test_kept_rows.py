@@ -12,9 +12,17 @@ PROGRAM = f"""
     import json, os
     import numpy as np, psutil, xxhash
     import drumline as dl
+    from drumline.data.scheduler.scheduler import Scheduler
     from gates import Gates
 
     gates = Gates(os.getcwd())
+
+    def copied(self, node, stage, *rest, record=Scheduler.copied):
+        record(self, node, stage, *rest)
+        if len(stage.seconds) == len(stage.needs):
+            print("all are copied", flush=True)
+
+    Scheduler.copied = copied
 
     def widen(frame):  # Half of each number is noise, so the rows compress about twofold.
         noise = np.random.default_rng(frame["id"][0]).integers(0, 2**32, (frame.height, 31))
@@ -56,6 +64,8 @@ def test_later_epochs_read_little_and_a_lost_machine_changes_no_batch(make_hosts
         lambda now: gates.waiting("second epoch") and [g for g in now["gangs"] if g["state"] == "running"]
     )
     busy = {member["node"] for member in gang["members"]}
+    program.wait_for_output("all are copied")
     hosts.wipe(min(busy if holds_a_member else {"n0", "n1", "n2", "n3"} - busy))
     gates.open("second epoch")
     assert json.loads(program.wait(check=True).stdout.splitlines()[-1])[0] == clean
+    assert not any(stage["redone_tasks"] for job in hosts.status()["jobs"] for stage in job["stages"])

@@ -63,6 +63,12 @@ class MemoryBlockStream:
     def even_out(self, evenly):
         pass
 
+    def keep_second_copies(self, even_on_one_machine):
+        pass
+
+    def lacks_made_rows(self):
+        return True
+
     def release(self, partitions):
         self.live -= set(partitions)
         self.lose(partitions)

@@ -11,8 +11,9 @@ import numpy as np
 import xxhash
 
 from drumline.data.logical.pinning import Pinned
-from drumline.data.operators.blocks import write_whole
+from drumline.data.operators.blocks import WriteBlocks, write_whole
 from drumline.data.operators.context import Sink, StageProgram
+from drumline.data.operators.exchange import WriteBuckets
 from drumline.data.operators.work import Partition
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Branch, Flow
@@ -93,7 +94,7 @@ class Query:
     async def add_stage(self, key: str, flow: Flow, sink: Sink, label: str, pack: bool = True) -> Stage:
         """Runs nothing. With `pack`, tiny partitions share tasks."""
         self._check()
-        steps = [self._partitions_per_task(branch) if pack else 1 for branch in flow.branches]
+        steps = [self._partitions_per_task(branch, sink) if pack else 1 for branch in flow.branches]
         partitions, needs, input_bytes = _cut_into_tasks(flow, self.choose(f"{key}.per task", steps))
         labels = [*flow.labels, label]
         name = " > ".join(labels if len(labels) <= 8 else _shortened(labels))
@@ -115,10 +116,15 @@ class Query:
             await self.engine.stores.adopt(stage.group)
         return stage
 
-    def _partitions_per_task(self, branch: Branch) -> int:
+    def _partitions_per_task(self, branch: Branch, sink: Sink) -> int:
         shape = len(branch.inputs), sum(each.size for each in branch.inputs)
-        more = 1 if self.version.is_old else sizes.partitions_per_large_task(*shape)
-        return max(sizes.partitions_per_task(*shape), more)
+        count = sizes.partitions_per_task(*shape)
+        if self.version.is_old:
+            return count
+        count = max(count, sizes.partitions_per_large_task(*shape))
+        # A task that combines its rows stays large, since it writes each group once.
+        stores_rows = isinstance(sink, WriteBlocks) or (isinstance(sink, WriteBuckets) and not sink.combine)
+        return min(count, sizes.most_partitions_redone(*shape)) if stores_rows else count
 
     async def run(self, key: str, flow: Flow, sink: Sink, label: str) -> Stage:
         """Adds the stage, unless the query has it already, and runs it."""

@@ -32,6 +32,8 @@ MAX_TASKS = 10_000
 TINY_TASKS = 1024
 # And others once there are more than this many, up to so many bytes for a task.
 MANY_TASKS, TASK_BYTES = 2048, 128 * MIB
+# The most input for a task whose rows are stored, even past `MAX_TASKS`. After a loss, one core redoes it.
+REDONE_BYTES = 256 * MIB
 
 
 def ceil_div(a: int, b: int) -> int:
@@ -96,6 +98,11 @@ def partitions_per_task(partitions: int, total_bytes: int) -> int:
 def partitions_per_large_task(partitions: int, total_bytes: int) -> int:
     """More once a stage has thousands, since one driver starts every task, and larger tasks combine more."""
     return min(partitions // MANY_TASKS, TASK_BYTES * partitions // max(total_bytes, 1))
+
+
+def most_partitions_redone(partitions: int, total_bytes: int) -> int:
+    """For one task, so that a lost machine's work is many short tasks, which the whole cluster shares."""
+    return max(REDONE_BYTES * partitions // max(total_bytes, 1), 1) if total_bytes else max(partitions, 1)
 
 
 def runs(sizes: Sequence[int], limit: int) -> Iterator[range]:

@@ -37,7 +37,7 @@ class Discard(NamedTuple):
 
 
 class Changed(NamedTuple):
-    """These outputs were made, moved or lost."""
+    """These outputs were made, moved or lost, or they gained or lost a second copy."""
 
     stage: Stage
     tasks: list[int]
@@ -123,11 +123,13 @@ class Scheduler:
         if holder and output:
             self._move(stage, task, None)
             self._effects.append(Discard(holder, stage, task, output))
+            if second := stage.seconds.pop(task, None):
+                self._effects.append(Discard(second, stage, task, output))
             self._queue = None
 
     def drop_outputs(self, stage: Stage) -> None:
         """Like `release` for all its tasks, but the caller deletes the objects."""
-        stage.copies = []
+        stage.copies, stage.seconds = [], {}
         for task, holder in enumerate(stage.holders):
             if holder:
                 self._move(stage, task, None)
@@ -173,7 +175,7 @@ class Scheduler:
         stage, task = state.task
         self._stragglers.finished(stage, state.node, now - state.since)
         self._end_attempt(executor, now)
-        if stage not in self._stages or stage.holders[task] == state.node:
+        if stage not in self._stages or state.node in (stage.holders[task], stage.seconds.get(task)):
             return
         for side in stage.needs[task].whole:
             if side.is_broadcast and len(side.copies) < MAX_COPIES and state.node not in side.copies:
@@ -216,6 +218,9 @@ class Scheduler:
         for stage in self._stages:
             if node in stage.copies:
                 stage.copies.remove(node)
+            for task in [task for task, second in stage.seconds.items() if second == node]:
+                del stage.seconds[task]
+                self._changed[stage].append(task)
         self.outputs_lost(node, self.held_by(node))
         for executor in [name for name, state in self._executors.items() if state.node == node]:
             self._stop(executor)
@@ -225,7 +230,7 @@ class Scheduler:
         for stage, task in tasks:
             if stage.holders[task] == node and stage in self._stages:
                 stage.copies = [other for other in stage.copies if other != node]
-                self._move(stage, task, stage.copies[0] if stage.copies else None)
+                self._move(stage, task, stage.copies[0] if stage.copies else stage.seconds.pop(task, None))
                 self._queue = None
 
     def found(self, node: str, stage: Stage, task: int, output: Output) -> None:
@@ -233,6 +238,17 @@ class Scheduler:
         if stage in self._stages and task in stage.missing and stage.record(task, output):
             self._move(stage, task, node)
             self._queue = None
+
+    def copied(self, node: str, stage: Stage, task: int, output: Output) -> None:
+        """The node has fetched the objects of `output`, which may since have been released or made again."""
+        is_open = stage in self._stages
+        if is_open and node in (stage.holders[task], stage.seconds.get(task)):
+            return
+        if is_open and stage.holders[task] and task not in stage.seconds and stage.outputs[task] == output:
+            stage.seconds[task] = node
+            self._changed[stage].append(task)
+        elif not any(self._executors[each].node == node for each in self._attempts.get((stage, task), ())):
+            self._effects.append(Discard(node, stage, task, output))
 
     # Decisions.
 

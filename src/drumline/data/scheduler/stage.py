@@ -34,6 +34,7 @@ class Stage:
         self.bytes_on: Counter[str] = Counter()  # By holder.
         self._recorded_bytes = 0
         self.copies: list[str] = []  # Nodes that have fetched a broadcast side.
+        self.seconds: dict[int, str] = {}  # By task: another node that has its objects.
         self.visited: set[str] = set()  # Nodes that may hold objects of the group.
         self.version = 0  # Rises whenever a holder changes.
         self.failure: BaseException | None = None

@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 import random
 import socket
+import time
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
 from itertools import accumulate
 from weakref import WeakValueDictionary
+
+from msgspec.structs import replace
 
 from drumline.errors import Error
 from drumline.node.store.catalog import Catalog
@@ -23,6 +26,10 @@ SOURCES_AT_ONCE = 16
 # A handshake takes each node's loop milliseconds, which is longer than waiting for a connection that exists.
 GATHERS_PER_SOURCE = 2
 IDLE_SOCKETS = 1024  # Members read from every store in turn, so a smaller cache would miss every time.
+# Ranges that have a second copy wait this long for their holder, which is then passed over for a while.
+PATIENCE_S, PASSED_OVER_S = 0.4, 10.0
+
+Want = tuple[Range, memoryview]
 
 
 def part_of(ranges: Sequence[Range], offset: int, length: int) -> list[Range]:
@@ -30,9 +37,13 @@ def part_of(ranges: Sequence[Range], offset: int, length: int) -> list[Range]:
     part = []
     for whole in ranges:
         if (start := max(offset, 0)) < (stop := min(offset + length, whole.length)):
-            part.append(Range(whole.source, whole.name, whole.offset + start, stop - start))
+            part.append(replace(whole, offset=whole.offset + start, length=stop - start))
         offset -= whole.length
     return part
+
+
+def _other_than(source: str, wanted: Range) -> str:
+    return wanted.second if wanted.second not in ("", source) else wanted.source
 
 
 class _Turns(asyncio.Semaphore):
@@ -47,15 +58,16 @@ class Fetcher:
         self._idle = IdleSockets(IDLE_SOCKETS)
         self._turns: WeakValueDictionary[str, _Turns] = WeakValueDictionary()
         self._dials = asyncio.Semaphore(HANDSHAKES_AT_ONCE)
+        self._slow_until: dict[str, float] = {}
 
     def close(self) -> None:
         self._idle.close()
 
     async def gather(self, ranges: Sequence[Range], target: memoryview, spread: Spread | None = None) -> None:
         """Fill `target` with the ranges, back to back. Nothing writes to it once this has ended."""
-        ends = accumulate(wanted.length for wanted in ranges)
+        own, ends = self._catalog.address, accumulate(wanted.length for wanted in ranges)
         sources = by_source(
-            (each.source, (each, target[end - each.length : end]))
+            (own if each.second == own else each.source, (each, target[end - each.length : end]))
             for each, end in zip(ranges, ends, strict=True)
         )
         # In a random order, or a gang's readers would all begin with the same stores.
@@ -69,7 +81,7 @@ class Fetcher:
                 if failures:
                     return
                 try:
-                    await self._fill(source, [r for r, _ in wants], [view for _, view in wants])
+                    await self._fill_from_either(source, wants)
                 except UnreadableError as error:
                     failures.append(error)
 
@@ -105,7 +117,30 @@ class Fetcher:
         async with self._dials:
             return await dial_async(source, self._key, SILENT_SOURCE_S)
 
-    async def _fill(self, source: str, ranges: list[Range], targets: list[memoryview]) -> None:
+    async def _fill_from_either(self, source: str, wants: list[Want]) -> None:
+        """Long before the controller would call a silent source dead, so that a gang need not stop."""
+        if not any(wanted.second for wanted, _ in wants):
+            return await self._fill(source, wants)
+        is_own = source == self._catalog.address
+        if time.monotonic() > self._slow_until.get(source, 0):
+            try:
+                # A read of the own disk cannot be cancelled.
+                async with asyncio.timeout(None if is_own else PATIENCE_S):
+                    return await self._fill(source, wants)
+            except (TimeoutError, UnreadableError):
+                self._slow_until[source] = time.monotonic() + PASSED_OVER_S
+        others = by_source((_other_than(source, want[0]), want) for want in wants)
+        for other, some in others.items():
+            try:
+                await self._fill(other, some)
+            except UnreadableError:
+                if other == source:
+                    raise
+                self._slow_until.pop(source, None)
+                await self._fill(source, some)
+
+    async def _fill(self, source: str, wants: list[Want]) -> None:
+        ranges, targets = [wanted for wanted, _ in wants], [view for _, view in wants]
         if source == self._catalog.address:
             with self._catalog.reading(wanted.name for wanted in ranges) as extents:
                 pieces = pieces_of(self._catalog, ranges, extents)

@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import itertools
+import shutil
 import socket
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
+from drumline.errors import Error, OutOfSpaceError
+from drumline.node.disk import off_loop
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.fetcher import Fetcher, part_of
@@ -26,6 +29,7 @@ from drumline.rpc.sockets import scatter_async
 
 # Well below a reader's timeout, so that it gets a refusal and does not blame this store.
 ARRIVAL_S = m.SILENT_SOURCE_S / 3
+DISK_RESERVE = 0.1  # Second copies leave this share of the disk to spills and checkpoints.
 
 
 @dataclass
@@ -83,6 +87,7 @@ class StoreService:
         routes.add(m.WritePlace, self._write)
         routes.add(m.ReadPlace, self._read)
         routes.add(m.SumBuckets, self._sum_buckets)
+        routes.add(m.CopyObjects, self._copy_objects)
         routes.add(m.DeleteObjects, self._delete)
         routes.add(m.ListObjects, lambda _, request: self._catalog.list(request.prefix))
         routes.add(m.Annotate, lambda _, request: self._catalog.annotate(request.name, request.note))
@@ -192,6 +197,22 @@ class StoreService:
                     self._catalog.add(m.ObjectInfo(name, size, b""), extent)
                 return extent
         raise failure
+
+    async def _copy_objects(self, _: Connection, request: m.CopyObjects) -> int:
+        self._check_caller(request.caller)
+        disk = await off_loop(shutil.disk_usage, self._space.folder)
+        if disk.free < disk.total * DISK_RESERVE:
+            raise OutOfSpaceError(f"{self.address} keeps the rest of its disk for what cannot wait")
+        wanted = [m.Range(request.source, name, 0, -1) for name in request.names]
+        async with self._fetcher.stream(request.source, wanted) as (sock, sizes):
+            for name, size in zip(request.names, sizes, strict=True):
+                extent = await self._space.fill(size, m.Keep.RECOVERY, partial(_receive_next, sock))
+                stored = self._catalog.add(m.ObjectInfo(name, size, b""), extent)
+                self._space.unpin(extent)
+                if stored.size != size:  # A name stands for the bytes before compression.
+                    raise Error(f"{self.address} holds {name} in another form")
+        self._catalog.annotate(request.names[0], request.note)
+        return sum(sizes)
 
     async def _gather(self, connection: Connection, request: m.Gather) -> m.Place:
         client, size = self._client(request.client), sum(wanted.length for wanted in request.ranges)

@@ -132,7 +132,7 @@ class BufferRead:
                 rows = each.length // layout.record.itemsize
                 offset, length = layout.heap_range(records[at : at + rows])
                 if length:
-                    ranges[number] = Range(each.source, each.name, offset, length)
+                    ranges[number] = Range(each.source, each.name, offset, length, each.second)
                 at += rows
             first += len(segment.ranges)
         return ranges

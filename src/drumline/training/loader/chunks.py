@@ -57,11 +57,11 @@ def _widest_fields_item(record: np.dtype[np.void]) -> int:
 def locate(block: Block, offset: int, length: int) -> tuple[Range, Cut]:
     """Where these bytes of a block's records are stored."""
     if block.chunking is None:
-        return Range(block.source, block.name, offset, length), Cut(None, 0, length)
+        return Range(block.source, block.name, offset, length, block.second), Cut(None, 0, length)
     size, stride = block.chunking
     first, skipped = divmod(offset, size)
     count = -(-(skipped + length) // size)
-    stored = Range(block.source, block.name, first * stride, count * stride)
+    stored = Range(block.source, block.name, first * stride, count * stride, block.second)
     return stored, Cut(block.chunking, skipped, length)
 
 

@@ -74,6 +74,7 @@ class RowService:
         self._loop = asyncio.get_running_loop()
         self.failed: asyncio.Future[BaseException] = self._loop.create_future()
         self.on_starved: Callable[[bool], None] = lambda starved: None
+        self.has_replicas = False  # The gang outlives a machine, so even rows that are read once must.
 
         self._starting: asyncio.Task[None] | None = None
         self._located: dict[int, list[Block]] = {}  # The partitions that ranks are being told of.
@@ -196,7 +197,8 @@ class RowService:
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         # Disconnect the readers, so that they ask again and do not wait for a dead node's reads to time out.
-        while died and self._readers:
+        # If second copies have taken its place, they read on from those.
+        while died and self._readers and self._stream.lacks_made_rows():
             self._readers.popitem()[1].close()
         self._measure_stores()
         if self._starting is not None:
@@ -238,6 +240,8 @@ class RowService:
         limits = {} if once is False else self._node_limits
         self._stream.confine(limits, self._prefetch.starved or once is None)
         self._stream.even_out(not (once or self._prefetch.starved))
+        if self.has_replicas or once is False:
+            self._stream.keep_second_copies(even_on_one_machine=self.has_replicas)
         if self._prefetch.starved != self._starved:
             self._starved = self._prefetch.starved
             self.on_starved(self._starved)

@@ -1,0 +1,97 @@
+"""Keeps a stage's outputs on a second machine, so that losing one machine makes nothing again."""
+
+import asyncio
+import time
+from collections import OrderedDict
+from collections.abc import Iterable
+
+import msgspec
+
+from drumline.data.operators.work import Output, Receipt
+from drumline.data.scheduler.executors import Engine
+from drumline.data.scheduler.stage import Stage
+from drumline.data.scheduler.stores import object_names
+from drumline.errors import Error, OutOfSpaceError
+from drumline.protocol.store_messages import CopyObjects
+from drumline.protocol.types import NodeInfo
+from drumline.rpc.sockets import split_address
+
+# For each node. Faster copying would delay the gradients. See journal/machine-loss.md.
+BYTES_PER_S = 64 * 2**20
+RETRY_S = 1.0
+NO_ROOM_RETRY_S = 60.0
+
+
+def machine_of(node: NodeInfo) -> str:
+    return split_address(node.store_address)[0]
+
+
+class SecondCopies:
+    """Each node copies one output at a time: the oldest that has no second copy and is on another machine.
+
+    The scheduler records the copies. They are only a shortcut, since lineage can make any output again.
+    """
+
+    def __init__(self, engine: Engine, stage: Stage) -> None:
+        self._engine, self._stage, self._session = engine, stage, engine.session
+        self._waiting: dict[str, OrderedDict[int, int]] = {}  # By holder: tasks, and their places in line.
+        self._queued = 0
+        self._busy: set[str] = set()
+        self._closed = False
+        self._stop_watching_nodes = self._session.on_nodes(lambda *_: self.on_change(()))
+        self.on_change(range(len(stage.needs)))
+
+    def close(self) -> None:
+        """Copies that are under way go on, so that the scheduler hears of them and has them deleted."""
+        self._stop_watching_nodes()
+        self._closed, self._waiting = True, {}
+
+    def on_change(self, tasks: Iterable[int]) -> None:
+        for task in () if self._closed else tasks:
+            if (holder := self._stage.holders[task]) and task not in self._stage.seconds:
+                self._waiting.setdefault(holder, OrderedDict()).setdefault(task, self._queued)
+                self._queued += 1
+        for node in self._session.nodes.keys() - self._busy if self._waiting else ():
+            self._busy.add(node)
+            self._session.spawn(self._keep_copying(node))
+
+    async def _keep_copying(self, node: str) -> None:
+        while self._waiting and node in self._session.nodes:
+            if not self._engine.stores.is_in_use(node) or not (taken := self._take_for(node)):
+                await asyncio.sleep(RETRY_S)
+                continue
+            holder, task = taken
+            output = self._stage.outputs[task]
+            if output and self._stage.holders[task] == holder and task not in self._stage.seconds:
+                pause_s = await self._copy(task, output, holder, node)
+                self.on_change([task])
+                await asyncio.sleep(pause_s)
+        self._busy.discard(node)
+
+    def _take_for(self, node: str) -> tuple[str, int] | None:
+        nodes = self._session.nodes
+        self._waiting = {holder: line for holder, line in self._waiting.items() if holder in nodes}
+        near = {id for id, other in nodes.items() if machine_of(other) == machine_of(nodes[node])}
+        far = self._waiting.keys() - (near if len(near) < len(nodes) else {node})
+        if not far:
+            return None
+        holder = min(far, key=lambda holder: next(iter(self._waiting[holder].values())))
+        task, _ = self._waiting[holder].popitem(last=False)
+        if not self._waiting[holder]:
+            del self._waiting[holder]
+        return holder, task
+
+    async def _copy(self, task: int, output: Output, holder: str, node: str) -> float:
+        """Returns how long the node should rest."""
+        stage, engine, began = self._stage, self._engine, time.monotonic()
+        names, note = object_names(stage.group, task, output), msgspec.msgpack.encode(Receipt(task, output))
+        stage.visited.add(node)
+        try:
+            request = CopyObjects(self._session.caller, engine.stores.address(holder), names, note)
+            size = await self._session.pool.call(self._session.nodes[node].address, request)
+        except Error as error:
+            return NO_ROOM_RETRY_S if isinstance(error, OutOfSpaceError) else RETRY_S
+        if engine.stores.is_in_use(node):
+            engine.scheduler.copied(node, stage, task, output)
+            engine.wake()
+        return began + size / BYTES_PER_S - time.monotonic()
