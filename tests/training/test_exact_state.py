@@ -11,12 +11,14 @@ import itertools
 import logging
 import os
 import pickle
+import queue
 import random
 import sqlite3
 import struct
 import sys
 import threading
 import types
+import weakref
 
 import numpy as np
 import polars as pl
@@ -27,6 +29,7 @@ from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member import generators, polars_seeds
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import Baseline
+from drumline.training.member.carried.bytecode import site_at
 from drumline.training.member.carried.changes import ChangeReader, ChangeWriter
 from drumline.training.member.carried.frames import calls_below, hidden_state
 from drumline.training.member.tracking import Tracker
@@ -410,6 +413,104 @@ def thread():
 @obstructed
 def text_file_as_an_iterator():
     return open(__file__).__next__
+
+
+def writer_of_text_in_memory():
+    writer = csv.writer(text := io.StringIO())
+    return lambda: (writer.writerow([random.random()]), text.getvalue())
+
+
+def array_on_bytes():
+    cells = np.frombuffer(raw := bytearray(8))
+    return lambda: (np.add(cells, 1, out=cells), bytes(raw))
+
+
+@exact
+def record_of_an_array():
+    row = (table := np.zeros(2, [("count", "i4")]))[1]
+    return lambda: (row.__setitem__("count", row["count"] + 1), table.tolist())
+
+
+@exact
+def queue_with_its_locks():
+    (delayed := queue.Queue()).put(0)
+    return lambda: (delayed.put(random.random()), delayed.get())
+
+
+def test_entries_under_an_id_are_an_obstacle():
+    def program(moments):
+        weights = np.zeros(1)
+        moments = moments(id(weights))
+        return lambda: moments.setdefault(id(weights), []).append(1)
+
+    for moments in (lambda _: {}), (lambda key: {key: []}):
+        step, baseline = start(functools.partial(program, moments))
+        assert write(baseline).obstacle is None
+        step()
+        assert "`id()`" in write(baseline).obstacle
+
+
+@contextlib.contextmanager
+def reporting(totals):
+    yield totals
+
+
+class Reporting(contextlib.AbstractContextManager):
+    def __init__(self, totals):
+        self.totals = totals
+
+    def __exit__(self, *_):
+        pass
+
+
+@pytest.mark.parametrize("manager", [reporting, Reporting])
+@pytest.mark.parametrize("is_set_ups", [True, False])
+def test_what_a_with_block_holds_must_be_restored_in_place(manager, is_set_ups):
+    totals, baseline = [], Baseline()
+    baseline.add({"fit.totals": totals} if is_set_ups else {})
+    assert not site_at((frame := sys._getframe()).f_code, frame.f_lasti).in_with
+    with manager(totals):
+        try:
+            assert site_at(frame.f_code, frame.f_lasti).in_with
+        finally:
+            writer = ChangeWriter(baseline, (), lambda _: None, lambda _: False, {})
+            writer.write({"fit.totals": totals}, in_with=True)
+    assert writer.obstacle is None if is_set_ups else "`with` block" in writer.obstacle
+
+
+@exact
+def weak_references():
+    window, table = Window(2), np.ma.zeros(1)
+    proxy, reference = weakref.proxy(window), weakref.ref(table)
+    return lambda: (proxy.append(1), reference().__iadd__(1).size, window.seen, table.tolist())
+
+
+@pytest.mark.parametrize("program", [writer_of_text_in_memory, array_on_bytes])
+def test_what_is_attached_to_a_buffer_comes_back_only_from_set_up(program):
+    check(program)
+    step, baseline = start(lambda: made_in_the_loop(program))
+    step()
+    assert write(baseline).obstacle.startswith("fit.step holds")
+
+
+def test_a_function_that_the_loop_made_anew_replaces_its_earlier_form():
+    def program():
+        holder, turns = types.SimpleNamespace(rule=int), iter(range(9))
+        return lambda: (holder.rule(), setattr(holder, "rule", lambda by=next(turns): by))  # noqa: B008
+
+    step, baseline = start(program)
+    stages = [(step(), write(baseline))[1] for _ in range(2)]
+    step, baseline = start(program)
+    for stage in stages:
+        ChangeReader(baseline, stage.streams, {}, lambda _: None, {}).apply({})
+    assert step()[0] == 1
+
+
+def test_a_scripts_class_with_a_cached_property_travels():
+    class Lazy:
+        value = functools.cached_property(lambda _: 7)
+
+    assert pickle.loads(dumps(Lazy, "a class"))().value == 7
 
 
 @pytest.mark.parametrize("program", EXACT + ONLY_FROM_SET_UP)

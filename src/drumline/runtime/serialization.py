@@ -60,6 +60,8 @@ class ModulePickler(cloudpickle.Pickler):  # type: ignore[misc]
         cls = type(obj)
         if issubclass(cls, ModuleType) and cls is not ModuleType and (name := obj.__name__) in sys.modules:
             return importlib.import_module, (name,)
+        if cls is functools.cached_property:  # Before Python 3.12 it holds a lock.
+            return cls, (obj.func,), {"attrname": obj.attrname}
         return cloudpickle.Pickler.reducer_override(self, obj)
 
 

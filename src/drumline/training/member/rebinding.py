@@ -5,25 +5,20 @@ from functools import partial
 from types import FrameType
 from typing import Any
 
+from drumline.runtime.ownership import is_users
 from drumline.training.member.carried.frames import calls_below, read_variables
-from drumline.training.member.carried.kinds import contents, kind_of
+from drumline.training.member.carried.kinds import Globals, contents, kind_of
 
 MOST_ENTRIES = 4096  # In a container that is searched for a tracked object.
+MOST_DEPTH = 4
+Reader = Callable[[], dict[Any, Any]]
 
 
 class Holders:
-    """The variables, and their attributes and entries, that held an object when it was tracked."""
+    """The variables, attributes and entries that held an object when it was tracked."""
 
     def __init__(self, top: FrameType | None, name: str, obj: object) -> None:
-        self.first = obj
-        readers: list[Callable[[], dict[Any, Any]]] = []
-        for call in calls_below(top):
-            readers.append(partial(read_variables, call.frame))
-            for value in read_variables(call.frame).values():
-                kind = kind_of(value)
-                if kind == "attributes" or (kind in ("mapping", "sequence") and len(value) <= MOST_ENTRIES):
-                    readers.append(partial(contents, value, kind))
-        found = [(read, key) for read in readers for key, value in read().items() if value is obj]
+        self.first, found = obj, _places_of(obj, [call.frame for call in calls_below(top)])
         namesakes = [(read, key) for read, key in found if isinstance(key, str) and key == name]
         self._places, self._is_named = namesakes or found, bool(namesakes)
 
@@ -37,3 +32,26 @@ class Holders:
         if not self._is_named and (len(others) < len(values) or any(id(each) in tracked for each in others)):
             return last
         return next((value for value in others if type(value) is type(self.first)), last)
+
+
+def _places_of(obj: object, frames: list[FrameType]) -> list[tuple[Reader, Any]]:
+    """The variables and what they hold directly, or failing that the nearest places further in."""
+    readers: list[Reader] = [partial(read_variables, frame) for frame in frames]
+    own = (frame for frame in frames if is_users(frame.f_globals.get("__name__")))
+    readers += [partial(contents, Globals(frame.f_globals, frame.f_code), "attributes") for frame in own]
+    found: list[tuple[Reader, Any]] = []
+    seen = {id(obj)}
+    for depth in range(MOST_DEPTH + 1):
+        entries = [(read, key, value) for read in readers for key, value in read().items()]
+        found += [(read, key) for read, key, value in entries if value is obj]
+        if found and depth:
+            break
+        inner = {id(value): value for *_, value in entries if id(value) not in seen}
+        seen.update(inner)
+        readers = [partial(contents, each, kind_of(each)) for each in inner.values() if _is_searched(each)]
+    return found
+
+
+def _is_searched(value: Any) -> bool:
+    kind = kind_of(value)
+    return kind == "attributes" or (kind in ("mapping", "sequence") and len(value) <= MOST_ENTRIES)

@@ -18,7 +18,7 @@ from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import ModulePickler
 from drumline.training.checkpoints.packing import pack
 from drumline.training.checkpoints.set_layouts import Layout, layout_of
-from drumline.training.member.carried import arrays, random_states
+from drumline.training.member.carried import arrays, buffers, random_states
 from drumline.training.member.carried.bytecode import imported_names
 from drumline.training.member.carried.exempt import is_exempt, read_position, runs_elsewhere
 from drumline.training.member.carried.kinds import (
@@ -54,7 +54,7 @@ class SeenObject:
     digest: Hashable = None  # Of a whole object or an array. Else, what `progress_of` said.
     hooks: int = 0  # Of a tensor.
     storage: Hashable = None  # Of an array. Assigning to a tensor's `data` gives it another.
-    copy: Any = None  # Of a small array, or of a Polars table.
+    copy: Any = None  # Of a small array, a Polars table or a buffer.
     layout: Layout | None = None  # Of a set.
     is_unordered: bool = False  # Whether it is a set whose members have other places in another process.
 
@@ -93,6 +93,8 @@ class Baseline:
                 edges |= {f"<import {module.__name__}>": module for module in _own(imported_names(obj.code))}
             elif isinstance(obj, pl.DataFrame | pl.Series):
                 node.copy = obj.clone()  # It shares the memory until either changes.
+            elif kind == "whole" and (state := buffers.state_of(obj)) is not None:
+                node.copy = state
             elif kind == "whole" and self._digest:
                 node.digest = self._digest
                 edges |= {("<code>", index): code for index, code in enumerate(_users_code_in(obj))}

@@ -3,27 +3,34 @@
 import functools
 import gc
 import inspect
+import operator
 import sys
+import threading
 import weakref
 from collections import OrderedDict, deque
 from collections.abc import Callable, Generator, Mapping
 from types import CellType, FunctionType, GeneratorType
 from typing import Any
 
+import numpy as np
+
 from drumline.runtime.ownership import is_users
 from drumline.training.member.carried.exempt import is_exempt
 from drumline.training.member.carried.kinds import (
     CONTAINERS,
+    WEAK,
     Globals,
     contents,
     extras,
     kind_of,
     native_base,
     put_back,
+    referent_of,
 )
 
 _HOOKS = ("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
 _FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__", "__dict__")
+_LOCKS = (type(threading.Lock()), type(threading.RLock()))
 _VIEWS = {
     type(getattr(cls(), name)()): getattr(cls, name)
     for cls in (dict, OrderedDict)
@@ -34,8 +41,14 @@ _VIEWS = {
 def reduce(obj: Any) -> tuple[Any, ...] | None:
     """None if the object's own pickle is the one to use."""
     cls: Any = type(obj)
-    if cls is weakref.ref:  # A scheduler holds its optimiser by one.
-        return None if obj() is None else (weakref.ref, (obj(),))
+    if cls in WEAK:  # A scheduler holds its optimiser by one.
+        return _weak, (referent_of(obj), cls is not weakref.ref)
+    if cls in _LOCKS:  # It is held only within a step.
+        return _lock, (_LOCKS.index(cls),)
+    if cls is threading.Condition:
+        return cls, (obj._lock,)
+    if cls is np.void and obj.base is not None:  # A record lies in its array's memory.
+        return operator.getitem, (np.asarray(obj), ())
     if cls is CellType:
         return _cell, (), ("attributes", contents(obj, "attributes"), {}), None, None, _fill
     if cls in _VIEWS:
@@ -89,6 +102,14 @@ def _fill(obj: Any, state: tuple[Any, ...]) -> None:
         put_back(obj, "attributes", attributes)
 
 
+def _weak(referent: Any, is_proxy: bool) -> Any:
+    return (weakref.proxy if is_proxy else weakref.ref)(set() if referent is None else referent)
+
+
+def _lock(is_reentrant: int) -> Any:
+    return threading.RLock() if is_reentrant else threading.Lock()
+
+
 def _cell() -> CellType:
     return CellType()
 
@@ -112,6 +133,8 @@ FUNCTIONS: dict[str, Callable[..., Any]] = {
     "blank": _blank,
     "fill": _fill,
     "finished": _finished,
+    "weak": _weak,
+    "lock": _lock,
     "cell": _cell,
     "function": _function,
     "set fields": _set_fields,

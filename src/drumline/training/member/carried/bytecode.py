@@ -30,6 +30,7 @@ class Site:
     own_loop: int | None  # Set if it is the head of a `for` loop.
     takes_one_item: bool  # True of `for`, `yield from` and `next`, but not of `list` or `sum`.
     in_comprehension: bool  # Or in any other loop that is not known to be a plain `for`.
+    in_with: bool
 
 
 @lru_cache(maxsize=16)
@@ -56,6 +57,7 @@ def site_at(code: CodeType, offset: int) -> Site:
         own_loop,
         here.opname in ("FOR_ITER", "SEND") or _calls_next(here, instructions[:index]),
         any(loops.values()),
+        _is_in_with(code, here.offset),
     )
 
 
@@ -73,6 +75,17 @@ def imported_names(code: CodeType) -> tuple[str, ...]:
     names = [each.argval for each in _instructions(code) if each.opname == "IMPORT_NAME"]
     nested = [name for each in code.co_consts if isinstance(each, CodeType) for name in imported_names(each)]
     return tuple(dict.fromkeys(names + nested))
+
+
+def _is_in_with(code: CodeType, offset: int) -> bool:
+    """Follow an exception from there outwards. A `with` block's handler calls `__exit__` at once."""
+    handlers = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
+    exits = {one.offset for one, two in pairwise(_instructions(code)) if two.opname == "WITH_EXCEPT_START"}
+    for _ in handlers:
+        offset = next((entry.target for entry in handlers if entry.start <= offset < entry.end), -1)
+        if offset in exits:
+            return True
+    return False
 
 
 def _is_plain_for(instructions: list[dis.Instruction]) -> bool:

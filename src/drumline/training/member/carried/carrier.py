@@ -131,7 +131,7 @@ class Carrier:
         )
         variables = self._variables(outer + calls)
         try:
-            writer.write(variables)
+            writer.write(variables, in_with=any(call.site.in_with for call in calls))
         except Exception as error:  # Any object's own pickling code may raise anything.
             return Capture(f"its variables cannot be pickled: {error}")
         counts = [frames.count_of(each) for each in self._counters(self._batches)] if wrappers else []

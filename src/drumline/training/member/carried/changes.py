@@ -11,7 +11,7 @@ import itertools
 import pickle
 import warnings
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Collection, Hashable, Iterator, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
 from types import CellType, FrameType, FunctionType
 from typing import Any
 
@@ -22,7 +22,7 @@ from drumline.pickled import StoredUnpickler
 from drumline.runtime.serialization import ModulePickler
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member import in_place
-from drumline.training.member.carried import arrays, by_value, overlaps, random_states
+from drumline.training.member.carried import arrays, buffers, by_value, overlaps, random_states
 from drumline.training.member.carried.baseline import (
     MISSING,
     Baseline,
@@ -46,6 +46,7 @@ from drumline.training.member.carried.kinds import (
     kind_of,
     put_back,
 )
+from drumline.training.member.carried.managers import held_by_managers
 from drumline.training.member.generators import global_generators
 
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
@@ -82,14 +83,21 @@ class ChangeWriter(ModulePickler):
         self._extras: dict[int, tuple[Any, dict[str, Any]]] = {}  # Of others, which their pickles may omit.
         self._moved: set[int] = set()  # Tensors of the baseline that lie in other memory now.
         self._made: dict[Hashable, Any] = {}  # Arrays that are saved by value, by their place in `arrays`.
+        self._managed: dict[int, Any] = {}
+        self._keys: dict[int, Hashable] = {}  # Some that are whole numbers, with their variables.
+        self._bytes: list[tuple[str, Any]] = []  # Buffers, by the variable that leads to them.
         self._named = {id(each): ("function", name) for name, each in by_value.FUNCTIONS.items()}
         self._named |= {id(each): ("global", name) for name, each in global_generators().items()}
 
-    def write(self, variables: Mapping[str, Any]) -> None:
+    def write(self, variables: Mapping[str, Any], in_with: bool = False) -> None:
         self._survey()
+        if in_with:
+            self._managed = held_by_managers(self._nodes.keys() - self._replaced)
         entries: dict[str, list[Change]] = defaultdict(list)
         for node in self._nodes.values():
             if change := self._change_of(node):
+                first = itertools.islice(node.obj, 1) if node.cls in (dict, defaultdict, set) else ()
+                self._note_keys(node.path[0], (*node.path, *first))
                 entries[str(node.path[0])].append((node.path, node.kind, *change))
             if type(node.obj) is node.cls and (node.extras is None or _has_no_extras(node)):
                 continue
@@ -115,8 +123,17 @@ class ChangeWriter(ModulePickler):
             self._add_stream(HOOKS, [((), HOOKS, hook_id)])
         if orders := set_layouts.orders_of(self._sets.values()):
             self._add_stream(SETS, [((), SETS, *order) for order in orders])
+        for key, holder in self._keys.items():
+            if key in self._nodes or key in self._seen:
+                self._obstruct(holder, "entries under `id()`, which is another in a new process, so they")
+        for name, buffer in self._bytes:
+            if any(overlaps.lies_in(array, buffer) for array in self._made.values()):
+                self._obstruct(name, "bytes that an array of the loop's lies in, which")
         if self._made and (placed := overlaps.placements(self._made, self._changing_arrays())):
             self.streams[OVERLAPS] = pickle.dumps(placed)
+
+    def _note_keys(self, name: Hashable, keys: Iterable[Any]) -> None:
+        self._keys |= {key: name for key in keys if type(key) is int}
 
     def _changing_arrays(self) -> dict[arrays.Path, Any]:
         nodes = (node for key, node in self._nodes.items() if node.kind == "array" and key not in self._moved)
@@ -133,8 +150,15 @@ class ChangeWriter(ModulePickler):
     def persistent_id(self, obj: Any) -> Any:
         if type(obj) in PLAIN:
             return None
+        if type(obj) in buffers.BYTES:
+            self._bytes.append((self._name, obj))
         if (node := self._nodes.get(id(obj))) and node.kind != "link" and id(obj) not in self._replaced:
+            self._note_keys(node.path[0], node.path)
             return "path", pickle.dumps(node.path)
+        if id(obj) in self._managed and not is_exempt(obj):
+            self._obstruct(self._name, "an object that a `with` block around the loop also holds, which")
+        if type(obj) in (dict, defaultdict, set):
+            self._note_keys(self._name, itertools.islice(obj, 1))
         if type(obj) in (tuple, list, dict):  # Most calls are for these, so they skip the tests below.
             return None
         if seen := self._seen.get(id(obj)):
@@ -183,6 +207,8 @@ class ChangeWriter(ModulePickler):
     def _has_changed(self, node: SeenObject) -> bool:
         """Say whether to save a whole object by value. One that cannot be must provably be as it was."""
         obj = node.obj
+        if node.cls in buffers.CLASSES and node.copy is not None:
+            return isinstance(obj, io.IOBase) and obj.closed
         if node.copy is not None:
             return not is_same_table(obj, node.copy)
         if isinstance(node.digest, tuple):
@@ -220,6 +246,8 @@ class ChangeWriter(ModulePickler):
             if (position := read_position(obj)) == UNKNOWN:
                 self._obstruct(node.path[0], "a text file that is read with `next` or `for`, whose position")
             return None if position == node.digest else (position,)
+        if node.cls in buffers.CLASSES and (state := buffers.state_of(obj)) not in (None, node.copy):
+            return (state,)
         if node.kind not in CONTAINERS:
             return None
         layout = node.layout and set_layouts.layout_of(obj)
@@ -297,6 +325,8 @@ class ChangeWriter(ModulePickler):
             return None
         if is_file and kind == "fixed" and read_position(obj):
             self._obstruct(self._name, "a file that the loop opened and is reading, whose position")
+        if buffers.is_writer(obj):
+            self._obstruct(self._name, "a CSV writer that the loop made for text in memory, which")
         # Code above the loop asks for its batches again.
         if not (is_drumlines and isinstance(obj, Iterator)):
             self._leave_out(self._name, obj)
@@ -401,6 +431,9 @@ class ChangeReader(StoredUnpickler):
         elif node.kind == "fixed" and read_position(node.obj) is not None:
             if (position := change[0] if change else node.digest) not in (None, UNKNOWN):
                 node.obj.seek(position)
+        elif node.cls in buffers.CLASSES and (state := buffers.state_of(node.obj)) is not None:
+            if state != (wanted_state := change[0] if change else node.copy):
+                buffers.set_state(node.obj, wanted_state)
         elif node.kind in CONTAINERS:
             changed, removed, *layout = change or ({}, [], node.layout)
             changed = pickle.loads(changed) if isinstance(changed, bytes) else changed
@@ -454,7 +487,7 @@ class ChangeReader(StoredUnpickler):
         if saved is fresh or type(saved) is not type(fresh) or id(saved) in self._baseline.nodes:
             return saved
         if isinstance(saved, FunctionType):
-            return self._merged_function(saved, fresh)
+            return self._merged_function(saved, fresh, depth + 1) if depth < 4 else saved
         if self._has_gaps and depth < 4 and (kind := kind_of(saved)) in CONTAINERS:
             held, others = contents(saved, kind), contents(fresh, kind)
             merged = {key: self._merged(held[key], others.get(key, MISSING), depth + 1) for key in held}
@@ -462,10 +495,17 @@ class ChangeReader(StoredUnpickler):
                 put_back(saved, kind, merged, natively=True)
         return saved
 
-    def _merged_function(self, saved: FunctionType, fresh: FunctionType) -> FunctionType:
-        """Only the fresh function shares its cells and globals with the frames."""
+    def _merged_function(self, saved: FunctionType, fresh: FunctionType, depth: int) -> FunctionType:
         if saved.__code__ != fresh.__code__ or id(fresh) in self._baseline.nodes:
             return saved
+        if saved.__globals__ is fresh.__globals__:
+            for ours, theirs in zip(saved.__closure__ or (), fresh.__closure__ or (), strict=True):
+                self._merged(ours, theirs, depth)
+            self._merged(saved.__kwdefaults__, fresh.__kwdefaults__, depth)
+            pairs = zip(saved.__defaults__ or (), fresh.__defaults__ or (), strict=True)
+            saved.__defaults__ = tuple(self._merged(*pair, depth) for pair in pairs) or None
+            return saved
+        # Up to 0.3.0, a saved function had cells and globals of its own.
         for theirs, ours in zip(saved.__closure__ or (), fresh.__closure__ or (), strict=True):
             with contextlib.suppress(ValueError):  # An empty cell.
                 if theirs.cell_contents is not MISSING:

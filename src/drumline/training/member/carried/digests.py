@@ -30,7 +30,7 @@ def numbers_in(
     kind = kind_of(obj)
     if isinstance(obj, np.ndarray):
         if obj.dtype.kind in "biufc":
-            yield path, obj
+            yield path, obj.filled(0) if hasattr(obj, "filled") else obj  # Under a mask lies any garbage.
     elif kind == "array":
         yield path, obj
     elif kind == "value":

@@ -14,6 +14,7 @@ import struct
 import sys
 import threading
 import types
+import weakref
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -55,6 +56,7 @@ _LINKS = (
 _VIEWS: tuple[Any, ...] = (type({}.keys()), type({}.values()), type({}.items()), types.MappingProxyType)
 _CODE = (types.ModuleType, type, types.FunctionType)
 _DESCRIPTORS = (staticmethod, classmethod, property)
+WEAK: tuple[Any, ...] = (weakref.ReferenceType, *weakref.ProxyTypes)
 CACHE = functools._lru_cache_wrapper
 _HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
 # Each process keeps its own of these in a DistributedDataParallel: the native reducer, flags that describe
@@ -98,6 +100,8 @@ def _kind_of_instances(cls: Any) -> Kind | None:
     if issubclass(cls, _VALUES + ((torch.dtype, torch.device) if torch else ())):
         can_change = cls is np.void or (_is_extended(cls) and not issubclass(cls, enum.Enum))
         return "whole" if can_change else "value"
+    if cls in WEAK:
+        return "link"
     if native in (dict, OrderedDict, defaultdict):
         return "mapping"
     if native in (list, deque, set):
@@ -170,6 +174,8 @@ def contents(obj: Any, kind: Kind) -> dict[Any, Any]:
         return _attributes(obj) if kind == "attributes" else {}
     if issubclass(cls, _VIEWS):
         return dict(enumerate(gc.get_referents(obj)))
+    if cls in WEAK:
+        return {"<referent>": referent_of(obj)}
     if cls is CACHE:
         # One with no limit keeps a plain dict, in whose keys a bare object sets off the keywords.
         parts = gc.get_referents(obj) if obj.cache_info().maxsize is None else []
@@ -177,6 +183,14 @@ def contents(obj: Any, kind: Kind) -> dict[Any, Any]:
         return {"__wrapped__": obj.__wrapped__} | dict(enumerate(kept))
     names = ("__self__", "__func__", "func", "args", "keywords", "fget", "fset")
     return {name: getattr(obj, name) for name in names if hasattr(obj, name)}
+
+
+def referent_of(weak: Any) -> Any:
+    """None if it has gone. A proxy passes on every look-up, so a method is bound to the object itself."""
+    try:
+        return weak() if type(weak) is weakref.ReferenceType else weak.__reduce_ex__.__self__
+    except (ReferenceError, AttributeError):
+        return None
 
 
 @functools.cache

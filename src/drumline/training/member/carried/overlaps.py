@@ -40,6 +40,11 @@ def placements(made: Mapping[Hashable, Any], old: Mapping[Any, Any]) -> dict[Any
     return placed
 
 
+def lies_in(array: Any, buffer: Any) -> bool:
+    (start, stop), (first, last) = _span(array), _span(np.frombuffer(buffer, np.uint8))
+    return start < last and first < stop
+
+
 def place(data: Any, placement: Placement, find: Callable[[Any], Any], blocks: dict[int, Any]) -> Any:
     """Return an array like `data` that lies where the saved one lay."""
     path, number, size, offset, strides = placement
