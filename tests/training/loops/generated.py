@@ -1,162 +1,112 @@
 """A seeded generator of ordinary training programs, as source text.
 
-A program is a few habits in one layout. `$name` in a habit is a variable, which the program keeps in a
-local, an attribute, a dict or a global. Each habit feeds the result, so any state that is lost shows.
+A program is a few habits from `habits/` in one layout. `$name` in a habit is a variable, which the program
+keeps in a local, an attribute, a dict or a global. Each habit feeds the result, so any lost state shows.
 """
 
 import importlib.util
 import random
 import re
 import textwrap
-from dataclasses import dataclass
+import tomllib
+from dataclasses import dataclass, replace
+from pathlib import Path
 
 ROWS, BATCH_SIZE, WORKERS, EPOCHS = 96, 6, 2, 4
 STEPS = EPOCHS * ROWS // BATCH_SIZE // WORKERS
 HAS_TORCH = importlib.util.find_spec("torch") is not None
+HAS_SKLEARN = importlib.util.find_spec("sklearn") is not None
 
 
 @dataclass
 class Habit:
+    name: str
+    defs: str = ""  # At the module's top.
     set_up: str = ""
     below_track: str = ""
     top: str = ""  # Of each epoch.
+    around: str = ""  # A `with` statement around the batch loop.
     step: str = ""  # May use `x`, `i` and `$loss`, and change `scale`.
     bottom: str = ""
     below: str = ""
     result: str = "None"
     tracks: str = ""  # The variables that the program may track.
+    needs_set_up: bool = False  # Else the loop may run `set_up`.
+    reshapes: bool = False  # Or uses up what it tracks. Either way it suits no warm start.
 
 
+@dataclass
+class Program:
+    source: str
+    kinds: list  # The names of its habits, loops and layout.
+    suits_warm_start: bool
+    suits_more_epochs: bool
+
+
+def _habits(file):
+    """Each habit gets variables of its own, apart from the model's."""
+    text = Path(__file__).with_name("habits").joinpath(f"{file}.toml").read_text()
+    habits = []
+    for name, parts in tomllib.loads(text).items():
+        own = r"\$(?!(?:w|loss|model|optimiser|scheduler)\b)(\w+)"
+        parts["tracks"] = re.sub(r"\w+", r"$\g<0>", parts.get("tracks", ""))
+        for part in parts.keys() - {"reshapes", "needs_set_up"}:
+            parts[part] = re.sub(own, rf"$\1_of_{name.replace('-', '_')}", parts[part])
+        habits.append(Habit(name, **parts))
+    return habits
+
+
+UPDATES, HABITS, SKLEARN_HABITS, TORCH_HABITS = map(_habits, ["updates", "python", "sklearn", "torch"])
+EVERY_HABIT = UPDATES + HABITS + SKLEARN_HABITS * HAS_SKLEARN + TORCH_HABITS * HAS_TORCH
 GRADIENT = "$loss = gang.all_reduce(np.array([np.mean((x * $w.sum() - 1) ** 2)]))[0]\n"
-GRADIENT += "g = gang.all_reduce(np.cos(x.sum() + $w + np.arange(3))) * scale * 0.05\n"
-NUMPY_UPDATES = [
-    Habit("$w = np.zeros(3)", step="$w -= g", tracks="w"),
-    Habit("$w = np.zeros(3)\n$w0 = $w", step="$w = $w - g + 0.01 * $w0", result="$w0", tracks="w"),
-    Habit("$w = np.zeros(3, np.float32)", step="$w = $w - g.astype(np.float64)", tracks="w"),
-    Habit("$flat = np.zeros(5)\n$w = $flat[1:4]", step="$w -= g", result="$flat", tracks="flat"),
-    Habit("$w = np.zeros(3)", top="$head = $w[:2]", step="$head -= g[:2]", tracks="w"),
-    Habit("$w = np.zeros(3)\n$v = None", step="$v = g if $v is None else 0.9 * $v + g\n$w -= $v", tracks="w"),
-    Habit(
-        "$w = np.zeros(3)\n$sum = np.zeros(3)",
-        step="$sum += g\nif i % 3 == 2:\n    $w -= $sum\n    $sum[:] = 0",
-        tracks="w sum",
-    ),
-    Habit("$w = np.ones(3)\n$solver = Momentum($w)", step="$solver.step(g)", tracks="w"),
-]
+GRADIENT += "g = gang.all_reduce(np.cos(x.sum() + $w + np.arange(3)) * scale) * 0.05\n"
 TORCH_SET_UP = """\
 $model = nn.Sequential(nn.Linear(1, 4), nn.BatchNorm1d(4), nn.Dropout(0.2), nn.Linear(4, 1)).to({dtype})
+$wrapped = {wrapped}
 $optimiser = torch.optim.{optimiser}
 $scheduler = torch.optim.lr_scheduler.{scheduler}"""
 TORCH_STEP = """\
 inputs = torch.tensor(x, dtype={dtype})[:, None]
-$loss = ($model(inputs) - 3 * inputs).square().mean() * float(scale)
+$loss = ($wrapped(inputs) - 3 * inputs).square().mean() * float(scale)
 $loss.backward()
 if {due}:
-    average_gradients(gang, $model)
+    {average}
     $optimiser.step()
     $optimiser.zero_grad({to_none})"""
-TORCH_HABITS = [
-    Habit("$kept = copy.deepcopy($model)", step="blend($kept, $model)", result="$kept.state_dict()"),
-    Habit(bottom="$kept = copy.deepcopy($model.state_dict())", below="$model.load_state_dict($kept)"),
-    Habit(top="$running = 0.0", step="$running += $loss", result="$running"),
-    Habit(
-        below_track="$lr = $optimiser.param_groups[0]['lr']",
-        top="$optimiser.param_groups[0]['lr'] = $lr / (1 + epoch.index)",
-    ),
-    Habit(
-        top="if epoch.index:\n    prune.l1_unstructured($model[0], ['weight', 'bias'][epoch.index % 2], 1)"
-    ),
-    Habit(
-        top="if epoch.index == 1:\n    $model.register_buffer('seen', torch.zeros(1))",
-        step="if epoch.index:\n    $model.seen += 1",
-    ),
-    Habit(top="$model.train()", bottom="$model.eval()\n$score = $model(inputs)", result="$score"),
-    Habit(top="$model[0].requires_grad_(epoch.index != 1)\nif epoch.index == 1:\n    $model[0].zero_grad()"),
-    Habit(top="if epoch.index == 1:\n    $optimiser = torch.optim.AdamW($model.parameters(), 0.01)"),
-]
-HABITS = [
-    Habit("$count = 0", step="$count += 1\nscale *= min(1, $count / 20)", result="$count"),
-    Habit("$rate = 1.0", top="$rate *= 0.8", step="scale *= $rate"),
-    Habit("$decay = 1.0", step="scale *= $decay", bottom="$decay /= 2"),
-    Habit("$rng = np.random.default_rng(gang.rank)", step="scale *= $rng.uniform(0.5, 1)", tracks="rng"),
-    Habit(top="$draw = random.Random(epoch.index)", step="scale *= $draw.random()"),
-    Habit(step="scale *= random.random() + np.random.random()"),
-    Habit("$rows = []", step="$rows.append(x)", below="$rows = np.concatenate($rows)", result="$rows"),
-    Habit("$seen = set()", step="$seen.update(batch['id'].tolist())", result="sorted($seen)", tracks="seen"),
-    Habit("$ids = set()", step="churn($ids, batch)\nscale *= first($ids)", result="list($ids)", tracks="ids"),
-    Habit(
-        "$tags = {'open': set()}",
-        step="$tags['open'] ^= {f'tag {n % 23}' for n in batch['id']} | {f'step {gang.step}'}",
-        bottom="$tags[epoch.index] = [$tags['open'].pop(), frozenset($tags['open'])]",
-        result="repr($tags)",
-        tracks="tags",
-    ),
-    Habit(top="$due = {0.5}", step="churn($due, batch)\nscale *= first($due)", result="list($due)"),
-    Habit("$met = frozenset()", step="$met = $met | frozenset(x.tolist())", result="sum($met), list($met)"),
-    Habit("$crowd = {Meter(0), Meter(1), Meter(2)}", step="scale *= feed($crowd, x[0])"),
-    Habit("$window = deque(maxlen=3)", step="$window.append(x[0])\nscale *= np.mean($window)"),
-    Habit("$bins = defaultdict(list)", step="$bins[i % 2].append(x[0])", result="$bins", tracks="bins"),
-    Habit("$digits = Counter()", step="$digits.update(batch['id'] % 3)", result="$digits", tracks="digits"),
-    Habit("$all = []", "", "$meter = Meter()", "$meter.add(x[0])", "$all.append($meter.mean)", result="$all"),
-    Habit(
-        "$knobs = {'gain': 1.0}",
-        "$gain = $knobs['gain']",
-        step="$knobs['gain'] *= 0.9\nscale *= $gain",
-        tracks="knobs",
-    ),
-    Habit("$used = np.zeros(1)", top="if $used[0] > 17:\n    break", step="$used += 1", tracks="used"),
-    Habit(top="if gang.step > 18:\n    break"),
-    Habit("$tick = ticker()", step="scale *= 1 + $tick() % 3"),
-    Habit(top="$lap = ticker()", step="scale *= 1 + $lap() % 2"),
-    Habit(step="scale *= 1 + Meter.bump() % 2"),
-    Habit("$cycle = iter(range(999))", step="scale *= 1 + next($cycle) % 4"),
-    Habit("$noise = waves()", step="scale *= next($noise)"),
-    Habit("$log = open(os.devnull, 'w')", step="print(i, file=$log)", below="$log.close()"),
-    Habit(top="$file = open(os.devnull, 'w')", step="$file.write('.')", bottom="$file.close()"),
-    Habit("$pool = ThreadPoolExecutor(1)", step="scale *= $pool.submit(abs, -0.9).result()"),
-    Habit("$table = np.linspace(1, 2, 200_000)", step="scale *= $table[i]"),
-    Habit("$small = np.int8(0)", step="$small = ($small + np.int8(3)) % np.int8(7)", result="$small"),
-    Habit("$trace = []", bottom="$trace.append((epoch.index, i, number($loss)))", result="$trace"),
-    Habit(top="$boost = 1 + $last if epoch.index else 1", step="scale *= $boost", bottom="$last = x[0]"),
-    Habit("$budget = 0", top="if $budget >= 19:\n    break", step="$budget += 1", result="$budget"),
-    Habit(
-        "$best, $bad = np.inf, 0",
-        bottom="value = gang.all_reduce(np.array([x[0]]))[0]\n"
-        "$best, $bad = (value, 0) if value < $best else ($best, $bad + 1)\nif $bad == 2:\n    break",
-        result="$best",
-    ),
-]
-LOOPS = [
-    "i = -1\nfor batch in BATCHES:\n    i += 1",
-    "for i, batch in enumerate(BATCHES):",
-    "for i, batch in enumerate(progress(BATCHES), 1):",
-    "for i, batch in progress(enumerate(BATCHES)):",
-    "batches, i = BATCHES, 0\nwhile (batch := next(batches, None)) is not None:\n    i += 1",
-    "for i, batch in enumerate(dict(each) for each in BATCHES):",
-]
-RARE_LOOPS = [
-    "for i, batch in enumerate(one_ahead(BATCHES)):",
-    "for i, batch in zip(range(99), BATCHES):",
-    "for i, batch in enumerate(itertools.islice(BATCHES, 5)):",
-    "for i, batch in enumerate([each for each in BATCHES]):",
-]
+LOOPS = {
+    "for": "i = -1\nfor batch in BATCHES:\n    i += 1",
+    "enumerate": "for i, batch in enumerate(BATCHES):",
+    "progress inside": "for i, batch in enumerate(progress(BATCHES), 1):",
+    "progress outside": "for i, batch in progress(enumerate(BATCHES)):",
+    "tqdm": "from tqdm import tqdm as bar\nfor i, batch in enumerate(bar(BATCHES, file=io.StringIO())):",
+    "while": "batches, i = BATCHES, 0\nwhile (batch := next(batches, None)) is not None:\n    i += 1",
+    "try next": "batches, i = iter(BATCHES), 0\nwhile True:\n    try:\n        batch = next(batches)\n"
+    "    except StopIteration:\n        break\n    i += 1",
+    "expression": "for i, batch in enumerate(dict(each) for each in BATCHES):",
+    "jitter": "for i, batch in enumerate(jittered(BATCHES)):",
+}
+RARE_LOOPS = {
+    "one ahead": "for i, batch in enumerate(one_ahead(BATCHES)):",
+    "zip": "for i, batch in zip(range(99), BATCHES):",
+    "islice": "for i, batch in enumerate(itertools.islice(BATCHES, 5)):",
+    "list": "for i, batch in enumerate([each for each in BATCHES]):",
+    "map": "for i, batch in enumerate(map(dict, BATCHES)):",
+    "echo": "for i, batch in enumerate(echoed(BATCHES)):",
+}
 EPOCH_LOOPS = [
     "for epoch in gang.epochs(EPOCHS):\n    $turn = epoch.index",
     "for $turn, epoch in enumerate(gang.epochs(EPOCHS), 1):",
     "for epoch in progress(gang.epochs(EPOCHS)):\n    $turn = 1",
 ]
 PRELUDE = """\
-import copy, itertools, os, random, types
+import argparse, array, collections, contextlib, contextvars, copy, csv, dataclasses, datetime, decimal, enum
+import fractions, functools, hashlib, heapq, io, itertools, logging, os, pathlib, queue, random, sqlite3
+import tempfile, threading, time, types, uuid, weakref
 from collections import Counter, defaultdict, deque
 from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
-class Momentum:
-    def __init__(self, weights):
-        self.weights, self.velocity = weights, 0
-    def step(self, gradient):
-        self.velocity = 0.5 * self.velocity + gradient
-        self.weights -= self.velocity
+ended_with = {}  # What the variables that were tracked hold in the end.
 
 class Meter:
     calls = 0
@@ -178,11 +128,6 @@ def churn(members, batch):
 def first(members):
     return 1 + next(iter(members)) % 7 / 7
 
-def feed(meters, value):
-    for meter in meters:
-        meter.add(value * meter.first)
-    return 1 + max(meter.mean * meter.count for meter in meters) / 99
-
 def ticker():
     ticks = 0
     def tick():
@@ -190,12 +135,6 @@ def ticker():
         ticks += 1
         return ticks
     return tick
-
-def waves():
-    phase = 0
-    while True:
-        phase += 1
-        yield 1 + np.sin(phase) / 2
 
 def progress(items):
     done = 0
@@ -210,6 +149,18 @@ def one_ahead(items):
         held = item
     yield held
 
+def jittered(batches):
+    rng, drift = np.random.default_rng(5), 0
+    for batch in batches:
+        drift += rng.integers(3)
+        yield {'id': (batch['id'] + drift) % 96}
+
+def echoed(batches):
+    for batch in batches:
+        yield batch
+        if batch['id'][0] < 0:
+            yield from [batch]
+
 def number(value):
     return value.item()
 """
@@ -217,11 +168,7 @@ TORCH_PRELUDE = """\
 import torch
 from torch import nn
 from torch.nn.utils import prune
-from drumline.torch import average_gradients
-
-def blend(kept, model):
-    for ours, theirs in zip(kept.parameters(), model.parameters()):
-        ours.data = 0.9 * ours.data + 0.1 * theirs.data
+from drumline.torch import average_gradients, init_process_group
 """
 LAYOUTS = {
     "flat": """\
@@ -230,6 +177,32 @@ def fit(gang):
     EPOCH_LOOP
         TOP
         BATCH_LOOP
+        BOTTOM
+    BELOW""",
+    "guarded": """\
+def fit(gang):
+    with contextlib.ExitStack() as stack, np.errstate(all='ignore'):
+        SET_UP
+        stack.callback(int)
+        try:
+            EPOCH_LOOP
+                TOP
+                with contextlib.suppress(KeyboardInterrupt):
+                    BATCH_LOOP
+                BOTTOM
+        finally:
+            gang.report(done=1)
+        BELOW""",
+    "yielding": """\
+def fit(gang):
+    SET_UP
+    def steps(epoch):
+        SHARED
+        BATCH_LOOP
+    EPOCH_LOOP
+        TOP
+        for i, x, inputs in steps(epoch):
+            pass
         BOTTOM
     BELOW""",
     "closure": """\
@@ -263,45 +236,71 @@ def fit(gang):
 }
 
 
-def program(seed):
-    """The source of a module whose `fit(gang)` calls the global `fault(gang)` in each step and epoch."""
-    rng = random.Random(seed)
-    uses_torch = rng.random() < 0.3 and HAS_TORCH
-    model = _torch_model(rng) if uses_torch else _numpy_model(rng)
-    habits = rng.sample(HABITS, rng.randint(2, 6))
-    if uses_torch:
-        habits += rng.sample(TORCH_HABITS, 1)
-    every = [model, *habits]
+def program(seed, alone=False):
+    """A module whose `fit(gang)` calls the global `fault(gang)` in each step and epoch.
+
+    Seeds take the habits in turn, and add others unless `alone`.
+    """
+    rng, first = random.Random(seed), EVERY_HABIT[seed % len(EVERY_HABIT)]
+    habits = [] if first in UPDATES else [first]
+    if not alone:
+        habits += [habit for habit in rng.sample(HABITS, rng.randint(2, 5)) if habit != first]
+    if uses_torch := first in TORCH_HABITS:
+        habits += [habit for habit in rng.sample(TORCH_HABITS, 1 - alone) if habit != first]
+        model = _torch_model(rng, habits)
+    else:
+        update = first if first in UPDATES else UPDATES[0] if alone else rng.choice(UPDATES)
+        model = replace(update, step=GRADIENT + update.step, result=f"$w, {update.result}")
+    every = [model, *(_made_late(habit, rng) for habit in habits)]
     layout = rng.choice(list(LAYOUTS))
-    tracked = [name for habit in every for name in habit.tracks.split() if rng.random() < 0.6]
+    tracked = [name[1:] for habit in every for name in habit.tracks.split() if rng.random() < 0.6]
     track = f"gang.track({', '.join(f'{name}=${name}' for name in tracked)})"
-    loop = rng.choice(RARE_LOOPS if rng.random() < 0.12 else LOOPS)
+    loop = rng.choice(list(RARE_LOOPS if rng.random() < 0.12 and not alone else LOOPS))
     # Habits that use the loss come after the model's step, and the others before it.
     steps = sorted(every, key=lambda habit: 1 if habit is model else 2 * ("$loss" in habit.step))
     body = ["fault(gang)", f"x = inputs = batch['id'] / {ROWS}", "scale = 1 + $turn / 9"]
     body += [habit.step for habit in steps]
+    header = (LOOPS | RARE_LOOPS)[loop].replace("BATCHES", f"epoch.batches({BATCH_SIZE})")
+    body += ["yield i, x, inputs"] * (layout == "yielding")
+    batch_loop = f"{header}\n{_indented(body, '    ')}"
+    for statement in filter(None, (habit.around for habit in every)):
+        batch_loop = f"{statement}\n{_indented([batch_loop], '    ')}"
     holders = "self.state = {}" if layout == "class" else "self = types.SimpleNamespace(state={})"
     parts = {
         "SET_UP": [holders, *(habit.set_up for habit in every), track, *(h.below_track for h in every)],
         "EPOCH_LOOP": [rng.choice(EPOCH_LOOPS)],
         "TOP": [habit.top for habit in reversed(every)],
-        "BATCH_LOOP": [loop.replace("BATCHES", f"epoch.batches({BATCH_SIZE})"), _indented(body, "    ")],
+        "BATCH_LOOP": [batch_loop],
         "BOTTOM": ["fault(gang)", *(habit.bottom for habit in every)],
         "BELOW": ["fault(gang)", *(habit.below for habit in every)],
     }
+    parts["BELOW"] += [track.replace("gang.track", "ended_with.update")]
     parts["BELOW"] += [f"return epoch.index, $loss, {', '.join(habit.result for habit in every)}"]
     text = re.sub(
         rf"^( +)({'|'.join(parts)})$", lambda m: _indented(parts[m[2]], m[1]), LAYOUTS[layout], flags=re.M
     )
-    return PRELUDE + TORCH_PRELUDE * uses_torch + f"\nEPOCHS = {EPOCHS}\n\n" + _placed(text, layout, rng)
+    defs = [PRELUDE, TORCH_PRELUDE * uses_torch, *(habit.defs for habit in every), f"EPOCHS = {EPOCHS}"]
+    stops = any("break" in habit.top + habit.bottom for habit in every)
+    return Program(
+        "\n\n".join([*filter(None, defs), _placed(text, layout, rng)]),
+        [*(habit.name for habit in every), loop, layout],
+        suits_warm_start=bool(tracked) and not stops and not any(habit.reshapes for habit in every),
+        suits_more_epochs=not stops and not any(habit.below for habit in every),
+    )
 
 
-def _numpy_model(rng):
-    update = rng.choice(NUMPY_UPDATES)
-    return Habit(**vars(update) | {"step": GRADIENT + update.step, "result": f"$w, {update.result}"})
+def _made_late(habit, rng):
+    """Sometimes the loop makes the habit's objects, which are then saved by value."""
+    [when] = rng.choices(["set-up", "the first epoch", "each epoch"], [6, 2, 2])
+    if when == "set-up" or not habit.set_up or habit.below_track or habit.needs_set_up:
+        return habit
+    made = habit.set_up
+    if when == "the first epoch":
+        made = f"if not epoch.index:\n{_indented([made], '    ')}"
+    return replace(habit, name=f"{habit.name} in {when}", set_up="", top=f"{made}\n{habit.top}", tracks="")
 
 
-def _torch_model(rng):
+def _torch_model(rng, habits):
     choices = {
         "dtype": ["torch.float32", "torch.float64"],
         "optimiser": ["Adam($model.parameters(), 0.01)", "SGD($model.parameters(), 0.01, momentum=0.9)"],
@@ -310,12 +309,17 @@ def _torch_model(rng):
         "to_none": ["True", "False"],
     }
     chosen = {name: rng.choice(options) for name, options in choices.items()}
+    # DDP averages the parameters that it was given, in each backward pass.
+    ddp = rng.random() < 0.3 and not any(habit.reshapes or habit.name == "freezing" for habit in habits)
+    chosen["wrapped"] = "nn.parallel.DistributedDataParallel($model)" if ddp else "$model"
+    chosen["average"] = "pass" if ddp else "average_gradients(gang, $model)"
     return Habit(
-        TORCH_SET_UP.format(**chosen),
+        "DDP" if ddp else "average_gradients",
+        set_up="init_process_group(gang)\n" * ddp + TORCH_SET_UP.format(**chosen),
         step=TORCH_STEP.format(**chosen),
         bottom="$scheduler.step()",
         result="$model.state_dict()",
-        tracks="model optimiser scheduler",
+        tracks="$model $optimiser $scheduler",
     )
 
 
@@ -328,11 +332,13 @@ def _placed(text, layout, rng):
     names = sorted(set(re.findall(r"\$(\w+)", text)))
     homes = ["self.{}", "self.state['{}']", "global_{}"] + ["local_{}"] * 6 * (layout != "class")
     places = {name: rng.choice(homes).format(name) for name in names}
+    # Where two variables hold the weights, the tracked name follows its namesake.
+    text = re.sub(r"\bw=\$w\b", re.findall(r"\w+", places.get("w", "w"))[-1] + "=$w", text)
     text = re.sub(r"\$(\w+)", lambda m: places[m[1]], text)
     if own := ", ".join(place for place in places.values() if place.startswith("local_")):
         # A `nonlocal` needs a binding in the outer function, which a bare annotation gives.
         bindings = "".join(f"    {name}: object\n" for name in own.split(", "))
-        text = text.replace("    def run_epoch(epoch):", bindings + "    def run_epoch(epoch):")
+        text = re.sub(r"    def (run_epoch|steps)\(epoch\):", lambda m: bindings + m[0], text)
     text = text.replace("SHARED", f"nonlocal {own}" if own else "pass")
     if shared := ", ".join(place for place in places.values() if place.startswith("global_")):
         text = re.sub(r"^( *)def .*:$", rf"\g<0>\n\1    global {shared}", text, flags=re.M)

@@ -2,12 +2,17 @@
 
 import pytest
 
-from tests.training.loops.trial import trial
+from tests.training.loops.generated import EVERY_HABIT
+from tests.training.loops.trial import Trial
 
 pytestmark = pytest.mark.usefixtures("connected")
 
+# Seeds take the habits in turn, so these span NumPy, scikit-learn and PyTorch.
+SEEDS = range(0, len(EVERY_HABIT), 9)
 
-@pytest.mark.parametrize("first", [0, 6, 12])
-def test_faults_change_no_result(first):
-    outcomes = [trial(seed) for seed in range(first, first + 6)]
-    assert any(began_at for _, began_at in outcomes)
+
+@pytest.mark.parametrize("part", range(3))
+def test_faults_change_no_result(part):
+    outcomes = [Trial(seed).run() for seed in SEEDS[part::3]]
+    assert [each for each in outcomes if each["verdict"] not in ("same", "not continued")] == []
+    assert any(each.get("began_at") for each in outcomes)
