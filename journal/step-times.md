@@ -73,3 +73,6 @@ That is 2.5% of the driver's core at 1,000 ranks, so it stays plain Python.
 - **An exception was headed by its last line.** Two functions took a traceback's last line for the exception. One now
   finds the line after the last frame. Errors are stored as text, so a separate field would not have mended old records.
 - **The generations bar** ended at the run's next event of any kind. Now only the end of a generation or run ends it.
+
+A column for each of 1,000 ranks, with its numbers formatted by locale, held the page for 0.36 to 0.55 s at each refresh. With at
+most 128 columns, each the slowest of its ranks, and plain formatting, no refresh in 4 s took over 50 ms.

@@ -143,6 +143,17 @@ def test_a_thousand_nodes_stay_readable(link, page):
     expect(page.locator("#nodes tr")).to_have_count(2)
 
 
+def test_one_slow_rank_of_a_thousand_has_a_column(link, page):
+    status = msgspec.json.decode(get(link[1] + "/api/status", link[2]))
+    times = [{"rows_s": 0, "work_s": 0.009 if i == 613 else 0.002, "exchange_s": 0} for i in range(1000)]
+    status["gangs"][0]["members"] = [{"rank": i, "node": "n0", "recent": t} for i, t in enumerate(times)]
+    page.route("**/api/status", lambda route: route.fulfill(json=status))
+    page.goto(f"{link[0].strip()}#run=r1")
+    plot = page.locator("#step-plots .plot", has_text="The slowest of every 8 ranks")
+    expect(plot).to_contain_text("rank 613 on n0: rows 0.00 ms, own work 9.00 ms")
+    expect(plot.locator("rect.blue")).to_have_count(125)
+
+
 def test_promtool_finds_no_fault(link):
     if not shutil.which("promtool"):
         pytest.skip("needs promtool")

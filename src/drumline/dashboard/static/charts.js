@@ -52,8 +52,10 @@ export function plot(name, curves, width) {
   ));
 }
 
+const MAX_RANK_COLUMNS = 128;
 const PHASES = [["amber", "rows", "rows_s"], ["blue", "own work", "work_s"], ["grey", "exchange", "exchange_s"]];
 export const phasesOf = (times) => PHASES.map(([, , field]) => times?.[field] ?? 0);
+export const ownOf = (times) => (times ? times.rows_s + times.work_s : 0);
 export const stepOf = (times) => phasesOf(times).reduce((total, each) => total + each);
 
 // Columns of a step's phases, each from `left` to `right` in shares of the width. Above `top` they are cut off.
@@ -79,12 +81,17 @@ function stacked(heading, columns, top, labels, width, line) {
   ));
 }
 
+// In a large gang a column is the slowest of several ranks, since one alone would be too thin to see.
 export function rankTimes({ members }, when, width) {
-  const filled = width / members.length > 8 ? 0.85 : 1;
-  const columns = members.map(({ rank, node, recent }, at) => (
-    { times: recent, left: at / members.length, right: (at + filled) / members.length, about: `rank ${rank} on ${node}` }));
-  const top = Math.max(...members.map(({ recent }) => stepOf(recent)));
-  return stacked(`Each rank ${when}`, columns, top, ["rank 0", members.length - 1], width);
+  const group = Math.ceil(members.length / MAX_RANK_COLUMNS);
+  const shown = Array.from({ length: Math.ceil(members.length / group) }, (_, at) =>
+    members.slice(at * group, (at + 1) * group).reduce((a, b) => (ownOf(b.recent) > ownOf(a.recent) ? b : a)));
+  const filled = width / shown.length > 8 ? 0.85 : 1;
+  const columns = shown.map(({ rank, node, recent }, at) => (
+    { times: recent, left: at / shown.length, right: (at + filled) / shown.length, about: `rank ${rank} on ${node}` }));
+  const top = Math.max(...shown.map(({ recent }) => stepOf(recent)));
+  const heading = group > 1 ? `The slowest of every ${group} ranks` : "Each rank";
+  return stacked(`${heading} ${when}`, columns, top, ["rank 0", members.length - 1], width);
 }
 
 export function stepsOverRun(spans, width) {

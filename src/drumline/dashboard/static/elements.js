@@ -63,7 +63,7 @@ export function table(headings, rows, whenEmpty) {
 
 export const count = (number) => number?.toLocaleString("en-US", { maximumFractionDigits: 0 });
 export const short = (number, digits = 3) => String(Number(number.toPrecision(digits)));
-export const ms = (seconds) => (1000 * seconds).toLocaleString("en-US", { minimumFractionDigits: 2, maximumFractionDigits: 2 });
+export const ms = (seconds) => (1000 * seconds).toFixed(2);
 // Swedish writes dates as ISO 8601 does.
 export const date = (seconds) => (seconds ? new Date(seconds * 1000).toLocaleString("sv-SE") : null);
 

@@ -1,4 +1,4 @@
-import { nodeMap, phasesOf, plot, rankTimes, runLegend, stepOf, stepsOverRun, timeline } from "./charts.js";
+import { nodeMap, ownOf, phasesOf, plot, rankTimes, runLegend, stepOf, stepsOverRun, timeline } from "./charts.js";
 import { byId, bytes, count, date, duration, html, ms, short, show, table } from "./elements.js";
 
 const REFRESH_MS = 1000;
@@ -17,7 +17,6 @@ const isOver = (item) => ["finished", "failed", "cancelled"].includes(item.state
 const activeFirst = (items) => [...items.filter((item) => !isOver(item)), ...items.filter(isOver).reverse()];
 const took = (item) => item.started_at && duration((item.ended_at ?? Date.now() / 1000) - item.started_at);
 const epochOf = (gang) => (gang.epochs ? `${count(Math.min(gang.epoch + 1, gang.epochs))} of ${count(gang.epochs)}` : null);
-const ownOf = (times) => times.rows_s + times.work_s;
 const titleOf = (gang) => `${gang.run} ${gang.name ?? ""}`.trim();
 
 const pages = {}; // The page that each table shows, from 0.
