@@ -49,6 +49,7 @@ def main() -> None:
     parser.add_argument("--blocks", type=int, default=800_000)
     parser.add_argument("--files", type=int, default=160_000)
     parser.add_argument("--workers", type=int, default=2)
+    parser.add_argument("--shuffled", action="store_true", help="1,024 tasks make the blocks, not one each")
     options = parser.parse_args()
     ranged, driver, turns = options.blocks * ROWS_PER_BLOCK, os.getpid(), []
     rows = ranged + options.files
@@ -58,7 +59,8 @@ def main() -> None:
         session, began = current_session(), time.monotonic()
         session.thread.loop.call_soon_threadsafe(session.spawn, watch_loop(turns))
         files = dl.read_csv(f"{folder}/*/*.csv", schema={"id": pl.Int64})
-        data = dl.concat([dl.range(ranged, blocks=options.blocks), files])
+        data = dl.concat([dl.range(ranged, blocks=1 if options.shuffled else options.blocks), files])
+        data = data.repartition(options.blocks, by="id") if options.shuffled else data
         run = dl.train(
             lambda gang: fit(gang, driver, batch_size), data, workers=options.workers, checkpoint_every=1
         )

@@ -240,7 +240,7 @@ def dealing(workers: int) -> None:
         locator = Locator(plan, blocks.__getitem__)
         for window, rank in product(plan.windows[:windows], range(workers)):
             while next_rows[rank] * workers + rank < window.end_index:
-                msgspec.msgpack.encode(share := locator.next_rows(rank, next_rows[rank]))
+                msgspec.msgpack.encode(share := locator.next_rows(rank, next_rows[rank])())
                 next_rows[rank] = share.buffers[-1].first_row + share.buffers[-1].rows
                 requests += 1
                 ranges += sum(len(segment.ranges) for buffer in share.buffers for segment in buffer.segments)

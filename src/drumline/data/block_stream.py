@@ -14,7 +14,7 @@ from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
 from drumline.data.scheduler.second_copies import SecondCopies, machine_of
 from drumline.data.scheduler.stage import Stage
-from drumline.data.stored_block import Block
+from drumline.data.stored_block import Block, Blocks
 from drumline.runtime.session import Session
 
 __all__ = ["Block", "BlockStream", "Encoder", "Plan", "open_block_stream"]
@@ -109,21 +109,13 @@ class BlockStream(Query):
     def ready(self, partition: int) -> bool:
         return self._stage is not None and partition not in self._stage.missing
 
-    def known(self, partition: int) -> list[Block] | None:
-        """The partition's blocks, if it was ever made."""
+    def known(self, partition: int) -> Sequence[Block] | None:
+        """The partition's blocks, if it was ever made. In another thread, their places may be out of date."""
         if (stage := self._stage) is None or (output := stage.outputs[partition]) is None:
             return None
         nodes = stage.holders[partition], stage.seconds.get(partition)
         source, second = (self.engine.stores.address(node) if node else "" for node in nodes)
-        return [
-            Block(
-                f"{stage.group}/{key}",
-                source,
-                *(part.rows, part.size, part.digest, part.layout, part.chunking),
-                second,
-            )
-            for key, part in output.objects(partition)
-        ]
+        return Blocks(stage.group, partition, output, source, second)
 
     def on_change(self, callback: Callable[[list[int]], None]) -> None:
         """Calls back with the partitions that were made, moved or lost, until the stream is closed."""

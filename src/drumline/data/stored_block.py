@@ -1,10 +1,13 @@
 """What a block stream says of a block. It is apart from the stream, so that readers load no planner."""
 
+from collections.abc import Iterator, Sequence
+from typing import Any
+
 from msgspec import Struct
 
-from drumline.data.operators.work import Chunking
+from drumline.data.operators.work import Chunking, Output, part_key
 
-__all__ = ["Block", "Chunking"]
+__all__ = ["Block", "Blocks", "Chunking"]
 
 
 class Block(Struct, frozen=True, gc=False):
@@ -16,3 +19,35 @@ class Block(Struct, frozen=True, gc=False):
     layout: bytes
     chunking: Chunking | None = None  # `size` and `digest` are those of the bytes before compression.
     second: str = ""  # The address of another store that has it, if there is one.
+
+
+class Blocks(Sequence[Block]):
+    """A task's blocks, where they were at one moment. There may be many, so each is made on use."""
+
+    __slots__ = "_group", "_parts", "_positions", "_second", "_source", "_task"
+
+    def __init__(self, group: str, task: int, output: Output, source: str, second: str) -> None:
+        self._group, self._task, self._parts, self._source, self._second = (
+            group,
+            task,
+            output.parts,
+            source,
+            second,
+        )
+        self._positions = tuple([at for at, part in enumerate(output.parts) if part.size])
+
+    def __len__(self) -> int:
+        return len(self._positions)
+
+    def __getitem__(self, index: Any) -> Any:
+        return self._block_at(self._positions[index])
+
+    def __iter__(self) -> Iterator[Block]:
+        return map(self._block_at, self._positions)
+
+    def _block_at(self, position: int) -> Block:
+        part = self._parts[position]
+        name = f"{self._group}/{part_key(self._task, position, part)}"
+        return Block(
+            name, self._source, part.rows, part.size, part.digest, part.layout, part.chunking, self._second
+        )

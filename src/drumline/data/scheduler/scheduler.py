@@ -74,7 +74,6 @@ class Scheduler:
         self._executors: dict[str, _Executor] = {}
         self._idle: dict[str, None] = {}
         self._attempts: dict[TaskId, list[str]] = {}
-        self._held: dict[str, set[TaskId]] = defaultdict(set)
         self._stages: set[Stage] = set()
         self._stragglers = Stragglers()
         self._policies: dict[Stage, PlacementPolicy] = {}
@@ -93,9 +92,6 @@ class Scheduler:
         """Its demands must be withdrawn, and the caller deletes its objects."""
         self._stages.discard(stage)
         self._policies.pop(stage, None)
-        for task, holder in enumerate(stage.holders):
-            if holder:
-                self._held[holder].discard((stage, task))
 
     def demand(self, owner: Hashable, stage: Stage, tasks: Sequence[int]) -> None:
         """Keep these outputs stored, making the first ones first, until the owner's next demand."""
@@ -211,7 +207,10 @@ class Scheduler:
     # What happened to stores.
 
     def held_by(self, node: str) -> list[TaskId]:
-        return list(self._held.get(node, ()))
+        stages = (stage for stage in self._stages if stage.bytes_on[node])
+        return [
+            (stage, task) for stage in stages for task, holder in enumerate(stage.holders) if holder == node
+        ]
 
     def node_lost(self, node: str) -> None:
         self._stragglers.forget(node)
@@ -407,10 +406,6 @@ class Scheduler:
         self._idle.pop(executor, None)
 
     def _move(self, stage: Stage, task: int, holder: str | None) -> None:
-        if old := stage.holders[task]:
-            self._held[old].discard((stage, task))
-        if holder:
-            self._held[holder].add((stage, task))
         stage.move(task, holder)
         self._changed[stage].append(task)
 

@@ -5,9 +5,9 @@ window's rows as a ring, in the dataset's order.
 """
 
 from abc import ABC, abstractmethod
+from array import array
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
-from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -38,9 +38,10 @@ def assign(plan: EpochPlan, index: int) -> "WindowAssignment":
     """For a window that has rows. Small windows and many sorted labels need ranges shorter than a chunk."""
     rules, window = plan.rules, plan.windows[index]
     is_large = 0 < rules.workers * rules.fewest_chunks * rules.chunk_limit <= window.size
-    if rules.shuffle and is_large and plan.labels_in(window) <= rules.ranges_per_buffer:
+    labels = plan.labels_in(window) if rules.shuffle else 0
+    if rules.shuffle and is_large and labels <= rules.ranges_per_buffer:
         return ChunkAssignment(plan, index, rules.ranges_per_buffer * rules.chunk_limit)
-    return StripAssignment(plan, index, rules.buffer_bytes)
+    return StripAssignment(plan, index, rules.buffer_bytes, labels)
 
 
 class WindowAssignment(ABC):
@@ -50,9 +51,12 @@ class WindowAssignment(ABC):
         self._rules = rules = plan.rules
         self._stream, self._buffer_bytes = (plan.epoch, index), buffer_bytes
         window = plan.windows[index]
-        blocks = [(partition, at, block.rows, block.size) for partition, at, block in plan.blocks(window)]
-        self._blocks = blocks * 2  # A range may pass the ring's end.
-        self._block_starts = [0, *accumulate(rows for _, _, rows, _ in self._blocks)]
+        # Four numbers for each block. Objects would be slow to free, and for the garbage collector to search.
+        self._blocks = array("q")
+        for partition, at, block in plan.blocks(window):
+            self._blocks.extend((partition, at, block.rows, block.size))
+        # Twice round, since a range may pass the ring's end.
+        self._block_starts = array("q", np.append(0, np.tile(self._blocks[2::4], 2).cumsum()).tobytes())
 
         ranks = np.arange(rules.workers)
         self._first_rows = share_of(window.first_index, ranks, rules.workers)
@@ -87,7 +91,8 @@ class WindowAssignment(ABC):
         for at, end in zip(starts, ends, strict=True):
             while at < end:
                 which = bisect_right(self._block_starts, at) - 1
-                partition, block, block_rows, block_size = self._blocks[which]
+                place = 4 * which % len(self._blocks)
+                partition, block, block_rows, block_size = self._blocks[place : place + 4]
                 fitting = (limit - size) * block_rows // block_size
                 if fitting < 1 and ranges:
                     yield ShuffleBuffer(first_row, rows, size, ranges)
@@ -108,11 +113,11 @@ class StripAssignment(WindowAssignment):
     of that rank's buffers. So every buffer spans the window, and those held at one time sample it evenly.
     """
 
-    def __init__(self, plan: EpochPlan, index: int, buffer_bytes: int) -> None:
+    def __init__(self, plan: EpochPlan, index: int, buffer_bytes: int, labels: int) -> None:
         super().__init__(plan, index, buffer_bytes)
         rules, window = plan.rules, plan.windows[index]
         if rules.shuffle:
-            ranges = max(rules.ranges_per_buffer, min(plan.labels_in(window), rules.most_ranges_per_buffer))
+            ranges = max(rules.ranges_per_buffer, min(labels, rules.most_ranges_per_buffer))
             self._arcs = min(ranges, int(self._rows.max()) // self._rounds)
             strips = share_of(self._rows, np.arange(self._arcs)[:, None], self._arcs)
             bits = rules.draw(strips.shape, STRIPS, *self._stream)
@@ -169,11 +174,10 @@ class ChunkAssignment(WindowAssignment):
 
     def _chunks(self) -> tuple[Numbers, Numbers, Numbers]:
         """Each chunk's start in the ring, its length and its home."""
-        blocks = self._blocks[: len(self._blocks) // 2]
-        partitions, indexes, rows, _ = np.array(blocks).T
-        chunk_rows = np.array([self._rules.chunk_rows(rows, size) for _, _, rows, size in blocks])
+        partitions, indexes, rows, sizes = np.array(self._blocks).reshape(-1, 4).T
+        chunk_rows = np.fromiter(map(self._rules.chunk_rows, map(int, rows), map(int, sizes)), np.int64)
         counts = -(-rows // chunk_rows)
-        block = np.repeat(np.arange(len(blocks)), counts)
+        block = np.repeat(np.arange(len(rows)), counts)
         chunk = np.arange(len(block)) - (counts.cumsum() - counts)[block]
         starts = (rows.cumsum() - rows)[block] + chunk * chunk_rows[block]
         homes = self._home(partitions[block], indexes[block], chunk)

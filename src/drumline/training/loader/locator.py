@@ -1,8 +1,10 @@
 """Turns a position in one epoch's plan into byte ranges in the stores."""
 
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import islice
+from typing import TypeVar
 
 from drumline.data.block_stream import Block
 from drumline.training.loader import chunks, resizing
@@ -12,8 +14,13 @@ from drumline.training.loader.messages import BufferPart, LocatedBuffer, NextRow
 from drumline.training.loader.plan import EpochPlan, share_of
 from drumline.training.loader.versions import BLOCK_FORMATS
 
+T = TypeVar("T")
+
 BUFFERS_PER_ANSWER = 16
-ASSIGNMENTS_KEPT = 4
+RANGES_PER_ANSWER = 8192  # No buffer is added past this many, since the driver's loop encodes the answer.
+WINDOWS_KEPT = 4
+
+Places = Mapping[int, Sequence[Block]]  # Where a window's blocks were at one moment, by partition.
 
 
 class Locator:
@@ -22,43 +29,68 @@ class Locator:
     An answer's rows and types depend only on the plan and the position, so a restarted rank gets the same.
     """
 
-    def __init__(self, plan: EpochPlan, blocks_of: Callable[[int], list[Block]]) -> None:
+    def __init__(self, plan: EpochPlan, blocks_of: Callable[[int], Sequence[Block] | None]) -> None:
         self._plan = plan
         self._blocks_of = blocks_of
         self._format = BLOCK_FORMATS[plan.rules.version]
+        self._places: dict[int, Places] = {}  # By window. The rest belong to the thread that answers.
         self._assignments: dict[int, WindowAssignment] = {}
         self._layouts: set[bytes] = set()
         self._columns: list[Columns | None] = [None]  # Before each window, the types so far.
 
+    def forget(self, partitions: Sequence[int]) -> None:
+        """These have been made, moved or lost."""
+        self._places = {at: each for at, each in self._places.items() if each.keys().isdisjoint(partitions)}
+
     def next_rows(
         self, rank: int, row: int, resizes: resizing.Resizes = (), workers: int | None = None
-    ) -> NextRows:
+    ) -> Callable[[], NextRows]:
         """The row's window must be ready, or the row must lie past the end of a complete plan.
 
         After `resizes`, rows are those of the streams of the gang that has `workers` now.
+
+        This only notes what may change. The returned function does the work, which grows with the window's
+        blocks and bytes. Another thread may call such functions, one at a time.
         """
         plan, finished = self._plan, resizing.rows_before(resizes)
         workers = workers or plan.rules.workers
         index = plan.window_at(finished + row * workers + rank)
-        buffers = []
+        located: Iterator[LocatedBuffer] = iter(())
         if index < len(plan.windows):
+            places = _kept(self._places, index, self._places_in)
             located = (
-                self._parts(index, rank, row, resizes, workers) if resizes else self._whole(index, rank, row)
+                self._parts(places, index, rank, row, resizes, workers)
+                if resizes
+                else self._whole(places, index, rank, row)
             )
-            buffers = list(islice(located, BUFFERS_PER_ANSWER))
-            row = buffers[-1].first_row + buffers[-1].rows
         known_rows = max(0, plan.forming.first_index - finished)
-        ended = plan.complete and row >= share_of(known_rows, rank, workers)
-        columns = self._columns_through(min(index, len(plan.windows) - 1))
-        return NextRows(buffers, columns, known_rows // workers, known_rows if ended else None)
+        end = share_of(known_rows, rank, workers) if plan.complete else math.inf
+        last_window = min(index, len(plan.windows) - 1)
 
-    def _whole(self, index: int, rank: int, row: int) -> Iterator[LocatedBuffer]:
+        def answer() -> NextRows:
+            buffers, ranges, next_row = [], 0, row
+            for buffer in islice(located, BUFFERS_PER_ANSWER):
+                buffers.append(buffer)
+                next_row = buffer.first_row + buffer.rows
+                ranges += sum(len(segment.ranges) for segment in buffer.segments)
+                if ranges >= RANGES_PER_ANSWER:
+                    break
+            columns = self._columns_through(last_window)
+            return NextRows(buffers, columns, known_rows // workers, known_rows if next_row >= end else None)
+
+        return answer
+
+    def _places_in(self, index: int) -> Places:
+        window = self._plan.windows[index]
+        return {each: self._blocks_of(each) or () for each in self._plan.order[window.start : window.stop]}
+
+    def _whole(self, places: Places, index: int, rank: int, row: int) -> Iterator[LocatedBuffer]:
         assignment = self._assignment(index)
         for buffer in assignment.buffers(rank, row):
-            yield self._locate(buffer, partial(assignment.is_at_home, rank))
+            yield self._locate(places, buffer, partial(assignment.is_at_home, rank))
 
     def _parts(
-        self, index: int, rank: int, row: int, resizes: resizing.Resizes, workers: int
+        self, places: Places, index: int, rank: int, row: int, resizes: resizing.Resizes, workers: int
     ) -> Iterator[LocatedBuffer]:
         """After a resize. A part's bounds do not depend on `row`, so a restart gets the same batches."""
         window = self._plan.windows[index]
@@ -71,23 +103,21 @@ class Locator:
             for buffer in self._assignment(index).buffers(owner, max(start, row - shift)):
                 if (first := max(start, buffer.first_row)) >= stop:
                     break
-                located = self._locate(buffer, lambda rows, block: False)
+                located = self._locate(places, buffer, lambda rows, block: False)
                 located.part = BufferPart(owner, buffer.rows, first - buffer.first_row)
                 located.first_row = first + shift
                 located.rows = min(stop, buffer.first_row + buffer.rows) - first
                 yield located
 
     def _assignment(self, index: int) -> WindowAssignment:
-        if index not in self._assignments:
-            if len(self._assignments) == ASSIGNMENTS_KEPT:
-                del self._assignments[next(iter(self._assignments))]
-            self._assignments[index] = assign(self._plan, index)
-        return self._assignments[index]
+        return _kept(self._assignments, index, partial(assign, self._plan))
 
-    def _locate(self, buffer: ShuffleBuffer, is_at_home: Callable[[RowRange, Block], bool]) -> LocatedBuffer:
+    def _locate(
+        self, places: Places, buffer: ShuffleBuffer, is_at_home: Callable[[RowRange, Block], bool]
+    ) -> LocatedBuffer:
         segments, at_home = list[Segment](), list[int]()
         for number, rows in enumerate(buffer.ranges):
-            block = self._blocks_of(rows.partition)[rows.block]
+            block = places[rows.partition][rows.block]
             layout, _ = self._format.read_note(block.layout)
             if not segments or segments[-1].layout != layout:
                 segments.append(Segment(layout, [], []))
@@ -110,3 +140,11 @@ class Locator:
                     self._layouts.add(layout)
             self._columns.append(columns)
         return self._columns[index + 1] or ()
+
+
+def _kept(by_window: dict[int, T], index: int, make: Callable[[int], T]) -> T:
+    if index not in by_window:
+        if len(by_window) == WINDOWS_KEPT:
+            del by_window[next(iter(by_window))]
+        by_window[index] = make(index)
+    return by_window[index]

@@ -17,7 +17,7 @@ import math
 from array import array
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -184,7 +184,6 @@ class EpochPlan:
         self.forming = ShuffleWindow(0, 0, 0, 0, 0)  # What is known so far of the window after those.
         self._blocks_of, self._labels_of = blocks_of, labels_of
         self._labels = _LabelCounts()
-        self._last_blocks: tuple[ShuffleWindow | None, list[tuple[int, int, Block]]] = None, []
 
     @property
     def complete(self) -> bool:
@@ -200,11 +199,12 @@ class EpochPlan:
             seen += len(blocks) or 1
             group_end = self.group_end(stop)
             stop += 1
+            labels: list[Label] = []
             for block in blocks:
                 rows += block.rows
                 size += block.size
-            if self.rules.shuffle:
-                self._labels.add(label for block in blocks for label in self._labels_of(block))
+                labels += self._labels_of(block) if self.rules.shuffle else ()
+            self._labels.add(labels)
             if stop < group_end:
                 continue
             window = ShuffleWindow(start, stop, row_index, rows, size)
@@ -241,17 +241,12 @@ class EpochPlan:
         """The window of a row, or `len(windows)` if that is not formed yet or the epoch is over."""
         return bisect_right(self.windows, row_index, key=lambda window: window.end_index)
 
-    def blocks(self, window: ShuffleWindow) -> list[tuple[int, int, Block]]:
+    def blocks(self, window: ShuffleWindow) -> Iterator[tuple[int, int, Block]]:
         """Each block with rows, in the dataset's order, after its partition and its index there."""
-        if self._last_blocks[0] != window:
-            blocks = [
-                (partition, index, block)
-                for partition in sorted(self.order[window.start : window.stop])
-                for index, block in enumerate(self._blocks_of(partition) or ())
-                if block.rows
-            ]
-            self._last_blocks = window, blocks
-        return self._last_blocks[1]
+        for partition in sorted(self.order[window.start : window.stop]):
+            for index, block in enumerate(self._blocks_of(partition) or ()):
+                if block.rows:
+                    yield partition, index, block
 
 
 def _in_groups(rules: Rules, epoch: int, partitions: int) -> tuple[Sequence[int], Sequence[int]]:

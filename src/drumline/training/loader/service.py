@@ -1,14 +1,16 @@
 """The driver's side of a gang's input: it has rows made in time, and tells each rank where its own are."""
 
 import asyncio
+import gc
 import secrets
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from drumline.data.block_stream import Block, BlockStream, Plan, open_block_stream
+from drumline.data.block_stream import BlockStream, Plan, open_block_stream
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection
@@ -33,6 +35,9 @@ from drumline.training.loader.waiting import WaitingRoom
 # Of all stores, for rows that are read once. Members read ahead into the stores too, and rows lie unevenly.
 BUDGET_SHARE = 1 / 2
 NODE_SHARE = 2 / 3  # Of one store. The free slots may all be on a few nodes.
+# From this many on, the garbage collector passes over what exists when the plan is made, until the call ends.
+# Searching the plan and the libraries would stop the loop for 0.1 s and more.
+MANY_PARTITIONS = 1000
 
 _ENDED = "the training call has ended"
 _COUNTING = -1  # Stands for a rank, when the gang waits to know how many rows there are.
@@ -77,7 +82,9 @@ class RowService:
         self.has_replicas = False  # The gang outlives a machine, so even rows that are read once must.
 
         self._starting: asyncio.Task[None] | None = None
-        self._located: dict[int, list[Block]] = {}  # The partitions that ranks are being told of.
+        # Assigning a large window would hold up the loop, which serves checkpoints and tasks too.
+        self._locating = ThreadPoolExecutor(1, "rows")
+        self._has_frozen = False
         self._readers: dict[int, Connection] = {}  # By rank.
         self._starved = False
         self._stopped_by: BaseException | None = None
@@ -146,7 +153,10 @@ class RowService:
         if self._starting is not None:
             self._starting.cancel()
         self._stop(Error(_ENDED))
+        self._locating.shutdown(wait=False, cancel_futures=True)
         self._stream.close()
+        if self._has_frozen:
+            gc.unfreeze()
 
     def handle(self, connection: Connection, request: Any) -> asyncio.Future[Any] | int | None:
         self._update_soon()
@@ -189,10 +199,10 @@ class RowService:
         question.answer.cancel()
 
     def _on_change(self, partitions: list[int]) -> None:
-        for partition in partitions:
-            self._located.pop(partition, None)
-            if not self._stream.ready(partition):
-                self._waiting.look_again()
+        for locator in self._locators.values():
+            locator.forget(partitions)
+        if not all(map(self._stream.ready, partitions)):
+            self._waiting.look_again()
         self._update_soon()
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
@@ -217,7 +227,10 @@ class RowService:
 
     async def _start(self) -> None:
         try:
-            self._prefetch.partitions = await self._stream.start()
+            self._prefetch.partitions = partitions = await self._stream.start()
+            if partitions >= MANY_PARTITIONS:
+                gc.freeze()
+                self._has_frozen = True
         except Exception as error:
             self._fail(error)
         self._update_soon()
@@ -256,21 +269,28 @@ class RowService:
                 answer.set_result(self._prefetch.plan(epoch).forming.first_index)
                 continue
             if epoch not in self._locators:
-                self._locators[epoch] = Locator(self._prefetch.plan(epoch), self._located_blocks)
-            answer.set_result(self._locators[epoch].next_rows(rank, row, resizes, self._rules.workers))
+                self._locators[epoch] = Locator(self._prefetch.plan(epoch), self._stream.known)
+            locate = self._locators[epoch].next_rows(rank, row, resizes, self._rules.workers)
+            self._loop.run_in_executor(self._locating, locate).add_done_callback(
+                partial(self._on_located, answer)
+            )
             del self._asked[rank]
             self._prefetch.awaits(rank, None)
 
-    def _located_blocks(self, partition: int) -> list[Block]:
-        if partition not in self._located:
-            self._located[partition] = self._stream.known(partition) or []
-        return self._located[partition]
+    def _on_located(self, answer: asyncio.Future[NextRows], located: asyncio.Future[NextRows]) -> None:
+        if not located.cancelled() and (error := located.exception()):
+            self._fail(error)
+        if answer.done():
+            return
+        if self._stopped_by is None:
+            answer.set_result(located.result())
+        else:
+            answer.set_exception(self._stopped_by)
 
     def _order(self) -> None:
         demand, release = self._prefetch.orders(self._budget_bytes)
         if demand is not None or release:
             self._waiting.look_again()
-            self._located.clear()
         if demand is not None:
             self._stream.want(demand)
         if release:
