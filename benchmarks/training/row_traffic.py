@@ -15,14 +15,23 @@ import numpy as np
 
 import drumline as dl
 from benchmarks.programs.nightly_job import MIXER, SHIFT, Model, feature_rows, rows_of_copies
-from drumline.data.block_stream import open_block_stream
+from drumline.data.block_stream import BlockStream, open_block_stream
 from drumline.training.loader import service
 from drumline.training.loader.assignment import ChunkAssignment
 from drumline.training.loader.plan import MB, Rules
 
-FLOOR_STEPS = 200
+FLOOR_STEPS = 600
 RAW = mock.patch.object(service, "open_block_stream", lambda *given: open_block_stream(*given[:-1]))
 UNKEPT = mock.patch.object(ChunkAssignment, "is_at_home", lambda *_: False)
+ONE_COPY = mock.patch.object(BlockStream, "keep_second_copies")
+
+
+def is_in_a_fifth(self, rank, rows, block, is_at_home=ChunkAssignment.is_at_home) -> bool:
+    """As at 40 TB, where all rows fit in the cluster's stores, but few on the members' own machines."""
+    return rows.partition % 5 == 0 and is_at_home(self, rank, rows, block)
+
+
+A_FIFTH = mock.patch.object(ChunkAssignment, "is_at_home", is_in_a_fifth)
 
 
 def chunks_of(size: int) -> contextlib.AbstractContextManager:
@@ -36,6 +45,8 @@ DESIGNS = {
     "compressed": [UNKEPT],
     "kept": [RAW],
     "default": [],
+    "fifth": [A_FIFTH],
+    "one copy": [ONE_COPY],
     "larger": [chunks_of(MB // 4)],
     "smaller": [chunks_of(MB // 16)],
 }
@@ -74,6 +85,7 @@ def main() -> None:
     parser.add_argument("data", help="as for nightly_job.py")
     parser.add_argument("--copies", type=int, help="likewise")
     parser.add_argument("--workers", type=int, default=64)
+    parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--batch", type=int, default=8192)
     parser.add_argument("--epochs", type=int, default=4)
     parser.add_argument("--turns", type=int, default=3)
@@ -82,19 +94,21 @@ def main() -> None:
     answer = Path(args.data, f"reference-{args.copies}.json" if args.copies else "reference.json")
     expected = json.loads(answer.read_text())["fingerprint"]
 
+    options = {"workers": args.workers} | ({"replicas": args.replicas} if args.replicas > 1 else {})
+
     dl.connect()
     rows = (rows_of_copies(args.data, args.copies) if args.copies else feature_rows(args.data)).materialize()
     print("Mean, median and p99 step in ms: of the first epoch, and of the others.")
     for design in args.designs * args.turns:
         if design == "no rows":
-            ranks = dl.train(partial(fit_one_batch, batch_size=args.batch), workers=args.workers).values
+            ranks = dl.train(partial(fit_one_batch, batch_size=args.batch), **options).values
             print(f"{design:12}", summary(ranks[0]), flush=True)
             continue
         with contextlib.ExitStack() as patches:
             for patch in DESIGNS[design]:
                 patches.enter_context(patch)
             function = partial(fit, epochs=args.epochs, batch_size=args.batch)
-            ranks = dl.train(function, rows, workers=args.workers).values
+            ranks = dl.train(function, rows, **options).values
         assert all(sum(each for each, _ in epoch) % 2**64 == expected for epoch in zip(*ranks, strict=True))
         first, *later = (steps_s for _, steps_s in ranks[0])
         print(f"{design:12}", summary(first), "|", summary(np.concatenate(later)), flush=True)

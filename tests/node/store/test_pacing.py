@@ -5,7 +5,10 @@ import selectors
 
 import pytest
 
-from drumline.node.store.pacing import LONGEST_SPREAD_S, Pace
+from drumline.node.store.pacing import LONGEST_SPREAD_S, REQUEST_BYTES, Pace, Pacer, Spread
+from drumline.protocol.store_messages import Range, UnreadableError, by_source
+
+RANGE_BYTES = REQUEST_BYTES // 8
 
 
 class JumpingSelector(selectors.DefaultSelector):
@@ -16,20 +19,7 @@ class JumpingSelector(selectors.DefaultSelector):
         return super().select(0)
 
 
-def last_turns(gaps_s, is_ahead=True):
-    """Begin a read after each gap. Returns how long each one's last part was held."""
-
-    async def last_turn(spread, began):
-        await spread.turn(1)
-        return loop.time() - began
-
-    async def main():
-        pace, reads = Pace(), []
-        for gap_s in gaps_s:
-            await asyncio.sleep(gap_s)
-            reads.append(loop.create_task(last_turn(pace.begin(is_ahead), loop.time())))
-        return await asyncio.gather(*reads)
-
+def run(main):
     loop = asyncio.SelectorEventLoop(clock := JumpingSelector())
     loop.time = lambda: clock.now
     try:
@@ -38,19 +28,78 @@ def last_turns(gaps_s, is_ahead=True):
         loop.close()
 
 
+def spreads_s(gaps_s, is_ahead=True):
+    """Begin a read after each gap. Returns how long each one is spread."""
+
+    async def main():
+        pace, spreads = Pace(), []
+        for gap_s in gaps_s:
+            await asyncio.sleep(gap_s)
+            spreads.append(pace.begin(is_ahead))
+        assert all(spread.is_over.is_set() for spread in spreads[:-1] if spread), "the next read hurries it"
+        return [spread.seconds if spread else 0 for spread in spreads]
+
+    return run(main)
+
+
+def gathers(members, sources, hurry_after_s=None, broken=None):
+    """Each member wants 64 ranges within 0.4 s. Returns the requests' times and ranges, and what is left."""
+    requests = []
+
+    async def main():
+        loop = asyncio.get_running_loop()
+        began = loop.time()
+
+        async def fill(source, wants):
+            assert {wanted.source for wanted, _ in wants} == {source}
+            asked_at = loop.time() - began
+            await asyncio.sleep(0.03)
+            if source == broken:
+                raise UnreadableError(source)
+            requests.append((asked_at, [wanted for wanted, _ in wants]))
+
+        async def gather(member):
+            ranges = [Range(str((member + at) % sources), str(member), at, RANGE_BYTES) for at in range(64)]
+            spread, target = Spread(0.4), memoryview(bytes(RANGE_BYTES))
+            if hurry_after_s:
+                loop.call_later(hurry_after_s, spread.hurry)
+            left = await pacer.fetch(spread, by_source((each.source, (each, target)) for each in ranges))
+            left = [wanted for wants in left.values() for wanted, _ in wants]
+            done = [wanted for _, asked in requests for wanted in asked if wanted.name == str(member)]
+            assert sorted(left + done, key=lambda wanted: wanted.offset) == ranges
+            return left
+
+        pacer = Pacer(fill)
+        left = await asyncio.gather(*map(gather, range(members)))
+        await asyncio.sleep(1)
+        return [wanted for each in left for wanted in each]
+
+    return requests, run(main)
+
+
 def test_a_read_ahead_takes_most_of_the_gap_between_reads():
-    assert last_turns([0.1] * 5)[2:] == pytest.approx([0.09] * 3)
-
-
-def test_the_first_reads_and_needed_ones_are_not_held():
-    assert last_turns([0.1] * 2) == [0, 0]
-    assert last_turns([0.1] * 5, is_ahead=False) == [0] * 5
-
-
-def test_a_read_is_hurried_by_the_next():
-    assert last_turns([0.3, 0.3, 0.3, 0.01])[2] == pytest.approx(0.01)
+    assert spreads_s([0.1] * 5) == pytest.approx([0, 0, 0.09, 0.09, 0.09])
+    assert spreads_s([0.1] * 5, is_ahead=False) == [0] * 5
 
 
 def test_one_pause_slows_no_read_and_slow_steps_have_a_limit():
-    assert last_turns([0.1, 0.1, 0.1, 60])[-1] == pytest.approx(0.09)
-    assert last_turns([60] * 4)[-1] == pytest.approx(LONGEST_SPREAD_S)
+    assert spreads_s([0.1, 0.1, 0.1, 60])[-1] == pytest.approx(0.09)
+    assert spreads_s([60] * 4)[-1] == pytest.approx(LONGEST_SPREAD_S)
+
+
+@pytest.mark.parametrize("sources", [1, 8, 64])
+def test_members_that_begin_together_share_full_requests_at_an_even_rate(sources):
+    requests, left = gathers(8, sources)
+    assert not left
+    assert [len(ranges) for _, ranges in requests] == [8] * 64
+    assert [at for at, _ in requests] == pytest.approx([0.4 * n / 64 for n in range(64)], abs=0.015)
+
+
+def test_a_hurried_gather_gets_back_what_was_not_asked_for():
+    _, left = gathers(1, 8, hurry_after_s=0.19)
+    assert len(left) == 32
+
+
+def test_what_failed_goes_back_to_each_gather():
+    _, left = gathers(4, 16, broken="3")
+    assert [wanted.source for wanted in left] == ["3"] * 16

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from drumline.errors import Error
 from drumline.node.store.catalog import Catalog
-from drumline.node.store.pacing import Spread
+from drumline.node.store.pacing import Pacer, Spread, Want
 from drumline.node.store.sender import copy_pieces, pieces_of
 from drumline.protocol.store_messages import SILENT_SOURCE_S, Range, ReadRanges, UnreadableError, by_source
 from drumline.rpc import frames
@@ -26,10 +26,8 @@ SOURCES_AT_ONCE = 16
 # A handshake takes each node's loop milliseconds, which is longer than waiting for a connection that exists.
 GATHERS_PER_SOURCE = 2
 IDLE_SOCKETS = 1024  # Members read from every store in turn, so a smaller cache would miss every time.
-# Ranges that have a second copy wait this long for their holder, which is then passed over for a while.
+# Ranges that have a second copy bear this much silence. Their holder is then passed over for a while.
 PATIENCE_S, PASSED_OVER_S = 0.4, 10.0
-
-Want = tuple[Range, memoryview]
 
 
 def part_of(ranges: Sequence[Range], offset: int, length: int) -> list[Range]:
@@ -59,8 +57,10 @@ class Fetcher:
         self._turns: WeakValueDictionary[str, _Turns] = WeakValueDictionary()
         self._dials = asyncio.Semaphore(HANDSHAKES_AT_ONCE)
         self._slow_until: dict[str, float] = {}
+        self._pacer = Pacer(self._fill_from_either)
 
     def close(self) -> None:
+        self._pacer.close()
         self._idle.close()
 
     async def gather(self, ranges: Sequence[Range], target: memoryview, spread: Spread | None = None) -> None:
@@ -71,13 +71,14 @@ class Fetcher:
             for each, end in zip(ranges, ends, strict=True)
         )
         # In a random order, or a gang's readers would all begin with the same stores.
-        queue = enumerate(random.sample(list(sources.items()), len(sources)))
+        sources = dict(random.sample(list(sources.items()), len(sources)))
+        if spread:
+            sources = await self._pacer.fetch(spread, sources)
+        queue = iter(sources.items())
         failures: list[UnreadableError] = []
 
         async def work_through_sources() -> None:
-            for turn, (source, wants) in queue:
-                if spread:
-                    await spread.turn(turn / len(sources))
+            for source, wants in queue:
                 if failures:
                     return
                 try:
@@ -91,14 +92,14 @@ class Fetcher:
 
     @contextlib.asynccontextmanager
     async def stream(
-        self, source: str, ranges: list[Range], may_wait: bool = False
+        self, source: str, ranges: list[Range], may_wait: bool = False, is_patient: bool = True
     ) -> AsyncIterator[tuple[socket.socket, list[int]]]:
         """Yield a socket that is about to deliver the ranges, and their lengths."""
-        sock = None
+        sock, silence_s = None, SILENT_SOURCE_S if is_patient else PATIENCE_S
         try:
-            sock = self._idle.take(source) or await self._dial(source)
-            await send_async(sock, [frames.request_frame(ReadRanges(ranges, may_wait), 1)], SILENT_SOURCE_S)
-            lengths = frames.decode_reply(*await receive_frame_async(sock, SILENT_SOURCE_S), ReadRanges)
+            sock = self._idle.take(source) or await self._dial(source, silence_s)
+            await send_async(sock, [frames.request_frame(ReadRanges(ranges, may_wait), 1)], silence_s)
+            lengths = frames.decode_reply(*await receive_frame_async(sock, silence_s), ReadRanges)
             if isinstance(lengths, Error):
                 raise lengths
             yield sock, lengths
@@ -106,28 +107,25 @@ class Fetcher:
             sock = None
         except OSError as error:
             outage = f"{source} cannot be read: {str(error) or 'it is silent'}"
-            if turns := self._turns.pop(source, None):
+            if is_patient and (turns := self._turns.pop(source, None)):
                 turns.outage = outage
             raise UnreadableError(outage) from None
         finally:
             if sock:
                 sock.close()
 
-    async def _dial(self, source: str) -> socket.socket:
+    async def _dial(self, source: str, timeout_s: float) -> socket.socket:
         async with self._dials:
-            return await dial_async(source, self._key, SILENT_SOURCE_S)
+            return await dial_async(source, self._key, timeout_s)
 
     async def _fill_from_either(self, source: str, wants: list[Want]) -> None:
         """Long before the controller would call a silent source dead, so that a gang need not stop."""
         if not any(wanted.second for wanted, _ in wants):
             return await self._fill(source, wants)
-        is_own = source == self._catalog.address
-        if time.monotonic() > self._slow_until.get(source, 0):
+        if not self._is_passed_over(source):
             try:
-                # A read of the own disk cannot be cancelled.
-                async with asyncio.timeout(None if is_own else PATIENCE_S):
-                    return await self._fill(source, wants)
-            except (TimeoutError, UnreadableError):
+                return await self._fill(source, wants, is_patient=False)
+            except UnreadableError:
                 self._slow_until[source] = time.monotonic() + PASSED_OVER_S
         others = by_source((_other_than(source, want[0]), want) for want in wants)
         for other, some in others.items():
@@ -139,7 +137,10 @@ class Fetcher:
                 self._slow_until.pop(source, None)
                 await self._fill(source, some)
 
-    async def _fill(self, source: str, wants: list[Want]) -> None:
+    def _is_passed_over(self, source: str) -> bool:
+        return time.monotonic() < self._slow_until.get(source, 0)
+
+    async def _fill(self, source: str, wants: list[Want], is_patient: bool = True) -> None:
         ranges, targets = [wanted for wanted, _ in wants], [view for _, view in wants]
         if source == self._catalog.address:
             with self._catalog.reading(wanted.name for wanted in ranges) as extents:
@@ -149,7 +150,7 @@ class Fetcher:
                 )
             return
         async with (turns := self._turns.setdefault(source, _Turns(GATHERS_PER_SOURCE))):
-            if turns.outage:
-                raise UnreadableError(turns.outage)
-            async with self.stream(source, ranges) as (sock, _):
-                await scatter_async(sock, targets, SILENT_SOURCE_S)
+            if turns.outage or (not is_patient and self._is_passed_over(source)):
+                raise UnreadableError(turns.outage or f"{source} was silent a moment ago")
+            async with self.stream(source, ranges, is_patient=is_patient) as (sock, _):
+                await scatter_async(sock, targets, SILENT_SOURCE_S if is_patient else PATIENCE_S)
