@@ -95,3 +95,15 @@ the libraries on `PYTHONPATH`, and in 6 s with them installed.
 - Files in the interpreter's own folders count as installed with no look at all. System package managers leave no records there, and stored fingerprints treat them so.
 - An editable install records only its `.pth` file. The `.egg-info` that a build leaves in a source tree has no version in its name, and is passed over.
 - Stored fingerprints describe a library's module that has no file, such as `torch._C._nn`, as if it were the user's. They still do.
+
+## What the independent check added
+
+[That check](independent-check.md#the-check-of-restarts-by-rule) found one more kind: an object is saved by value, while something that
+is not restored still holds the first one.
+
+| Holder | Now |
+|---|---|
+| A CSV writer or log handler on a `StringIO`; an array on a `bytearray` | Set-up's buffers are restored in place. A writer or array on one that the loop made is an obstacle |
+| A weak reference or proxy; a record of a structured array | Saved with their targets |
+| The manager of a `with` block around the batch loop, which lies on the value stack | An obstacle if it holds anything that the loop made and the checkpoint saves. Restoring in place would need a second baseline in every epoch |
+| `id(p)` as a key | An obstacle. Only the first key of a dict is looked at |

@@ -243,3 +243,15 @@ have the same fingerprints on Python 3.11 and 3.15.
 Runs were stopped at step 13 by the real 0.1.0 and 0.2.0, on five files each. Clean CSV, NDJSON and Parquet resumed from
 step 12 with the result of a straight run on the old release. Ids with leading zeros were refused by their type, and
 empty spreadsheet rows by their count: 300 rows instead of 302.
+
+## Two rules from the independent check
+
+Both programs skip finished days by marks of their own, and both ended with a wrong result and exit code 0.
+
+- **A number that matters late.** Day 2 differed from day 1 only in a decay that begins in the second epoch. Its first steps and the code
+  below its loop were the same, so it got day 1's result. A finished run has no checkpoint from which to repeat its later steps. Never
+  answering would train a whole night again for a tracker's id. So it answers only if texts, paths or times differ. A process id now costs
+  a new run, and a schedule's name that matters late is still missed.
+- **A round on top of itself.** A day had ended, but was not yet marked. The next attempt skipped the earlier days, asked for the name, got that
+  day's result, and trained the day again on it. With equal code and data this cannot be told from the next day, so it is refused. Rounds on the
+  same rows are then refused after the mark too, where they used to be right.

@@ -71,13 +71,15 @@ def test_an_unnamed_run_goes_on_if_its_function_only_holds_the_time(cluster):
     ("use", "expected", "is_trained_again"),
     [
         ({"result": "total.item()"}, TOTAL, False),
-        ({"result": "total.item()", "factor": "value"}, 2 * TOTAL, True),
-        ({"result": "total.item() * value"}, 2 * TOTAL, True),
+        ({"result": "total.item()", "factor": "int(value)"}, 2 * TOTAL, True),
+        ({"result": "total.item() * int(value)"}, 2 * TOTAL, True),
+        ({"result": "total.item()", "epochs": "2", "factor": "value**epoch.index"}, 3 * TOTAL, True),
     ],
-    ids=["only logged", "in the steps", "below the loop"],
+    ids=["only logged", "in the steps", "below the loop", "a number in later steps"],
 )
 def test_a_finished_named_run_answers_unless_a_value_changes_it(cluster, use, expected, is_trained_again):
     program = f"""{using(**use)}
+value = {"value" if "epochs" in use else "str(value)"}
 result = dl.train(fit, dl.range(100), workers=1, name="night").values[0]
 lose_machine(), answer(result, dl.load_checkpoint("night").run != "r1")
 """

@@ -409,8 +409,22 @@ def test_a_round_loads_the_checkpoint_of_the_rounds_that_were_skipped(cluster):
     program = """
 for day in pending():
     start = dl.load_checkpoint("daily").state["total"].item() if day > 1 else 1
-    dl.train(summing(start), dl.range(3), workers=1, name="daily")
+    dl.train(summing(start), dl.range(3).with_columns(day=day), workers=1, name="daily")
     finish(day)
 answer(dl.load_checkpoint("daily").state["total"].item())
 """
     assert answer_of(cluster, SETTINGS + program) == [27]
+
+
+@pytest.mark.parametrize(
+    "call", ["summing(), init_from='daily'", "summing(dl.load_checkpoint('daily').state['total'].item())"]
+)
+def test_a_round_is_not_started_from_its_own_result(cluster, call):
+    program = f"""
+answer_refusals()
+if not again:
+    dl.train(summing(), dl.range(10), workers=1, name="daily")
+dl.train({call}, data=dl.range(20), workers=1, name="daily")
+lose_machine(), answer("trained twice")
+"""
+    assert "It may be this call's own result" in answer_of(cluster, program)[0]

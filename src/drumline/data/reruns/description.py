@@ -2,7 +2,9 @@
 
 import functools
 import types
+import uuid
 from collections.abc import Iterable, Iterator, Mapping
+from pathlib import PurePath
 from typing import Any, NamedTuple, Protocol
 
 from drumline.data.io.files import FileSource
@@ -77,6 +79,11 @@ class _PartsDigester(Digester):
                 self.values[name] = self.combine("value", [value])[:12]
 
 
+class _TextlessDigester(ClockDigester):
+    def form(self, value: Any) -> str:
+        return "text" if isinstance(value, str | PurePath | uuid.UUID) else super().form(value)
+
+
 def describe(request: object) -> Description:
     """`request` holds each of its plans as a `request_form`."""
     digester = ClockDigester()
@@ -86,6 +93,11 @@ def describe(request: object) -> Description:
 
 def digest_of(value: object) -> str:
     return Digester().digest(value)
+
+
+def digest_without_texts(value: object) -> str:
+    """It also leaves out times, which with ids and paths are what usually differs between attempts."""
+    return (digester := _TextlessDigester()).digest(value) + digest_of(digester.unstable)
 
 
 def parts_of(value: object) -> Parts:

@@ -10,6 +10,7 @@ from drumline.errors import ResumeError
 from drumline.protocol.control_messages import FindCheckpoint
 from drumline.runtime.reruns.call_log import CallLog, call_log_of, current_keys
 from drumline.runtime.session import Session
+from drumline.training.reruns.notes import TrainNote
 
 MOST_ANSWERS = 1000  # To one question. A program that gets more is following a run of another job.
 
@@ -38,6 +39,7 @@ class Loads:
         }
         self._asked: Counter[_Question] = Counter()
         self._answered_again: dict[str, int] = {}  # By name, the index of an earlier attempt's note.
+        self._given_anew: set[str] = set()  # Runs that no earlier attempt got for the same question.
 
     def run_of(self, name: str, is_warm_start: bool) -> str:
         """The id of a run, or an empty string."""
@@ -54,6 +56,7 @@ class Loads:
             ahead = self._runs_ahead(name, index)
             saved = log.session.run(log.session.leader.call(FindCheckpoint(name, ahead, is_warm_start)))
             run = saved.artifact.owner if saved else ""
+            self._given_anew.add(run)
             if note.answers and note.answers[-1][0] == run:
                 note.answers[-1] = run, note.answers[-1][1] + 1
             elif len(note.answers) < MOST_ANSWERS:
@@ -76,8 +79,9 @@ class Loads:
             and (not call.note or call.index > since or (call.index > index and call.state == "open"))
         ]
 
-    def check_new_run(self, name: str | None) -> None:
+    def check_new_run(self, name: str | None, now: TrainNote) -> None:
         """Refuse a run that may have been meant to start from one that the name has just passed over."""
+        self._check_own_result(now)
         since = self._answered_again.get(name or "")
         passed = (call for call in self._log.unclaimed if (call.name, call.state) == (name, "finished"))
         if since is not None and any(call.index > since for call in passed):
@@ -86,6 +90,19 @@ class Loads:
                 "first. A run of that name has finished since, and this call to train is another, so it may "
                 "be that run's next round or its replacement. Put each round in a call of dl.once"
             )
+
+    def _check_own_result(self, now: TrainNote) -> None:
+        """A round that had ended, but was not yet marked as done, would be trained on top of itself."""
+        log = self._log
+        for call, old in log.notes(TrainNote):
+            is_alike = (old.code, old.data, old.keys) == (now.code, now.data, now.keys)
+            had_loaded = any(at < call.index and each.name == call.name for at, each in self._noted.values())
+            if is_alike and had_loaded and call.run in self._given_anew and log.is_unclaimed(call.index):
+                raise ResumeError(
+                    f"the program was started again, and {call.name!r} gave it a run that had this call's "
+                    "code and data. It may be this call's own result, or the last round's. Put each round in "
+                    "a call of dl.once"
+                )
 
 
 @functools.cache

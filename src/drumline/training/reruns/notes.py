@@ -4,7 +4,14 @@ from msgspec import Struct
 
 from drumline.data.block_stream import Plan
 from drumline.data.reruns.clock_readings import Interval, Reading
-from drumline.data.reruns.description import describe, digest_of, input_digests, parts_of, request_form
+from drumline.data.reruns.description import (
+    describe,
+    digest_of,
+    digest_without_texts,
+    input_digests,
+    parts_of,
+    request_form,
+)
 from drumline.runtime.reruns.call_log import CallLog, current_keys, is_main_thread
 from drumline.training.driver.run_state import TrainSpec
 
@@ -35,6 +42,7 @@ class TrainNote(Struct, frozen=True, tag="train 1"):
     versions: str = ""  # Of those files.
     start: str = ""  # The run that `init_from` gave it.
     replaces: int | None = None  # The run that had its name, until a value was shown to matter.
+    numbers: str = ""  # A digest of its function, apart from texts, paths and times.
 
     def has_values_of(self, other: "TrainNote") -> bool:
         return (self.digest, self.readings, self.unstable) == (other.digest, other.readings, other.unstable)
@@ -67,5 +75,6 @@ def note_of(log: CallLog, fn: object, spec: TrainSpec, plans: dict[str, Plan]) -
         data=digest_of([forms, options, listed]),
         start=getattr(spec.initial, "run", ""),
         versions=versions,
+        numbers=digest_without_texts(fn),
     )
     return note, parts.texts
