@@ -105,3 +105,38 @@ class Engine:
     def revoke(self):
         if self.node_of:
             self.scheduler.executor_revoked(self.random.choice(list(self.node_of)))
+
+
+class EngineWithCopies(Engine):
+    """Nodes also fetch second copies of the last stage, which may end after anything has happened."""
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self.losses = dict.fromkeys(self.held, 0)
+
+    def tick(self):
+        for task, holder in enumerate(self.last.holders):
+            if holder and task not in self.last.seconds and self.world.now < FAULTS_UNTIL_S:
+                node = self.random.choice([node for node in self.held if node != holder])
+                copy = self.end_copy, node, task, self.losses[node]
+                self.world.after(self.random.choice([0.02, 0.2, 1]), self.then_decide, *copy)
+        super().tick()
+
+    def end_copy(self, node, task, losses):
+        if self.losses[node] == losses:
+            self.held[node].add((self.last, task))
+            self.scheduler.copied(node, self.last, task, OUTPUT)
+
+    def lose_node(self):
+        self.losses[node := self.random.choice(list(self.held))] += 1
+        self.held[node].clear()
+        self.scheduler.node_lost(node)
+
+    def decide(self):
+        super().decide()
+        for task, holder in enumerate(self.last.holders):
+            second = self.last.seconds.get(task)
+            is_there = all((self.last, task) in self.held[node] for node in (holder, second) if node)
+            require(
+                is_there and (not second or holder not in (None, second)), "copies", f"of {task} are amiss"
+            )

@@ -94,6 +94,16 @@ def test_a_lost_node_costs_its_own_share_once():
     assert not any(name in ("side", "partial") for name, _ in world.runs), "copies of the side survive"
 
 
+def test_idle_executors_stay_for_tasks_that_wait_for_a_shuffle():
+    world = World(width=3)
+    world.scheduler.demand("query", world.pairs, range(3))
+    world.decide()
+    world.now += 2 * s.IDLE_S
+    world.scheduler.tick(world.now)
+    world.decide()
+    assert len(world.node_of) == world.scheduler.executors_wanted == 3 + 3
+
+
 def world_with_second_copies():
     world = World()
     world.scheduler.demand("feed", world.last, range(16))

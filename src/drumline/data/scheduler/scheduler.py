@@ -268,9 +268,11 @@ class Scheduler:
 
     def tick(self, now: float) -> None:
         """Call several times a second while there are executors."""
+        # One that waiting tasks call for would only be started again. A backup may need one on another node.
+        wanted = self._queue.waiting if self._queue and not self._overdue else 0
         for executor, state in list(self._executors.items()):
             if state.task is None:
-                if now - state.since > IDLE_S and not self._held_back:
+                if now - state.since > IDLE_S and not self._held_back and len(self._idle) > wanted:
                     self._stop(executor)
             elif state.task[0] not in self._stages or state.task[1] not in state.task[0].missing:
                 state.needless_since = state.needless_since or now
