@@ -26,6 +26,7 @@ from benchmarks.harness import print_figures
 from benchmarks.marks import Mark, marks_in
 from benchmarks.programs.nightly_job import MIXER, SHIFT, Model, feature_rows, rows_of_copies
 from drumline.data.block_stream import BlockStream
+from drumline.data.planner import sizes
 from drumline.runtime.connecting import current_session
 
 MARK_EVERY = 8
@@ -97,11 +98,13 @@ def main() -> None:
     parser.add_argument("--at", type=int, default=-1, help="the step of the fault")
     parser.add_argument("--silent", type=float, default=20, help="for how many seconds")
     parser.add_argument("--one-copy", action="store_true", help="keep no second copy of the rows")
+    parser.add_argument("--max-tasks", type=int, help="a few for each machine stand for 10,000 on 300")
     args = parser.parse_args()
+    sizes.MAX_TASKS = args.max_tasks or sizes.MAX_TASKS
     answer = Path(args.data, f"reference-{args.copies}.json" if args.copies else "reference.json")
     options = {"replicas": args.replicas} if args.replicas > 1 else {}
     if args.one_copy:
-        mock.patch.object(BlockStream, "keep_second_copies").start()
+        mock.patch.object(BlockStream, "keep_second_copies", create=True).start()
 
     dl.connect()
     began, events, is_over = time.time(), [], threading.Event()
