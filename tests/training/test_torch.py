@@ -110,6 +110,7 @@ def test_sparse_gradients_stay_sparse_and_equal_the_dense_mean(connected):
         from drumline.torch import average_gradients
 
         def gradients(ids, sparse):
+            torch.manual_seed(0)  # Inside the loop, each rank would draw other weights.
             table, tied = (torch.nn.Embedding(9, 2, sparse=sparse) for _ in range(2))
             module = torch.nn.ParameterList([table, tied, torch.ones(9, 2)])
             if len(ids):

@@ -1,20 +1,21 @@
 """Averaging gradients over a gang, weighted by each rank's rows."""
 
 from collections.abc import Sequence
-from functools import reduce
+from functools import partial
 from typing import cast
 from weakref import WeakSet
 
-import numpy as np
 import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import GradBucket
 
+from drumline.torch.means import OVERLAP_FROM_BYTES, Term, is_wide, weighted_means
 from drumline.training.checkpoints.packing import pack
 from drumline.training.member.handle import Gang
 from drumline.training.member.torch_seeds import end_set_up
 
 _compared: WeakSet[torch.nn.Module] = WeakSet()
+_held: list[tuple[torch.Tensor, torch.futures.Future[torch.Tensor]]] = []  # Buckets of this backward pass.
 
 
 def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
@@ -37,35 +38,9 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     gang._one_model.share(module, torch.nn.Module.named_parameters)
 
     tables = _sparse_tables(module)
-    sizes = [0 if id(each) in tables else each.numel() * (1 + each.is_complex()) for each in parameters]
-    wide = any(parameter.dtype in (torch.float64, torch.complex128) for parameter in parameters)
-
-    # One exchange: the weighted dense gradients, then a count for each parameter, then the total weight.
-    # A rank counts 1 for a gradient in the exchange, and more than all ranks could for one that is not.
-    sums = np.zeros(sum(sizes) + len(parameters) + 1, np.float64 if wide else np.float32)
-    gradients = torch.from_numpy(sums[: sum(sizes)])
-    pieces, counts = torch.split(gradients, sizes), sums[sum(sizes) : -1]
-    others: dict[int, torch.Tensor] = {}
-    for index, parameter in enumerate(parameters):
-        if not weight or (gradient := parameter.grad) is None:
-            continue
-        if gradient.layout == torch.strided and id(parameter) not in tables:
-            _shaped_like(parameter, pieces[index]).copy_(gradient.detach())
-            counts[index] = 1
-        else:
-            others[index] = gradient.detach().coalesce() if gradient.is_sparse else gradient.detach()
-            counts[index] = gang.size + 1
-    gradients *= weight
-    sums[-1] = weight
-    gang.all_reduce(sums, out=sums)
-    gradients /= (total := max(float(sums[-1]), 1))
-    gathered = gang.all_gather((weight / total, others)) if (counts.astype(int) > gang.size).any() else []
-
-    for index, (parameter, count) in enumerate(zip(parameters, counts.tolist(), strict=True)):
-        terms = [theirs[index] * share for share, theirs in gathered if index in theirs]
-        if count % (gang.size + 1):
-            terms.append(torch.empty_like(parameter).copy_(_shaped_like(parameter, pieces[index])))
-        parameter.grad = _sum(terms) if terms else None
+    terms = [Term(each, each.grad if weight else None, id(each) in tables) for each in parameters]
+    for parameter, mean in zip(parameters, weighted_means(gang, terms, weight), strict=True):
+        parameter.grad = mean
 
 
 def weigh_by_rows(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.Tensor]:
@@ -73,8 +48,27 @@ def weigh_by_rows(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.
 
     Register it with `model.register_comm_hook(gang, weigh_by_rows)`.
     """
-    gradients = bucket.buffer()
-    weight, _ = gang._gradient_weight(bucket.parameters()[0])
+    return _average_bucket(gang, bucket, gang._gradient_weight(bucket.parameters()[0])[0])
+
+
+def weigh_equally(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.Tensor]:
+    """What DDP does without a hook, for a model whose sparse buckets should share one exchange."""
+    return _average_bucket(gang, bucket, 1)
+
+
+def _average_bucket(gang: Gang, bucket: GradBucket, weight: int) -> torch.futures.Future[torch.Tensor]:
+    gradients, use = bucket.buffer(), gang._table_use
+    # DDP gives each table a bucket of its own. They wait for the last, as do those too small to overlap.
+    if use and (gradients.is_sparse or (use.touched and gradients.nbytes < OVERLAP_FROM_BYTES)):
+        _held.append((gradients, future := torch.futures.Future[torch.Tensor]()))
+        if bucket.is_last():
+            _average_held(gang, weight)
+        elif len(_held) == 1 and torch._C._current_graph_task_id() != -1:
+            # With `skip_all_reduce_unused_params`, the last bucket may never come.
+            torch.autograd.Variable._execution_engine.queue_callback(partial(_average_held, gang, weight))
+        return future
+    if bucket.is_last():
+        _average_held(gang, weight)
     if gradients.is_sparse:
         total = max(sum(gang.all_gather(weight)), 1)
         gradients = gradients * (weight / total) if weight else torch.zeros_like(gradients)
@@ -95,6 +89,18 @@ def weigh_by_rows(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.
     )
 
 
+def _average_held(gang: Gang, weight: int) -> None:
+    """Each precision has a sum of its own, so that a gradient's bits do not depend on its bucket."""
+    held, _held[:] = _held[:], []
+    for wide in sorted({is_wide(gradients) for gradients, _ in held}):
+        buckets = [each for each in held if is_wide(each[0]) == wide]
+        terms = [
+            Term(each, each if weight else torch.zeros_like(each), each.is_sparse) for each, _ in buckets
+        ]
+        for (_, future), mean in zip(buckets, weighted_means(gang, terms, weight), strict=True):
+            future.set_result(cast(torch.Tensor, mean))
+
+
 def _make_equal(gang: Gang, parameters: Sequence[torch.Tensor]) -> None:
     """The shared seed misses lazy modules, weights that NumPy drew, and modules built inside the loop."""
     values = [parameter.detach() for parameter in parameters]
@@ -105,20 +111,8 @@ def _make_equal(gang: Gang, parameters: Sequence[torch.Tensor]) -> None:
 
 
 def _sparse_tables(module: torch.nn.Module) -> set[int]:
-    """The ids of the weights that need no room in the dense exchange. Every rank finds the same ones."""
+    """The ids of the weights whose gradients should be sparse. Every rank finds the same ones."""
     tables = (
         each for each in module.modules() if isinstance(each, torch.nn.Embedding | torch.nn.EmbeddingBag)
     )
     return {id(table.weight) for table in tables if table.sparse}
-
-
-def _sum(terms: list[torch.Tensor]) -> torch.Tensor:
-    """In a fixed order, so that all ranks get the same bits. Only a dense sum can take both kinds."""
-    total = reduce(torch.add, sorted(terms, key=lambda term: term.layout != torch.strided))
-    return total.coalesce() if total.is_sparse else total
-
-
-def _shaped_like(parameter: torch.Tensor, piece: torch.Tensor) -> torch.Tensor:
-    if parameter.is_complex():
-        piece = torch.from_numpy(piece.numpy().view(f"c{2 * piece.element_size()}"))
-    return piece.view(parameter.shape)

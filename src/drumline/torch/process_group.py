@@ -2,20 +2,18 @@
 
 from collections.abc import Callable
 from functools import reduce
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 
 import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from drumline.torch.means import OVERLAP_FROM_BYTES, Term, weighted_means
 from drumline.torch.reducers import watch_new_wrappers
 from drumline.training.member.handle import Gang, Op, Pending
 
 BACKEND = "drumline"
-# A smaller all-reduce blocks even if asked not to, since handing it to a thread costs more than it hides.
-# By default, only the last bucket of a backward pass is smaller, and it has nothing left to overlap with.
-OVERLAP_FROM_BYTES = 2**20
 
 _Kind = dist.ReduceOp.RedOpType
 _GANG_OPS: dict[_Kind, Op] = {_Kind.SUM: "sum", _Kind.AVG: "mean", _Kind.MIN: "min", _Kind.MAX: "max"}
@@ -90,6 +88,10 @@ class GangProcessGroup(dist.ProcessGroup):
     def allreduce(self, tensors: list[Tensor], opts: Any = None) -> _Work:
         [tensor], work = tensors, _Work(tensors)
         kind, values = opts.reduceOp.op if opts else _Kind.SUM, tensor.detach()
+        if tensor.is_sparse and kind == _Kind.SUM and tensor.is_floating_point() and self._gang._table_use:
+            [total] = weighted_means(self._gang, [Term(values, values, is_table=True)], None)
+            values.copy_(cast(Tensor, total))
+            return work.complete()
         if tensor.is_sparse or kind not in _GANG_OPS:
             self._reduce_gathered(tensor, kind)
             return work.complete()

@@ -11,6 +11,7 @@ import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
+from drumline.torch.gradients import weigh_equally
 from drumline.training.member.handle import Gang
 
 _prepared: WeakSet[DistributedDataParallel] = WeakSet()
@@ -54,8 +55,13 @@ def _prepare(ddp: DistributedDataParallel) -> None:
     if ddp.find_unused_parameters and not ddp.static_graph:
         for index, parameter in enumerate(_parameters_of(ddp)):
             parameter.register_post_accumulate_grad_hook(partial(_on_gradient, ref(ddp), index))
+    if ddp._get_ddp_logging_data().get("comm_hook"):
+        return
+    gang = getattr(ddp.process_group, "_gang", None)
+    if gang and gang._table_use and any(ddp._build_params_for_reducer()[1]):
+        dist._register_comm_hook(ddp.reducer, gang, weigh_equally)
     # With no hook, a view of a bucket is divided by N, but a restored gradient is multiplied by 1/N.
-    if ddp.gradient_as_bucket_view and not ddp._get_ddp_logging_data().get("comm_hook"):
+    elif ddp.gradient_as_bucket_view:
         ddp._register_builtin_comm_hook(dist.BuiltinCommHookType.ALLREDUCE)
 
 

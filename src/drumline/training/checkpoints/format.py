@@ -95,6 +95,13 @@ class EpochStart(Struct, frozen=True):
     state: "RankState"
 
 
+class Touched(Struct, frozen=True):
+    """What the last sum of some embedding tables' gradients held."""
+
+    rows: list[int]  # Of each table, over all ranks.
+    most: int  # The most that one rank had to name.
+
+
 class RankState(Struct, frozen=True):
     tracked: dict[str, Packed]
     anchors: Packed  # Which nested objects are restored in place: see `tracking`.
@@ -111,6 +118,7 @@ class RankState(Struct, frozen=True):
     shapes: Packed | None = None  # Of the tracked arrays, as set-up made them.
     batch_count: int | None = None  # The last answer to `len(batches)`.
     is_one_model: bool = False  # Whether the ranks have always rounded alike, and been compared.
+    touched: dict[str, Touched] | None = None  # None if the run began by gathering its sparse gradients.
 
     def digests(self) -> Iterator[str]:
         carried = self.carried.packed() if self.carried else ()

@@ -32,6 +32,7 @@ class Gang:
         self._weighs_last_batch = data is not None and data.rules.version == 1  # As that run began.
         self._group, self._tracker, self._steps = group, tracker, steps
         self._one_model = steps.one_model
+        self._table_use = tracker.table_use
 
     @property
     def rank(self) -> int:
@@ -145,6 +146,10 @@ class Gang:
     def _count_batches(self, size: int) -> int:
         """Of the current epoch or, above the epoch loop, of the first that will run."""
         return len(Epoch(self._steps, self._group.epoch).batches(size))
+
+    def _add_words(self, words: np.ndarray) -> None:
+        """An `all_reduce` in place, which the check of repeated steps does not take for the gradient."""
+        self._steps.collective(self._group.all_reduce, words, "sum", words)
 
     def _expect_buckets(self) -> None:
         """Gradients are laid out anew after a restart, so an all-reduce cannot stand for a repeated step."""

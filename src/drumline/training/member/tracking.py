@@ -18,6 +18,7 @@ from drumline.training.member.carried.marks import Leaf, leaves_of, marks_of
 from drumline.training.member.generators import generator_states, restore_generators
 from drumline.training.member.gradient_weights import GradientWeights
 from drumline.training.member.rebinding import Holders
+from drumline.training.member.table_use import TableUse
 from drumline.training.messages import InitialState
 
 Point = Literal["track", "epochs", "batches"]  # The places in the user's function where state returns.
@@ -43,6 +44,7 @@ class Tracker:
     ) -> None:
         self.objects: dict[str, Any] = {}
         self.gradient_weights = GradientWeights()
+        self.table_use = None if saved and saved.touched is None else TableUse()
         self.carrier = Carrier()
         self.unsaved: list[str] = []  # As of the last capture.
         # Set if several ranks' states must be compared where the checkpoint was saved.
@@ -165,6 +167,8 @@ class Tracker:
         if with_generators:
             restore_generators(states := unpack(saved.generators, self._pieces))
             self.gradient_weights.restore(states.get("gradient weights"))
+            if self.table_use:
+                self.table_use.restore(saved.touched or {})
 
     def _restore_carried(self, saved: RankState, point: Point) -> None:
         if saved.carried:
@@ -237,6 +241,7 @@ class Tracker:
             carried,
             fills_at_track=self._fills_at_track or not self._has_looped,
             shapes=pack(self._shapes, "the shapes", pieces),
+            touched=dict(self.table_use.touched) if self.table_use else None,
         )
         if (initial := self.initial) and self._has_looped:
             state = replace(state, origin=Origin(initial.run, initial.tracked, initial.anchors))

@@ -1,0 +1,155 @@
+"""The gang's weighted means of dense and sparse gradients, in one sum."""
+
+from collections.abc import Sequence
+from functools import reduce
+from itertools import accumulate, pairwise
+from math import prod
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from drumline.torch.rows import unite, worth_narrowing
+from drumline.training.checkpoints.format import Touched
+from drumline.training.member.handle import Gang
+
+# A smaller all-reduce blocks even if asked not to, since handing it to a thread costs more than it hides.
+# By default, only the last bucket of a backward pass is smaller, and it has nothing left to overlap with.
+OVERLAP_FROM_BYTES = 2**20
+
+
+class Term(NamedTuple):
+    """One rank's gradient. `like` has its shape and type, and all ranks agree on whether it is a table's."""
+
+    like: Tensor
+    gradient: Tensor | None
+    is_table: bool
+
+
+def weighted_means(gang: Gang, terms: Sequence[Term], weight: int | None) -> list[Tensor | None]:
+    """A mean is sparse if no rank's gradient is dense, and None if no rank has one. No weight gives sums.
+
+    Sparse rows are added in the dense gradients' exchange, and get the bits that dense ones would. A row that
+    a rank lacks is sent as -0.0, which changes no sum. Only a row that all ranks lack adds up to that.
+    """
+    use, is_sum, weight = gang._table_use, weight is None, 1 if weight is None else weight
+    dtype = np.dtype(np.float64 if any(is_wide(each.like) for each in terms) else np.float32)
+    terms = [
+        each._replace(gradient=gradient.detach().coalesce() if gradient.is_sparse else gradient.detach())
+        if (gradient := each.gradient) is not None
+        else each
+        for each in terms
+    ]
+    has_rows = [use is not None and _has_rows(each.like) for each in terms]
+    tables = [index for index, each in enumerate(terms) if each.is_table and has_rows[index]]
+    sizes = [0 if each.is_table else each.like.numel() * (1 + each.like.is_complex()) for each in terms]
+    sent: dict[int, np.ndarray] = {}  # The rows of the tables that are not sent whole.
+    if use is not None and tables:
+        key = use.key(str([list(terms[index].like.shape) for index in tables]), gang._steps.place)
+        chosen, most = _choose_rows(gang, [terms[index] for index in tables], dtype, use.touched.get(key))
+        for index, ids in zip(tables, chosen, strict=True):
+            shape = terms[index].like.shape
+            sizes[index] = prod(shape if ids is None else (len(ids), *shape[1:]))
+            if ids is not None:
+                sent[index] = ids
+
+    # The weighted gradients, counts for each term, and the total weight. A rank counts 1 for a dense one,
+    # and more than all ranks could for one that has to be gathered. Sparse rows have a count of their own.
+    ends = list(accumulate([*sizes, len(terms), len(terms) * (use is not None)], initial=0))
+    sums = np.empty(ends[-1] + 1, dtype)
+    *pieces, counts, row_counts = (sums[start:end] for start, end in pairwise(ends))
+    sums[ends[-3] :] = 0
+    others: dict[int, Tensor] = {}
+    for index, ((like, gradient, is_table), piece) in enumerate(zip(terms, pieces, strict=True)):
+        if gradient is not None and gradient.layout == torch.strided and (has_rows[index] or not is_table):
+            _shaped_like(like, piece).copy_(gradient)
+            torch.from_numpy(piece).mul_(weight)
+            counts[index] = 1
+            continue
+        piece.fill(-0.0 if has_rows[index] else 0.0)
+        if gradient is not None and has_rows[index] and _is_by_rows(gradient):
+            at = gradient.indices()[0].numpy()
+            values = gradient.values().to(torch.from_numpy(piece).dtype).mul(weight).add_(0.0).numpy()
+            piece.reshape(-1, *like.shape[1:])[sent[index].searchsorted(at) if index in sent else at] = values
+            row_counts[index] = 1
+        elif gradient is not None:
+            others[index], counts[index] = gradient, gang.size + 1
+    sums[-1] = weight
+    gang.all_reduce(sums, out=sums)
+    total = 1 if is_sum else max(float(sums[-1]), 1)
+    gathered = gang.all_gather((weight / total, others)) if (counts.astype(int) > gang.size).any() else []
+
+    means: list[Tensor | None] = []
+    touched = dict.fromkeys(tables, 0)
+    for index, ((like, _, is_table), piece) in enumerate(zip(terms, pieces, strict=True)):
+        parts = [theirs[index] * share for share, theirs in gathered if index in theirs]
+        if counts[index] % (gang.size + 1):
+            torch.from_numpy(piece).div_(total)
+            touched[index] = len(like) if is_table else 0
+            parts.append(torch.empty_like(like).copy_(_shaped_like(like, piece)))
+        elif has_rows[index] and row_counts[index]:
+            parts.append(mean := _sparse_mean(like, piece, sent.get(index), total))
+            touched[index] = mean._nnz()
+        means.append(_sum(parts) if parts else None)
+    if use is not None and tables:
+        use.touched[key] = Touched([touched[index] for index in tables], most)
+    return means
+
+
+def is_wide(tensor: Tensor) -> bool:
+    return tensor.dtype in (torch.float64, torch.complex128)
+
+
+def _choose_rows(
+    gang: Gang, tables: Sequence[Term], dtype: np.dtype, last: Touched | None
+) -> tuple[list[np.ndarray | None], int]:
+    """Return the rows to send of each table, or None for all, and the most that one rank has of those."""
+    rows = [len(each.like) for each in tables]
+    narrowed = worth_narrowing(rows, [prod(each.like.shape[1:]) * dtype.itemsize for each in tables], last)
+    if not narrowed:
+        return [None] * len(tables), 0
+    own = [_own_rows(tables[index]) for index in narrowed]
+    room = last.most + last.most // 4 + 8 if last else 0
+    unions, most = unite(gang, own, [rows[index] for index in narrowed], room)
+    found = {index: ids for index, ids in zip(narrowed, unions, strict=True) if len(ids) < rows[index]}
+    return [found.get(index) for index in range(len(tables))], most
+
+
+def _own_rows(table: Term) -> np.ndarray:
+    if (gradient := table.gradient) is not None and _is_by_rows(gradient):
+        return gradient.indices()[0].numpy()
+    return np.arange(len(table.like) if gradient is not None and gradient.layout == torch.strided else 0)
+
+
+def _sparse_mean(like: Tensor, piece: np.ndarray, ids: np.ndarray | None, total: float) -> Tensor:
+    rows = piece.reshape(-1, prod(like.shape[1:]))
+    if ids is None:
+        # As a whole number, -0.0 is the least there is.
+        words = torch.from_numpy(rows.view(f"i{rows.itemsize}"))
+        ids = np.flatnonzero(words.amax(1).numpy() != torch.iinfo(words.dtype).min)
+        rows = rows.take(ids, 0)
+    values = torch.from_numpy(rows).div_(total).view(-1, *like.shape[1:]).to(like.dtype)
+    return torch.sparse_coo_tensor(
+        torch.from_numpy(ids)[None], values, like.shape, is_coalesced=True, check_invariants=False
+    )
+
+
+def _has_rows(like: Tensor) -> bool:
+    return like.is_floating_point() and like.dim() > 0 and like.numel() > 0
+
+
+def _is_by_rows(gradient: Tensor) -> bool:
+    return gradient.is_sparse and gradient.sparse_dim() == 1
+
+
+def _sum(terms: list[Tensor]) -> Tensor:
+    """In a fixed order, so that all ranks get the same bits. Only a dense sum can take both kinds."""
+    total = reduce(torch.add, sorted(terms, key=lambda term: term.layout != torch.strided))
+    return total.coalesce() if total.is_sparse else total
+
+
+def _shaped_like(like: Tensor, piece: np.ndarray) -> Tensor:
+    return torch.from_numpy(piece.view(f"c{2 * piece.itemsize}") if like.is_complex() else piece).view(
+        like.shape
+    )
