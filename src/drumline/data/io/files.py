@@ -15,6 +15,7 @@ import polars.selectors as cs
 from drumline.data.io.drift import ColumnRules, OnlyNulls, says_nothing, spelled_as
 from drumline.data.io.hive import check_dates, partition_schema, partition_values
 from drumline.data.io.listing import Listing, Piece, cut
+from drumline.data.io.ranges import WHOLE_BYTES
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
 from drumline.data.io.storage import File, Storage
@@ -260,6 +261,37 @@ class FileSource:
         if is_empty:
             yield pl.DataFrame(schema={name: self.schema[name] for name in names})
 
+    def pieces_to_fetch(
+        self, splits: Sequence[Split], predicate: pl.Expr | None, options: ScanOptions
+    ) -> list[Piece]:
+        """Those of which `read` will want every byte."""
+        pieces: list[Piece] = [piece for split in splits for piece in split.place]
+        if self.is_columnar:
+            pieces = [piece for piece in pieces if piece.file.size <= WHOLE_BYTES]
+        if tests := self._folder_tests(predicate, options):
+            folders = dict.fromkeys(_folder(piece.file) for piece in pieces)
+            wanted = {
+                each
+                for each in folders
+                if pl.DataFrame(partition_values(each, self.hive)).filter(tests).height
+            }
+            pieces = [piece for piece in pieces if _folder(piece.file) in wanted]
+        return pieces
+
+    def through(self, storage: Storage) -> Self:
+        other = copy.copy(self)
+        other.storage = storage
+        return other
+
+    def _folder_tests(self, predicate: pl.Expr | None, options: ScanOptions) -> list[pl.Expr]:
+        tests = [] if predicate is None or not self.hive else conjuncts(predicate)
+        tests = [test for test in tests if set(test.meta.root_names()) <= self.hive.keys()]
+        return tests + [
+            cs.by_name(keys.column).to_physical().is_between(keys.low, keys.high)
+            for keys in options.key_ranges
+            if keys.column in self.hive
+        ]
+
     def _read(
         self,
         pieces: list[Piece],
@@ -270,13 +302,7 @@ class FileSource:
     ) -> Iterator[pl.DataFrame]:
         used = {*columns, *(() if predicate is None else predicate.meta.root_names())}
         needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
-        tests = [] if predicate is None or not self.hive else conjuncts(predicate)
-        tests = [test for test in tests if set(test.meta.root_names()) <= self.hive.keys()]
-        tests += [
-            cs.by_name(keys.column).to_physical().is_between(keys.low, keys.high)
-            for keys in options.key_ranges
-            if keys.column in self.hive
-        ]
+        tests = self._folder_tests(predicate, options)
 
         def origin(piece: Piece) -> tuple[str, str]:
             folder = _folder(piece.file) if self.hive else ""

@@ -109,14 +109,14 @@ class LocalStorage:
             here = _file(file.path, os.fstat(raw.fileno()))
             is_copy = not _is_same(file, here)
             must_compare = is_copy and self._must_compare(file, here)
-            if is_copy and not must_compare and isinstance(file.version, Inode):
-                self._claim(_Claim(file, None, _digest_of(raw.fileno(), _sampled_ranges(file)), True))
             # Its own descriptor is not closed with it, since decompressors close what they read.
             stream = io.FileIO(raw.fileno(), closefd=False)
             watched = _WatchedReads(stream) if must_compare else None
             try:
                 yield io.BufferedReader(watched or stream, BUFFER_BYTES)
             finally:
+                if is_copy and not watched and isinstance(file.version, Inode):  # Its pages are cached now.
+                    self._claim(_Claim(file, None, _digest_of(raw.fileno(), _sampled_ranges(file)), True))
                 _check(here, _look_up(file.path))  # By its path, which a reader may have opened again.
                 if watched:
                     is_time_kept = _same_time(here.modified_ns, file.modified_ns)

@@ -10,20 +10,28 @@ from drumline.data.io.storage import BUFFER_BYTES
 
 Range = tuple[int, int]  # A start and a stop.
 
-_WHOLE_BYTES = 256 << 10  # A request takes longer than the transfer of this much.
+WHOLE_BYTES = 256 << 10  # A request takes longer than the transfer of this much.
 _MOST_AHEAD_BYTES = 8 << 20
 _GAP_BYTES = 1 << 20  # Reading this much takes about as long as another request.
 _SPAN_BYTES = 8 << 20
+_LOOK_BYTES = 4 * BUFFER_BYTES
 
 
 class RangeReader(io.RawIOBase):
     """Makes one request for a read of any size, and reads ever further ahead of small reads in order.
 
-    It holds one reply at a time.
+    It holds one reply at a time. First it asks `fetched` for the bytes from a position on, and tells it
+    whether the reader has got that far, or is only looking ahead.
     """
 
-    def __init__(self, fetch: Callable[[range], bytes], size: int) -> None:
-        self._fetch, self._size, self._position = fetch, size, 0
+    def __init__(
+        self,
+        fetch: Callable[[range], bytes],
+        size: int,
+        fetched: Callable[[int, bool], memoryview | None] = lambda position, is_progress: None,
+    ) -> None:
+        self._fetch, self._size, self._position, self._fetched = fetch, size, 0, fetched
+        self._small_reads = range(0)  # The latest that followed each other.
         self._held, self._span, self._ahead = memoryview(b""), range(0), BUFFER_BYTES
         self._expected: list[Range] = []
 
@@ -52,16 +60,23 @@ class RangeReader(io.RawIOBase):
     def _take(self, count: int) -> memoryview:
         if self._position >= self._size:
             return memoryview(b"")
+        is_small, run = count <= BUFFER_BYTES, self._small_reads
+        start = run.start if self._position == run.stop else self._position
+        data = self._fetched(self._position, not is_small or self._position - start > _LOOK_BYTES)
+        data = (data or self._from_reply(count))[:count]
+        self._position += len(data)
+        self._small_reads = range(start, self._position) if is_small else range(0)
+        return data
+
+    def _from_reply(self, count: int) -> memoryview:
         if self._position not in self._span:
             span = self._next_span(count)
             self._held, self._span = memoryview(b""), range(0)  # Or two replies would be held for a while.
             self._held, self._span = memoryview(self._fetch(span)), span
-        data = self._held[self._position - self._span.start :][:count]
-        self._position += len(data)
-        return data
+        return self._held[self._position - self._span.start :]
 
     def _next_span(self, count: int) -> range:
-        if self._size <= _WHOLE_BYTES:
+        if self._size <= WHOLE_BYTES:
             return range(self._size)
         before = bisect_right(self._expected, self._position, key=lambda span: span[0])
         if before and self._position < (stop := self._expected[before - 1][1]):

@@ -49,9 +49,9 @@ class S3Storage:
 
     @contextmanager
     def open(self, file: File) -> Iterator[io.BufferedReader]:
-        yield io.BufferedReader(RangeReader(partial(self._read, file), file.size), BUFFER_BYTES)
+        yield io.BufferedReader(RangeReader(partial(self.read, file), file.size), BUFFER_BYTES)
 
-    def _read(self, file: File, span: range) -> bytes:
+    def read(self, file: File, span: range) -> bytes:
         """Each reply says which object it came from, so no range of another version is ever used."""
         with _blamed(file.path):
             try:

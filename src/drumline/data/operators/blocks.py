@@ -1,8 +1,9 @@
 """Reading sources, and writing and reading blocks that are not shuffled."""
 
 import operator
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from dataclasses import dataclass, replace
 from functools import reduce
 from typing import Protocol
 
@@ -10,6 +11,8 @@ import polars as pl
 import xxhash
 from msgspec import Struct
 
+from drumline.data.io.files import FileSource
+from drumline.data.io.read_ahead import ReadAhead
 from drumline.data.io.source import PLAIN_SCAN, KeyRange, ScanOptions, Source, Split
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, rebatched
@@ -41,10 +44,22 @@ class ReadSplit:
         return ReadSplit, (self.source.for_executors(), self.columns, self.predicate, self.joins)
 
     def __call__(self, context: Context, split: Split) -> Frames:
+        return self.source.read([split], self.columns, self.predicate, context.tally, self._options(context))
+
+    @contextmanager
+    def reading_ahead(self, context: Context, splits: Sequence[Split]) -> Iterator["ReadSplit"]:
+        """A reader for these splits in this order, which fetches the next bytes while it parses."""
+        if not isinstance(source := self.source, FileSource):
+            yield self
+            return
+        pieces = source.pieces_to_fetch(splits, self.predicate, self._options(context))
+        with closing(ReadAhead(source.storage, pieces)) as storage:
+            yield replace(self, source=source.through(storage))
+
+    def _options(self, context: Context) -> ScanOptions:
         tests = [join.key_tests(context, self.source.schema) for join in self.joins]
         ranges, key_test = [each for each, _ in tests if each], _all([each for _, each in tests])
-        options = PLAIN_SCAN if context.version.is_old else ScanOptions(True, True, key_test, ranges)
-        return self.source.read([split], self.columns, self.predicate, context.tally, options)
+        return PLAIN_SCAN if context.version.is_old else ScanOptions(True, True, key_test, ranges)
 
 
 def _all(tests: Sequence[pl.Expr | None]) -> pl.Expr | None:

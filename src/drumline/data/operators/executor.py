@@ -3,7 +3,7 @@
 import pickle
 import threading
 from collections.abc import Generator
-from contextlib import closing
+from contextlib import ExitStack, closing
 from itertools import islice
 from typing import Any
 
@@ -15,6 +15,7 @@ from drumline.data.io.local import checking_copies
 from drumline.data.logical import overflow
 from drumline.data.operators import allocators, codec
 from drumline.data.operators.batching import flat_map, handed_over
+from drumline.data.operators.blocks import ReadSplit
 from drumline.data.operators.context import Context, Frames, StageProgram
 from drumline.data.operators.work import Output, Part, Receipt, Task
 from drumline.errors import Error
@@ -76,12 +77,16 @@ def _frames_with_rows(context: Context, program: StageProgram) -> Generator[pl.D
         has_rows = True
         return handed_over([frame])
 
-    for partition in context.task.partitions:
-        context.position = partition.position
-        reader, branch_steps = program.branches[partition.branch]
-        frames = reader(context, partition.input)
-        for step in branch_steps:
-            frames = step(context, frames)
-        yield from flat_map(if_it_has_rows, frames)
+    partitions = context.task.partitions  # They are all of one branch.
+    reader, branch_steps = program.branches[partitions[0].branch]
+    with ExitStack() as stack:
+        if isinstance(reader, ReadSplit):
+            reader = stack.enter_context(reader.reading_ahead(context, [each.input for each in partitions]))
+        for partition in partitions:
+            context.position = partition.position
+            frames = reader(context, partition.input)
+            for step in branch_steps:
+                frames = step(context, frames)
+            yield from flat_map(if_it_has_rows, frames)
     if not has_rows and empty is not None:
         context.parts.append(Part(0, 0, "", codec.codec_for(empty).id))
