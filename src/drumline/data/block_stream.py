@@ -113,9 +113,18 @@ class BlockStream(Query):
         """The partition's blocks, if it was ever made. In another thread, their places may be out of date."""
         if (stage := self._stage) is None or (output := stage.outputs[partition]) is None:
             return None
-        nodes = stage.holders[partition], stage.seconds.get(partition)
-        source, second = (self.engine.stores.address(node) if node else "" for node in nodes)
-        return Blocks(stage.group, partition, output, source, second)
+        holder, second, address = (
+            stage.holders[partition],
+            stage.seconds.get(partition),
+            self.engine.stores.address,
+        )
+        return Blocks(
+            stage.group,
+            partition,
+            output,
+            address(holder) if holder else "",
+            address(second) if second else "",
+        )
 
     def on_change(self, callback: Callable[[list[int]], None]) -> None:
         """Calls back with the partitions that were made, moved or lost, until the stream is closed."""
@@ -134,7 +143,7 @@ class BlockStream(Query):
 
     async def record(self) -> list[bytes]:
         """Joined, these are `saved`. Most are the same objects as in the last call."""
-        while self._writer.seal_piece():
+        while self._writer.take_section():
             await asyncio.sleep(0)
         return self._writer.pieces()
 

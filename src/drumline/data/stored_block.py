@@ -24,17 +24,10 @@ class Block(Struct, frozen=True, gc=False):
 class Blocks(Sequence[Block]):
     """A task's blocks, where they were at one moment. There may be many, so each is made on use."""
 
-    __slots__ = "_group", "_parts", "_positions", "_second", "_source", "_task"
-
     def __init__(self, group: str, task: int, output: Output, source: str, second: str) -> None:
-        self._group, self._task, self._parts, self._source, self._second = (
-            group,
-            task,
-            output.parts,
-            source,
-            second,
-        )
-        self._positions = tuple([at for at, part in enumerate(output.parts) if part.size])
+        self._group, self._task, self._output = group, task, output
+        self._source, self._second = source, second
+        self._found: Sequence[int] | None = None
 
     def __len__(self) -> int:
         return len(self._positions)
@@ -45,8 +38,15 @@ class Blocks(Sequence[Block]):
     def __iter__(self) -> Iterator[Block]:
         return map(self._block_at, self._positions)
 
+    @property
+    def _positions(self) -> Sequence[int]:
+        """Of the parts that have an object."""
+        if self._found is None:
+            self._found = tuple([at for at, part in enumerate(self._output.parts) if part.size])
+        return self._found
+
     def _block_at(self, position: int) -> Block:
-        part = self._parts[position]
+        part = self._output.parts[position]
         name = f"{self._group}/{part_key(self._task, position, part)}"
         return Block(
             name, self._source, part.rows, part.size, part.digest, part.layout, part.chunking, self._second

@@ -31,6 +31,11 @@ class Version(IntEnum):
         return self >= Version.V0_4
 
     @property
+    def spares_lone_keys(self) -> bool:
+        """Whether rows that all go to one bucket are left unstacked, and those of one key are not split."""
+        return self >= Version.V0_4
+
+    @property
     def nests_splits(self) -> bool:
         """Whether a split or sample of a side gets draws of its own."""
         return self >= Version.V0_4

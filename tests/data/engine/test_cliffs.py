@@ -168,7 +168,7 @@ def test_a_hot_key_is_read_a_fixed_number_of_times(monkeypatch):
     monkeypatch.setattr(hot_keys, "_copy_apart", copy_apart)
     wanted = [pl.all().median(), pl.all().skew().name.suffix(" skew")]
     assert_frame_equal(
-        hot_keys.HotKey(Rows(frame), ("k",)).aggregate(wanted), frame.group_by("k").agg(wanted)
+        hot_keys.HotKey.of(Rows(frame), ("k",)).aggregate(wanted), frame.group_by("k").agg(wanted)
     )
     assert reads.count(frame.width) == 3
 

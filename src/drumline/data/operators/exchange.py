@@ -41,7 +41,10 @@ def _scatter(
     """Each form of the rows is dropped once the next is made, so the caller should not keep the frame."""
     frame, targets = route(context, frame, count)
     is_stacked = frame.width >= STACKED_COLUMNS and not context.version.is_old
-    coder, lowest = codec.codec_for(frame, is_stacked), int(targets.min())
+    lowest = int(targets.min())
+    if is_stacked and context.version.spares_lone_keys:  # One piece has one header anyway.
+        is_stacked = lowest < int(targets.max())
+    coder = codec.codec_for(frame, is_stacked)
     frame = coder.portable(frame)
     if coder.flat and not context.version.is_old and not any(column.has_nulls() for column in frame):
         data, piece_bytes = coder.flat.write(

@@ -128,11 +128,15 @@ class ReadAggregates:
 
     def __call__(self, context: Context, wanted: BucketRange) -> Frames:
         keys = self.shuffled.keys or ()
-        for share in self.shuffled.share(context, wanted).by_keys(keys):
+        whole = self.shuffled.share(context, wanted)
+        if not whole.fits and context.version.spares_lone_keys and (hot := HotKey.if_alone(whole, keys)):
+            yield hot.aggregate(self.expressions)
+            return
+        for share in whole.by_keys(keys):
             if share.fits:
                 yield self._aggregate(keys, share.whole())
             else:
-                yield HotKey(share, keys).aggregate(self.expressions)
+                yield HotKey.of(share, keys).aggregate(self.expressions)
 
     def _aggregate(self, keys: Sequence[str], frame: pl.DataFrame) -> pl.DataFrame:
         if self.sums and (summed := self.sums(frame)) is not None:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from itertools import chain
-from typing import Any, cast
+from typing import Any, Self, cast
 
 import numpy as np
 import polars as pl
@@ -45,11 +45,26 @@ class HotKey:
 
     share: ReducerInput
     keys: Names
+    found: pl.DataFrame  # The distinct keys.
+
+    @classmethod
+    def of(cls, share: ReducerInput, keys: Names) -> Self:
+        distinct = [_distinct(frame, keys) for frame in share.frames()]
+        return cls(share, keys, _distinct(codec.merge(distinct), keys))
+
+    @classmethod
+    def if_alone(cls, share: ReducerInput, keys: Names) -> Self | None:
+        """Unless the rows have several keys, which their first frame nearly always shows."""
+        found: list[pl.DataFrame] = []
+        for frame in share.frames():
+            found = [_distinct(codec.merge([*found, _distinct(frame, keys)]), keys)]
+            if found[0].height > 1:
+                return None
+        return cls(share, keys, found[0])
 
     def aggregate(self, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
         """The keys and their aggregates. Nothing stays in the store afterwards."""
-        share, keys = self.share, self.keys
-        found = self._of(codec.merge([codec.detached(self._of(frame, ())) for frame in share.frames()]), ())
+        share, keys, found = self.share, self.keys, self.found
         may_select, is_alone = share.context.version.cuts_large_frames, found.height == 1
         expressions = [one for each in expressions for one in aggregates.by_output(each, keys, share.schema)]
 
@@ -102,7 +117,7 @@ class HotKey:
                 share = with_ranks(
                     share, name, rank, lambda frames: _kept(self.share.context, frames, cleanup)
                 )
-            return HotKey(share, self.keys).aggregate(expressions)
+            return HotKey(share, self.keys, self.found).aggregate(expressions)
 
     def _of(self, rows: pl.DataFrame, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
         return collect(aggregate(self.keys, expressions, rows.rechunk().lazy()))
@@ -120,6 +135,8 @@ class HotKey:
             if halves
         }
         expressions = [each.alias(name) for own in named.values() for name, each in own.items()]
+        if not expressions and self.share.context.version.spares_lone_keys:
+            return lambda at: self.found
         frames = (self._of(frame, expressions) for frame in self.share.frames())
         wanted = [(*self.keys, *own) for own in named.values()]
         copies = _copy_apart(self.share.context, frames, wanted, cleanup)
@@ -129,6 +146,10 @@ class HotKey:
             return rows.rename({name: each.meta.output_name() for name, each in named[at].items()})
 
         return partials_of
+
+
+def _distinct(rows: pl.DataFrame, keys: Names) -> pl.DataFrame:
+    return codec.detached(collect(aggregate(keys, (), rows.rechunk().lazy())))
 
 
 def _copy_apart(
@@ -223,7 +244,12 @@ def _quantile(share: ReducerInput, wanted: aggregates.Quantile) -> pl.Series:
     if count := sum(map(len, values())):
         place = (count - 1) * wanted.fraction
         ranks = sorted({math.floor(place), math.ceil(place)})
-        around = pl.concat(_at_rank(values, count, rank) for rank in ranks)
+        if count * 16 <= sizes.FRAME_BYTES:  # One sort gives both.
+            around = (
+                codec.merge([codec.detached(each.to_frame()) for each in values()]).to_series().sort()[ranks]
+            )
+        else:
+            around = pl.concat(_at_rank(values, count, rank) for rank in ranks)
     value = pl.col("value")
     result = value.median() if wanted.method is None else value.quantile(place % 1, cast(Any, wanted.method))
     # In a group, as the other keys are. The null makes sure that there is one.

@@ -172,7 +172,7 @@ class ReadOverKeys:
                 rows = rows.with_columns(over(each, keys) for each in self.expressions)
                 yield collect(rows.select(PLACE, *self.outputs))
                 continue
-            groups = HotKey(share, keys).aggregate(self.expressions).lazy()
+            groups = HotKey.of(share, keys).aggregate(self.expressions).lazy()
             for frame in share.frames():
                 rows = frame.lazy().select(PLACE, *keys)
                 rows = rows.join(groups, on=keys, nulls_equal=True, maintain_order="left")

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
-from functools import cache
+from functools import cache, partial
 from typing import NamedTuple, TypeVar, cast
 
 import numpy as np
@@ -95,7 +95,10 @@ class Query:
         """Runs nothing. With `pack`, tiny partitions share tasks."""
         self._check()
         steps = [self._partitions_per_task(branch, sink) if pack else 1 for branch in flow.branches]
-        partitions, needs, input_bytes = _cut_into_tasks(flow, self.choose(f"{key}.per task", steps))
+        cut = partial(_cut_into_tasks, flow, self.choose(f"{key}.per task", steps))
+        # Only a block stream has a task for each partition, which may be seconds of work while a gang trains.
+        partitions, needs, input_bytes = cut() if pack else await asyncio.to_thread(cut)
+        self._check()
         labels = [*flow.labels, label]
         name = " > ".join(labels if len(labels) <= 8 else _shortened(labels))
         branches = [(branch.reader, branch.steps) for branch in flow.branches]

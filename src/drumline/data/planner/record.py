@@ -18,7 +18,8 @@ from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE
 
 VERSION = CURRENT.value
 _LENGTH_BYTES = 8
-PARTS_PER_PIECE = 8192  # About 10 ms of encoding.
+PARTS_PER_SECTION = 1024  # A millisecond or two of encoding.
+SECTIONS_PER_PIECE = 8  # Enough for the piece to get a file of its own, which a holder's checkpoints share.
 PIECES_PER_MERGE = 16  # A checkpoint lists every piece, so there must be few.
 HEAD_PIECE_BYTES = 8 * 2**20
 
@@ -86,7 +87,7 @@ def encode_piece(
 class RecordWriter:
     """Encodes a running query's record as a log, so that the work is in proportion to what is new.
 
-    The head comes first, then the sealed pieces, which never change, and then the outputs since those.
+    The head comes first, then the sealed pieces, which never change, and then a tail of the rest.
     """
 
     def __init__(self, record: QueryRecord, stages: Mapping[str, Stage]) -> None:
@@ -94,36 +95,43 @@ class RecordWriter:
         self._head: tuple[object, list[bytes]] = None, []  # After the state that it was made from.
         self._merged: list[bytes] = []
         self._sealed: list[bytes] = []
+        self._sections: list[bytes] = []  # Of the tail, before the open outputs.
         self._taken: Counter[str] = Counter()  # How many of each stage's outputs have been met.
         self._open: list[tuple[str, int, Output]] = []
         self._open_parts = 0
-        self._tail: list[bytes] | None = []  # The open outputs, or None if they have yet to be encoded.
+        self._tail: list[bytes] | None = []  # None if it is out of date.
 
-    def seal_piece(self) -> bool:
-        """Take up to one piece of new outputs. Returns False once there are no more."""
+    def take_section(self) -> bool:
+        """Take up to one section of new outputs. Returns False once there are no more."""
         for key, task, output in self._new_outputs():
             self._taken[key] += 1
             self._open.append((key, task, output))
             self._open_parts += len(output.parts) or 1
             self._tail = None
-            if self._open_parts >= PARTS_PER_PIECE:
-                self._sealed.append(encode_piece(self._record.version, self._open))
-                self._open, self._open_parts, self._tail = [], 0, []
-                if len(self._sealed) == PIECES_PER_MERGE:
-                    self._merged.append(b"".join(self._sealed))
-                    self._sealed = []
+            if self._open_parts >= PARTS_PER_SECTION:
+                self._close_section()
                 return True
         return False
 
+    def _close_section(self) -> None:
+        self._sections.append(encode_piece(self._record.version, self._open))
+        self._open, self._open_parts = [], 0
+        if len(self._sections) == SECTIONS_PER_PIECE:
+            self._sealed.append(b"".join(self._sections))
+            self._sections = []
+        if len(self._sealed) == PIECES_PER_MERGE:
+            self._merged.append(b"".join(self._sealed))
+            self._sealed = []
+
     def pieces(self) -> list[bytes]:
-        """Joined, they are the record as of the last `seal_piece`."""
+        """Joined, they are the record as of the last `take_section`."""
         record = self._record
         state = len(record.choices), len(record.bucket_sizes)  # Both only grow.
         if state != self._head[0]:
             head, step = encode_piece(record.version, (), record), HEAD_PIECE_BYTES
             self._head = state, [head[at : at + step] for at in range(0, len(head), step)]
         if self._tail is None:
-            self._tail = [encode_piece(record.version, self._open)]
+            self._tail = [b"".join([*self._sections, encode_piece(record.version, self._open)])]
         return [*self._head[1], *self._merged, *self._sealed, *self._tail]
 
     def _new_outputs(self) -> Iterator[tuple[str, int, Output]]:

@@ -20,7 +20,7 @@ BUFFERS_PER_ANSWER = 16
 RANGES_PER_ANSWER = 8192  # No buffer is added past this many, since the driver's loop encodes the answer.
 WINDOWS_KEPT = 4
 
-Places = Mapping[int, Sequence[Block]]  # Where a window's blocks were at one moment, by partition.
+Places = Mapping[int, Sequence[Block] | None]  # Where a window's blocks were at one moment, by partition.
 
 
 class Locator:
@@ -82,7 +82,7 @@ class Locator:
 
     def _places_in(self, index: int) -> Places:
         window = self._plan.windows[index]
-        return {each: self._blocks_of(each) or () for each in self._plan.order[window.start : window.stop]}
+        return {each: self._blocks_of(each) for each in self._plan.order[window.start : window.stop]}
 
     def _whole(self, places: Places, index: int, rank: int, row: int) -> Iterator[LocatedBuffer]:
         assignment = self._assignment(index)
@@ -117,7 +117,7 @@ class Locator:
     ) -> LocatedBuffer:
         segments, at_home = list[Segment](), list[int]()
         for number, rows in enumerate(buffer.ranges):
-            block = places[rows.partition][rows.block]
+            block = (places[rows.partition] or ())[rows.block]
             layout, _ = self._format.read_note(block.layout)
             if not segments or segments[-1].layout != layout:
                 segments.append(Segment(layout, [], []))
