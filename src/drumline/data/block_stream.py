@@ -103,8 +103,9 @@ class BlockStream(Query):
             self.on_change(self._second_copies.on_change)
 
     def lacks_made_rows(self) -> bool:
-        """Whether any partition has been lost or released, and not made again."""
-        return self._stage is not None and len(self._stage.missing) > self._stage.unknown
+        """Whether a wanted partition that was made once is not stored now."""
+        stage = self._stage
+        return stage is not None and any(stage.outputs[at] for at in stage.missing.intersection(self._wanted))
 
     def ready(self, partition: int) -> bool:
         return self._stage is not None and partition not in self._stage.missing

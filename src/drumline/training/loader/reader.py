@@ -70,6 +70,8 @@ class RowReader:
         self._to_ask: tuple[int, int] | None = None  # An epoch and a row, or None after the last epoch.
         self._asked: int | None = None  # The id of the call for `_to_ask`.
         self._pieces: Iterator[RowBatch] = iter(())  # The rest of the current buffer.
+        # It doubles with each buffer. At a start, all ranks' later buffers would delay the first ones.
+        self._most_gathers = 1
         self._scratch = Scratch()
         self._picker = lru_cache(maxsize=4)(Picker)
         # An epoch's buffers have few lengths, and drawing an order costs more than applying it.
@@ -98,7 +100,7 @@ class RowReader:
             pause_s = min(2 * pause_s, LONGEST_RETRY_S)
 
     def close(self) -> None:
-        self._pieces = iter(())
+        self._pieces, self._most_gathers = iter(()), 1
         while self._coming:
             read = self._coming.pop()
             if isinstance(read, BufferRead) and read.gathering is not None:
@@ -155,6 +157,7 @@ class RowReader:
         if read.ends_answer:
             self._report(channel, self.epoch, buffer.first_row + buffer.rows)
         self._coming.popleft()
+        self._most_gathers = min(2 * self._most_gathers, MOST_GATHERS)
         self._read_ahead(channel)
 
     def _pick(
@@ -193,7 +196,7 @@ class RowReader:
             topic, resizes = self._recipient.ticket.topic, self._resizes.get(self._to_ask[0], ())
             self._asked = channel.begin(AskForRows(topic, self._recipient.rank, *self._to_ask, resizes))
         store, reads = self._recipient.store, [read for read in self._coming if isinstance(read, BufferRead)]
-        sizes = accumulate(read.buffer.size for read in reads[:MOST_GATHERS])
+        sizes = accumulate(read.buffer.size for read in reads[: self._most_gathers])
         fitting = reads[: max(1, bisect_right(list(sizes), self.ahead_bytes))]
         for place, read in enumerate(fitting):
             read.advance(store)
