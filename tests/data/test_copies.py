@@ -80,9 +80,13 @@ def test_an_old_copy_with_the_right_size_and_time_is_compared(
     listed = storage.find("a")
     monkeypatch.chdir(tmp_path / "node")
 
+    def counted(*given, real=local.read_ranges):
+        read.append(len((found := real(*given))[0]))
+        return found
+
     def in_program(_, function, *arguments):
         with contextlib.chdir(tmp_path / "program"), monkeypatch.context() as patch:
-            patch.setattr(os, "pread", lambda *given, real=os.pread: read.append(given[1]) or real(*given))
+            patch.setattr(local, "read_ranges", counted)
             return function(*arguments)
 
     monkeypatch.setattr(local, "call_in_session", in_program)

@@ -8,18 +8,23 @@ sample is, since the lister cannot read a terabyte for its workers. A task asks 
 """
 
 import contextlib
+import errno
 import functools
 import io
 import logging
 import os
+import struct
 import time
+from array import array
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextvars import ContextVar
+from itertools import chain, islice
 from typing import Any, NamedTuple
 
 import xxhash
 
+from drumline.data.io._read_ranges import read_ranges
 from drumline.data.io.storage import BUFFER_BYTES, Contents, DeniedError, File, Inode, changed
 from drumline.errors import DataLostError, InputError
 from drumline.runtime.connecting import sessions
@@ -27,7 +32,10 @@ from drumline.runtime.context import current_worker, in_worker
 from drumline.runtime.session_calls import call_in_session
 
 log = logging.getLogger(__name__)
-_CHUNK_BYTES = 1 << 20
+Ranges = list[tuple[int, int]]
+
+_PARTS_AT_ONCE = 32
+_STATUS = struct.Struct("qqqQqq")
 _SMALL_BYTES = 256 << 10  # Comparing this much costs about as much as asking whether to.
 _SMALL_INPUT_BYTES = 256 << 20
 _SAMPLES, _SAMPLE_BYTES = 8, 4 << 10
@@ -38,7 +46,7 @@ class _Claim(NamedTuple):
     """That these ranges of the listed file have this digest, as a worker's copy has."""
 
     listed: File
-    ranges: list[tuple[int, int]] | None  # None for the sample.
+    ranges: Ranges | None  # None for the sample.
     digest: bytes
     is_time_kept: bool
 
@@ -116,7 +124,7 @@ class LocalStorage:
                 yield io.BufferedReader(watched or stream, BUFFER_BYTES)
             finally:
                 if is_copy and not watched and isinstance(file.version, Inode):  # Its pages are cached now.
-                    self._claim(_Claim(file, None, _digest_of(raw.fileno(), _sampled_ranges(file)), True))
+                    self._claim(_Claim(file, None, _digests([(here, None)])[0], True))
                 _check(here, _look_up(file.path))  # By its path, which a reader may have opened again.
                 if watched:
                     is_time_kept = _same_time(here.modified_ns, file.modified_ns)
@@ -164,7 +172,7 @@ class _WatchedReads(io.RawIOBase):
 
     def __init__(self, file: io.FileIO) -> None:
         self._file = file
-        self.ranges: list[tuple[int, int]] = []
+        self.ranges: Ranges = []
         self.digest = xxhash.xxh3_128()
 
     def readable(self) -> bool:
@@ -189,23 +197,11 @@ class _WatchedReads(io.RawIOBase):
 
 def _first_false(claims: Sequence[_Claim]) -> tuple[File | None, int]:
     """The first file whose copy differs, and the time."""
-    return next((each.listed for each in claims if _digest(each) != each.digest), None), time.time_ns()
-
-
-def _digest(claim: _Claim) -> bytes:
-    listed = claim.listed
-    try:
-        descriptor = os.open(listed.path, os.O_RDONLY)
-    except FileNotFoundError:
-        raise changed(listed, None) from None
-    try:
-        digest = _digest_of(descriptor, _sampled_ranges(listed) if claim.ranges is None else claim.ranges)
-        _check(listed, _file(listed.path, os.fstat(descriptor)))
-    finally:
-        os.close(descriptor)
-    if not claim.is_time_kept:
+    found = _digests([(claim.listed, claim.ranges) for claim in claims])
+    if not all(claim.is_time_kept for claim in claims):
         _advise_once()
-    return digest
+    differing = (claim.listed for claim, digest in zip(claims, found, strict=True) if digest != claim.digest)
+    return next(differing, None), time.time_ns()
 
 
 @functools.cache
@@ -219,18 +215,38 @@ def _advise_once() -> None:
 # In any process.
 
 
-def _sampled_ranges(file: File) -> list[tuple[int, int]]:
+def _digests(wanted: Sequence[tuple[File, Ranges | None]]) -> list[bytes]:
+    """Of these ranges of each file, or with None of its sample. Raises if a file is no longer as given."""
+    states = [xxhash.xxh3_128() for _ in wanted]
+    parts = (
+        (file, ranges, state)
+        for (file, whole), state in zip(wanted, states, strict=True)
+        for ranges in ([_sampled_ranges(file)] if whole is None else _small_parts(whole))
+    )
+    while batch := list(islice(parts, _PARTS_AT_ONCE)):
+        paths, table, at = b"".join(os.fsencode(file.path) + b"\0" for file, _, _ in batch), array("q"), 0
+        for _, ranges, _ in batch:
+            table.extend([len(ranges), *chain.from_iterable(ranges)])
+        data, statuses = read_ranges(paths, table.tobytes())
+        for (file, ranges, state), status in zip(batch, _STATUS.iter_unpack(statuses), strict=True):
+            error, size, modified_ns, *inode = status
+            if error not in (0, errno.ENOENT):
+                raise InputError(f"{file.path}: cannot be read: {os.strerror(error)}.")
+            _check(file, None if error else File(file.path, size, modified_ns, Inode._make([*inode, 0])))
+            state.update(memoryview(data)[at : (at := at + sum(stop - start for start, stop in ranges))])
+    return [state.digest() for state in states]
+
+
+def _sampled_ranges(file: File) -> Ranges:
     """Spread from the first byte to the last, where Parquet, gzip and zip describe the whole file."""
     starts = ((file.size - _SAMPLE_BYTES) * at // (_SAMPLES - 1) for at in range(_SAMPLES))
     return [(start, start + _SAMPLE_BYTES) for start in starts]
 
 
-def _digest_of(descriptor: int, ranges: list[tuple[int, int]]) -> bytes:
-    digest = xxhash.xxh3_128()
-    for start, stop in ranges:
-        for at in range(start, stop, _CHUNK_BYTES):
-            digest.update(os.pread(descriptor, min(_CHUNK_BYTES, stop - at), at))
-    return digest.digest()
+def _small_parts(ranges: Ranges) -> list[Ranges]:
+    """At least one, so that the file's status is always read."""
+    starts = ((at, stop) for start, stop in ranges for at in range(start, stop, _SMALL_BYTES))
+    return [[(at, min(at + _SMALL_BYTES, stop))] for at, stop in starts] or [[]]
 
 
 def _check(listed: File, now: File | None) -> None:
