@@ -17,7 +17,7 @@ from drumline.data.operators import allocators, codec
 from drumline.data.operators.batching import flat_map, handed_over
 from drumline.data.operators.blocks import ReadSplit
 from drumline.data.operators.context import Context, Frames, StageProgram
-from drumline.data.operators.work import Output, Part, Receipt, Task
+from drumline.data.operators.work import Output, Part, Receipt
 from drumline.errors import Error
 from drumline.protocol.store_messages import Keep
 from drumline.runtime.context import current_worker
@@ -41,8 +41,9 @@ class Executor:
     def store_table(self, name: str, table: bytes) -> None:
         self._store.put(name, [table], Keep.VALUE)
 
-    def run(self, task: Task, program: bytes | None, forget: list[str], compresses: bool) -> Output:
-        """`program` comes with the first task of each stage, and `forget` names stages that are over."""
+    def run(self, pickled: bytes, program: bytes | None, compresses: bool) -> Output:
+        """Takes a `Task` and the stages that are over. `program` comes with the first task of each stage."""
+        task, forget = pickle.loads(pickled)
         for group in forget:
             self._programs.pop(group, None)
         if program is not None:

@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from operator import itemgetter
 from typing import NamedTuple, Self
@@ -74,8 +75,14 @@ class Locations:
 
 def _read_ahead(store: Store, ranges: Sequence[Range]) -> Iterator[memoryview]:
     """A read asks every node, so each brings a block of compressed bytes, which may be several of rows."""
-    for run in sizes.runs([wanted.length for wanted in ranges], sizes.BLOCK_BYTES):
-        yield from store.read_ranges(ranges[run.start : run.stop])
+    runs = (ranges[run.start : run.stop] for run in sizes.runs([r.length for r in ranges], sizes.BLOCK_BYTES))
+    views = store.read_ranges(next(runs, ()))
+    with ThreadPoolExecutor(1) as thread:
+        for run in runs:  # The next arrives while the core works on these.
+            coming = thread.submit(store.read_ranges, run)
+            yield from views
+            views = coming.result()
+    yield from views
 
 
 def _by_schema(outputs: Iterable[tuple[bytes, list[memoryview]]]) -> Pieces:

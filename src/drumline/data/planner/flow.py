@@ -14,7 +14,7 @@ from drumline.data.operators.blocks import BlockRef, ReadBlocks
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.steps import Fused, Operation
 from drumline.data.planner import sizes
-from drumline.data.scheduler.stage import Stage, TaskId
+from drumline.data.scheduler.stage import Site, Stage, TaskId
 
 
 class Input(NamedTuple):
@@ -23,6 +23,7 @@ class Input(NamedTuple):
     value: Any
     size: int
     tasks: Sequence[TaskId] = ()
+    site: Site | None = None
 
 
 @dataclass(frozen=True)

@@ -288,8 +288,7 @@ def _cut_into_tasks(flow: Flow, steps: list[int]) -> tuple[list[list[Partition]]
         for start in range(0, len(branch.inputs), step):
             run = branch.inputs[start : start + step]
             partitions.append([Partition(number, start + at, each.value) for at, each in enumerate(run)])
-            needs.append(
-                Needs(branch.whole, tuple(dict.fromkeys(task for each in run for task in each.tasks)))
-            )
+            tasks = tuple(dict.fromkeys(task for each in run for task in each.tasks))
+            needs.append(Needs(branch.whole, tasks, run[len(run) // 2].site))
             input_bytes.append(sum(each.size for each in run) if branch.is_raw else 0)
     return partitions, needs, input_bytes

@@ -19,7 +19,7 @@ from drumline.data.operators.exchange import BucketRange, Route, Shuffled
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks, schema_of
 from drumline.data.planner.query import Query, together
-from drumline.data.scheduler.stage import Stage
+from drumline.data.scheduler.stage import Site, Stage
 
 
 @dataclass(frozen=True)
@@ -32,6 +32,7 @@ class Shuffle:
     # Each run of `span` buckets lies only in the map outputs between two of these positions.
     map_bounds: list[int]
     span: int
+    sites: Sequence[Site] = ()  # After a second pass: where each such run was written.
 
     @property
     def size(self) -> int:
@@ -51,7 +52,10 @@ class Shuffle:
         if self.schema is None:
             return StoredBlocks(self.stage, None, keep_frames=False).as_one()
         reader: Reader = reader_of(Shuffled(self.stage.group, self.schema, keys))
-        inputs = [Input(wanted := self.range_of(run), wanted.size) for run in runs]
+        inputs = [
+            Input(wanted, wanted.size, site=self.sites[wanted.start // self.span] if self.sites else None)
+            for wanted in map(self.range_of, runs)
+        ]
         return Flow((Branch(reader, inputs, whole=(self.stage,)),), (), self.size)
 
 
@@ -118,8 +122,10 @@ class ShufflePlanner:
             return replace(first, bucket_sizes=[0] * count, span=count)
         task_bytes = self._choose(f"{role}.split bytes", sizes.second_pass_bytes(first.size))
         tasks = [sizes.ceil_div(size, task_bytes) for size in first.bucket_sizes]
+        # One node splits a bucket and then reduces it, so that the rows cross the network only once.
+        sites = [Site() for _ in tasks]
         inputs = [
-            Input(part, part.size // shares)
+            Input(part, part.size // shares, site=sites[bucket])
             for bucket, shares in enumerate(tasks)
             for part in first.range_of(range(bucket, bucket + 1)).shared_out(shares)
         ]
@@ -128,7 +134,7 @@ class ShufflePlanner:
         stage = await self.query.add_stage(
             key, flow, exchange.WriteBuckets(count, route, self.combine), "shuffle", pack=False
         )
-        return await self._run(key, stage, tasks, factor)
+        return replace(await self._run(key, stage, tasks, factor), sites=sites)
 
     async def _run(
         self, key: str, stage: Stage, tasks: Sequence[int], span: int, is_last_read: bool = True

@@ -6,7 +6,7 @@ from collections import defaultdict, deque
 from collections.abc import Container, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from drumline.data.scheduler.stage import Stage, TaskId
+from drumline.data.scheduler.stage import Site, Stage, TaskId
 
 
 @dataclass(order=True, slots=True)
@@ -15,6 +15,7 @@ class _Entry:
     task: TaskId = field(compare=False)
     blockers: int = field(compare=False)
     taken: bool = field(default=False, compare=False)
+    site: Site | None = field(default=None, compare=False)
 
 
 class ReadyQueue:
@@ -55,7 +56,9 @@ class ReadyQueue:
 
     def take(self, node: str, may_steal: bool) -> TaskId | None:
         """A task whose input is on that node or nowhere in particular, unless another has waited long."""
-        first = self._first(self._ready)
+        first, anywhere = self._first(self._ready), self._ready_near[None]
+        while (entry := self._first(anywhere)) and entry.site and entry.site.node:
+            heapq.heappush(self._ready_near[entry.site.node], heapq.heappop(anywhere))
         suited = [entry for near in (node, None) if (entry := self._first(self._ready_near[near]))]
         entry = min(suited, default=first if may_steal else None)
         if entry is None or first is None:
@@ -63,6 +66,8 @@ class ReadyQueue:
         if entry.rank > first.rank + 2 * self._window:
             entry = first
         entry.taken = True
+        if entry.site:
+            entry.site.node = entry.site.node or node
         self._ready_count -= 1
         self.waiting -= 1
         return entry.task
@@ -118,6 +123,9 @@ class ReadyQueue:
     def _queue(self, entry: _Entry) -> None:
         stage, index = entry.task
         near = next((source.holders[task] for source, task in stage.needs[index].tasks), None)
+        if stage.outputs[index] is None:  # Lost outputs are made again wherever is soonest.
+            entry.site = stage.needs[index].site
+        near = entry.site.node if entry.site else near
         self._ready_count += 1
         heapq.heappush(self._ready, entry)
         heapq.heappush(self._ready_near[near], entry)

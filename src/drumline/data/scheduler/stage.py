@@ -3,6 +3,7 @@
 from array import array
 from collections import Counter, deque
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -13,9 +14,17 @@ from drumline.data.operators.work import Output, Part
 NOWHERE = ""
 
 
+@dataclass(eq=False, slots=True)
+class Site:
+    """Tasks that share one read each other's outputs, so they suit the node that took the first of them."""
+
+    node: str | None = None
+
+
 class Needs(NamedTuple):
     whole: Sequence["Stage"] = ()  # Shuffles and broadcast sides.
     tasks: Sequence[tuple["Stage", int]] = ()
+    site: Site | None = None
 
 
 class Stage:
