@@ -223,7 +223,7 @@ def test_xgboost_opens_no_port_but_a_gate_that_asks_for_the_token(connected):
 
 
 @each_library
-def test_a_gang_leaves_a_slow_node_with_the_same_bits(make_cluster, library):
+def test_a_gang_stays_on_a_slow_node_and_says_why(make_cluster, library):
     skip_without_file_guard()
     cluster = make_cluster(nodes=3, slots=1)
     options = {
@@ -237,13 +237,11 @@ def test_a_gang_leaves_a_slow_node_with_the_same_bits(make_cluster, library):
     job = cluster.start(PROGRAM, json.dumps(options))
     [gang] = cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])
     with throttled(cluster.pid(gang["members"][1]["node"]), 8):
-        wait_for(
-            lambda: [event for event in cluster.json("events") if event["kind"] == "gang moved"], "a move"
-        )
+        wait_for(lambda: "has connections of its own" in str(cluster.json("events")), "the reason")
     released.touch()
-    moved, facts = output_of(job)
-    assert facts["generations"] > 1
-    assert moved == output_of(cluster.start(PROGRAM, json.dumps(options)))[0]
+    slowed, facts = output_of(job)
+    assert facts["generations"] == 1
+    assert slowed == output_of(cluster.start(PROGRAM, json.dumps(options)))[0]
 
 
 @pytest.mark.skipif(not namespaces_work(), reason="needs the right to make network namespaces")

@@ -15,6 +15,7 @@ import numpy as np
 from tests.faults.record import (
     Began,
     Computed,
+    Copied,
     Failed,
     Healed,
     Injected,
@@ -60,16 +61,6 @@ class Evidence:
         return dict(sorted((began.generation, began.state.step) for began in self.record[Began]))
 
     @cached_property
-    def dropped(self):
-        """The generations that were tried for a move, never went past their trial, and saved nothing."""
-        limits = {b.generation: b.state.step + b.trial_steps for b in self.record[Began] if b.trial_steps}
-        went_on = {
-            each.generation for each in self.record[Stepped] if each.step >= limits.get(each.generation, 0)
-        }
-        saved = {generation for _, _, state in self.checkpoints for generation, _ in state.lineage}
-        return limits.keys() - went_on - saved
-
-    @cached_property
     def checkpoints(self):
         """Every state that came out of a checkpoint: where it was seen, its rank, and the state."""
         record = self.record
@@ -97,8 +88,13 @@ def exact_members(evidence):
     """1. Each all-reduce involves exactly one generation's members. Aborted work reaches no checkpoint."""
     tokens, sums = {}, {}
     for began in evidence.record[Began]:
-        if tokens.setdefault((began.generation, began.rank), began.token) != began.token:
+        if (began.generation, began.rank) in tokens:
             yield f"two processes were rank {began.rank} of generation {began.generation}"
+        tokens.setdefault((began.generation, began.rank), began.token)
+    for copy in evidence.record[Copied]:
+        twin = evidence.steps.get((copy.generation, copy.rank, copy.state.step - 1))
+        if not twin or twin.digest != copy.state.digest:
+            yield f"a copy of rank {copy.rank} began with a state that it never had: {copy.state}"
     for entry in evidence.record[Stepped]:
         what = f"step {entry.step} of generation {entry.generation} gave rank {entry.rank}"
         ranks = range(evidence.sizes[entry.generation])
@@ -111,7 +107,7 @@ def exact_members(evidence):
     for where, _, state in evidence.checkpoints:
         for generation, steps in _stretches(state):
             for later, start in evidence.starts.items():
-                if later > generation and start < steps.stop and later not in evidence.dropped:
+                if later > generation and start < steps.stop:
                     yield (
                         f"{where} holds the work of generation {generation} up to step {steps.stop}, "
                         f"which was aborted: {later} began at step {start}"
@@ -161,10 +157,6 @@ def saved_for_good(evidence):
     floors = [*saved_by.items(), *evidence.starts.items()]
     for began in record[Began]:
         floor = max((step for generation, step in floors if generation < began.generation), default=0)
-        if began.generation in evidence.dropped:  # The generation before it went on, and saved later steps.
-            began_at = min(each.at for each in record[Began] if each.generation == began.generation)
-            earlier = [step for generation, step in evidence.starts.items() if generation < began.generation]
-            floor = max([0, *earlier, *(height for at, height in highest if at < began_at)])
         if began.state.step < floor:
             yield f"generation {began.generation} began at step {began.state.step}, after {floor} was saved"
         if began.state.step != evidence.starts[began.generation]:
@@ -188,9 +180,10 @@ def all_or_nothing(evidence):
 
 
 def _members_without_the_rest(evidence):
-    record, members, partial_s = evidence.record, defaultdict(set), Counter()
-    for began in record[Began]:
-        members[began.generation].add(began.pid)
+    """A rank is there while any of its copies is."""
+    record, members, partial_s = evidence.record, defaultdict(dict), Counter()
+    for began in record[Began] + record[Copied]:
+        members[began.generation][began.pid] = began.rank
     totals = {trained.steps for trained in record[Trained]}
     done_at = {entry.generation: entry.at for entry in record[Stepped] if entry.step + 1 in totals}
     # A process may have been forked ahead of time, and holds no slot until its generation is admitted.
@@ -208,12 +201,14 @@ def _members_without_the_rest(evidence):
         running = {pid for pids in sample.running.values() for pid in pids}
         in_reach = running.difference(*(pids for node, pids in sample.running.items() if node in away))
         is_led = not any(start < sample.at < end for start, end in leaderless)
-        for generation, pids in members.items():
-            # Only a leader can tell silence from slowness, or settle a final commit. A death needs none.
-            has_died = pids.difference(running, sample.stopped) and sample.at < done_at.get(
-                generation, math.inf
+        for generation, rank_of in members.items():
+            reached, working, alive = (
+                {rank_of[pid] for pid in rank_of.keys() & pids}
+                for pids in (in_reach, running, running.union(sample.stopped))
             )
-            if not (held := len(pids & in_reach)) or len(pids & running) == evidence.sizes[generation]:
+            # Only a leader can tell silence from slowness, or settle a final commit. A death needs none.
+            has_died = alive != set(rank_of.values()) and sample.at < done_at.get(generation, math.inf)
+            if not (held := len(reached)) or len(working) == evidence.sizes[generation]:
                 partial_s[generation] = 0
                 seen_at.pop(generation, None)
             elif sample.at > admitted_at[generation]:

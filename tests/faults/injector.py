@@ -16,7 +16,7 @@ import psutil
 
 from tests.faults import outside
 from tests.faults.hosts import CLIENT
-from tests.faults.record import Began, Called, Shown, Stepped
+from tests.faults.record import Began, Called, Copied, Shown, Stepped
 from tests.faults.schedule import END, MOVE, NODES, THROTTLED_FROM_STEP
 from tests.support.processes import is_running, kill_group
 from tests.support.throttle import throttled
@@ -76,7 +76,7 @@ class Injector:
         node = next(id for id in NODES if member in outside.descendants(self._cluster.pid(id)))
 
         def is_moving_or_over():
-            return any(began.trial_steps for began in trial.record.refresh()[Began]) or trial.has_reached(END)
+            return trial.record.refresh()[Copied] or trial.has_reached(END)
 
         with throttled(self._cluster.pid(node), SLOWNESS):
             trial.release(THROTTLED_FROM_STEP)
@@ -142,7 +142,7 @@ class Injector:
             case "driver":
                 candidates = [(driver_on, driver)]
             case "worker":  # Members and executors, which are the children of a node's first child.
-                members = {began.pid for began in record[Began]}
+                members = {began.pid for began in record[Began] + record[Copied]}
                 nodes = [id for id in up if id in NODES]
                 candidates = [(id, pid) for id in nodes for pid in processes[id][1:] if pid != driver]
                 candidates += [each for each in candidates if each[1] in members]

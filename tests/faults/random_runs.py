@@ -27,13 +27,14 @@ import msgspec
 from tests.faults.checkers import RECOVERY_S, recoveries_s
 from tests.faults.hosts import Hosts
 from tests.faults.injector import Injector
-from tests.faults.record import Began, Called, Injected, Sampled, Stepped, Trained
+from tests.faults.record import Began, Called, Copied, Injected, Sampled, Stepped, Trained
 from tests.faults.schedule import draw, draw_with_links, draw_with_move
 from tests.faults.trial import RESIZING, SMALL, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 from tests.support.network import namespaces_work
 
 TOO_LATE = "after train returned"
+MOVE_S = 2  # From a new copy's start, about until it has taken over.
 NOTABLE_STALL_S = 15  # No failure, since the host may be busy, but the story is kept.
 
 
@@ -43,6 +44,7 @@ class Outcome:
     problems: dict[str, list[str]] = field(default_factory=dict)
     faults: list[tuple[str, str]] = field(default_factory=list)  # What landed, and in which phase.
     generations: int = 0
+    copies: int = 0  # Members that were added to a running generation.
     sizes: list[int] = field(default_factory=list)  # Of each generation that took a step, with `RESIZING`.
     longest_stall_s: float = 0  # From a step, fault or cure to the next step.
     recoveries_s: list[float] = field(default_factory=list)
@@ -90,6 +92,7 @@ def _count(record, cured_at, job, outcome):
         if (phase := _phase(record, job, fault)) != TOO_LATE:
             outcome.faults.append((f"{fault.kind}: {fault.target}", phase))
     outcome.generations = len({began.generation for began in record[Began]})
+    outcome.copies = len(record[Copied])
     stepped = {entry.generation for entry in record[Stepped]}  # One that refuses its size begins too.
     outcome.sizes = [b.size for b in record[Began] if b.size and not b.rank and b.generation in stepped]
     outcome.spilled = any(any(sample.spilled_bytes.values()) for sample in record[Sampled])
@@ -106,10 +109,8 @@ def _phase(record, job, fault):
         return TOO_LATE
     if not before:
         return "gang start" if record[Began] and record[Began][0].at < fault.at else "preprocessing"
-    for began in record[Began]:  # Until the gang is past the steps that its members compare.
-        is_past = before.step >= began.state.step + began.trial_steps
-        if began.trial_steps and began.at < fault.at and not is_past:
-            return "a move"
+    if any(0 < fault.at - copy.at < MOVE_S for copy in record[Copied]):
+        return "a move"
     follows_fault = any(before.at - 0.05 < other.at < fault.at for other in record[Injected])
     if follows_fault and after and after.generation != before.generation:
         return "recovery"
@@ -155,6 +156,7 @@ def _summarise(outcomes, schedules, seconds):
     print("Runs:", traits)
     print(f"{len(faults)} of {sum(len(s.faults) for s in schedules)} faults landed while the job ran.")
     print(f"{sum(outcome.generations for outcome in outcomes)} generations began.")
+    print(f"{sum(outcome.copies for outcome in outcomes)} members were added to running ones.")
     if resized := [outcome.seed for outcome in outcomes if len(set(outcome.sizes)) > 1]:
         print(f"The gang took steps at more than one size in {len(resized)} seeds: {sorted(resized)}")
     if recoveries := [s for outcome in outcomes for s in outcome.recoveries_s]:

@@ -38,10 +38,13 @@ class Began(Entry):
     generation: Generation
     rank: int
     pid: int
-    token: int  # Random. This process adds it to each all-reduce, in its rank's lane.
+    token: int  # Random for each generation and rank. This process adds it to each all-reduce, in its lane.
     state: State
-    trial_steps: int = 0  # If it was started for a move, the steps after which it must be accepted to go on.
     size: int = 0  # Of its generation, if the gang may be resized.
+
+
+class Copied(Began):
+    """A second process for a rank of a running generation, with the state that its twin handed over."""
 
 
 class Stepped(Entry):
@@ -132,7 +135,7 @@ class Healed(Entry):
     machines: list[str]
 
 
-KINDS = (Began, Stepped, Called, Trained, Failed, Computed, Shown, Loaded, Sampled, Injected, Healed)
+KINDS = (Began, Copied, Stepped, Called, Trained, Failed, Computed, Shown, Loaded, Sampled, Injected, Healed)
 _LENGTH = struct.Struct("<I")
 _decoder = msgspec.msgpack.Decoder(Union[KINDS])  # noqa: UP007
 

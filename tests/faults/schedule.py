@@ -119,7 +119,7 @@ def draw(seed, steps, epochs):
 
 
 def draw_with_move(seed, steps, epochs):
-    """The seed's cluster, and the first of its faults, which now count from the start of a move's trial."""
+    """The seed's cluster, and the first of its faults, which now count from the start of a new copy."""
     schedule, rng = draw(seed, steps, epochs), random.Random(f"move {seed}")
     faults = [
         replace(

@@ -33,7 +33,7 @@ def test_a_fault_beside_a_move_breaks_no_promise(job, tmp_path):
     skip_without_file_guard()
     outcome = run_seed(0, job, tmp_path, draw_with_move)
     assert outcome.problems == {}
-    assert outcome.generations > 1
+    assert outcome.copies and outcome.faults
 
 
 def test_faults_that_resize_a_gang_break_no_promise(small_logs, tmp_path):

@@ -3,7 +3,6 @@
 import argparse
 import contextlib
 import os
-import secrets
 import time
 import uuid
 from functools import partial
@@ -16,7 +15,7 @@ from nightly import feature_rows
 
 import drumline as dl
 from drumline.training.checkpoints.packing import unpack
-from tests.faults.record import Began, Called, Failed, Recorder, State, Stepped, Trained
+from tests.faults.record import Began, Called, Copied, Failed, Recorder, State, Stepped, Trained
 from tests.support.waiting import wait_for
 
 BATCH_ROWS = 512
@@ -52,15 +51,21 @@ def fit(gang, job, folder, epochs, holds, resizes=False, attempt_id=None):
         (folder := folder / "trials").mkdir(exist_ok=True)
         holds = ()
     generation, rank, size = (job, gang.generation), gang.rank, gang.size
-    recorder, token = Recorder(folder, "member"), 1 + secrets.randbelow(EXACT_IN_FLOAT32 - 1)
+    # A user could not see the generation's random key, which a rank's copies share, or the saved state.
+    secret, is_copy = gang._group._listener.key, gang._steps._copying.handed is not None
+    recorder, token = (
+        Recorder(folder, "member"),
+        1 + xxhash.xxh32_intdigest(secret, rank) % (EXACT_IN_FLOAT32 - 1),
+    )
     model, lineage, last = Model(), [], {}
     eaten = np.zeros(1, np.uint64)  # A chain of this rank's batches, so that each rank's state is its own.
     tracked = {"weights": model.weights, "velocity": model.velocity, "eaten": eaten}
     tracked |= {"lineage": lineage, "last": last}
     gang.track(**tracked)
-    trial_steps = gang._steps._orders.steps_to_compare  # A user could not see this, or the saved state.
     first_state = state_of(gang.step, **saved_state(gang) or tracked)
-    recorder.add(Began(generation, rank, os.getpid(), token, first_state, trial_steps, size * resizes))
+    recorder.add(
+        (Copied if is_copy else Began)(generation, rank, os.getpid(), token, first_state, size * resizes)
+    )
     sent = np.zeros(2 * size + len(model.sums), np.float32)
     sent[rank] = token
     for epoch in gang.epochs(epochs):
@@ -117,6 +122,7 @@ def main(rows=feature_rows, fit=fit):
     parser.add_argument("--name", required=True)
     parser.add_argument("--workers", type=int, required=True)
     parser.add_argument("--min-workers", type=int)
+    parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--epochs", type=int, required=True)
     parser.add_argument("--checkpoint-every", type=int)
     parser.add_argument("--hold", action="append", default=[])
@@ -136,6 +142,7 @@ def main(rows=feature_rows, fit=fit):
             rows(args.data),
             workers=args.workers,
             min_workers=args.min_workers,
+            replicas=args.replicas,
             name=args.name,
             checkpoint_every=args.checkpoint_every,
         )

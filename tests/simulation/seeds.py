@@ -5,7 +5,6 @@ from tests.simulation.cluster import Cluster
 from tests.simulation.engine import Engine
 from tests.simulation.fleet import Fleet
 from tests.simulation.generation import Generation
-from tests.simulation.moves import Moves
 from tests.simulation.moving_cluster import MovingCluster
 from tests.simulation.resizing_cluster import ResizingCluster
 from tests.simulation.store import Store
@@ -20,7 +19,6 @@ def simulate(seed, trace=False):
     Generation(seed).run()
     Engine(seed).run()
     Cluster(seed, trace).run()
-    Moves(seed).run()
     if seed % MOVING_EVERY == 0:
         MovingCluster(seed, trace).run()
     if seed % RESIZING_EVERY == 1:

@@ -18,9 +18,6 @@ from drumline.node.store import budget
 from drumline.node.store.free_space import FreeSpace
 from drumline.training.driver import generation_state
 from drumline.training.driver.generation_state import GenerationState, Phase
-from drumline.training.driver.moves import diagnosis
-from drumline.training.driver.moves import state as move_state
-from drumline.training.driver.moves.state import MoveState
 from tests.simulation.seeds import failure_of, simulate
 
 SHARES, SEEDS_PER_SHARE = 4, 250
@@ -111,29 +108,6 @@ def keep_running(end, generation, outcome):
     return instructions
 
 
-def excuse_every_difference(on_new_paused, moves, attempt):
-    if attempt.first_try:
-        attempt.first_try = attempt.old
-    return on_new_paused(moves, attempt)
-
-
-def never_go_on(stay, *arguments):
-    return [each for each in stay(*arguments) if each != move_state.GoOn()]
-
-
-def end_old_members_at_once(finish, moves, request):
-    finish(moves, request)
-    if (gang := moves._runs.all[request.run]).standby and not gang.trial:
-        moves._generations.abort(gang, gang.standby.generation, "the gang has moved")
-
-
-def let_trials_commit(commit, runs, call, request):
-    gang = runs.get(request.artifact.owner)
-    if gang.trial and gang.trial.generation == request.artifact.generation:
-        runs._record_commit(gang, request)
-    commit(runs, call, request)
-
-
 def never_shrink(add, queue, ticket):
     ticket.workers = ticket.most_workers
     add(queue, ticket)
@@ -151,18 +125,7 @@ DEFECTS = {
     "a flapping node gets work": ("recovery", (Joins, "probation_s", lambda *_: 0)),
     "a start has no deadline": ("generation progress", (GenerationState, "_on_start_tick", lambda _: [])),
     "a gang shrinks too far": ("gang size", wrapped(gang_queue.GangQueue, "add", shrink_to_one)),
-    "lost state passes for a clock": (
-        "same result",
-        wrapped(MoveState, "_on_new_paused", excuse_every_difference),
-    ),
-    "a failed move leaves all paused": ("move pause", wrapped(MoveState, "_stay", never_go_on)),
-    "moves never back off": ("flapping", (MoveState, "_wait_longer", lambda _: None)),
-    "a rank's own code is chased": ("needless move", (diagnosis, "SLOW_NODE", 1)),
-    "a trial's pace is ignored": ("needless move", (move_state, "LEAST_GAIN", -0.2)),
-    "far nodes are not found": ("move progress", (diagnosis, "_far_nodes", lambda *_: {})),
-    "a move is not waited for": ("durable move", wrapped(Moves, "finish", end_old_members_at_once)),
-    "a trial commits": ("fencing", wrapped(Runs, "commit", let_trials_commit)),
-    "a trial has no limit": ("bounded trial", (Moves, "end_overdue", lambda _: None)),
+    "spares keep their slots": ("spare slots", (Moves, "give_way", lambda _: None)),
     "launches too early": ("exact members", wrapped(GenerationState, "_on_started", launch_without_one)),
     "a saved end is lost": ("saved end", wrapped(GenerationState, "_lose", lose_while_finishing)),
     "a generation ends twice": ("one end", wrapped(GenerationState, "_end", keep_running)),

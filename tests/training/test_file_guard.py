@@ -1,6 +1,9 @@
-"""What the set-up code of a member on trial may do to files. A filter stays, so each case has a process."""
+"""What a new copy of a member may do to files. A filter stays, so each case has a process."""
 
+import contextlib
+import os
 import signal
+import socket
 import subprocess
 import sys
 
@@ -9,14 +12,13 @@ import pytest
 from tests.support.seccomp import skip_without_file_guard
 
 PROGRAM = """
-import contextlib, ctypes, os, pathlib, shutil, sys, tempfile
+import ctypes, os, pathlib, shutil, socket, sys, tempfile
 import polars as pl
+from drumline import linux
 from drumline.training.member.file_guard import FileGuard
 
-guard = FileGuard()
-with contextlib.suppress(PermissionError):
-    exec(sys.argv[1])
-print(guard.first_harm())
+guard = FileGuard(socket.socket(fileno=0))
+exec(sys.argv[1])
 """
 HARMLESS = """
 open("out/log").read(), open("out/log", "a"), open(os.devnull, "w"), os.makedirs("out", exist_ok=True)
@@ -25,9 +27,8 @@ with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile():
     for _ in range(2):
         pathlib.Path(folder, "own").write_text("x")
         pl.DataFrame({"a": [1]}).write_parquet(f"{folder}/rows")
+os.ftruncate(linux.memfd_create("memory"), 8)
 import multiprocessing; multiprocessing.Semaphore()
-guard.lift()
-os.rename("out/log", "out/log")
 """
 
 
@@ -52,26 +53,55 @@ def _needs_seccomp():
         ("ctypes.PyDLL(None).fopen(b'out/log', b'w')", "overwrite {}/out/log"),  # With the GIL held.
         ("os.system('cd out; echo new > log')", None),  # Some kernels hide a child's paths.
         ("os.system('rm -rf out')", None),
-        pytest.param(HARMLESS, "", id="harmless"),
+        pytest.param(HARMLESS + "open('new', 'w')", "", id="harmless"),
+        pytest.param("guard.keep_pace()" + HARMLESS, "", id="harmless in a step"),
+        ("guard.keep_pace(); open('out/new', 'x')", "create {}/out/new"),
+        ("guard.keep_pace(); os.mkdir('new')", "create {}/new"),
+        ("open('new', 'w'); guard.keep_pace(); open('new', 'w')", "overwrite {}/new"),
     ],
 )
-def test_only_harm_to_an_earlier_file_is_refused(tmp_path, code, refusal):
+def test_only_harm_to_an_earlier_file_is_held(tmp_path, code, refusal):
     (tmp_path / "out").mkdir()
     (log := tmp_path / "out/log").write_text("kept")
-    said = subprocess.check_output([sys.executable, "-c", PROGRAM, code], cwd=tmp_path, text=True)
-    assert said.strip() if refusal is None else said.strip() == refusal.format(tmp_path.resolve())
+    with guarded(tmp_path, PROGRAM, code) as (overseer, _):
+        said = overseer.recv(4096).decode()
+    assert said if refusal is None else said == refusal.format(tmp_path.resolve())
     assert log.read_text() == "kept"
 
 
+def test_a_held_call_goes_on_once_the_guard_is_lifted(tmp_path):
+    (log := tmp_path / "log").write_text("kept")
+    with guarded(tmp_path, PROGRAM, "pathlib.Path('log').write_text('new'); guard.await_lift()") as (
+        overseer,
+        process,
+    ):
+        assert overseer.recv(4096).startswith(b"overwrite") and log.read_text() == "kept"
+        overseer.send(b".")
+        assert process.wait() == 0
+    assert log.read_text() == "new"
+
+
+@contextlib.contextmanager
+def guarded(folder, *program):
+    overseer, theirs = socket.socketpair()
+    with theirs:
+        command = [sys.executable, "-c", *program]
+        process = subprocess.Popen(command, cwd=folder, stdin=theirs, stdout=subprocess.PIPE, process_group=0)
+    with overseer, process:
+        yield overseer, process
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+
+
 AFTER_THE_SWITCH = """
-import concurrent.futures, gc, os, pathlib, subprocess
+import concurrent.futures, gc, os, pathlib, socket, subprocess
 from drumline.training.member.file_guard import FileGuard
 
 def write(name):
     pathlib.Path(f"{name}.new").write_text("x"), os.replace(f"{name}.new", f"{name}")
 
-guard = FileGuard()
-guard.lift()
+guard = FileGuard(socket.socket(fileno=0))
+guard.await_lift()
 supervisor = guard._supervisor.pid
 del guard
 gc.collect()
@@ -90,6 +120,7 @@ finally:
 
 
 def test_threads_and_children_write_after_the_switch_and_a_lost_supervisor_is_a_lost_member(tmp_path):
-    ended = subprocess.run([sys.executable, "-c", AFTER_THE_SWITCH], cwd=tmp_path, capture_output=True)
-    assert (ended.returncode, ended.stdout) == (-signal.SIGKILL, b"")
+    with guarded(tmp_path, AFTER_THE_SWITCH) as (overseer, process):
+        overseer.send(b".")
+        assert (process.stdout.read(), process.wait()) == (b"", -signal.SIGKILL)
     assert {path.name for path in tmp_path.iterdir()} == {"forked", "shell", *map(str, range(200))}

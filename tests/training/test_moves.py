@@ -31,13 +31,17 @@ def fit(gang, kind, released):
     if kind == "native header":
         import polars as pl
         pl.DataFrame({"steps": []}).write_csv(f"{released}-log-{gang.rank}", line_terminator="")
-    if kind == "crash" and gang.generation:
+    if kind == "crash" and gang.step:
         os._exit(7)
     if kind == "signal":
         signal.signal(signal.SIGALRM, print)
     if kind == "exclusive":
         os.mkdir(f"{released}-folder-{gang.rank}")
+    if not gang.step:
+        gang.broadcast("only at first")
+    scale = gang.broadcast(gang.rank + 2.0) + gang.all_reduce_async(np.ones(1)).wait()
     for epoch in gang.epochs(2):
+        offset = gang.all_reduce(scale * (epoch.index + gang.rank))
         for batch in epoch.batches(2):
             began = time.perf_counter()
             if not os.path.exists(released):
@@ -55,7 +59,9 @@ def fit(gang, kind, released):
                 with open(f"{released}-log-{gang.rank}", "a") as lines:
                     lines.write(".")
                 del lines
-            weights[:] = 0.99 * weights + gang.all_reduce(update)
+            if kind == "pieces":
+                update += gang.map_reduce(lambda rows: np.cos(rows["id"][:, None] + weights).sum(0), batch, 1)
+            weights[:] = 0.99 * weights + gang.all_reduce(update) + offset
             seconds.append(time.perf_counter() - began)
             if kind == "plain":
                 spent += seconds[-1]
@@ -82,7 +88,12 @@ import drumline as dl
 import drumline.torch
 
 def fit(gang):
+    if kind == "lightning":
+        return fit_with_lightning(gang)
     model = torch.nn.Sequential(torch.nn.Linear(1, 8), torch.nn.Dropout(0.1), torch.nn.Linear(8, 1))
+    if kind == "ddp":
+        drumline.torch.init_process_group(gang)
+        model = torch.nn.parallel.DistributedDataParallel(model, bucket_cap_mb=1e-5)
     optimiser = torch.optim.Adam(model.parameters())
     schedule, losses = torch.optim.lr_scheduler.StepLR(optimiser, 100, 0.9), []
     if kind == "tracked":
@@ -95,12 +106,37 @@ def fit(gang):
             (loss := (model(x) - x).square().mean()).backward()
             losses.append(loss.item())
             if index % 3 == 0:
-                drumline.torch.average_gradients(gang, model)
+                if kind != "ddp":
+                    drumline.torch.average_gradients(gang, model)
                 optimiser.step(), schedule.step(), optimiser.zero_grad()
     return [each.tolist() for each in model.parameters()], sum(losses)
 
+def fit_with_lightning(gang):
+    class Model(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.net = torch.nn.Sequential(torch.nn.Linear(1, 8), torch.nn.Dropout(), torch.nn.Linear(8, 1))
+
+        def training_step(self, batch):
+            if not os.path.exists(released):
+                sum(range(1_000_000))
+            x = batch["id"].float().sin()[:, None]
+            return (self.net(x) - x).square().mean()
+
+        def validation_step(self, batch):
+            self.log("held", self.training_step(batch), sync_dist=True, batch_size=2)
+
+        def configure_optimizers(self):
+            return torch.optim.Adam(self.parameters())
+
+    drumline.lightning.Trainer(gang, 2, max_epochs=2).fit(model := Model())
+    return [each.tolist() for each in model.parameters()]
+
 kind, released = sys.argv[1:]
-result = dl.train(fit, dl.range(8_000), workers=2, max_restarts=0)
+if kind == "lightning":
+    import drumline.lightning
+    import lightning.pytorch as lightning
+result = dl.train(fit, dl.range(8_000), validation=dl.range(8), workers=2, max_restarts=0)
 print(json.dumps([result.values, result.generations]))
 """
 
@@ -147,10 +183,11 @@ def run_throttled(cluster, kind, awaited, program=PROGRAM, fault=slow, reason=""
     return generations, node, event["text"]
 
 
-def test_a_gang_leaves_a_slow_node_with_the_same_bits_and_no_restart(make_cluster):
+@pytest.mark.parametrize("kind", ["plain", "pieces"])
+def test_a_gang_leaves_a_slow_node_with_the_same_bits_and_no_restart(make_cluster, kind):
     cluster = make_cluster(nodes=3, slots=1)
-    generations, node, text = run_throttled(cluster, "plain", "gang moved")
-    assert generations > 1 and f"because node {node} is" in text
+    generations, node, text = run_throttled(cluster, kind, "gang moved")
+    assert generations == 1 and f"because node {node} is" in text
     assert node not in [member["node"] for member in cluster.status()["gangs"][0]["members"]]
 
 
@@ -158,21 +195,22 @@ def test_a_gang_leaves_a_far_node(tmp_path):
     with contextlib.closing(Hosts(tmp_path, nodes=3, slots=1, memory="128MB")) as cluster:
         cluster.delay(0)
         _, node, text = run_throttled(cluster.up(), "plain", "gang moved", fault=far)
-    assert f"because node {node} is" in text and "ms farther" in text
+    assert f"because node {node} is" in text
 
 
-@pytest.mark.parametrize("kind", ["tracked", "untracked"])
-def test_a_pytorch_gang_moves_after_one_trial(make_cluster, kind):
-    pytest.importorskip("torch")
+@pytest.mark.parametrize("kind", ["tracked", "untracked", "ddp", "lightning"])
+def test_a_pytorch_gang_moves_at_the_first_try(make_cluster, kind):
+    pytest.importorskip("lightning" if kind == "lightning" else "torch")
     cluster = make_cluster(nodes=3, slots=1)
     run_throttled(cluster, kind, "gang moved", TORCH_PROGRAM)
-    assert not [event for event in cluster.json("events") if "a second trial" in event["text"]]
+    if kind != "lightning":  # Its libraries keep process ids.
+        assert not [event for event in cluster.json("events") if "differ every time" in event["text"]]
 
 
 @pytest.mark.parametrize(
     ("kind", "reason"),
     [
-        ("hidden", "other values for tracked 'weights'"),
+        ("hidden", "gave other numbers when they called all_reduce"),
         ("hidden total", "fit.total"),
         ("library", "the library installed.counter"),
         ("file", "fit.log holds an open file"),
@@ -190,7 +228,7 @@ def test_a_gang_stays_if_new_members_would_not_be_the_same(make_cluster, kind, r
 @pytest.mark.parametrize("kind", ["header", "native header"])
 def test_a_gang_stays_if_its_set_up_code_would_empty_a_file(make_cluster, kind):
     cluster = make_cluster(nodes=3, slots=1)
-    generations, _, _ = run_throttled(cluster, kind, "gang stays", reason="set-up code would overwrite")
+    generations, _, _ = run_throttled(cluster, kind, "gang stays", reason="its code would overwrite")
     assert generations == 1
     assert [log.read_text() for log in cluster.work.glob("released-log-*")] == ["steps.."] * 2
 

@@ -198,7 +198,7 @@ class Controller:
         self._allocator.drop_unclaimed(waited_s=self._outbox.now - self._rebuilt_at)
         self._state.jobs.end_unattached(since=self._rebuilt_at)
         self._state.generations.refuse_overdue()
-        self._moves.end_overdue()
+        self._moves.give_way()
         if self._is_current:
             self._state.jobs.place_drivers()
             self._state.copies.repair()

@@ -67,6 +67,7 @@ class GangQueue:
         self._uncleared: list[Machine] = []
         self._places_kept: dict[str, float] = {}
         self._batch_turn_ends = 0.0
+        self._ahead = "other work"  # What last held back the rest of the queue.
         self._nodes_changed = False
         self._examined_firm: int | None = None  # The queue is examined again only when this has changed.
 
@@ -105,7 +106,19 @@ class GangQueue:
     def waiting_for(self, ticket: Ticket) -> str:
         if ticket.machines:
             return f"batch work to make room for a gang of {ticket.slots} slots"
-        return ticket.lacking or f"{ticket.slots} slots for a gang; {self._table.firm} are available"
+        if ticket.lacking:
+            return ticket.lacking
+        needed, free, each = f"{ticket.slots} slots for a gang", self._table.firm, ticket.slots_per_worker
+        if ticket.slots > free:
+            return f"{needed}; {free} are available"
+        room = ticket.in_reach(self.room(1))
+        if (in_reach := sum(slots for _, slots in room)) < ticket.slots:
+            return f"{needed}; only {in_reach} of the {free} available are on nodes that it can reach"
+        if (fitting := sum(slots // each for _, slots in room)) < ticket.awaited_workers:
+            spread = f"the {free} available are so spread over nodes that {fitting} of its workers fit"
+            return f"{needed}, {each} on one node for each worker; {spread}"
+        ahead = f"run {self._reserving.run}" if self._reserving else self._ahead
+        return f"its turn for {needed}, behind {ahead}"
 
     def overdue(self) -> list[tuple[Ticket, str]]:
         """The tickets to refuse, and why. Call it as time passes."""
@@ -154,17 +167,16 @@ class GangQueue:
         return sum(max(0, count * ticket.slots_per_worker + min(0, m.free)) for m, count in counts)
 
     def could_use(self, slots: int) -> bool:
-        """Whether a gang is reserving, or is waiting for no more than so many slots."""
-        waiting = (ticket for ticket in self.tickets.values() if not ticket.lacking)
-        return bool(self._reserving) or any(ticket.slots <= slots for ticket in waiting)
+        """Whether a gang that has reserved nothing is waiting for no more than so many slots."""
+        waiting = (ticket for ticket in self.tickets.values() if not (ticket.lacking or ticket.machines))
+        return any(ticket.slots <= slots for ticket in waiting)
 
-    def room(self, at_least: int, own: Counter[str]) -> list[tuple[NodeInfo, int]]:
-        """The nodes that a gang could use, with their slots, of which it has `own` by node already."""
+    def room(self, at_least: int) -> list[tuple[NodeInfo, int]]:
+        """The nodes that a gang could use, with their slots."""
         return [
-            (machine.info, slots)
+            (machine.info, machine.firm)
             for machine in sorted(self._table.machines.values(), key=lambda m: (-m.firm, -m.free))
-            if (slots := machine.firm + own[machine.info.id]) >= at_least
-            and (machine.info.id in own or not self._is_unresponsive(machine))
+            if machine.firm >= at_least and not self._is_unresponsive(machine)
         ]
 
     def _is_ready(self, ticket: Ticket, machine: Machine) -> bool:
@@ -198,17 +210,21 @@ class GangQueue:
             if ticket.lacking:
                 continue
             if self._places_kept and not ticket.restarting:
+                self._ahead = f"run {next(iter(self._places_kept))}, which is restarting"
                 return
-            room = self.room(ticket.slots_per_worker, Counter()) if ticket.slots <= table.firm else []
+            room = self.room(ticket.slots_per_worker) if ticket.slots <= table.firm else []
             room = ticket.in_reach(room)
             fitting = sum(slots // ticket.slots_per_worker for _, slots in room)
             if fitting >= ticket.awaited_workers:
                 if ticket.restarting or not self._is_batch_turn():
                     self._reserve(ticket, self._place(ticket, min(fitting, ticket.most_workers), room))
+                else:
+                    self._ahead = "batch work, which gangs have shut out for a while"
                 return
             # Holding others back helps only if the end of the running gangs would make enough room.
             has_waited = ticket.restarting or self._outbox.now - ticket.since > OVERTAKING_S
             if has_waited and table.gang_slots and ticket.slots <= table.firm + table.gang_slots:
+                self._ahead = f"run {ticket.run}, which waits for {ticket.slots} slots"
                 return
 
     def _place(self, ticket: Ticket, workers: int, room: list[tuple[NodeInfo, int]]) -> list[Machine]:

@@ -1,6 +1,5 @@
 """Generations of a run: admitting a gang, granting its leases, and aborting it."""
 
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -17,22 +16,8 @@ from drumline.control.slots import HeldLease, Machine
 from drumline.errors import Error, GangRefusedError
 from drumline.protocol.control_messages import AdmitGang, GenerationAborted, Placement, SavedCheckpoint
 from drumline.protocol.move_messages import LeaseRelays
-from drumline.protocol.types import Artifact, Lease
-from drumline.rpc.frames import FencedError
-
-
-@dataclass(eq=False, slots=True)
-class Standby:
-    """A generation that has members and may not commit: it is on trial, or has just been replaced."""
-
-    generation: int
-    members: dict[int, HeldLease]
-    start: Artifact | None
-    ends_at: float
-
-    @property
-    def slots(self) -> int:
-        return sum(held.slots for held in self.members.values())
+from drumline.protocol.types import Lease
+from drumline.rpc.frames import FencedError, Request
 
 
 @dataclass(eq=False, slots=True)
@@ -40,8 +25,9 @@ class GangRun:
     record: RunRecord
     members: dict[int, HeldLease] = field(default_factory=dict)  # By rank, of the live generation.
     nodes: frozenset[str] = frozenset()  # Of the newest generation that this leader has started.
-    standby: Standby | None = None
-    relays: dict[tuple[int, int], HeldLease] = field(default_factory=dict)  # By generation and rank.
+    # By copy and rank. A rank's oldest copy is its member, and any other is a spare.
+    spares: dict[tuple[int, int], HeldLease] = field(default_factory=dict)
+    relays: dict[int, HeldLease] = field(default_factory=dict)  # By rank, which is below 0.
     abort_reason: str = "it was aborted while another controller led"
     resumed: str = field(init=False)  # The run whose checkpoint stands until its own first commit is durable.
 
@@ -57,12 +43,15 @@ class GangRun:
         return self.record.saved is not None and self.record.saved.owner == self.record.id
 
     @property
-    def trial(self) -> Standby | None:
-        return self.standby if self.standby and self.standby.generation > self.record.current else None
+    def leases(self) -> list[HeldLease]:
+        return [*self.spares.values(), *self.members.values(), *self.relays.values()]
 
     @property
     def slots(self) -> int:
-        return sum(held.slots for held in self.members.values()) + (self.standby.slots if self.standby else 0)
+        return sum(held.slots for held in self.leases)
+
+    def leases_of(self, copy: int) -> list[HeldLease]:
+        return [held for held in self.leases if held.lease.copy == copy]
 
     def is_live(self, generation: int) -> bool:
         return self.record.live and generation == self.record.current
@@ -113,21 +102,18 @@ class Generations:
             self.leave_queue(ticket.run, GangRefusedError(reason))
             self._events.add("gang refused", ticket.run, reason)
 
-    def grant(self, gang: GangRun, machines: list[Machine], lent: bool) -> tuple[int, dict[int, HeldLease]]:
-        """Number a new generation and give it leases, which share the slots of any members on their nodes."""
+    def _grant(self, gang: GangRun, machines: list[Machine], lent: bool) -> tuple[int, dict[int, HeldLease]]:
+        """Number a new generation and give it leases."""
         record, generation, members = gang.record, gang.record.generations, {}
         record.generations += 1
         self._outbox.save(record)
         caller, slots = self._jobs.running[record.job].record.caller, record.slots_per_worker
-        sharable = Counter(held.machine for held in gang.members.values())
         for rank, machine in enumerate(machines):
             id = self._table.new_lease_id()
             lease = Lease(id, caller, record.id, machine.info.id, slots, "gang", generation, rank)
             held = members[rank] = self._table.add(lease, self._outbox.now)
             held.visible = False
-            self._table.share(held, sharable[machine] > 0)
             self._table.lend(held, lent)
-            sharable[machine] -= 1
 
         def publish() -> None:
             for held in members.values():
@@ -139,29 +125,33 @@ class Generations:
 
     def lease_relays(self, gang: GangRun, request: LeaseRelays) -> list[Lease]:
         generation, nodes = request.generation, request.nodes
-        is_on_trial = gang.trial and gang.trial.generation == generation
-        if not (gang.is_live(generation) or is_on_trial) or set(nodes.values()) - self._table.machines.keys():
+        if not gang.is_live(generation) or set(nodes.values()) - self._table.machines.keys():
             return []
         for id, node in nodes.items():
-            if (generation, -1 - id) not in gang.relays:
+            if -1 - id not in gang.relays:
                 lease_id, run = self._table.new_lease_id(), gang.record.id
-                lease = Lease(lease_id, request.caller, run, node, 0, "gang", generation, -1 - id)
-                gang.relays[generation, lease.rank] = self._table.add(lease, self._outbox.now)
-        return [gang.relays[generation, -1 - id].lease for id in nodes]
+                self.adopt(gang, Lease(lease_id, request.caller, run, node, 0, "gang", generation, -1 - id))
+        return [gang.relays[-1 - id].lease for id in nodes]
 
-    def on_lease_ended(self, gang: GangRun, lease: Lease, reason: str) -> None:
-        """The driver decides what a relay's end means."""
+    def end_lease(self, gang: GangRun, held: HeldLease, reason: str) -> None:
+        """Only the end of a rank's last copy aborts the generation. The driver decides about any other."""
+        lease = held.lease
+        if lease.id not in self._table.leases:
+            return
         if lease.rank < 0:
-            self._table.remove(gang.relays.pop((lease.generation, lease.rank)))
-        else:
-            self.abort(gang, lease.generation, reason)
+            del gang.relays[lease.rank]
+        elif not gang.spares.pop((lease.copy, lease.rank), None):
+            if not (heirs := [key for key in gang.spares if key[1] == lease.rank]):
+                return self.abort(gang, lease.generation, reason)
+            gang.members[lease.rank] = gang.spares.pop(min(heirs))
+            gang.nodes = frozenset(each.lease.node for each in gang.members.values())
+        held.machine.abort_reasons[lease.id] = reason
+        self._table.remove(held)
 
     def abort(self, gang: GangRun, generation: int, reason: str) -> None:
-        if gang.standby and gang.standby.generation == generation:
-            self._end_standby(gang, reason)
         if not gang.is_live(generation):
             return
-        for held in (*gang.members.values(), *gang.relays.values()):
+        for held in gang.leases:
             held.machine.abort_reasons[held.lease.id] = reason
         self.end(gang)
         gang.abort_reason = reason
@@ -170,13 +160,15 @@ class Generations:
         self.tell_aborted(gang, generation, reason)
 
     def adopt(self, gang: GangRun, lease: Lease) -> None:
-        """Take over a member's lease that an earlier leader granted."""
-        if gang.is_live(lease.generation):
-            held = self._table.add(lease, self._outbox.now)
-            if lease.rank < 0:
-                gang.relays[lease.generation, lease.rank] = held
-            else:
-                gang.members[lease.rank] = held
+        """Hold a lease of the live generation, such as one that an earlier leader granted."""
+        if not gang.is_live(lease.generation):
+            return
+        held = self._table.add(lease, self._outbox.now)
+        if lease.rank < 0:
+            gang.relays[lease.rank] = held
+        elif (other := gang.members.setdefault(lease.rank, held)) is not held:
+            gang.members[lease.rank], spare = sorted((held, other), key=lambda each: each.lease.copy)
+            gang.spares[spare.lease.copy, lease.rank] = spare
 
     def reply_placement(
         self, gang: GangRun, calls: list[RequestId], generation: int, members: dict[int, HeldLease]
@@ -204,7 +196,7 @@ class Generations:
         kinds = {self._membership.measurements.processors[node] for node in gang.nodes}
         if record.processor is None and len(kinds) == 1:
             record.processor = kinds.pop()
-        generation, gang.members = self.grant(gang, machines, ticket.request.lent)
+        generation, gang.members = self._grant(gang, machines, ticket.request.lent)
         step = record.saved.step if record.saved else 0
         where = f"{len(machines)} members on {len(gang.nodes)} nodes"
         self._events.add(
@@ -212,24 +204,13 @@ class Generations:
         )
         self.reply_placement(gang, ticket.calls, generation, gang.members)
 
-    def _end_standby(self, gang: GangRun, reason: str) -> None:
-        if trial := gang.trial:
-            self._events.add("trial ended", gang.record.id, f"generation {trial.generation}: {reason}")
-            self.tell_aborted(gang, trial.generation, reason)
-        for held in gang.standby.members.values() if gang.standby else ():
-            held.machine.abort_reasons[held.lease.id] = reason
-            self._table.remove(held)
-        gang.standby = None
-        for held in gang.members.values():
-            self._table.share(held, False)
-
     def end(self, gang: GangRun) -> None:
-        self._end_standby(gang, "the running generation has ended")
         gang.record.live = False
         self._outbox.save(gang.record)
-        for held in (*gang.members.values(), *gang.relays.values()):
+        for held in gang.leases:
             self._table.remove(held)
         gang.members.clear()
+        gang.spares.clear()
         gang.relays.clear()
 
     def leave_queue(self, run: str, error: Error) -> None:
@@ -238,5 +219,8 @@ class Generations:
                 self._outbox.refuse(call, error)
 
     def tell_aborted(self, gang: GangRun, generation: int, reason: str) -> None:
+        self.tell_driver(gang, GenerationAborted(gang.record.id, generation, reason))
+
+    def tell_driver(self, gang: GangRun, notice: Request[None]) -> None:
         if (job := self._jobs.running.get(gang.record.job)) and job.driver is not None:
-            self._outbox.notify(job.driver, GenerationAborted(gang.record.id, generation, reason))
+            self._outbox.notify(job.driver, notice)

@@ -1,118 +1,107 @@
-"""Moves: a run's generation on trial is granted beside the running one, and then replaces it or ends."""
+"""Spare copies of a running gang's ranks, which replace a slow machine or stay as replicas."""
 
-from collections import Counter
+from statistics import median
 
-from msgspec.structs import replace
-
-from drumline.control.effects import RequestId
-from drumline.control.generations import GangRun, Standby
-from drumline.control.placement import GangNeeds, place
+from drumline.control.generations import GangRun
+from drumline.control.placement import left_out
 from drumline.control.slots import Machine
 from drumline.control.state import ClusterState
-from drumline.control.step_model import TYPICAL_LOAD, predict_step_s
-from drumline.protocol.control_messages import AdmitGang
-from drumline.protocol.move_messages import (
-    LONGEST_TRIAL_S,
-    BeginTrial,
-    Diagnosis,
-    ExplainStay,
-    FinishMove,
-    MoveRefusedError,
-    PlanMove,
-)
+from drumline.control.step_model import TYPICAL_LOAD, Candidate, landmarks_of
+from drumline.protocol.move_messages import EndCopy, LeaseCopy, MoveRefusedError, NoteMove, SparesWanted
+from drumline.protocol.types import Lease
+
+# A driver knows which of a rank's copies it can do without, so it gets this long to end them itself.
+GIVE_BACK_S = 2.0
+WANTED = "another gang is waiting for the free slots"
 
 
 class Moves:
-    """Owns the trials. Each takes only slots that no gang could use, all at once and for a limited time.
+    """Owns the spare leases. They take only slots that no gang could use, and give way to one that can.
 
-    On a node that both generations use, the new members share the slots of the old, who wait meanwhile.
-    A trial is not durable. If the leader changes, the running generation is what remains.
+    They are not durable. A new leader learns them from the nodes, as it does the members'.
     """
 
     def __init__(self, state: ClusterState) -> None:
         self._outbox, self._events, self._membership = state.outbox, state.events, state.membership
         self._runs, self._generations = state.runs, state.generations
         self._table, self._queue = state.allocator.table, state.allocator.queue
-        self._on_trial: dict[str, GangRun] = {}
+        self._wanted_since: float | None = None
 
-    def plan(self, request: PlanMove) -> None:
-        self._choose(self._running(request.admission), request.admission, request.diagnosis)
-
-    def begin_trial(self, call: RequestId, request: BeginTrial) -> None:
-        gang = self._running(request.admission)
-        record = gang.record
-        if gang.trial and gang.trial.start != record.saved:
-            self._generations.abort(gang, gang.trial.generation, "its driver had given up waiting for it")
-        if not gang.standby:
-            machines = self._choose(gang, request.admission, request.diagnosis)
-            record.running = record.current
-            generation, members = self._generations.grant(gang, machines, lent=True)
-            ends_at = self._outbox.now + min(request.limit_s, LONGEST_TRIAL_S)
-            gang.standby = Standby(generation, members, record.saved, ends_at)
-            self._on_trial[record.id] = gang
-            self._events.add("trial started", record.id, f"generation {generation}: {request.reason}")
-        if not gang.trial:
-            raise MoveRefusedError("its last move has not ended yet")
-        self._generations.reply_placement(gang, [call], gang.trial.generation, gang.trial.members)
-
-    def finish(self, request: FinishMove) -> None:
-        gang = self._runs.checked(request.caller, request.run)
-        record, trial = gang.record, gang.trial
-        if record.current == request.generation:
-            return
-        if not trial or trial.generation != request.generation or trial.start != record.saved:
-            raise MoveRefusedError("the new members were lost")
-        # The old members stay until the record is durable, since a successor may not find it.
-        gang.standby = old = Standby(record.current, gang.members, record.saved, self._outbox.now)
-        gang.members, record.running = trial.members, None
-        before, gang.nodes = gang.nodes, frozenset(held.lease.node for held in gang.members.values())
-        self._outbox.save(record)
-        self._outbox.when_durable(lambda: self._generations.abort(gang, old.generation, "the gang has moved"))
-        joined = ", ".join(sorted(gang.nodes - before)) or "its other nodes"
-        self._events.add(
-            "gang moved", record.id, f"generation {trial.generation}, to {joined}, {request.reason}"
-        )
-
-    def explain_stay(self, request: ExplainStay) -> None:
-        self._runs.checked(request.caller, request.run)
-        self._events.add("gang stays", request.run, request.reason)
-
-    def end_overdue(self) -> None:
-        """Call it as time passes."""
-        self._on_trial = {id: gang for id, gang in self._on_trial.items() if gang.trial}
-        for gang in self._on_trial.values():
-            assert gang.trial
-            if self._outbox.now > gang.trial.ends_at:
-                self._generations.abort(gang, gang.trial.generation, "its time ran out")
-            elif self._queue.could_use(self._table.firm + gang.trial.slots):
-                self._generations.abort(gang, gang.trial.generation, "another gang is waiting for its slots")
-
-    def _running(self, admission: AdmitGang) -> GangRun:
+    def lease_copy(self, request: LeaseCopy) -> list[Lease]:
+        admission, copy = request.admission, request.copy
         gang = self._runs.checked(admission.caller, admission.run)
         if not gang.is_live(admission.after):
             raise MoveRefusedError(f"generation {admission.after} is over")
-        return gang
+        if not (leases := [held.lease for held in gang.leases_of(copy)]):
+            machine = self._choose(gang, request)
+            shape = machine.info.id, gang.record.slots_per_worker
+            for rank in request.ranks:
+                id = self._table.new_lease_id()
+                leases.append(
+                    Lease(id, admission.caller, admission.run, *shape, "gang", admission.after, rank, copy)
+                )
+                self._generations.adopt(gang, leases[-1])
+                self._table.lend(self._table.leases[id], True)
+        return sorted(leases, key=lambda lease: lease.rank)
 
-    def _choose(self, gang: GangRun, admission: AdmitGang, diagnosis: Diagnosis) -> list[Machine]:
-        """A machine for each rank, away from the slow ones, on which the step is predicted to be shorter."""
-        record, membership = gang.record, self._membership
-        membership.measurements.note_members(diagnosis.slowness, diagnosis.delays_s, self._outbox.now)
+    def end_copy(self, request: EndCopy) -> None:
+        gang = self._runs.checked(request.caller, request.run)
+        if gang.is_live(request.generation):
+            for held in gang.leases:
+                if held.lease.id in request.leases or held.lease.copy == request.copy:
+                    self._generations.end_lease(gang, held, request.reason)
+
+    def note(self, request: NoteMove) -> None:
+        self._runs.checked(request.caller, request.run)
+        self._membership.measurements.note_members(request.slowness, {}, self._outbox.now)
+        self._events.add(request.kind, request.run, request.text)
+
+    def give_way(self) -> None:
+        """Call it as time passes."""
+        gangs = [gang for gang in self._runs.all.values() if gang.spares] if self._queue.tickets else []
+        spare_slots = sum(held.slots for gang in gangs for held in gang.spares.values())
+        if not (gangs and self._queue.could_use(self._table.firm + spare_slots)):
+            self._wanted_since = None
+            return
+        if self._wanted_since is None:
+            self._wanted_since = self._outbox.now
+        for gang in gangs:
+            self._generations.tell_driver(gang, SparesWanted(gang.record.id, gang.record.current))
+            if self._outbox.now - self._wanted_since > GIVE_BACK_S:
+                for held in list(gang.spares.values()):
+                    self._generations.end_lease(gang, held, WANTED)
+
+    def _choose(self, gang: GangRun, request: LeaseCopy) -> Machine:
+        """The node on which a turn is predicted to be shortest, if possible on a host of its own."""
+        admission, each = request.admission, gang.record.slots_per_worker
+        if request.in_place_of is not None:
+            if not (earlier := gang.leases_of(request.in_place_of)):
+                raise MoveRefusedError("the new members were lost")
+            for held in earlier:
+                self._generations.end_lease(gang, held, "a second try takes its place")
+            if gang.record.live and earlier[0].machine.firm >= each * len(request.ranks):
+                return earlier[0].machine
+            raise MoveRefusedError("the new members were lost")
         if self._queue.could_use(self._table.firm):
-            raise MoveRefusedError("another gang is waiting for the free slots")
-        now = [gang.members[rank].lease.node for rank in sorted(gang.members)]
-        own = Counter({node: count * record.slots_per_worker for node, count in Counter(now).items()})
-        room = self._queue.room(record.slots_per_worker, own)
-        candidates = {node.id: node for node in membership.candidates(room, record.slots_per_worker)}
-        kinds = {membership.measurements.processors[node] for node in own}  # Others may round differently.
-        sound = [
-            node for id, node in candidates.items() if id not in diagnosis.nodes and node.processor in kinds
-        ]
-        load = replace(TYPICAL_LOAD, compute_s=diagnosis.compute_s)
-        needs = GangNeeds(
-            len(now), load, record.processor, own.keys(), admission.avoid, admission.avoid_pairs
-        )
-        if not (best := place(needs, sound)):
+            raise MoveRefusedError(WANTED)
+        own = {held.lease.node for held in gang.leases}
+        room = self._queue.room(each * len(request.ranks))
+        slots = {node.id: count for node, count in room}
+        links = [*admission.links_down, *admission.avoid_pairs]
+        shunned = left_out([*request.shunned, *admission.avoid, *admission.unreachable], links, slots)
+        shunned |= {node for link in links for node in link if not own.isdisjoint(set(link) - {node})}
+        twin = gang.members[request.ranks[0]].machine.info
+        kind = self._membership.measurements.processors[twin.id]  # Others may round differently.
+        whole = [(self._table.machines[id].info, 0) for id in sorted(own - slots.keys())]
+        nodes = self._membership.candidates([*room, *whole], each)
+        usable = [node for node in nodes if node.id in slots.keys() - shunned - {twin.id}]
+        if not (usable := [node for node in usable if node.processor == kind]):
             raise MoveRefusedError("the other nodes have too few free slots")
-        if predict_step_s(load, best) >= predict_step_s(load, [candidates[node] for node in now]):
-            raise MoveRefusedError("the free nodes would be no faster")
-        return [self._table.machines[node.id] for node in best]
+        used = [node for node in nodes if node.id in own]
+        centre = min(landmarks_of(nodes), key=lambda at: median(node.round_trip_s(at) for node in used))
+
+        def preference(node: Candidate) -> tuple[bool, bool, float]:
+            turn_s = node.work_s(TYPICAL_LOAD, len(request.ranks)) + node.round_trip_s(centre)
+            return node.host == twin.host, node.id in own, turn_s
+
+        return self._table.machines[min(usable, key=preference).id]

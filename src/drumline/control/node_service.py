@@ -163,6 +163,6 @@ class NodeService:
         lease = held.lease
         if lease.kind == "gang":
             reason = f"rank {lease.rank} on node {lease.node} {how}"
-            self._state.generations.on_lease_ended(self._runs.all[lease.pool], lease, reason)
+            self._state.generations.end_lease(self._runs.all[lease.pool], held, reason)
         else:
             self._allocator.pools.end(held)

@@ -79,7 +79,7 @@ class RunRecord(Record):
     live: bool = False  # Whether the current generation may still commit.
     error: str | None = None
     processor: str | None = None  # The kind that it began on, if all of its members had the same.
-    running: int | None = None  # Set if the generations after this one were only on trial, for a move.
+    running: int | None = None  # Set by 0.3.0, if the generations after this one were only on trial.
     started_at: float | None = None
     ended_at: float | None = None
     cancelled: bool = False  # Why it failed.

@@ -15,7 +15,7 @@ from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol import status_messages as status
 from drumline.protocol.call_messages import ListCalls, NoteCall
-from drumline.protocol.move_messages import BeginTrial, ExplainStay, FinishMove, LeaseRelays, PlanMove
+from drumline.protocol.move_messages import EndCopy, LeaseCopy, LeaseRelays, NoteMove
 
 # These read checkpoints, or give out numbers that a newer disk may have given out already.
 NEEDS_CURRENT_RECORDS = (
@@ -28,8 +28,6 @@ NEEDS_CURRENT_RECORDS = (
     messages.FindCheckpoint,
     messages.DeleteCheckpoint,
     messages.FinishUnchanged,
-    BeginTrial,
-    FinishMove,
     ListCalls,
     NoteCall,
 )
@@ -78,11 +76,10 @@ class ProgramService:
             messages.FailRun: answering(lambda r: runs.fail(run_of(r), r.error, r.cancelled)),
             messages.FindCheckpoint: runs.reply_checkpoint,
             messages.FinishUnchanged: answering(lambda request: runs.finish_unchanged(run_of(request))),
-            PlanMove: answering(moves.plan),
             LeaseRelays: answering(lambda request: generations.lease_relays(run_of(request), request)),
-            BeginTrial: moves.begin_trial,
-            FinishMove: answering(moves.finish),
-            ExplainStay: answering(moves.explain_stay),
+            LeaseCopy: answering(moves.lease_copy),
+            EndCopy: answering(moves.end_copy),
+            NoteMove: answering(moves.note),
             NoteCall: answering(state.calls.note),
             ListCalls: answering(state.calls.list),
             messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),
@@ -102,9 +99,11 @@ class ProgramService:
 
     def _close_job(self, request: messages.CloseJob) -> None:
         job = self._jobs.running.get(request.caller.job)
-        if job and not job.record.program:  # A submitted job ends with its program's exit code.
+        if not job or not self._jobs.is_current(request.caller):
+            return
+        job.record.traceback = shortened(request.traceback)
+        if not job.record.program:  # A submitted job ends with its program's exit code.
             self._jobs.detach_driver(job)
-            job.record.traceback = shortened(request.traceback)
             self._jobs.end(job, request.state, request.why or f"its program closed it as {request.state}")
 
     def _cancel_job(self, request: messages.CancelJob) -> None:

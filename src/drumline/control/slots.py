@@ -29,12 +29,11 @@ class HeldLease:
     granted_at: float
     visible: bool = True  # A gang's leases are not sent out until their generation is durable.
     lent: bool = False
-    is_sharing: bool = False  # It uses the slots of a member whom it is to replace.
     take_at: float | None = None  # Set once it is revoked.
 
     @property
     def slots(self) -> int:
-        return 0 if self.is_sharing else self.lease.slots
+        return self.lease.slots
 
     @property
     def occupied(self) -> int:
@@ -110,14 +109,6 @@ class SlotTable:
         if held.lent != lent:
             held.lent = lent
             self.take(held.machine, -held.slots if lent else held.slots, firm=False)
-
-    def share(self, held: HeldLease, is_sharing: bool) -> None:
-        if held.is_sharing != is_sharing:
-            was_lent = held.lent
-            self.lend(held, False)
-            held.is_sharing = is_sharing
-            self._count(held, -held.lease.slots if is_sharing else held.lease.slots)
-            self.lend(held, was_lent)
 
     def _count(self, held: HeldLease, slots: int) -> None:
         self.take(held.machine, slots, firm=held.lease.kind != "batch")

@@ -34,6 +34,7 @@ class Lease(Struct, frozen=True):
     kind: Literal["batch", "actor", "gang"]  # Only batch leases are revoked to make room.
     generation: int = 0
     rank: int = 0
+    copy: int = 0  # Above 0 if it was added to a running generation.
 
 
 class WorkerSite(Struct):

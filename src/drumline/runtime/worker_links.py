@@ -65,6 +65,7 @@ class WorkerLinks:
         self._cluster, self._nodes, self._loans, self._print = cluster, nodes, loans, print_output
         self._links: dict[str, WorkerLink] = {}
         self._stopping: set[str] = set()
+        self.muted: set[str] = set()  # Leases whose workers' output is not printed.
         cluster.routes.add(WorkerOutput, self._on_output)
         cluster.routes.add(WorkerEnded, lambda _, end: self._finish(end))
         nodes.on_lost.append(self._on_node_lost)
@@ -158,6 +159,8 @@ class WorkerLinks:
             link.note_end(end)
 
     def _on_output(self, _: Connection, output: WorkerOutput) -> None:
+        if output.lease in self.muted:
+            return
         link = self._links.get(output.lease)
         mark = f"[{link.label}] " if link and link.label else ""
         self._print(output.stream, "\n".join(mark + line for line in output.lines))

@@ -10,7 +10,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from drumline.torch.means import OVERLAP_FROM_BYTES, Term, weighted_means
-from drumline.torch.reducers import watch_new_wrappers
+from drumline.torch.reducers import known_broadcasts, watch_new_wrappers
 from drumline.training.member.handle import Gang, Op, Pending
 
 BACKEND = "drumline"
@@ -77,7 +77,7 @@ class GangProcessGroup(dist.ProcessGroup):
     """Turns PyTorch's collective calls into the gang's, so they are fenced and ordered with its others.
 
     Each element of a sum is added in an order that depends only on the number of ranks. So the bits do not
-    depend on the buckets of a `DistributedDataParallel`, which differ in the first step after a restart.
+    depend on the buckets of a `DistributedDataParallel`, which may differ after a restart.
     """
 
     def __init__(self, gang: Gang) -> None:
@@ -119,6 +119,9 @@ class GangProcessGroup(dist.ProcessGroup):
 
     def broadcast(self, tensors: list[Tensor], opts: Any) -> _Work:
         [tensor], is_root = tensors, opts.rootRank == self._gang.rank
+        if known_broadcasts:
+            tensor.copy_(torch.tensor(known_broadcasts.pop(0)))
+            return _Work(tensors).complete()
         data = self._gang.broadcast(_bytes_of(tensor) if is_root else b"", opts.rootRank)
         if not is_root:
             _fill(tensor, data)

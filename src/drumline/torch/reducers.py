@@ -1,6 +1,7 @@
 """Makes the new reducer of a restarted `DistributedDataParallel` give the bits that the old one would have.
 
-A reducer is native, and cannot be saved. Two things in it reach the gradients, and both are dealt with here.
+A reducer is native, and cannot be saved. Two things in it reach the gradients, and a third its collective
+calls. All are dealt with here.
 """
 
 from collections.abc import Iterator
@@ -15,6 +16,7 @@ from drumline.torch.gradients import weigh_equally
 from drumline.training.member.handle import Gang
 
 _prepared: WeakSet[DistributedDataParallel] = WeakSet()
+known_broadcasts: list[list[int]] = []  # The next ones' results, which need no other rank.
 
 
 @cache
@@ -52,6 +54,8 @@ def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
 
 
 def _prepare(ddp: DistributedDataParallel) -> None:
+    if hasattr(ddp, "reducer") and not (ddp.find_unused_parameters or ddp.static_graph):
+        _fix_buckets(ddp)
     if ddp.find_unused_parameters and not ddp.static_graph:
         for index, parameter in enumerate(_parameters_of(ddp)):
             parameter.register_post_accumulate_grad_hook(partial(_on_gradient, ref(ddp), index))
@@ -63,6 +67,21 @@ def _prepare(ddp: DistributedDataParallel) -> None:
     # With no hook, a view of a bucket is divided by N, but a restored gradient is multiplied by 1/N.
     elif ddp.gradient_as_bucket_view:
         ddp._register_builtin_comm_hook(dist.BuiltinCommHookType.ALLREDUCE)
+
+
+def _fix_buckets(ddp: DistributedDataParallel) -> None:
+    """Left alone, a reducer lays out its buckets anew in its second step, which a new copy of a rank would
+    reach alone. So it does that at once. It takes the layout from two broadcasts, which are answered here."""
+    parameters, is_sparse = (each[::-1] for each in ddp._build_params_for_reducer())
+    limits = [min(dist._DEFAULT_FIRST_BUCKET_BYTES, ddp.bucket_bytes_cap), ddp.bucket_bytes_cap]
+    buckets, _ = dist._compute_bucket_assignment_by_size(parameters, limits, is_sparse)
+    indices = [len(parameters) - 1 - index for bucket in buckets for index in bucket]
+    known_broadcasts[:] = [*indices, len(buckets)], [len(bucket) for bucket in buckets]
+    try:
+        ddp.reducer._push_all_rebuilt_params()
+        ddp._has_rebuilt_buckets = ddp.reducer._rebuild_buckets()
+    finally:
+        known_broadcasts.clear()
 
 
 def _on_gradient(wrapper: ref[DistributedDataParallel], index: int, _: object) -> None:

@@ -82,6 +82,7 @@ def train(
     deterministic: bool = True,
     min_workers: int | None = None,
     init_from: str | None = None,
+    replicas: int = 1,
 ) -> Result[T]:
     """Run `fn(gang)` on all `workers` members at once, and wait until its end is saved.
 
@@ -94,6 +95,8 @@ def train(
     A rank that holds up a step or the other ranks for `step_timeout` counts as lost.
     Steps that run again after a restart or resume must give the same numbers, or the run stops;
     `deterministic=False` turns that check off.
+    With `replicas=2`, each rank runs on two machines while there are slots to spare, so a slow or lost
+    machine costs no time. Side effects other than prints, reports and files then happen twice.
 
     Raises `TaskError` if `fn` raises; `GangRefusedError` if the gang can never fit, or has not got its
     slots within `queue_timeout` seconds; `GangFailedError` if the restarts are used up or the members'
@@ -110,6 +113,12 @@ def train(
     min_workers = workers if min_workers is None else whole_number(min_workers, "min_workers", 1)
     if min_workers > workers:
         raise ValueError(f"min_workers is {min_workers}, which is more than the {workers} workers")
+    if (replicas := whole_number(replicas, "replicas", 1)) > 2:
+        raise ValueError(f"replicas must be 1 or 2, not {replicas}")
+    if replicas > 1 and not deterministic:
+        raise ValueError(
+            "replicas=2 needs steps that repeat exactly, so it cannot go with deterministic=False"
+        )
     if resume and name is None:
         raise ResumeError("resume=True needs the name of the run to continue")
     every_steps, every_s = _checkpoint_interval(checkpoint_every)
@@ -134,6 +143,7 @@ def train(
         resume=bool(resume),
         min_workers=min_workers,
         init_from=init_from,
+        replicas=replicas,
         initial=_initial_state(init_from) if init_from and not resume else None,
     )
 

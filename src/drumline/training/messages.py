@@ -45,6 +45,7 @@ class Sender(Struct, frozen=True):
     run: str
     generation: int
     rank: int
+    copy: int = 0  # Above 0 if the process was added to the running generation.
 
 
 class Resumption(Struct, frozen=True):
@@ -60,6 +61,25 @@ class Resumption(Struct, frozen=True):
     compared: list[RankState]  # If the size has changed: old rank 0, then others for this member to compare.
 
 
+class HandOver(Struct, frozen=True):
+    """What a new copy of a rank needs to go on from between two of its twin's steps."""
+
+    resumption: Resumption  # Of no saved checkpoint: the larger pieces are in the twin's node's store.
+    store: str
+    prefix: str  # Of their names, and of that of the log of calls.
+    compared_at: int  # The step after which both send the digests of all their state.
+    memory_bytes: int
+    # The rest decide which collective calls come next, and what is in them.
+    calls: int
+    relay_call: int
+    agreed_flags: int
+    keeps_start: bool
+    serial: int
+    is_put_off: bool
+    piece_counts: bytes
+    unequal: dict[str, str]
+
+
 class Launch(Struct, frozen=True):
     sender: Sender
     spec: MemberSpec
@@ -67,8 +87,8 @@ class Launch(Struct, frozen=True):
     peers: list[Peer]
     snapshot_group: str  # Where in its node's store the member puts its snapshots.
     resumption: Resumption | None
-    trial_steps: int = 0  # In a move, the steps after which the member pauses to be compared.
-    relay: str | None = None  # The address of its node's, if the gang spans machines.
+    relay: str | None = None  # The address of its node's, if the gang has them.
+    hand_over: HandOver | None = None
 
 
 class FromMember(Request[R], id=0):

@@ -1,38 +1,26 @@
-"""What passes between the driver and the members of a gang that may move."""
+"""What passes between the driver and the members about second copies of their ranks."""
 
-from msgspec import Struct
-
-from drumline.training.checkpoints.format import Position
-from drumline.training.messages import FromMember
+from drumline.training.messages import FromMember, HandOver
 
 
-class Probe(Struct, frozen=True, tag=True):
-    """Measure the machines and their links, with work that is the same on every rank."""
-
-    addresses: dict[str, str]  # Of the gang's nodes, and of a few others to compare with.
-    times_arithmetic: bool
+class AwaitRelays(FromMember[dict[int, str]], id=1104):
+    """From rank 0 of a gang with direct links. Answered, by rank, with the relays that all are to use."""
 
 
-class Compare(Struct, frozen=True, tag=True):
-    """Take a snapshot, run this many steps, and pause."""
-
-    steps: int
-
-
-class AwaitOrder(FromMember[Probe | Compare], id=1101):
-    """From rank 0, which passes the answer on between two steps."""
+class HandedOver(FromMember[None], id=1105):
+    state: HandOver | str  # Or why a new process could not stand in for this one.
+    objects: list[str]  # In the sender's node's store.
 
 
-class Probed(FromMember[None], id=1102):
-    speed: float | None  # In loops of the probe a second.
-    core_share: float | None  # Of the time that the probe took, how much it ran.
-    round_trips_s: dict[str, float]  # By node.
+class StateDigested(FromMember[None], id=1106):
+    """After the step that a hand-over named."""
 
-
-class Paused(FromMember[None], id=1103):
-    """The member has run the steps that are compared, and waits for the answer to go on."""
-
-    start: Position
-    step_s: float
+    step: int
     digests: dict[str, str]  # By variable.
-    obstacle: str | None  # Why a new process could not stand in for this one.
+    obstacle: str | None
+
+
+class LeftLoop(FromMember[None], id=1107):
+    """The loop over epochs has ended. A copy that does not lead goes no further."""
+
+    step: int

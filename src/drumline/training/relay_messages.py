@@ -1,11 +1,17 @@
 """What passes between the driver and a generation's relays."""
 
+from typing import Literal
+
 from msgspec import Struct
 
 from drumline.rpc.frames import Request
 from drumline.training.collectives.relay.layout import Layout
 from drumline.training.collectives.relay.reports import Report
 from drumline.training.messages import FromMember, Sender
+
+HAND_OVER_FLAG = 8  # It reaches one copy's members, all with the same result.
+# Have the members hand over their state; keep no results for a second try; let the members write files.
+Command = Literal["hand over", "accept", "lift"]
 
 
 class RelayLaunch(Struct, frozen=True):
@@ -23,5 +29,5 @@ class FromRelay(FromMember[None], id=1301):
 class RelayOrder(Request[None], id=1302):
     """Sent on the connection that the relay's reports come by."""
 
-    layout: Layout
-    own_flags: int = 0  # For the relay's own members, with their next result.
+    layout: Layout | None = None
+    command: Command | None = None

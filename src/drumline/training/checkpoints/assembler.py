@@ -47,6 +47,14 @@ class StagedCheckpoint:
         has_state = any(rank.state.tracked or rank.state.carried for rank in self.ranks)
         return has_state and (self.final or not self.obstacle)
 
+    @property
+    def is_whole(self) -> bool:
+        """A rank may leave a piece to another. Once ranks have changed hands, that is checked."""
+        if not any(rank.sender.copy for rank in self.ranks):
+            return True
+        sent = {part.digest for rank in self.ranks for part in (*rank.lasting, *rank.parts)}
+        return all(sent.issuperset(rank.state.digests()) for rank in self.ranks)
+
     def to_artifact(self, records: Records) -> tuple[Artifact, list[ArtifactPart]]:
         """Return the artifact and its parts. Equal pieces appear once. A record's have no source."""
         inline: dict[str, bytes] = {}

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from typing import Protocol
 
@@ -18,7 +18,7 @@ from drumline.training.checkpoints.assembler import CheckpointAssembler, StagedC
 from drumline.training.checkpoints.offer import OfferedRecords
 from drumline.training.checkpoints.pace import CheckpointPace
 from drumline.training.failures import GenerationLostError
-from drumline.training.messages import SnapshotTaken
+from drumline.training.messages import Sender, SnapshotTaken
 
 COMMIT_STALL_S = 1.0
 FINAL_SAVE_TIMEOUT_S = 120.0
@@ -43,7 +43,15 @@ class Saver:
     training, unless the checkpoint is the final one or the generation is over.
     """
 
-    def __init__(self, session: Session, owner: SavingRun, member_nodes: list[str], group: str) -> None:
+    def __init__(
+        self,
+        session: Session,
+        owner: SavingRun,
+        member_nodes: list[str],
+        group: str,
+        node_of: Callable[[Sender], str],
+    ) -> None:
+        self._node_of = node_of
         self.has_final = False
         self._session, self._owner, self._member_nodes, self._group = session, owner, member_nodes, group
         self._assembler = CheckpointAssembler(len(member_nodes))
@@ -55,19 +63,29 @@ class Saver:
         self._records = OfferedRecords(session.routes, session.address)
         self._lasting: dict[tuple[str, str], int] = {}  # By node and object: the last snapshot to use it.
 
-    def add(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
-        """Returns the answer for the member. Raises `GangFailedError` if the ranks disagree."""
+    def note_lasting(self, taken: SnapshotTaken) -> None:
+        """Call it with every snapshot as it comes, and later either `add` or `discard`."""
+        node = self._node_of(taken.sender)
+        self._lasting |= {(node, name): taken.serial for part in taken.lasting for _, name in part.objects}
+
+    def add(self, taken: SnapshotTaken) -> None:
+        """Raises `GangFailedError` if the ranks disagree."""
         for notice in taken.notices:
             self._owner.warn_once(notice, notice)
-        node = self._member_nodes[taken.sender.rank]
-        self._lasting |= {(node, name): taken.serial for part in taken.lasting for _, name in part.objects}
         if staged := self._assembler.add(taken):
             if not self._waiting.empty():
                 self._delete(self._waiting.get_nowait())
             self._waiting.put_nowait(staged)
             self.has_final = staged.final
+
+    def discard(self, taken: SnapshotTaken) -> None:
+        if names := [name for part in taken.parts for _, name in part.objects]:
+            self._session.collector.delete(self._node_of(taken.sender), names)
+
+    def answer_to(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
         if taken.sender.rank or taken.state.value or self._stalled:
             return self._owner.pace.interval_s
+        self._answer()
         self._awaited_answer = taken.serial, asyncio.get_running_loop().create_future()
         return self._awaited_answer[1]
 
@@ -77,6 +95,8 @@ class Saver:
             while True:
                 staged, began = await self._waiting.get(), time.monotonic()
                 self._warn_of_obstacle(staged)
+                if (staged.final or staged.resumable) and not staged.is_whole:
+                    raise GenerationLostError("a snapshot lacked a piece that a replaced member had kept")
                 if staged.final:
                     return await self._save_final(staged)
                 if staged.resumable:
@@ -88,10 +108,10 @@ class Saver:
         except FencedError as error:
             raise GenerationLostError(str(error)) from None
 
-    def close(self) -> None:
+    def close(self, nodes: set[str]) -> None:
         self._answer()
         self._records.close()
-        for node in set(self._member_nodes):
+        for node in nodes:
             self._session.collector.delete(node, [], [self._group])
 
     async def _try_to_save(self, staged: StagedCheckpoint) -> None:
@@ -168,9 +188,8 @@ class Saver:
             )
 
     def _delete(self, staged: StagedCheckpoint) -> None:
-        for node, rank in zip(self._member_nodes, staged.ranks, strict=True):
-            if names := [name for part in rank.parts for _, name in part.objects]:
-                self._session.collector.delete(node, names)
+        for taken in staged.ranks:
+            self.discard(taken)
 
     def _delete_lasting_before(self, serial: int) -> None:
         for node, name in [place for place, used_in in self._lasting.items() if used_in < serial]:

@@ -13,11 +13,11 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from drumline.training.collectives.background import Background
+from drumline.training.collectives.call_log import CallLog, Replay
 from drumline.training.collectives.connect import Listener, Peer, team_of
 from drumline.training.collectives.direct import DirectExchange
 from drumline.training.collectives.exchange import ADD_WORDS, COMBINERS, Array, Combiner, Exchange
 from drumline.training.collectives.link import PeerLostError
-from drumline.training.collectives.pairs import partners
 from drumline.training.collectives.relay.exchange import RelayExchange
 from drumline.training.collectives.stamp import DTYPES, POSITION, Call
 from drumline.training.collectives.waiting import Waiting
@@ -56,13 +56,17 @@ class CollectiveGroup:
         self._waiting = Waiting(rank, peers)
         self._describe = lru_cache(256)(self._describe_reduction)
         self.team = team_of(rank, peers)
-        self.linked_ranks = sorted(partners(rank, self.size).all)
+        self.log = CallLog()
+        self._listener = listener
+        self._direct: DirectExchange | None = (
+            None  # It stays open after a switch: a peer may still be reading.
+        )
         self.exchange: Exchange
         if relay:
             listener.gate.close()
-            self.exchange = RelayExchange(listener, relay, rank, self.team, generation)
+            self.use_relay(relay)
         else:
-            self.exchange = DirectExchange(listener, rank, peers, generation)
+            self.exchange = self._direct = DirectExchange(listener, rank, peers, generation)
         self.expect_batches(0)
 
     @property
@@ -72,6 +76,13 @@ class CollectiveGroup:
     @property
     def spin_s(self) -> float:
         return self._waiting.spin_s
+
+    @property
+    def is_replaying(self) -> bool:
+        return isinstance(self.exchange, Replay)
+
+    def use_relay(self, address: str) -> None:
+        self.exchange = RelayExchange(self._listener, address, self.rank, self.team, self.generation)
 
     def expect_batches(self, size: int) -> None:
         """About this many bytes of rows will arrive for each step."""
@@ -109,6 +120,8 @@ class CollectiveGroup:
         def carry_out() -> Array:
             # Polling would take the core from the arithmetic that this call is meant to overlap.
             self._agree(self.exchange.reduce(stamp, self.flags, combiner, vector, vector, 0, None))
+            if self.log.begun:
+                self._log(vector)
             then(delivered := self._deliver(result, op, out))
             return delivered
 
@@ -119,7 +132,8 @@ class CollectiveGroup:
             raise ValueError(f"root must be a rank from 0 to {self.size - 1}, not {root}")
         offer = cloudpickle.dumps(obj) if self.rank == root else None
         [pickled] = self._gather(Call("broadcast", root=root), offer, 0, 1)
-        return obj if self.rank == root else pickle.loads(pickled)
+        # A new copy of the root must go on with what the other ranks were given.
+        return obj if offer and not (self.is_replaying and pickled != offer) else pickle.loads(pickled)
 
     def all_gather(
         self, obj: Any, what: Literal["all_gather", "snapshot", "epochs"] = "all_gather"
@@ -136,16 +150,19 @@ class CollectiveGroup:
     def reduce(self, call: bytes, combiner: Combiner, source: Array, target: Array) -> None:
         self._call_now(self.exchange.reduce, call, combiner, source, target)
 
-    def begin_call(self) -> bytes:
-        """Returns the first part of its stamp."""
+    def begin_call(self, call: bytes = b"") -> bytes:
+        """Returns its stamp, or with no `call` the first part of that."""
         if self.background.is_busy:
             self.background.finish()
-        return self._stamp(b"")
+        return self._stamp(call)
 
     def collect(self, relay: RelayExchange) -> tuple[bytes, Array]:
         """End a call whose offers were made to the relay itself. Returns the stamp and the result's bytes."""
         note, result = self._wait_in(relay.collect)
         self._agree(note.flags)
+        if self.log.is_open:
+            self.log.begin(note.stamp[POSITION.size :])
+            self._log(result)
         return note.stamp, result
 
     def _describe_reduction(
@@ -162,11 +179,19 @@ class CollectiveGroup:
 
     def _stamp(self, call: bytes) -> bytes:
         self.calls += 1
+        if self.log.is_open and call:
+            self.log.begin(call)
         return POSITION.pack(self.generation, self.epoch, self.batch, self.calls) + call
 
     def _call_now(self, method: Callable[..., int], call: bytes, *arguments: Any) -> None:
-        if flags := self._wait_in(method, self.begin_call() + call, self.flags, *arguments):
+        if flags := self._wait_in(method, self.begin_call(call), self.flags, *arguments):
             self._agree(flags)
+        if self.log.begun:
+            self._log(arguments[-1])
+
+    def _log(self, result: Array) -> None:
+        if not self.is_replaying:
+            self.log.add(result)
 
     def _wait_in(self, method: Callable[..., T], *arguments: Any) -> T:
         started, waiting = perf_counter(), self._waiting

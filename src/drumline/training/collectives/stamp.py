@@ -60,11 +60,6 @@ class Call(NamedTuple):
         return CALL.pack(*codes, self.root, length, hash(self.shape), *shown)
 
 
-def is_checked(stamp: bytes) -> bool:
-    """Whether two copies of a rank must contribute the same. A snapshot's pieces may hold timings."""
-    return OPERATIONS[stamp[POSITION.size]] != "snapshot"
-
-
 def describe(stamp: bytes) -> str:
     _, epoch, batch, sequence = POSITION.unpack_from(stamp)
     code, dtype, dimensions, root, length, _, *shown = CALL.unpack_from(stamp, POSITION.size)

@@ -27,8 +27,8 @@ from drumline.runtime.groups import admit
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.format import Packed, Position
 from drumline.training.checkpoints.reader import CheckpointReader, open_checkpoint, read_with_retries
+from drumline.training.driver.generation import Generation
 from drumline.training.driver.inputs import Inputs
-from drumline.training.driver.moves.mover import Mover
 from drumline.training.driver.old_runs import check_rows, old_terms
 from drumline.training.driver.run_state import RunState, TrainCall, TrainSpec
 from drumline.training.failures import (
@@ -61,7 +61,7 @@ class OtherRunError(Exception):
 
 
 class Coordinator:
-    """Owns one run's state, and through `Mover` its generations.
+    """Owns one run's state, and its generations.
 
     Each generation starts from the newest saved checkpoint. `run` returns only once the final one is saved,
     and if it raises, it has first tried to record the run as failed.
@@ -72,7 +72,7 @@ class Coordinator:
         self.confirm: Callable[[Inputs], Awaitable[None]] | None = None
         self._session, self._call, self._spec = session, call, spec
         self._state = state = RunState(session, call, spec)
-        self._inputs, self._progress, self._mover = state.inputs, state.progress, Mover(state)
+        self._inputs, self._progress = state.inputs, state.progress
         self.check = state.check
         self._is_old = False  # Release 0.1.0 or 0.2.0 began the run.
         self._workers = spec.workers  # Of the newest generation.
@@ -156,14 +156,14 @@ class Coordinator:
         await self._state.check.load(run, code and code + self._inputs.validation_fingerprint)
         number, loss = run.generations - 1, None
         while True:
-            after = max(number, self._mover.newest_generation)
-            placement = await self._unless_input_fails(self._admit(after))
+            placement = await self._unless_input_fails(self._admit(number))
             number, workers, start = placement.generation, len(placement.leases), None
             try:
                 start = await self._open_start(number, placement.saved)
                 self._begin_at(start, workers, loss)
-                with self._inputs.lending(self._mover.lend):
-                    await self._unless_input_fails(self._mover.run(placement, start))
+                generation = Generation(self._state, placement, start)
+                with self._inputs.lending(generation.lend):
+                    await self._unless_input_fails(generation.run())
                 return
             except GenerationLostError as error:
                 loss = error

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 
 from drumline.data import resuming
@@ -23,11 +23,19 @@ class Inputs:
     """
 
     def __init__(
-        self, session: Session, name: str, plans: Mapping[str, Plan], workers: int, seed: int, shuffle: bool
+        self,
+        session: Session,
+        name: str,
+        plans: Mapping[str, Plan],
+        workers: int,
+        seed: int,
+        shuffle: bool,
+        has_replicas: bool = False,
     ) -> None:
         self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         self._name, self._plans, self._shuffle = name, plans, shuffle
         self._open_service = partial(open_rows, session, workers=workers, seed=seed)
+        self._has_replicas = has_replicas
         self._services: dict[str, RowService] = {}
         self._starved: set[str] = set()
         self._session, self._shown_wait = session, contextlib.ExitStack()
@@ -64,6 +72,13 @@ class Inputs:
     def tickets(self) -> dict[str, RowTicket]:
         return {dataset: service.ticket for dataset, service in self._services.items()}
 
+    def add_readers(self, copy: int, ranks: Sequence[int]) -> dict[str, RowTicket]:
+        return {dataset: service.add_readers(copy, ranks) for dataset, service in self._services.items()}
+
+    def drop_readers(self, copy: int, ranks: Sequence[int]) -> None:
+        for service in self._services.values():
+            service.drop_readers(copy, ranks)
+
     async def open(self, records: Mapping[str, bytes]) -> None:
         """Pin the inputs, or take the pins from a checkpoint's records. No rows are made yet."""
         for dataset, plan in self._plans.items():
@@ -73,6 +88,7 @@ class Inputs:
                 shuffle=self._shuffle and dataset == "data",
                 saved=records.get(dataset),
             )
+            service.has_replicas = self._has_replicas
             service.on_starved = partial(self._on_starved, dataset)
             service.failed.add_done_callback(self._on_failed)
 

@@ -68,7 +68,7 @@ class RepeatCheck:
         if not self._repeats.records:
             self._tell(repeats.NOT_RECORDED)
 
-    def add(self, summary: StepSummary, is_on_trial: bool) -> None:
+    def add(self, summary: StepSummary) -> None:
         """Raises an `Error` if the summary's generation must end."""
         key = summary.sender.generation, summary.position.step
         ranks = self._arriving.setdefault(key, {})
@@ -77,17 +77,11 @@ class RepeatCheck:
             return
         del self._arriving[key]
         record = StepRecord.of([ranks[rank] for rank in range(self._workers)])
-        if not is_on_trial:
-            if self.on_record:
-                self.on_record(record, self._workers)
-            self._send_soon()
-            self._compare_with_other_code(record)
-            self._act_on(record)
-        # The rest is left to the comparison of all state, which has its own second trial.
-        elif isinstance(verdict := self._repeats.compare(record), Differs):
-            raise GangFailedError(f"new members got other values for {some_of(verdict.names)}")
-        elif verdict is repeats.OTHER_ARITHMETIC:
-            raise GangFailedError("new members round differently")
+        if self.on_record:
+            self.on_record(record, self._workers)
+        self._send_soon()
+        self._compare_with_other_code(record)
+        self._act_on(record)
 
     def to_store_with(self, artifact: Artifact) -> bytes:
         steps = self._sent[artifact] = self._repeats.after(artifact.step)

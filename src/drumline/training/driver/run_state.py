@@ -18,6 +18,7 @@ from drumline.training.driver.recorder import Recorder
 from drumline.training.driver.repeats import RepeatCheck
 from drumline.training.failures import Restarts
 from drumline.training.messages import InitialState, MemberSpec
+from drumline.training.repeats import Judge
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,7 @@ class TrainSpec:
     resume: bool
     min_workers: int
     init_from: str | None
+    replicas: int
     # An error counts only if the state is needed, which it is not once the run has saved a checkpoint.
     initial: InitialState | Error | None
 
@@ -55,14 +57,23 @@ class TrainCall:
 
 
 class RunState:
-    """Shared by the coordinator, the mover, and each generation and its saver."""
+    """Shared by the coordinator, and each generation and its saver."""
 
     def __init__(self, session: Session, call: TrainCall, spec: TrainSpec) -> None:
         self.session, self.call, self.spec = session, call, spec
         self.pace, self.restarts = CheckpointPace(spec.checkpoint_s), Restarts(spec.max_restarts)
         self.check = RepeatCheck(session, self.warn_once)
+        self.judge = Judge()  # Of new copies. It remembers which variables are timings.
         self.progress = GangProgress("", spec.name)
-        self.inputs = Inputs(session, f"train{call.index}", spec.plans, spec.workers, spec.seed, spec.shuffle)
+        self.inputs = Inputs(
+            session,
+            f"train{call.index}",
+            spec.plans,
+            spec.workers,
+            spec.seed,
+            spec.shuffle,
+            spec.replicas > 1,
+        )
         self.recorder = Recorder(session, self.progress, self.inputs, self.warn_once)
         self.required_workers: int | None = None  # Set if the saved state has refused another size.
         self._warned: set[str] = set()

@@ -38,8 +38,8 @@ class PrefetchPolicy:
         self.partitions: int | None = None  # Must be set before asking for a plan or for orders.
         self._blocks_of, self._labels_of = blocks_of, labels_of
         self._plans: dict[int, EpochPlan] = {}
-        self._positions = [EpochRow(0, 0)] * rules.workers
-        self._awaited: dict[int, EpochRow] = {}  # By rank.
+        self._positions = dict.fromkeys(range(rules.workers), EpochRow(0, 0))  # By reader.
+        self._awaited: dict[int, EpochRow] = {}
         self._urgent: tuple[EpochRow, EpochRow, int | None] | None = None  # A cache of `_urgent_span`.
         self._told_epochs = False
         self._epochs: int | None = None
@@ -77,12 +77,23 @@ class PrefetchPolicy:
         return epoch in self._plans
 
     def restart(self, position: EpochRow) -> None:
-        self._positions = [position] * self._rules.workers
+        self._positions = dict.fromkeys(range(self._rules.workers), position)
         self._awaited.clear()
         self._urgent = None
 
-    def reached(self, rank: int, position: EpochRow, epochs: int | None) -> None:
-        self._positions[rank] = position
+    def add_reader(self, reader: int) -> None:
+        """A second copy of a rank. It is about to read from where the slowest reader is, or later."""
+        self._positions[reader] = min(self._positions.values())
+
+    def drop_reader(self, reader: int) -> None:
+        self._positions.pop(reader, None)
+        self._awaited.pop(reader, None)
+        self._urgent = None
+
+    def reached(self, reader: int, position: EpochRow, epochs: int | None) -> None:
+        if reader not in self._positions:
+            return
+        self._positions[reader] = position
         self._urgent = None
         self._told_epochs, self._epochs = True, epochs
 
@@ -130,7 +141,7 @@ class PrefetchPolicy:
     def _urgent_span(self) -> tuple[EpochRow, EpochRow, int | None]:
         """The first and last positions that must be read, and the epoch whose rows are being counted."""
         # A member of an old generation may have reported for a rank that is really further back.
-        slowest, awaited = min(self._positions), self._awaited.values()
+        slowest, awaited = min(self._positions.values()), self._awaited.values()
         furthest = max([slowest, *(each for each in awaited if each.row_index != PAST_THE_END)])
         counted = next((each.epoch for each in awaited if each.row_index == PAST_THE_END), None)
         return min([slowest, *awaited]), furthest, counted

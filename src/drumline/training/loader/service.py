@@ -3,7 +3,7 @@
 import asyncio
 import gc
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, NamedTuple
@@ -40,12 +40,15 @@ NODE_SHARE = 2 / 3  # Of one store. The free slots may all be on a few nodes.
 MANY_PARTITIONS = 1000
 
 _ENDED = "the training call has ended"
+_REQUESTS = AskForRows, CountRows, RowsAwaited, RowsReached, RowsUnreadable
 _COUNTING = -1  # Stands for a rank, when the gang waits to know how many rows there are.
 
 
 class _RowRequest(NamedTuple):
     answer: asyncio.Future[Any]
-    rank: int | None  # None if the driver asks, and wants only to know when the rows are ready.
+    # Its rank, plus the gang's size times the number of its copy. None if the driver asks, and wants only to
+    # know when the rows are ready.
+    reader: int | None
     row: int = 0
     resizes: Resizes = ()
 
@@ -85,7 +88,8 @@ class RowService:
         # Assigning a large window would hold up the loop, which serves checkpoints and tasks too.
         self._locating = ThreadPoolExecutor(1, "rows")
         self._has_frozen = False
-        self._readers: dict[int, Connection] = {}  # By rank.
+        self._readers: dict[int, Connection] = {}
+        self._copies: dict[int, Callable[[], object]] = {}  # By number, what ends their subscriptions.
         self._starved = False
         self._stopped_by: BaseException | None = None
         self._pending_update: asyncio.Handle | None = None
@@ -105,9 +109,32 @@ class RowService:
         )
         self._locators: dict[int, Locator] = {}
         self._waiting: WaitingRoom[_RowRequest] = WaitingRoom(self._prefetch.plan, self._stream.ready)
-        self._asked: dict[int, tuple[EpochRow, _RowRequest]] = {}  # Each rank's open question.
-        requests = AskForRows, CountRows, RowsAwaited, RowsReached, RowsUnreadable
-        self._unsubscribe = self._session.routes.subscribe(self.ticket.topic, requests, self.handle)
+        self._asked: dict[int, tuple[EpochRow, _RowRequest]] = {}  # Each reader's open question.
+        self._unsubscribe = self._session.routes.subscribe(self.ticket.topic, _REQUESTS, self.handle)
+
+    def add_readers(self, copy: int, ranks: Sequence[int]) -> RowTicket:
+        """Second copies of these ranks read beside the first, until they are dropped or the gang restarts."""
+        ticket = replace(self.ticket, topic=f"the reading of copy {secrets.token_hex(8)}")
+        self._copies[copy] = self._session.routes.subscribe(
+            ticket.topic, _REQUESTS, partial(self.handle, copy=copy)
+        )
+        for rank in ranks:
+            self._prefetch.add_reader(copy * self._rules.workers + rank)
+        return ticket
+
+    def drop_readers(self, copy: int, ranks: Sequence[int]) -> None:
+        if unsubscribe := self._copies.pop(copy, None):
+            unsubscribe()
+        for reader in (copy * self._rules.workers + rank for rank in ranks):
+            self._prefetch.drop_reader(reader)
+            self._readers.pop(reader, None)
+            if reader in self._asked:
+                self._dismiss(reader)
+        self._update_soon()
+
+    def _drop_copies(self) -> None:
+        while self._copies:
+            self._copies.popitem()[1]()
 
     def resize(self, workers: int, epoch: int, resizes: Resizes) -> None:
         """Serve a gang of this size from this epoch on, with a new ticket if need be. Made rows are kept."""
@@ -141,14 +168,16 @@ class RowService:
         row = self._rules.first_step_read(step, batch_size) * batch_size if batch_size else 0
         position = self._position(epoch, 0, row, resizes)
         self._prefetch.restart(position)
-        for rank in list(self._asked):
-            self._dismiss(rank)
+        self._drop_copies()
+        for reader in list(self._asked):
+            self._dismiss(reader)
         self._waiting.add(_RowRequest(ready := self._loop.create_future(), None), position)
         self._update_soon()
         await ready
 
     async def close(self) -> None:
         self._stop_watching_nodes()
+        self._drop_copies()
         self._unsubscribe()
         if self._starting is not None:
             self._starting.cancel()
@@ -158,12 +187,13 @@ class RowService:
         if self._has_frozen:
             gc.unfreeze()
 
-    def handle(self, connection: Connection, request: Any) -> asyncio.Future[Any] | int | None:
+    def handle(self, connection: Connection, request: Any, copy: int = 0) -> asyncio.Future[Any] | int | None:
         self._update_soon()
+        reader = copy * self._rules.workers + getattr(request, "rank", 0)
         match request:
-            case AskForRows(rank=rank):
-                self._readers[rank] = connection
-                return self._ask(request)
+            case AskForRows():
+                self._readers[reader] = connection
+                return self._ask(reader, request)
             case CountRows() if self._prefetch.rows is not None:
                 return self._prefetch.rows
             case CountRows():
@@ -173,9 +203,9 @@ class RowService:
                 return question.answer
             case RowsReached(rank=rank):
                 position = self._position(request.epoch, rank, request.row, request.resizes)
-                self._prefetch.reached(rank, position, request.epochs)
-            case RowsAwaited(rank=rank) if rank in self._asked:
-                self._prefetch.awaits(rank, self._asked[rank][0])
+                self._prefetch.reached(reader, position, request.epochs)
+            case RowsAwaited() if reader in self._asked:
+                self._prefetch.awaits(reader, self._asked[reader][0])
             case RowsUnreadable():
                 self._stream.unreadable(request.source)
         return None
@@ -183,18 +213,18 @@ class RowService:
     def _position(self, epoch: int, rank: int, row: int, resizes: Resizes) -> EpochRow:
         return EpochRow(epoch, rows_before(resizes) + row * self._rules.workers + rank)
 
-    def _ask(self, request: AskForRows) -> asyncio.Future[NextRows]:
-        if (rank := request.rank) in self._asked:
-            self._dismiss(rank)
-        position = self._position(request.epoch, rank, request.row, request.resizes)
-        question = _RowRequest(self._loop.create_future(), rank, request.row, request.resizes)
-        self._asked[rank] = position, question
+    def _ask(self, reader: int, request: AskForRows) -> asyncio.Future[NextRows]:
+        if reader in self._asked:
+            self._dismiss(reader)
+        position = self._position(request.epoch, request.rank, request.row, request.resizes)
+        question = _RowRequest(self._loop.create_future(), reader, request.row, request.resizes)
+        self._asked[reader] = position, question
         self._waiting.add(question, position)
         return question.answer
 
-    def _dismiss(self, rank: int) -> None:
-        """Cancel a rank's open request. If the member is still alive, it asks again."""
-        _, question = self._asked.pop(rank)
+    def _dismiss(self, reader: int) -> None:
+        """Cancel a reader's open request. If the member is still alive, it asks again."""
+        _, question = self._asked.pop(reader)
         self._waiting.discard(question)
         question.answer.cancel()
 
@@ -260,22 +290,23 @@ class RowService:
             self.on_starved(self._starved)
 
     def _answer(self) -> None:
-        for (answer, rank, row, resizes), (epoch, _) in self._waiting.take_ready():
-            if rank == _COUNTING:
-                self._prefetch.awaits(rank, None)
+        for (answer, reader, row, resizes), (epoch, _) in self._waiting.take_ready():
+            if reader == _COUNTING:
+                self._prefetch.awaits(reader, None)
             if answer.done():
                 continue
-            if rank is None or rank == _COUNTING:
+            if reader is None or reader == _COUNTING:
                 answer.set_result(self._prefetch.plan(epoch).forming.first_index)
                 continue
             if epoch not in self._locators:
                 self._locators[epoch] = Locator(self._prefetch.plan(epoch), self._stream.known)
+            rank = reader % self._rules.workers
             locate = self._locators[epoch].next_rows(rank, row, resizes, self._rules.workers)
             self._loop.run_in_executor(self._locating, locate).add_done_callback(
                 partial(self._on_located, answer)
             )
-            del self._asked[rank]
-            self._prefetch.awaits(rank, None)
+            del self._asked[reader]
+            self._prefetch.awaits(reader, None)
 
     def _on_located(self, answer: asyncio.Future[NextRows], located: asyncio.Future[NextRows]) -> None:
         if not located.cancelled() and (error := located.exception()):

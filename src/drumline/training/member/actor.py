@@ -3,7 +3,7 @@
 import os
 import sys
 
-# Loaded before the training function runs, or a move would take it for one of that function's libraries.
+# Loaded before the training function runs, or a new copy would take it for one of that function's libraries.
 import numcodecs  # noqa: F401
 
 from drumline.errors import Error
@@ -12,11 +12,12 @@ from drumline.runtime.context import current_worker
 from drumline.runtime.failures import task_error
 from drumline.training.checkpoints.set_layouts import load_in_hash_order
 from drumline.training.collectives.group import CollectiveGroup, Listener, Peer
+from drumline.training.member.copying import Copying, read_pieces
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import seed_generators
 from drumline.training.member.handle import Gang
 from drumline.training.member.heartbeats import send_heartbeats
-from drumline.training.member.orders import Orders
+from drumline.training.member.relay_switch import RelaySwitch
 from drumline.training.member.saved_pieces import SavedPieces
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
@@ -48,8 +49,9 @@ class Member:
             link.notify(MemberHeartbeat(launch.sender, "drumline", "", True))  # It has connected.
             tracker = self._load_state(launch, link)
             snapshots = Snapshots(launch, link, group, self._worker.store, tracker)
-            orders = Orders(launch, link, group, tracker, self._worker.key)
-            steps = StepController(launch, link, group, tracker, snapshots, orders)
+            copying = Copying(launch, link, group, self._worker.store, tracker, snapshots)
+            switch = RelaySwitch(launch, group, self._worker.key)
+            steps = StepController(launch, link, group, tracker, snapshots, copying, switch)
         except Error as error:
             link.halt_for(error)
         send_heartbeats(
@@ -67,7 +69,6 @@ class Member:
             value = function(Gang(launch, group, tracker, steps))
             final = snapshots.copy(steps.finish(value), steps.epoch_rows, value)
         except BaseException as error:
-            orders.check_denied_writes()
             if steps.resizer:
                 steps.resizer.check_error(error)
             steps.reporter.send(steps.step)
@@ -80,6 +81,8 @@ class Member:
     def _load_state(self, launch: Launch, link: DriverLink) -> Tracker:
         if not (resumption := launch.resumption):
             return Tracker(initial=launch.spec.initial)
+        if launch.hand_over:
+            return Tracker(resumption.state, read_pieces(launch.hand_over, self._worker.store))
         pieces = SavedPieces(self._worker, launch, resumption, link)
         artifact = resumption.saved.artifact
         return Tracker(resumption.state, pieces, artifact.final or artifact.owner != launch.sender.run)

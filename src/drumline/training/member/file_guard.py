@@ -1,4 +1,4 @@
-"""Keeps the set-up code of a member on trial from destroying files that the running gang has written.
+"""Keeps a copy of a member that does not lead away from the files that its twin writes.
 
 A seccomp filter has the kernel ask a supervisor about each system call that could, whether Python, native
 code or a child process makes it. The supervisor is a process, since native code may wait with the GIL held.
@@ -7,7 +7,6 @@ It runs this file as a script, with only the standard library.
 
 import contextlib
 import ctypes
-import errno
 import fcntl
 import os
 import select
@@ -15,6 +14,7 @@ import socket
 import struct
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 _X86_CALLS = {2: "open", 76: "truncate", 77: "ftruncate", 82: "rename", 83: "mkdir", 84: "rmdir"}
@@ -41,16 +41,18 @@ _AT_FDCWD, _PATH_MAX = -100, 4096
 
 
 class FileGuard:
-    """Until `lift`, denies each call that would overwrite, remove or rename what this process did not make.
+    """Holds each call that would overwrite, remove or rename what this process did not make.
 
-    A filter cannot be removed, so only members on trial get one. Raises `OSError` if the kernel gives none.
-    If the supervisor ends, this process is killed, so the gang restarts as after any lost member.
+    It says so on `overseer`, and any byte from there lifts the guard, which lets the held calls go on. So
+    neither needs this process to run. A filter cannot be removed, so only new copies get one. Raises
+    `OSError` if the kernel gives none. If the supervisor ends, this process is killed, as a lost member.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, overseer: socket.socket) -> None:
         from drumline.linux import kill_when_closed  # The supervisor cannot import this.
 
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        temporary = os.fsencode(tempfile.gettempdir())  # It tries a write, so this comes before the filter.
         lifeline, their_end = os.pipe()
         with theirs, open(their_end, "wb") as unused_output:
             command = [sys.executable, "-I", "-S", __file__]
@@ -59,21 +61,19 @@ class FileGuard:
         listener = _install_filter(self._supervisor.pid)
         kill_when_closed(lifeline, os.getpid())
         try:
-            socket.send_fds(self._socket, [b"guard"], [listener])
+            socket.send_fds(self._socket, [temporary], [listener, overseer.fileno()])
         except OSError:  # The supervisor has already ended.
             os.close(listener)
             raise
 
-    def first_harm(self) -> str:
-        """What the first call that was denied would have done. Empty if none was."""
-        return self._ask(b"harm")
+    def keep_pace(self) -> None:
+        """From now on the twin may be about to make the same file, so only temporary ones may be made."""
+        self._socket.send(b"pace")
+        self._socket.recv(1)
 
-    def lift(self) -> None:
-        self._ask(b"lift")
-
-    def _ask(self, request: bytes) -> str:
-        self._socket.send(request)
-        return self._socket.recv(2 * _PATH_MAX).decode().strip()
+    def await_lift(self) -> None:
+        self._socket.send(b"wait")
+        self._socket.recv(1)
 
 
 def _install_filter(supervisor: int) -> int:
@@ -104,8 +104,14 @@ def _install_filter(supervisor: int) -> int:
 class _Judge:
     """Says what harm a system call would do. It remembers what the guarded processes have made."""
 
-    def __init__(self) -> None:
+    def __init__(self, temporary: str) -> None:
         self._made: set[Path] = set()
+        self._temporary = {Path(os.path.realpath(each)) for each in (temporary, "/dev/shm")}
+        self._keeps_pace = False
+
+    def keep_pace(self) -> None:
+        self._keeps_pace = True
+        self._made = {path for path in self._made if path.parent in self._temporary}
 
     def harm_of(self, pid: int, call: str, arguments: list[int]) -> str:
         def next_path() -> str:
@@ -125,32 +131,41 @@ class _Judge:
             case "ftruncate":
                 return self._opening(f"/proc/{pid}/fd/{arguments[0]}", os.O_TRUNC)
             case "mkdir" | "mkdirat":
-                self._making(_entry(next_path()))
-                return ""
+                folder = _entry(next_path())
+                return self._making(folder, is_unique=arguments[0] == 0o700)
             case "link" | "linkat":  # As `sem_open` does. A link to another's file must stay guarded.
                 source, target = Path(os.path.realpath(next_path())), _entry(next_path())
-                if source in self._made:
-                    self._making(target)
-                return ""
+                return self._making(target, is_unique=True) if source in self._made else ""
             case "rename" | "renameat" | "renameat2":
                 source, target = _entry(next_path()), _entry(next_path())
-                self._making(target)
-                return self._changing("rename", source) or self._changing("overwrite", target)
+                harm = self._changing("rename", source) or self._changing("overwrite", target)
+                return harm or self._making(target, is_unique=False)
         return self._changing("remove", _entry(next_path()))
 
     def _opening(self, path: str, flags: int) -> str:
-        self._making(file := Path(os.path.realpath(path)))
+        file = Path(os.path.realpath(path))
+        if os.path.exists(path) and not os.path.lexists(file):  # Memory, a pipe or a file with no name.
+            return ""
+        if harm := self._making(file, is_unique=bool(flags & os.O_EXCL)):
+            return harm
         may_overwrite = flags & os.O_TRUNC or (flags & _WRITES and not flags & (os.O_APPEND | os.O_EXCL))
-        has_content = os.path.isfile(file) and os.path.getsize(file)
+        has_content = os.path.isfile(file) and (self._keeps_pace or os.path.getsize(file))
         return self._changing("overwrite", file) if may_overwrite and has_content else ""
 
-    def _making(self, path: Path) -> None:
-        if not os.path.lexists(path):
-            self._made.add(path)
+    def _making(self, path: Path, is_unique: bool) -> str:
+        """`is_unique` says that the call is one that makers of temporary names use."""
+        if os.path.lexists(path):
+            return ""
+        if self._keeps_pace and not (self._is_own(path) or (is_unique and path.parent in self._temporary)):
+            return f"create {path}"
+        self._made.add(path)
+        return ""
 
     def _changing(self, verb: str, path: Path) -> str:
-        is_own = "__pycache__" in path.parts or not self._made.isdisjoint((path, *path.parents))
-        return f"{verb} {path}" if not is_own and os.path.lexists(path) else ""
+        return f"{verb} {path}" if not self._is_own(path) and os.path.lexists(path) else ""
+
+    def _is_own(self, path: Path) -> bool:
+        return "__pycache__" in path.parts or not self._made.isdisjoint((path, *path.parents))
 
 
 def _read_memory(pid: int, address: int, size: int) -> bytes:
@@ -166,30 +181,47 @@ def _entry(path: str) -> Path:
 
 def _supervise(member: socket.socket) -> None:
     """Answer the kernel until the last process with the filter has ended."""
-    if not (received := socket.recv_fds(member, 16, 1)[1]):
+    temporary, received, *_ = socket.recv_fds(member, _PATH_MAX, 2)
+    if not received:
         return
-    listener, calls = received[0], _MACHINES[os.uname().machine][2]
-    judge, is_lifted, first_harm = _Judge(), False, ""
+    (listener, overseer), calls = received, _MACHINES[os.uname().machine][2]
+    judge, is_lifted, is_awaited = _Judge(os.fsdecode(temporary)), False, False
+    held: list[int] = []
     events = select.poll()
-    for source in listener, member:
+    for source in listener, member, overseer:
         events.register(source, select.POLLIN)
     while not (ready := dict(events.poll())).get(listener, 0) & select.POLLHUP:
         with contextlib.suppress(OSError):  # The caller was interrupted, or has ended.
-            if listener in ready:
+            if overseer in ready:
+                events.unregister(overseer)
+                is_lifted = bool(os.read(overseer, 1))
+            elif listener in ready:
                 fcntl.ioctl(listener, _RECEIVE, question := bytearray(_QUESTION.size))
                 id, pid, number, *arguments = _QUESTION.unpack(question)
                 try:
                     harm = "" if is_lifted else judge.harm_of(pid, calls[number], arguments)
                 except OSError as error:
                     harm = f"write to a file whose name cannot be read ({error.strerror})"
-                first_harm = first_harm or harm
-                verdict = (-errno.EPERM, 0) if harm else (0, _CONTINUE)
-                fcntl.ioctl(listener, _SEND, _ANSWER.pack(id, 0, *verdict))
+                if harm:
+                    held.append(id)
+                    os.write(overseer, harm.encode(errors="backslashreplace"))
+                else:
+                    _let_through(listener, id)
             elif ready[member.fileno()] & select.POLLHUP:
                 events.unregister(member)
-            else:
-                is_lifted |= member.recv(16) == b"lift"
-                member.send(f"{first_harm}\n".encode(errors="backslashreplace"))
+            elif not (is_awaited := member.recv(16) == b"wait"):
+                judge.keep_pace()
+                member.send(b".")
+            while is_lifted and held:
+                _let_through(listener, held.pop(0))
+            if is_lifted and is_awaited:
+                is_awaited = False
+                member.send(b".")
+
+
+def _let_through(listener: int, id: int) -> None:
+    with contextlib.suppress(OSError):
+        fcntl.ioctl(listener, _SEND, _ANSWER.pack(id, 0, 0, _CONTINUE))
 
 
 if __name__ == "__main__":

@@ -2,8 +2,8 @@
 
 import sys
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import count
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -17,7 +17,7 @@ from drumline.training.messages import Launch
 from drumline.training.repeats import some_of
 
 NamedParameters = Callable[[Any], Iterable[tuple[str, Any]]]
-Named = dict[tuple[int, str], str]  # Digests, by a module's number and a name.
+Named = dict[tuple[str, str], str]  # Digests, by a kind of module and a name.
 Offer = tuple[str, str]  # A rank's arithmetic, and one digest of what it must share with the others.
 _CLOCKS = time.time, time.monotonic
 
@@ -32,17 +32,22 @@ class OneModel:
         self.is_checked = not launch.resumption or launch.resumption.state.is_one_model
         self._group, self._tracker, self._is_resumed = group, tracker, bool(launch.resumption)
         self._began = [clock() for clock in _CLOCKS]
-        self._modules: WeakKeyDictionary[Any, tuple[int, NamedParameters]] = WeakKeyDictionary()
-        self._numbers, self._last_shared = count(1), None
+        self._modules: WeakKeyDictionary[Any, tuple[bool, NamedParameters]] = WeakKeyDictionary()
+        self._is_set_up, self._last_shared = True, None
         self._unequal: dict[str, tuple[Any, str]] = {}  # Parameters that began so, with their digests then.
+        self._inherited = launch.hand_over.unequal if launch.hand_over else {}
         self._offered: Named = {}
         self._has_left_loop = False
 
     def share(self, module: Any, parameters: NamedParameters) -> None:
-        """From now on, the ranks must agree on these. All of them share their modules in one order."""
+        """From now on, the ranks must agree on these."""
         self._last_shared = module  # A container that is made for one call would be gone by the snapshot.
         if module not in self._modules:
-            self._modules[module] = next(self._numbers), parameters
+            self._modules[module] = self._is_set_up, parameters
+
+    def begin_afresh(self) -> None:
+        """At a hand-over, both copies of a rank keep only the modules that set-up has shared."""
+        self._modules = WeakKeyDictionary({key: each for key, each in self._modules.items() if each[0]})
 
     def parameters(self) -> Iterator[Any]:
         """Those of the tracked modules and of the `DistributedDataParallel` wrappers."""
@@ -54,9 +59,14 @@ class OneModel:
                 if isinstance(each, torch.nn.Module):
                     yield from (parameter for _, parameter in numbers_in(list(each.parameters())))
 
+    @property
+    def unequal(self) -> dict[str, str]:
+        return {name: at_first for name, (_, at_first) in self._unequal.items()}
+
     def at_loop_start(self) -> None:
         """A collective call."""
-        if self._is_resumed or self._group.size == 1:
+        self._is_set_up = False
+        if (self._is_resumed and not self._inherited) or self._group.size == 1:
             return
         states = {name: each for name, each in self._tracker.states().items() if name not in self.per_rank}
         own, digest = self._own_memory(), ArrayDigests().of
@@ -66,11 +76,14 @@ class OneModel:
             if is_float(each)
             and not (self._is_time(each) if isinstance(each, float) else memory_of(each) in own)
         }
-        self._offered = {(0, name): digest(each) for name, each in floats.items()}
+        if self._inherited:
+            self._unequal = {name: (floats[name], at_first) for name, at_first in self._inherited.items()}
+            return
+        self._offered = {("", name): digest(each) for name, each in floats.items()}
         ranks, names = self._differing(self._group.all_gather(self._offer(), "epochs"))
         # `average_gradients` gives every rank the parameters of rank 0, so those are left to `check`.
         parameters = set(map(memory_of, self.parameters())) if "drumline.torch" in sys.modules else set()
-        self._unequal = {name: (floats[name], self._offered[0, name]) for name in names}
+        self._unequal = {name: (floats[name], self._offered["", name]) for name in names}
         if any(
             isinstance(each, float) or memory_of(each) not in parameters for each, _ in self._unequal.values()
         ):
@@ -104,15 +117,20 @@ class OneModel:
         if not self.is_checked or self._group.size == 1 or not (self._modules or self._unequal):
             return {}
         own, digest = self._own_memory(), ArrayDigests().of
-        named = {
-            (number, str(path[0])): digest(each)
-            for module, (number, parameters) in self._modules.items()
-            for path, each in numbers_in(dict(parameters(module)))
-            if memory_of(each) not in own
-        }
+        # A new copy of a rank has met fewer modules, and in another order. So modules go by their parameters'
+        # names, and are compared between ranks that have equally many with those names.
+        kinds: defaultdict[tuple[str, ...], list[tuple[str, ...]]] = defaultdict(list)
+        for module, (_, parameters) in self._modules.items():
+            found = [pair for pair in numbers_in(dict(parameters(module))) if memory_of(pair[1]) not in own]
+            kinds[tuple(str(path[0]) for path, _ in found)].append(tuple(digest(each) for _, each in found))
+        named: Named = {}
+        for names, modules in sorted(kinds.items()):
+            kind = digest_of_parts([*names, str(len(modules))])
+            for name, digests in zip(names, zip(*modules, strict=True), strict=True):
+                named[kind, name] = digest_of_parts(sorted(digests))
         for name, (each, at_first) in self._unequal.items():
             if digest(each) != at_first or is_last:
-                named[0, name] = digest(each)
+                named["", name] = digest(each)
         return named
 
     def _offer(self) -> Offer:

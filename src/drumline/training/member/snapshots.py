@@ -12,7 +12,7 @@ from drumline.protocol.node_messages import ArtifactPart
 from drumline.protocol.store_messages import Keep
 from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Store
-from drumline.training.checkpoints.format import MAX_INLINE_BYTES, EpochStart, Position
+from drumline.training.checkpoints.format import MAX_INLINE_BYTES, EpochStart, Position, RankState
 from drumline.training.checkpoints.packing import pack
 from drumline.training.checkpoints.sharing import Upload, uploads_of
 from drumline.training.collectives.group import CollectiveGroup
@@ -37,20 +37,27 @@ class Snapshots:
         self, launch: Launch, link: DriverLink, group: CollectiveGroup, store: Store, tracker: Tracker
     ) -> None:
         self._link, self._group, self._store, self._tracker = link, group, store, tracker
-        self._store_group, self._threads = launch.snapshot_group, launch.spec.threads
+        self._threads = launch.spec.threads
         self._paces = launch.sender.rank == 0
         self.one_model = OneModel(launch, group, tracker)
         self.summaries_s = 0.0  # Spent since the last snapshot. It counts towards the next one's cost.
-        self._serial = 0
+        handed = launch.hand_over
+        self.serial = handed.serial if handed else 0
+        # Copies of a rank must make equal calls, and a piece may hold timings. So from its first hand-over
+        # on, a rank offers the others no pieces, and hands over each that they do not offer.
+        self.is_twinned = handed is not None
+        self._prefix = f"{launch.snapshot_group}/{launch.sender.copy}-"
         self._unanswered: int | None = None
         self._taken_at, self._interval_s = time.monotonic(), launch.spec.first_checkpoint_s
-        self.is_put_off = False  # Whether a rank could not be saved in mid-epoch, so that all try at its end.
+        # Whether a rank could not be saved in mid-epoch, so that all try at its end.
+        self.is_put_off = bool(handed and handed.is_put_off)
         self.every_steps = launch.spec.checkpoint_steps
         self.ask_at = math.inf  # Until then there is no need to call `is_due`.
         self.marks: Iterable[int] | None = None  # From before the first batch of the last epoch kept.
         self.batch_count = launch.resumption.state.batch_count if launch.resumption else None
         self._notices: list[str] = []
         self.start: EpochStart | None = None  # Of this epoch, if it is kept.
+        self._start_pieces: Pieces = {}
         self.start_cost_s = 0.0
         self._epochs: deque[tuple[int, float]] = deque(maxlen=2)  # The last ones' steps and seconds.
         self._waiting: dict[str, Pieces] = {"origin": tracker.initial.pieces} if tracker.initial else {}
@@ -79,11 +86,16 @@ class Snapshots:
         began = time.monotonic()
         state, pieces = self._tracker.capture(in_epoch=False)
         self.start = EpochStart(step, replace(state, origin=None))
-        self._waiting["start"] = {digest: bytes(piece) for digest, piece in pieces.items()}
+        self._waiting["start"] = self._start_pieces = {digest: bytes(each) for digest, each in pieces.items()}
         self.start_cost_s = time.monotonic() - began
 
+    def inherit_start(self, start: EpochStart) -> None:
+        """Other ranks may count on this one for a piece of it, and a new capture might not have that."""
+        self.start, pieces = start, self._tracker.saved_pieces
+        self._waiting["start"] = self._start_pieces = {each: pieces[each] for each in start.state.digests()}
+
     def drop_start(self) -> None:
-        self.start = None
+        self.start, self._start_pieces = None, {}
         self._waiting.pop("start", None)
         self._lasting.pop("start", None)
 
@@ -119,10 +131,14 @@ class Snapshots:
             self._unanswered = None
             self._schedule()
 
-    def copy(self, position: Position, rows: int, value: object = NO_VALUE) -> SnapshotTaken:
-        began, tracker = time.monotonic(), self._tracker
-        self._serial += 1
-        state, pieces = tracker.capture(value, in_epoch=position.batch is not None)
+    def capture_whole(self, position: Position) -> tuple[RankState, Pieces]:
+        """With the lasting pieces, for a new copy of this rank."""
+        state, pieces = self._capture(position, 0, NO_VALUE)
+        initial = self._tracker.initial
+        return state, {**(initial.pieces if initial else {}), **self._start_pieces, **pieces}
+
+    def _capture(self, position: Position, rows: int, value: object) -> tuple[RankState, Pieces]:
+        state, pieces = self._tracker.capture(value, in_epoch=position.batch is not None)
         start = self.start if value is NO_VALUE else None
         marks = (
             None if self.marks is None else pack(np.fromiter(self.marks, "<u8").tobytes(), "marks", pieces)
@@ -134,10 +150,17 @@ class Snapshots:
             epoch_start=start,
             marks=marks,
             batch_count=self.batch_count,
+            is_one_model=self.one_model.is_checked,
         )
         if start and (before := start.state.carried) and before.obstacle and state.carried:
             state = replace(state, carried=replace(state.carried, obstacle=before.obstacle))
-        if not start:
+        return state, pieces
+
+    def copy(self, position: Position, rows: int, value: object = NO_VALUE) -> SnapshotTaken:
+        began = time.monotonic()
+        self.serial += 1
+        state, pieces = self._capture(position, rows, value)
+        if not state.epoch_start:
             self.drop_start()
         if not state.origin:
             self._waiting.pop("origin", None)
@@ -151,7 +174,7 @@ class Snapshots:
         lasting = [part for _, own in self._lasting.values() for part in own]
         notices, self._notices = self._notices, []
         return SnapshotTaken(
-            self._link.sender, self._serial, position, state, parts or [], *times, lasting, notices
+            self._link.sender, self.serial, position, state, parts or [], *times, lasting, notices
         )
 
     def _hand_over(self, pieces: Pieces, has_obstacle: bool) -> list[ArtifactPart] | None:
@@ -166,14 +189,17 @@ class Snapshots:
             key: [digest for digest, piece in group.items() if len(piece) > MAX_INLINE_BYTES]
             for key, group in groups.items()
         }
-        own = None if has_obstacle else large, self.one_model.offer()
+        own = None if has_obstacle else {} if self.is_twinned else large, self.one_model.offer()
         offers, models = zip(*self._group.all_gather(own, "snapshot"), strict=True)
         self.one_model.check(models)
         if None in offers:
             return None
         for key, group in groups.items():
             uploads = [Upload(digest, 1) for digest, piece in group.items() if len(piece) <= MAX_INLINE_BYTES]
-            uploads += uploads_of(self._group.rank, [offer.get(key, ()) for offer in offers])
+            offered = [offer.get(key, ()) for offer in offers]
+            uploads += uploads_of(self._group.rank, offered)
+            if self.is_twinned:
+                uploads += [Upload(digest, 1) for digest in sorted(set(large[key]).difference(*offered))]
             self._lasting[key] = set(group), [self._place(each, group[each.digest], key) for each in uploads]
         self._waiting = {}
         return self._lasting.pop("step")[1]
@@ -181,6 +207,6 @@ class Snapshots:
     def _place(self, upload: Upload, piece: bytes | memoryview, key: str) -> ArtifactPart:
         if upload.travels_inline(len(piece), self._group.size):
             return ArtifactPart(upload.digest, len(piece), inline=bytes(piece))
-        name = f"{self._store_group}/{self._serial}-{key}-{upload.digest}"
+        name = f"{self._prefix}{self.serial}-{key}-{upload.digest}"
         self._store.put(name, [piece], Keep.VALUE)
         return ArtifactPart(upload.digest, len(piece), objects=[(self._store.address, name)])

@@ -17,11 +17,12 @@ from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.loader.arrays import join
 from drumline.training.loader.batches import Loader
 from drumline.training.loader.resizing import Resizes
+from drumline.training.member.copying import Copying
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.epoch_values import EpochValues
 from drumline.training.member.map_reduce.purity import Purity, refuse_in_piece
 from drumline.training.member.map_reduce.sharing import Function, MapReduce
-from drumline.training.member.orders import Orders
+from drumline.training.member.relay_switch import RelaySwitch
 from drumline.training.member.reporter import Reporter
 from drumline.training.member.resizing import schedules
 from drumline.training.member.resizing.resizer import Resizer
@@ -31,11 +32,12 @@ from drumline.training.member.summaries import Summariser
 from drumline.training.member.torch_seeds import end_set_up
 from drumline.training.member.tracking import Tracker
 from drumline.training.messages import Launch, NoEpochsLeft
+from drumline.training.relay_messages import HAND_OVER_FLAG
 
 T = TypeVar("T")
 Batch = dict[str, np.ndarray]
 
-SNAPSHOT_FLAG, ORDER_FLAG = 1, 2
+SNAPSHOT_FLAG, RELAYS_FLAG = 1, 2
 SWITCH_START_FLAG = 4  # Begin or cease to keep each epoch's first state.
 SHARE_BATCH_ROWS = 2**16
 
@@ -124,7 +126,8 @@ class StepController:
         group: CollectiveGroup,
         tracker: Tracker,
         snapshots: Snapshots,
-        orders: Orders,
+        copying: Copying,
+        switch: RelaySwitch,
     ) -> None:
         resumption = self._resumption = launch.resumption
         start = resumption.position if resumption else Position()
@@ -150,7 +153,8 @@ class StepController:
         self.reporter = Reporter(link, group)
         self.loaders = {name: Loader(ticket, group.rank) for name, ticket in launch.spec.tickets.items()}
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
-        self._orders, self._is_snapshot_owed = orders, False
+        self._copying, self._switch = copying, switch
+        self._keeps_start = copying.handed.keeps_start if copying.handed else "data" in self.loaders
         self._start, self._batch_size = start, start.batch_size
         self._next_epoch, self._next_batch = start.epoch, start.batch
         self._resizes = start.resizes
@@ -162,8 +166,8 @@ class StepController:
         self.one_model = snapshots.one_model
         self.pieces = MapReduce(group, Purity(group, tracker, self.one_model.arithmetic), launch.spec.seed)
         self._summariser.begin_at(start.step)
-        if resumption:
-            orders.at_checkpoint(start)
+        if copying.handed:
+            self.pieces.counts = copying.handed.piece_counts
         tracker.carrier.epoch_index = lambda obj: obj.index if isinstance(obj, Epoch) else None
         tracker.carrier.epoch_at = self._epoch_at
         group.epoch = start.epoch
@@ -262,7 +266,8 @@ class StepController:
             self.epoch_rows = 0
         self._resizes, self._batch_size, self.reporter.batch_size = resizes, size, size
         self.guarded(self._enter_batches, epoch, size)
-        self._orders.before_steps()
+        self._join()
+        self._copying.before_steps(self.step)
         group.batch = self._next_batch = self._next_batch or 0
         for batch, rows in self._read("data", epoch.index, self.reporter.epochs, size, group.batch, resizes):
             calls = group.calls
@@ -344,6 +349,22 @@ class StepController:
             change = schedules.StepChange(resumption, self._group.size * size, self.reporter.epochs, count)
             change.check(tracker, leaves, marks, values.saved_marks)
 
+    def _join(self) -> None:
+        """A new copy has reached the place where its twin handed over."""
+        if handed := self._copying.handed:
+            self.guarded(self._copying.join)
+            self.pieces.counts = handed.piece_counts
+
+    def _hand_over(self) -> None:
+        """It waits for a place that a restart could go on from, with no check of a resize still to come."""
+        if self._tracker.watch:
+            self._group.take_flag(HAND_OVER_FLAG)
+            self._copying.refuse("its library has connections of its own")
+        elif not (self.resizer or self._survey) and (self._next_batch is None or self._snapshots.start):
+            self._group.take_flag(HAND_OVER_FLAG)
+            self.reporter.send_metrics()
+            self._copying.hand_over(self._position(), self.epoch_rows, self._keeps_start, self.pieces.counts)
+
     def _prepare_batch(self) -> None:
         if (batch := self.loaders["data"].prepare()) and self._is_in_batch:
             self.pieces.on_next_batch(self._group.epoch, self._group.batch + 1, batch)
@@ -365,6 +386,7 @@ class StepController:
         self.one_model.at_loop_end()
         is_spoiled = self.resizer and self.resizer.has_spoiled
         self._tracker.leave_epochs("it changed size with no step left to take" if is_spoiled else None)
+        self._copying.leave_loop(self.step)
 
     def _is_summarised(self) -> bool:
         return self.step < self._summariser.until and self.batch_rows is not None and not self.is_validating
@@ -386,7 +408,7 @@ class StepController:
         carrier = self._tracker.carrier
         outer, carrier.top = carrier.top, top
         self.guarded(self._tracker.enter, "epochs", True, self._epochs_iterator())
-        self._orders.before_steps()
+        self._copying.before_steps(self.step)
         self._group.epoch = self.step
         try:
             while self.step < count:
@@ -413,13 +435,18 @@ class StepController:
         self.guarded(tracker.restore, "epochs", was_saved_here)
         if self._resumption and not was_saved_here and (start := self._resumption.state.epoch_start):
             self.shown_step = start.step
-        index, keeps_start = self._start.epoch, "data" in self.loaders
+        if was_saved_here:
+            self._join()
+        index = self._start.epoch
         while index < self.reporter.epochs:
             self._group.epoch, self._group.batch = index, 0
             self._epoch = Epoch(self, index)
             tracker.carrier.begin_epoch()
             began_at, first_step = monotonic(), self.step
-            if keeps_start and not (self.resizer and self.resizer.has_spoiled):
+            self._copying.begin("epoch")
+            if (handed := self._copying.handed) and handed.resumption.state.epoch_start:
+                self._snapshots.inherit_start(handed.resumption.state.epoch_start)
+            elif self._keeps_start and not (self.resizer and self.resizer.has_spoiled):
                 self._snapshots.keep_start(self.step if self.shown_step is None else self.shown_step)
             if self._survey or self.resizer:
                 self._values.watch_epoch()
@@ -436,14 +463,21 @@ class StepController:
             wants_start = self._snapshots.wants_start(
                 self.step, self.step - first_step, monotonic() - began_at, is_whole=self._next_epoch > index
             )
-            if not self._group.rank and "data" in self.loaders and wants_start != keeps_start:
+            is_agreed = self._group.agreed_flags & SWITCH_START_FLAG  # Copies agree on it some calls later.
+            if (
+                not (self._group.rank or is_agreed)
+                and "data" in self.loaders
+                and wants_start != self._keeps_start
+            ):
                 self._group.flags |= SWITCH_START_FLAG
             self.collective(self._group.mark, "epoch end")
-            keeps_start ^= self._group.take_flag(SWITCH_START_FLAG)
+            self._keeps_start ^= self._group.take_flag(SWITCH_START_FLAG)
             index += 1
             self._next_epoch, self._next_batch = index, None
             if self._snapshots.is_put_off:
                 self._take_snapshot()
+            if self._group.agreed_flags & HAND_OVER_FLAG and index < self.reporter.epochs:
+                self._hand_over()
         self._leave_epochs()
 
     def _end_step(self, rows: int) -> None:
@@ -457,23 +491,19 @@ class StepController:
         reporter.rows += rows
         if monotonic() >= reporter.send_at:
             reporter.send(self.step)
-            if self.guarded(self._orders.has_arrived):
-                group.flags |= ORDER_FLAG
-        if self._orders.compared_from:
-            self.guarded(self._orders.on_step, self.step)
-        if group.agreed_flags:
-            if group.take_flag(ORDER_FLAG):
-                group.flags &= ~ORDER_FLAG
-                self.guarded(self._orders.carry_out)
-            if group.take_flag(SNAPSHOT_FLAG) or self._orders.steps_to_compare:
-                self._is_snapshot_owed = True
-        if self._is_snapshot_owed or (every_steps and self.step % every_steps == 0):
+            if self.guarded(self._switch.is_ordered):
+                group.flags |= RELAYS_FLAG
+        if self.step == self._copying.compared_at:
+            self._copying.send_digests(self.step)
+        if group.take_flag(RELAYS_FLAG):
+            group.flags &= ~RELAYS_FLAG
+            self.guarded(self._switch.carry_out)
+        if group.take_flag(SNAPSHOT_FLAG) or (every_steps and self.step % every_steps == 0):
             self._take_snapshot()
+        if group.agreed_flags & HAND_OVER_FLAG:
+            self._hand_over()
 
     def _take_snapshot(self) -> None:
-        self._is_snapshot_owed = self._orders.compared_from is not None
-        if self._is_snapshot_owed:
-            return
         if self._next_batch is not None and not self._snapshots.start:
             self._snapshots.is_put_off = True
             return
@@ -482,11 +512,8 @@ class StepController:
             for obstacle in self.guarded(survey.obstacles, self._group.epoch, self._values.remade):
                 self._snapshots.tell(obstacle)
         self.reporter.send_metrics()
-        self._snapshots.take(position := self._position(), self.epoch_rows)
+        self._snapshots.take(self._position(), self.epoch_rows)
         self._summariser.begin_at(self.step)
-        if self._orders.steps_to_compare and not self._snapshots.is_put_off:
-            self._snapshots.await_answer()
-            self._orders.at_checkpoint(position)
 
     def _check_restored(self) -> None:
         if self._tracker.awaits_its_loop and not self._had_finished:

@@ -76,6 +76,11 @@ class Tracker:
         """True if the checkpoint's state comes back only in a loop, and none has begun."""
         return bool(self._saved and not (self._has_looped or self._fills_at_track))
 
+    @property
+    def saved_pieces(self) -> Mapping[str, bytes]:
+        """Until the checkpoint has been restored for good."""
+        return self._pieces
+
     def call_from(self, top: FrameType) -> None:
         """`top` is the frame that calls the training function."""
         self.carrier.top = top
@@ -248,7 +253,7 @@ class Tracker:
         return state, pieces
 
     def digests(self) -> tuple[dict[str, str], str | None]:
-        """Call between two steps. Returns digests by name, and why a move could lose state, if it could."""
+        """Call between two steps. Returns digests by name, and why a new copy might lose state."""
         states = self.states()
         described = [obj for obj in self.objects.values() if in_place.has_state_dict(obj)]
         state = StateDigests(self.carrier.baseline, passed_over=described)

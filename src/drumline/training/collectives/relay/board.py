@@ -15,7 +15,7 @@ SEGMENT_BYTES = 8 * 2**20  # The longest vector for one call. Only what is used 
 RESULTS_KEPT = 4  # A member whose work others have done may be this far behind.
 _LINE = 128
 _OFFERED, _DELIVERED, _LINES_AT = 0, _LINE, 2 * _LINE
-_NOTE = struct.Struct(f"<qqBBB?{STAMP_BYTES}s")
+_NOTE = struct.Struct(f"<qqBBB{STAMP_BYTES}s")
 
 
 class Note(NamedTuple):
@@ -26,7 +26,6 @@ class Note(NamedTuple):
     op: int
     dtype: int
     flags: int
-    is_checked: bool  # Whether a team's copies must contribute the same.
     stamp: bytes
 
 

@@ -12,7 +12,7 @@ from drumline.training.collectives.exchange import ADD_WORDS, Array, Combiner
 from drumline.training.collectives.link import Link
 from drumline.training.collectives.relay.board import SEGMENT_BYTES, Board, Note
 from drumline.training.collectives.relay.frames import Bytes
-from drumline.training.collectives.stamp import is_checked, mismatch
+from drumline.training.collectives.stamp import mismatch
 
 
 class RelayExchange:
@@ -22,13 +22,10 @@ class RelayExchange:
         self, listener: Listener, address: str, rank: int, team: Sequence[int], generation: int
     ) -> None:
         self._rank, self._team, self._member = rank, team, team.index(rank)
-        link = Link(socket.socket(socket.AF_UNIX), rank, rank)
-        try:
-            dial_peer(link, address, listener, generation)
-            memory, bell, self.pieces_fd = receive_descriptors(link, 3)
-            self._board = Board(len(team), memory, bell)
-        finally:
-            link.close()
+        self.link = link = Link(socket.socket(socket.AF_UNIX), rank, rank)  # For a new copy's file guard.
+        dial_peer(link, address, listener, generation)
+        memory, bell, self.pieces_fd = receive_descriptors(link, 3)
+        self._board = Board(len(team), memory, bell)
         self.begin_at(0)
 
     def begin_at(self, call: int) -> None:
@@ -77,7 +74,7 @@ class RelayExchange:
 
     def offer(self, member: int, stamp: bytes, flags: int, combiner: Combiner, size: int) -> None:
         """That member's slot has its vector for this call."""
-        self._board.offer(member, Note(self.call, size, *combiner, flags, is_checked(stamp), stamp))
+        self._board.offer(member, Note(self.call, size, *combiner, flags, stamp))
 
     def collect(self, spin_s: float, meanwhile: Callable[[], None]) -> tuple[Note, Bytes]:
         """End a call in which any member may have made this one's offer."""
@@ -91,5 +88,6 @@ class RelayExchange:
         return mismatch(self._rank, own, self._team[self._member - 1], theirs)
 
     def close(self) -> None:
+        self.link.close()
         self._board.close()
         os.close(self.pieces_fd)

@@ -37,6 +37,11 @@ class FlagAgreement:
         self._twins, self._leads = set(twins), leads
         self._accepted = {call: relay for call, relay in self._accepted.items() if relay in twins}
 
+    def forget_before(self, call: int) -> None:
+        self._accepted = {each: relay for each, relay in self._accepted.items() if each >= call}
+        self._planned = {each: flags for each, flags in self._planned.items() if each >= call}
+        self._sent = call - 1
+
     def is_undecided(self, call: int) -> bool:
         return call in self._accepted
 
@@ -45,13 +50,13 @@ class FlagAgreement:
         del self._accepted[call]
         self._planned[call] = flags
 
-    def flags_for(self, call: int, wanted: int, newest: int) -> int:
+    def flags_for(self, call: int, wanted: int, newest: int, is_late: bool = False) -> int:
         """`wanted` stay set until a result has had them. `newest` is the call that the gang is making."""
         if self._proposal and self._proposal.call <= call:
             self._cancel()
         self._sent, flags = call, self._planned.pop(call, 0)
         if self._leads and not self._twins:
-            return flags if self._planned else flags | wanted
+            return flags if self._planned or is_late else flags | wanted
         if self._leads and wanted & ~flags and not (self._proposal or self._planned):
             self._proposal = _Proposal(
                 max(call, newest) + self._calls_ahead, wanted & ~flags, set(self._twins)

@@ -18,10 +18,11 @@ NO_BYTES: Bytes = np.empty(0, np.uint8)
 class Kind(IntEnum):
     PART = 0  # A team's partial sums of one slice, to a hub.
     SUM = 1  # A hub's answer.
-    PROPOSE = 2  # This and the rest pass between a team's copies. See `flags.py`.
-    ACCEPT = 3
-    CONFIRM = 4
-    CANCEL = 5
+    TURN = 2  # In place of a part, from a copy that only follows, so that the hub can time it.
+    PROPOSE = 3  # This and the rest pass between a team's copies. See `flags.py`.
+    ACCEPT = 4
+    CONFIRM = 5
+    CANCEL = 6
 
 
 class Header(NamedTuple):

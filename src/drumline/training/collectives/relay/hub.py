@@ -54,7 +54,7 @@ class Hub:
             return
         if post == 0:
             self._time_arrival(relay, call, now)
-        if call <= self._answered.get(post, -1):
+        if call <= self._answered.get(post, -1) or header.kind == Kind.TURN:
             return
         sums = self._open[post]
         if (sum := sums.get(call)) is None:

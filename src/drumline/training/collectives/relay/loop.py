@@ -5,18 +5,20 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 
 from drumline.training.collectives.connect import Listener
 from drumline.training.collectives.relay.frames import Bytes, Header, Kind
 from drumline.training.collectives.relay.hub import Hub
 from drumline.training.collectives.relay.layout import Layout
-from drumline.training.collectives.relay.reports import RelayProgress, Report
+from drumline.training.collectives.relay.reports import CopyHeld, RelayProgress, Report
 from drumline.training.collectives.relay.team_end import TeamEnd
 from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.relay.wires import Poller, Wires
 
 REPORT_EVERY_S = 0.2
 ROOM_CHECK_S = 0.001
+LONGEST_HARM_BYTES = 2**13
 
 
 class Relay:
@@ -34,6 +36,7 @@ class Relay:
         if layout.relays[id].team is not None:
             self.team = TeamEnd(id, layout, trees, self._send, tell)
             self.poller.add(self.team.board.bell, self.team.on_offers)
+        self._members: list[socket.socket] = []
         self._report_at, self._linked_version = 0.0, -1
         self.use(layout)
 
@@ -59,7 +62,14 @@ class Relay:
         if is_newly_linked or time.monotonic() >= self._report_at:
             self._report()
 
+    def lift_guards(self) -> None:
+        for sock in self._members:
+            with contextlib.suppress(OSError):
+                sock.send(b".")
+
     def close(self) -> None:
+        for sock in self._members:
+            sock.close()
         self._wires.close()
 
     def _send(self, relay: int, header: Header, payload: Bytes) -> None:
@@ -69,7 +79,7 @@ class Relay:
             self._to_itself.append((header, payload.copy() if header.kind == Kind.PART else payload))
 
     def _on_frame(self, relay: int, header: Header, payload: Bytes) -> None:
-        if header.kind == Kind.PART:
+        if header.kind in (Kind.PART, Kind.TURN):
             self._hub.on_part(relay, header, payload)
         elif self.team and header.kind == Kind.SUM:
             self.team.on_sum(relay, header, payload)
@@ -78,9 +88,24 @@ class Relay:
             self.team.advance()
 
     def _on_member(self, sock: socket.socket) -> None:
-        with sock, contextlib.suppress(OSError):  # The driver hears of a member's end.
-            if self.team:
-                socket.send_fds(sock, [b"."], [*self.team.board.fds, self.team.pieces_fd])
+        if not (team := self.team):
+            return sock.close()
+        if len(self._members) == team.board.members:  # A second set has taken the place of the first.
+            self._members = []
+            self.poller.remove(team.board.bell)
+            team.rewind()
+            self.poller.add(team.board.bell, team.on_offers)
+        self._members.append(sock)
+        self.poller.add(sock.fileno(), partial(self._on_guard, sock))
+        with contextlib.suppress(OSError):  # The driver hears of a member's end.
+            socket.send_fds(sock, [b"."], [*team.board.fds, team.pieces_fd])
+
+    def _on_guard(self, sock: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            if harm := sock.recv(LONGEST_HARM_BYTES):
+                return self._tell(CopyHeld(harm.decode(errors="replace"))) if sock in self._members else None
+        self.poller.remove(sock.fileno())
+        sock.close()
 
     def _report(self) -> None:
         # By the wall clock, which machines share, so that all pay in one step.

@@ -38,10 +38,16 @@ class CopyDiffers(Struct, frozen=True, tag=True):
     where: str
 
 
+class CopyHeld(Struct, frozen=True, tag=True):
+    """A member is kept waiting in a system call that would harm a file."""
+
+    harm: str
+
+
 class ResultsDiffer(Struct, frozen=True, tag=True):
     """Two hubs of one post gave different answers, so the teams have gone apart. The call is not answered."""
 
     where: str
 
 
-Report = RelayProgress | LinkLost | CallsUnmatched | CopyDiffers | ResultsDiffer
+Report = RelayProgress | LinkLost | CallsUnmatched | CopyDiffers | CopyHeld | ResultsDiffer

@@ -1,5 +1,6 @@
 """A relay's work for its own members: it sends their sums to the hubs, and hands back the results."""
 
+import os
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from drumline.training.collectives._loop import combine
 from drumline.training.collectives.relay.board import Board, Note
 from drumline.training.collectives.relay.flags import FlagAgreement
 from drumline.training.collectives.relay.frames import NO_BYTES, Bytes, Header, Kind, Send
+from drumline.training.collectives.relay.hub import ANSWERS_TIMED
 from drumline.training.collectives.relay.layout import Layout, route_for
 from drumline.training.collectives.relay.reports import CallsUnmatched, CopyDiffers, Report
 from drumline.training.collectives.relay.trees import Trees
@@ -61,6 +63,8 @@ class TeamEnd:
         self._results: dict[int, dict[int, tuple[Header, Bytes]]] = {}  # By call and slice.
         self._answered: dict[tuple[int, int], int] = {}  # By post and relay, the newest call.
         self._previous = 0
+        # Until a new copy is accepted, its delivered results are kept for a second set of members.
+        self.replayable: dict[int, dict[int, tuple[Header, Bytes]]] | None = None
         self.use(layout)
 
     def use(self, layout: Layout) -> None:
@@ -72,6 +76,18 @@ class TeamEnd:
             for post in range(len(contribution.parts)):
                 self._send_part(contribution, post)
         self.advance()
+
+    def rewind(self) -> None:
+        """Begin again with new members, and memory that the last ones do not share."""
+        self.board.close()
+        os.close(self.pieces_fd)
+        self.board, self.pieces_fd = Board.create(len(self._ranks)), linux.memfd_create("drumline-pieces")
+        for call, slices in (self.replayable or {}).items():
+            self._results[call] = slices
+            self.backlog_bytes += sum(len(payload) for _, payload in slices.values())
+        self.replayable = self._offers = self._open = None
+        self.lacks_room, self._delivered_at, self._previous = False, 0.0, 0
+        self._kept.clear()
 
     def take_times(self) -> tuple[int, float]:
         taken, self._calls, self._own_s = (self._calls, self._own_s), 0, 0.0
@@ -116,14 +132,14 @@ class TeamEnd:
                 self._deliver(open, [slices[index] for index in range(header.slices)])
 
     def _contribute(self, offers: list[Note]) -> None:
-        call, size, op, dtype, wanted, is_checked, stamp = note = offers[0]
+        call, size, op, dtype, wanted, stamp = note = offers[0]
         for other in offers:
             wanted |= other.flags
-        if call in self._results and self.agreement.is_undecided(call):
+        if (is_late := call in self._results) and self.agreement.is_undecided(call):
             self.agreement.settle(call, next(iter(self._results[call].values()))[0].flags)
-        flags = self.agreement.flags_for(call, wanted, self.received)
+        flags = self.agreement.flags_for(call, wanted, self.received, is_late)
         slices, groups = route = route_for(size, len(self._layout.teams), len(self._layout.hubs))
-        bounds, is_compared = route.bounds(size, WIDTHS[dtype]), is_checked and self._is_compared
+        bounds, is_compared = route.bounds(size, WIDTHS[dtype]), self._is_compared or is_late
         self._kept.append(contribution := _Contribution(note, [NO_PART] * (slices * groups), set()))
         # Each team begins with another slice, so that they do not all send to one hub at once.
         for turn in range(self._team + 1, self._team + 1 + slices):
@@ -136,6 +152,9 @@ class TeamEnd:
                 contribution.parts[post] = header, payload
                 self._send_part(contribution, post)
         self._open = contribution
+        if not self._contributes and call + ANSWERS_TIMED > self.received:
+            for hub in self._layout.hubs[0]:
+                self._send(hub, Header(Kind.TURN, call, 0), NO_BYTES)
 
     def _add(self, combiner: tuple[int, int], start: int, stop: int) -> Bytes:
         """One slice of the sum of each of the team's subtrees. It overwrites the slots."""
@@ -171,10 +190,13 @@ class TeamEnd:
         self._previous = previous % 2**64 if all(header.sum_digest for header, _ in slices) else 0
         self.own_flags, self._delivered_at = 0, perf_counter()
         self.delivered, self.backlog_bytes = note.call + 1, self.backlog_bytes - note.size
-        del self._results[note.call]
+        result = self._results.pop(note.call)
+        if self.replayable is not None:
+            self.replayable[note.call] = result
 
     def _forget_before(self, call: int) -> None:
         self.delivered = call
+        self.agreement.forget_before(call)
         for older in [each for each in self._results if each < call]:
             self.backlog_bytes -= sum(len(payload) for _, payload in self._results.pop(older).values())
 

@@ -61,7 +61,7 @@ class MapReduce:
         self._member = group.team.index(group.rank)
         self._batch: tuple[Shelf, Rows, list[Array]] | None = None  # This step's, until it is used.
         self._shelved: dict[int, _Shelved] = {}  # By key.
-        self._other_calls = 0
+        self._other_calls = self._key = 0
         self._place: Place | None = None
         self._calls_in_place = 0
 
@@ -81,6 +81,15 @@ class MapReduce:
             with contextlib.suppress(ValueError):  # It is raised when that batch is due.
                 self._shelve(shelf, batch)
 
+    @property
+    def counts(self) -> bytes:
+        """What decides the next calls, for a process that takes this one's place."""
+        return pickle.dumps((self.findings, self._other_calls))
+
+    @counts.setter
+    def counts(self, counts: bytes) -> None:
+        self.findings, self._other_calls = pickle.loads(counts)
+
     def end_batches(self) -> None:
         self.purity.cure()
         self._batch, self._shelved = None, {}
@@ -94,7 +103,7 @@ class MapReduce:
         digest, form, rows = shelved
         count, length = cut(rows, piece_rows)
         calls, scratch = found.calls, None
-        if calls < FIRST_CHECKS or calls % CHECK_EVERY == 0:
+        if (calls < FIRST_CHECKS or calls % CHECK_EVERY == 0) and not group.is_replaying:
             piece = {column: values[:length] for column, values in batch.items()}
             with self._seeds:
                 scratch = self.purity.check(fn, partial(self._try_out, fn), piece, found)
@@ -191,8 +200,8 @@ class MapReduce:
     def _shelf_for(self, batch: Rows) -> tuple[Shelf, _Shelved]:
         given = self._batch
         if not given or batch is not given[1] or list(map(id, batch.values())) != list(map(id, given[2])):
-            self._other_calls += 1
-            shelf = Shelf(STEP_SHELVES + self._other_calls % (SHELVES - STEP_SHELVES), self._other_calls)
+            self._other_calls, self._key = self._other_calls + 1, self._key + 1
+            shelf = Shelf(STEP_SHELVES + self._other_calls % (SHELVES - STEP_SHELVES), self._key)
             self._table.put(
                 shelf, batch, count := _length_of(batch), form := _form_of(batch), self._group.flags
             )

@@ -1,0 +1,150 @@
+"""Which teams hold the gang back, and whether a new copy is faster. Pure. See journal/copies.md.
+
+A copy's turn runs from a hub's answer to the arrival of its next part. So it holds the members' own work,
+their waking and the distance, and is what the gang waits for.
+"""
+
+from collections import deque
+from collections.abc import Mapping
+from dataclasses import dataclass
+from statistics import median_low
+from typing import NamedTuple
+
+# A team is suspected if it costs this share of a step in both halves of so many seconds.
+SUSPICIONS = (2.0, 0.25), (10.0, 0.06)
+FEWEST_CALLS = 3  # In each half, and in a race.
+LEAST_LOSS_S = 1e-4  # Less is noise, however short the step.
+# On one host, times differ by chance with where processes run, and a gang first switches to relays for good.
+LAGGARD_ON_ONE_HOST = 1.8
+LEAST_SAVED_S, SHORTEST_REST_OF_RUN_S = 0.5, 3.0
+SHARE_REPLACED_AT_ONCE = 1 / 4
+RACE_S, LEAST_GAIN = 1.0, 0.04  # Of a step.
+SHUNNED_S, SHUNNED_BY_REPLICAS_S = 120.0, 20.0  # A node that was left, or that lost a race.
+# After an attempt, a team's next one waits. The wait doubles each time, and halves with each calm spell.
+FIRST_WAIT_S, FIRST_REPLICA_WAIT_S, LONGEST_WAIT_S, CALM_S = 4.0, 0.5, 600.0, 60.0
+NO_ROOM_WAIT_S = 4.0
+LONGEST_CATCHING_UP_S = 3.0  # If it would take longer, the gang waits for the copy in short spells.
+LONGEST_LAG_S, SILENT_S = 2.0, 2.0  # Of a replica.
+WAITED_FOR = 1.15  # A replica that lags is kept if its work takes at most this many times its twin's.
+
+
+class Times(NamedTuple):
+    """Sums for one copy."""
+
+    calls: float = 0
+    own_s: float = 0
+    turns: int = 0
+    turn_s: float = 0
+    held_s: float = 0
+
+    def plus(self, other: "Times") -> "Times":
+        return Times._make(a + b for a, b in zip(self, other, strict=True))
+
+    def since(self, other: "Times") -> "Times":
+        return Times._make(a - b for a, b in zip(self, other, strict=True))
+
+    @property
+    def own(self) -> float:
+        return self.own_s / (self.calls or 1)
+
+    @property
+    def turn(self) -> float:
+        return self.turn_s / (self.turns or 1)
+
+
+class Suspicion(NamedTuple):
+    share: float  # Of a step, that it costs the gang.
+    takes_s: float
+    usual_s: float
+
+
+@dataclass
+class Backoff:
+    first_s: float
+    until_s: float = 0
+    _wait_s: float = 0
+
+    def begin(self, now_s: float) -> None:
+        calm_s = max(now_s - self.until_s, 0)
+        self._wait_s = min(max(2 * self._wait_s * 0.5 ** (calm_s / CALM_S), self.first_s), LONGEST_WAIT_S)
+        self.until_s = now_s + self._wait_s
+
+
+class Watch:
+    """The copies' sums as they stood at recent moments."""
+
+    def __init__(self) -> None:
+        self._moments: deque[tuple[float, Mapping[int, Times]]] = deque()
+
+    def clear(self) -> None:
+        self._moments.clear()
+
+    def add(self, now_s: float, totals: Mapping[int, Times]) -> None:
+        """`totals` are the leading copies', by id."""
+        moments = self._moments
+        moments.append((now_s, totals))
+        while len(moments) > 1 and (middle := self._back(len(moments) - 1, SUSPICIONS[-1][0] / 2)):
+            if not self._back(middle, SUSPICIONS[-1][0] / 2):
+                break
+            moments.popleft()
+
+    def suspects(self, hub: int | None) -> dict[int, Suspicion]:
+        """`hub` is the copy that timed the turns, and so has no distance. It is None on one host."""
+        found: dict[int, Suspicion] = {}
+        last = len(self._moments) - 1
+        for seconds, least in SUSPICIONS[: 1 if hub is None else None]:
+            if (
+                not (middle := self._back(last, seconds / 2))
+                or (first := self._back(middle, seconds / 2)) is None
+            ):
+                break
+            earlier, later = self._losses(first, middle, hub), self._losses(middle, last, hub)
+            for id in earlier.keys() & later.keys():
+                if (lesser := min(earlier[id], later[id])).share >= least:
+                    found.setdefault(id, lesser)
+        return found
+
+    def _back(self, end: int, seconds: float) -> int | None:
+        """The newest moment that is so long before another, with enough calls between them."""
+        for index in range(end - 1, -1, -1):
+            (then_s, then), (now_s, now) = self._moments[index], self._moments[end]
+            if now_s - then_s >= seconds and any(
+                now[id].calls - then[id].calls >= FEWEST_CALLS for id in now.keys() & then.keys()
+            ):
+                return index
+        return None
+
+    def _losses(self, start: int, end: int, hub: int | None) -> dict[int, Suspicion]:
+        (then_s, then), (now_s, now) = self._moments[start], self._moments[end]
+        times = {id: now[id].since(then[id]) for id in now.keys() & then.keys()}
+        if len(times := {id: each for id, each in times.items() if each.calls}) < 2:
+            return {}
+        step_s = (now_s - then_s) / max(each.calls for each in times.values())
+        usual_own = median_low(each.own for each in times.values())
+        turns = [each.turn for id, each in times.items() if id != hub and each.turns]
+        # A team that has none to be compared with is taken to be as near as the hub's own.
+        usual_turn = median_low(turns) if len(turns) > 1 else usual_own
+        usual_held = median_low(each.held_s for each in times.values())
+        losses = {}
+        for id, each in times.items():
+            takes_s, usual_s = each.own, usual_own
+            if hub is not None and each.turn - usual_turn > takes_s - usual_s:
+                takes_s, usual_s = each.turn, usual_turn
+            loss_s = max(takes_s - usual_s, (each.held_s - usual_held) / each.calls)
+            if loss_s > LEAST_LOSS_S and (hub is not None or takes_s > LAGGARD_ON_ONE_HOST * usual_s):
+                losses[id] = Suspicion(loss_s / step_s, takes_s, usual_s)
+        return losses
+
+
+def would_pay(suspicion: Suspicion, left_s: float | None) -> bool:
+    return left_s is None or (left_s > SHORTEST_REST_OF_RUN_S and left_s * suspicion.share > LEAST_SAVED_S)
+
+
+def race(old: Times, new: Times, seconds: float, is_hub: bool) -> tuple[bool, float, float] | None:
+    """Whether the new copy has won, and both times. None until that can be said."""
+    if seconds < RACE_S or min(old.calls, new.calls) < FEWEST_CALLS:
+        return None
+    # A copy that is far behind is not timed, which would flatter it.
+    by_turns = not is_hub and new.turns > old.turns / 2
+    old_s, new_s = (old.turn, new.turn) if by_turns else (old.own, new.own)
+    return old_s - new_s > max(LEAST_GAIN * seconds / old.calls, LEAST_LOSS_S), old_s, new_s

@@ -1,0 +1,552 @@
+"""When a team gets a second copy, when that is trusted, and which of the two is dropped. No I/O.
+
+Events enter through `CopiesState.handle`, which returns instructions for `performer.py`.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import IntEnum, auto
+from itertools import count
+
+from drumline.errors import GangFailedError
+from drumline.training.collectives.relay import reports
+from drumline.training.collectives.relay.layout import Layout, RelayPeer, Standing
+from drumline.training.driver.copies import choosing
+from drumline.training.driver.copies import messages as m
+from drumline.training.driver.copies.choosing import Backoff, Suspicion, Times
+from drumline.training.driver.generation_state import DriverFailed, NoBetterCause
+from drumline.training.messages import MemberCutOff, Sender
+from drumline.training.repeats import Differs, Digests, Judge, RepeatAgainError, Undecided, some_of
+
+LONGEST_TRIAL_S = 600.0
+MOST_BACKLOG_BYTES = 2**30
+WANTED = "another gang is waiting for the free slots"
+
+
+class Stage(IntEnum):
+    """A new copy goes through these in order. It either races its twin, or stays as a replica that counts."""
+
+    STARTING = auto()
+    LINKING = auto()  # Until every hub sends it the results.
+    AWAITING_STATE = auto()
+    COMPARING = auto()
+    CATCHING_UP = auto()  # From here on it is trusted, holds its team's post, and could go on alone.
+    RACING = auto()
+    RELIEVING = auto()  # Its twin is ceasing to contribute, so that no sum mixes the two.
+    RETIRING = auto()  # It has been replaced, and stays until the new copy has made a call of its own.
+    COUNTING = auto()
+
+
+@dataclass(eq=False)
+class Copy:
+    id: int
+    node: str = ""
+    stage: Stage = Stage.STARTING
+    address: str = ""
+    since_s: float = 0  # When its stage, or the present measurement, began.
+    awaited: int = 0  # The version of the layout that its stage needs, or when it is retiring a call.
+    progress: reports.RelayProgress = field(
+        default_factory=lambda: reports.RelayProgress(-1, 0, 0, 0, 0, 0, {})
+    )
+    heard_s: float = 0
+    behind: deque[tuple[float, int]] = field(
+        default_factory=deque
+    )  # When results came that it has not taken.
+    times: Times = field(default_factory=Times)
+    marked: Times = field(default_factory=Times)  # Its times when the team's measurement began.
+    is_warm: bool = False  # In a race, once the hub's reports have none of its late arrivals.
+    digests: Digests | None = None
+    first_try: Digests | None = None
+    harm: str | None = None  # It is held in a call that would do this.
+    left_at: int | None = None  # The step at which its loop ended.
+
+    @property
+    def lag(self) -> int:
+        return self.progress.received - self.progress.delivered
+
+    @property
+    def is_level(self) -> bool:
+        return bool(self.progress.delivered) and self.lag <= 1 + self.progress.calls // 10
+
+    @property
+    def recent(self) -> Times:
+        return self.times.since(self.marked)
+
+
+@dataclass(eq=False)
+class Team:
+    ranks: tuple[int, ...]
+    leader: Copy
+    backoff: Backoff
+    second: Copy | None = None
+    waiting: Copy | None = None  # It contributes nothing for a moment, so that its twin can catch up.
+    asked_for: Copy | None = None  # The leader has yet to answer an order to hand over to this copy.
+    cause: str = ""  # Why the leader is to be replaced.
+    slowness: float = 1
+    is_mild: bool = False  # Then a failure to replace it is not worth telling the user.
+    must_leave: bool = False
+
+    @property
+    def copies(self) -> list[Copy]:
+        return [self.leader, self.second] if self.second else [self.leader]
+
+    def __str__(self) -> str:
+        first, *others = self.ranks
+        if others and others[-1] - first == len(others):
+            return f"ranks {first} to {others[-1]}"
+        return f"rank{'s' * bool(others)} {', '.join(map(str, self.ranks))}"
+
+
+class CopiesState:
+    """Owns a generation's layout. A team has one leading copy, and at most one other.
+
+    A new copy contributes nothing until all its state has matched its twin's, and any doubt drops it. A loss
+    goes on to the generation only if it leaves a team with no trusted copy.
+    """
+
+    def __init__(
+        self,
+        teams: Sequence[tuple[tuple[int, ...], str]],
+        judge: Judge,
+        keeps_replicas: bool,
+        obstacle: str | None = None,
+    ) -> None:
+        """`teams` has each one's ranks and node. With an `obstacle`, it only says why the gang stays."""
+        wait_s = choosing.FIRST_REPLICA_WAIT_S if keeps_replicas else choosing.FIRST_WAIT_S
+        self.teams = [
+            Team(ranks, Copy(id, node, Stage.COUNTING), Backoff(wait_s))
+            for id, (ranks, node) in enumerate(teams)
+        ]
+        self.layout: Layout | None = None
+        self._team_of = dict(enumerate(self.teams))  # By the id of each copy that has not been dropped.
+        self._judge, self._keeps_replicas, self._obstacle = judge, keeps_replicas, obstacle
+        self._ids, self._watch = count(len(teams)), choosing.Watch()
+        self._shunned: dict[str, float] = {}  # Until when.
+        self._now_s = self._no_room_until_s = 0.0
+        self._has_stepped = self._is_ending = self._wants_relays = self._spans_machines = False
+        self._out: list[m.Instruction] = []
+
+    def handle(self, event: m.Event) -> list[m.Instruction]:
+        self._out, is_frequent = [], False
+        match event:
+            case m.Ticked():
+                self._on_tick(event)
+            case m.RelaysStarted(layout):
+                self._on_relays(layout)
+            case m.Leave(node, reason):
+                self._leave(node, reason)
+            case m.SlotsWanted():
+                self._no_room_until_s = self._now_s + choosing.NO_ROOM_WAIT_S
+                for team in self.teams:
+                    if team.second:
+                        self._drop(team, team.second, WANTED)
+            case _ if found := self._find(getattr(event, "copy", -1)):
+                is_frequent = isinstance(event, m.Stepped | m.Reported)
+                self._on_copy(*found, event)
+        if self._out or not is_frequent:
+            self._arrange()
+        return self._out
+
+    def _find(self, id: int) -> tuple[Team, Copy] | None:
+        team = self._team_of.get(id)
+        return (team, next(each for each in team.copies if each.id == id)) if team else None
+
+    def _on_copy(self, team: Team, copy: Copy, event: m.Event) -> None:
+        match event:
+            case m.Stepped(_, steps, own_s):
+                self._has_stepped |= steps > 0
+                if not self.layout:
+                    copy.times = copy.times.plus(Times(steps / len(team.ranks), own_s / len(team.ranks)))
+            case m.Placed(_, node):
+                self._on_placed(team, copy, node)
+            case m.Refused(_, reason):
+                self._no_room_until_s = self._now_s + choosing.NO_ROOM_WAIT_S
+                self._drop(team, copy, reason)
+            case m.Started(_, address):
+                copy.address = address
+                self._enter(copy, Stage.LINKING)
+            case m.Reported(_, report):
+                self._on_report(team, copy, report)
+            case m.StateTaken(_, obstacle):
+                self._on_state_taken(team, obstacle)
+            case m.Digested(_, digests, obstacle):
+                copy.digests = digests
+                self._compare(team, obstacle)
+            case m.LoopEnded(_, step):
+                self._on_loop_ended(team, copy, step)
+            case m.Lost(_, reason, cause):
+                if not self._drop(team, copy, reason):
+                    self._out.append(m.Escalate(cause))
+
+    # Choosing.
+
+    def _on_tick(self, tick: m.Ticked) -> None:
+        self._now_s += m.TICK_S
+        for team in self.teams:
+            was_waiting, team.waiting = team.waiting, None
+            if team.second:
+                self._review(team, team.second, may_wait=not was_waiting)
+        if tick.lacks_rows or not self._has_stepped or any(team.waiting for team in self.teams):
+            return self._watch.clear()
+        suspects: dict[int, Suspicion] = {}
+        if not self._keeps_replicas:
+            self._watch.add(self._now_s, {team.leader.id: team.leader.times for team in self.teams})
+            suspects = self._watch.suspects(self.teams[0].leader.id if self._spans_machines else None)
+        if self._is_ending or self._now_s < self._no_room_until_s:
+            return
+        free = [team for team in self.teams if not team.second and self._now_s >= team.backoff.until_s]
+        for team in free:
+            if self._keeps_replicas or team.must_leave:
+                self._add(team)
+        room = max(int(len(self.teams) * choosing.SHARE_REPLACED_AT_ONCE), 1)
+        room -= sum(team.second is not None for team in self.teams)
+        for id, suspicion in sorted(suspects.items(), key=lambda each: -each[1].share):
+            team = self._team_of[id]
+            if room > 0 and team in free and not team.second and choosing.would_pay(suspicion, tick.left_s):
+                room, (_, takes_s, usual_s) = room - 1, suspicion
+                team.is_mild = suspicion.share < choosing.SUSPICIONS[0][1]
+                team.slowness = takes_s / usual_s if usual_s else 1
+                team.cause = (
+                    f"node {team.leader.node} is slow, with turns of {_ms(takes_s)} against {_ms(usual_s)}"
+                )
+                self._add(team)
+
+    def _leave(self, node: str, reason: str) -> None:
+        self._shunned[node] = float("inf")
+        for team in self.teams:
+            if team.second and team.second.node == node:
+                self._drop(team, team.second, reason)
+            if team.leader.node == node:
+                team.must_leave, team.cause, team.slowness, team.is_mild = True, reason, 1, False
+
+    def _add(self, team: Team) -> None:
+        if self._obstacle:
+            return self._stay(team, self._obstacle)
+        team.second = copy = Copy(next(self._ids), since_s=self._now_s, heard_s=self._now_s)
+        self._team_of[copy.id] = team
+        shunned = [node for node, until_s in self._shunned.items() if until_s > self._now_s]
+        shunned += [each.leader.node for each in self.teams if each.second and each.cause]
+        self._out.append(m.Place(copy.id, self.teams.index(team), shunned))
+
+    # A new copy's trial.
+
+    def _on_placed(self, team: Team, copy: Copy, node: str) -> None:
+        copy.node, because = node, f", because {team.cause}" if team.cause else ""
+        self._out.append(m.Note("copy started", f"is copying {team} to node {node}{because}"))
+        if self.layout:
+            self._out.append(m.Start(copy.id))
+        elif not self._wants_relays:
+            self._wants_relays = True
+            self._out.append(m.StartRelays())
+
+    def _on_relays(self, layout: Layout) -> None:
+        self.layout, self._spans_machines = layout, not self._wants_relays
+        self._watch.clear()
+        for team in self.teams:
+            team.leader.address, team.leader.heard_s = layout.relays[team.leader.id].address, self._now_s
+            if team.second and team.second.node:
+                self._out.append(m.Start(team.second.id))
+
+    def _ask_for_state(self, team: Team, copy: Copy) -> None:
+        if not team.asked_for:
+            team.asked_for = copy
+            self._out.append(m.Order(team.leader.id, "hand over"))
+
+    def _on_state_taken(self, team: Team, obstacle: str | None) -> None:
+        asked_for, team.asked_for, team.leader.digests = team.asked_for, None, None
+        if not (copy := team.second) or copy.stage is not Stage.AWAITING_STATE:
+            return
+        if copy is not asked_for:  # Its relay may lack the results since that state.
+            self._ask_for_state(team, copy)
+        elif obstacle:
+            self._drop(team, copy, obstacle)
+        else:
+            self._enter(copy, Stage.COMPARING)
+            self._out.append(m.LaunchFrom(copy.id, team.leader.id))
+
+    def _compare(self, team: Team, obstacle: str | None) -> None:
+        if not (copy := team.second) or copy.stage is not Stage.COMPARING:
+            return
+        if obstacle:
+            self._drop(team, copy, obstacle)
+        elif team.leader.digests and copy.digests:
+            match self._judge.compare(team.leader.digests, copy.digests, copy.first_try):
+                case Differs(names):
+                    self._drop(team, copy, f"new members got other values for {some_of(names)}")
+                case Undecided(names):
+                    copy.first_try, copy.digests = copy.digests, None
+                    text = f"copies {team} again, to see whether {some_of(names)} differ every time"
+                    self._out += m.Note("copy started", text), m.TryAgain(copy.id, next(self._ids))
+                case _:
+                    self._enter(copy, Stage.CATCHING_UP)
+                    self._measure(team)
+                    self._out.append(m.Order(copy.id, "accept"))
+
+    def _on_report(self, team: Team, copy: Copy, report: reports.Report) -> None:
+        twin = next((each for each in team.copies if each is not copy), None)
+        match report:
+            case reports.RelayProgress():
+                self._on_progress(team, copy, report)
+            case reports.CopyHeld(harm):
+                copy.harm = harm
+                if copy is team.leader and twin:
+                    self._drop(team, twin, "it has been replaced")
+                elif copy.stage < Stage.CATCHING_UP:
+                    self._drop(team, copy, f"its code would {harm}")
+            case reports.LinkLost(id, is_silent) if found := self._find(id):
+                other_team, other = found
+                reason = f"node {copy.node} lost its link to node {other.node}"
+                ends = sorted([(other_team, other), (team, copy)], key=lambda end: _is_trusted(end[1]))
+                if not any(self._drop(*end, reason) for end in ends):
+                    rank, peer = team.ranks[0], other_team.ranks[0]
+                    cut_off = MemberCutOff(
+                        Sender("", 0, rank), f"rank {rank} lost rank {peer}", peer, is_silent
+                    )
+                    self._out.append(m.Escalate(cut_off))
+            case reports.CallsUnmatched(text):
+                if copy.stage is Stage.COUNTING or not self._drop(team, copy, text):
+                    self._out.append(m.Escalate(DriverFailed(GangFailedError(text))))
+            case reports.CopyDiffers(where):
+                self._on_difference(team, copy, twin, where)
+            case reports.ResultsDiffer(where):
+                self._out.append(
+                    m.Escalate(NoBetterCause(f"two hubs gave other sums before the ranks {where}"))
+                )
+
+    def _on_difference(self, team: Team, copy: Copy, twin: Copy | None, where: str) -> None:
+        if copy.stage < Stage.RETIRING:
+            self._drop(team, copy, f"new members gave other numbers when they {where}")
+        elif twin and copy.stage is twin.stage is Stage.COUNTING:
+            error = GangFailedError(
+                f"the two copies of {team}, on nodes {copy.node} and {twin.node}, gave other numbers when "
+                f"they {where}. The checkpoint is kept. With replicas, what a rank sends may not depend on a "
+                "clock, its machine or state that no checkpoint holds. Otherwise a machine is faulty"
+            )
+            self._out.append(m.Escalate(DriverFailed(error)))
+        elif copy is team.leader and twin and twin.stage is Stage.RETIRING:
+            self._drop(team, copy, f"new members gave other numbers when they {where}")
+        else:  # What counted came from a copy that is now in doubt, or gone.
+            doubt = RepeatAgainError(f"two copies of {team} gave other numbers when they {where}")
+            self._out.append(m.Escalate(DriverFailed(doubt)))
+
+    def _on_progress(self, team: Team, copy: Copy, progress: reports.RelayProgress) -> None:
+        is_news = progress.version != copy.progress.version
+        copy.progress, copy.heard_s = progress, self._now_s
+        copy.times = copy.times.plus(Times(progress.calls, progress.own_s))
+        if copy.lag and (not copy.behind or copy.behind[-1][1] < progress.received):
+            copy.behind.append((self._now_s, progress.received))
+        while copy.behind and copy.behind[0][1] <= progress.delivered:
+            copy.behind.popleft()
+        if copy is self.teams[0].leader:
+            for id, arrivals in progress.arrivals.items():
+                if found := self._find(id):
+                    timed = Times(0, 0, arrivals.count, arrivals.turn_s, arrivals.held_s)
+                    found[1].times = found[1].times.plus(timed)
+        for each in self.teams if is_news else [team]:
+            if each.second:
+                self._advance(each, each.second)
+
+    def _advance(self, team: Team, copy: Copy) -> None:
+        """Take the steps that wait for a report."""
+        leader, stage = team.leader, copy.stage
+        if team.waiting and all(each.is_level for each in team.copies):
+            team.waiting = None
+            self._arrange()
+        if stage is Stage.LINKING and self._is_known(copy.awaited):
+            self._enter(copy, Stage.AWAITING_STATE)
+            self._ask_for_state(team, copy)
+        elif stage is Stage.CATCHING_UP and copy.is_level and not copy.harm and self._is_known(copy.awaited):
+            self._enter(copy, Stage.COUNTING if self._keeps_replicas else Stage.RACING)
+            self._measure(team)
+            if self._keeps_replicas:
+                self._out.append(m.Note("replica ready", f"has a second copy of {team} on node {copy.node}"))
+        elif stage is Stage.RELIEVING and leader.progress.version >= copy.awaited:
+            self._take_over(team, copy)
+        elif stage is Stage.RETIRING and leader.progress.delivered > copy.awaited:
+            self._drop(team, copy, "it has been replaced")
+
+    def _review(self, team: Team, copy: Copy, may_wait: bool) -> None:
+        """Take the steps that wait for time to pass."""
+        leader, seconds = team.leader, self._now_s - copy.since_s
+        if copy.progress.backlog_bytes > MOST_BACKLOG_BYTES:
+            self._drop(team, copy, f"new members fell {MOST_BACKLOG_BYTES >> 20} MiB of sums behind")
+        elif (
+            copy.harm and leader.progress.delivered > copy.progress.delivered and not self._is_silent(leader)
+        ):
+            self._drop(team, copy, f"its code would {copy.harm}")  # Only now, in case its twin had been lost.
+        elif copy.stage is Stage.COUNTING:
+            self._review_replicas(team, copy, may_wait)
+        elif seconds > LONGEST_TRIAL_S or (copy.progress.version >= 0 and self._is_silent(copy)):
+            self._drop(team, copy, f"new members made no progress on node {copy.node}", is_shunned=True)
+        elif copy.stage is Stage.CATCHING_UP and seconds >= choosing.RACE_S and not copy.is_level:
+            self._catch_up(team, copy, may_wait)
+        elif copy.stage is Stage.RACING:
+            self._judge_race(team, copy, seconds)
+        elif copy.stage is Stage.RELIEVING and seconds > m.TICK_S:
+            self._take_over(team, copy)
+
+    def _catch_up(self, team: Team, copy: Copy, may_wait: bool) -> None:
+        old, new = team.leader.recent, copy.recent
+        if min(old.calls, new.calls) < choosing.FEWEST_CALLS:
+            return
+        gained_per_s = (new.calls - old.calls) / (self._now_s - copy.since_s)
+        most = choosing.WAITED_FOR if self._keeps_replicas else 1 - choosing.LEAST_GAIN
+        if gained_per_s * choosing.LONGEST_CATCHING_UP_S > copy.lag:
+            return
+        if team.must_leave or new.own <= most * old.own:
+            team.waiting = team.leader if may_wait else None
+        elif gained_per_s <= 0:
+            self._lose_race(team, copy, old.own, new.own)
+
+    def _judge_race(self, team: Team, copy: Copy, seconds: float) -> None:
+        if not (copy.is_warm or team.must_leave):
+            if seconds > m.TICK_S and copy.recent.calls >= choosing.FEWEST_CALLS:
+                copy.is_warm, copy.since_s = True, self._now_s
+                self._measure(team)
+            return
+        outcome = choosing.race(team.leader.recent, copy.recent, seconds, team is self.teams[0])
+        if team.must_leave or (outcome and outcome[0]):
+            if outcome and not team.must_leave:
+                team.cause += f". They now take {_ms(outcome[2])}"
+            self._enter(copy, Stage.RELIEVING)
+        elif outcome:
+            self._lose_race(team, copy, *outcome[1:])
+
+    def _lose_race(self, team: Team, copy: Copy, old_s: float, new_s: float) -> None:
+        reason = f"a turn took {_ms(new_s)} on node {copy.node}, against {_ms(old_s)}"
+        self._drop(team, copy, reason, is_shunned=True)
+
+    def _take_over(self, team: Team, copy: Copy) -> None:
+        old = team.leader
+        team.leader, team.second, team.waiting = copy, old, None
+        copy.stage = Stage.COUNTING
+        self._enter(old, Stage.RETIRING)
+        # The old copy may have contributed to one call after the last result that either has reported.
+        old.awaited = max(old.progress.received, copy.progress.received) + 1
+        self._out.append(m.Lead(copy.id))
+
+    # Replicas.
+
+    def _review_replicas(self, team: Team, second: Copy, may_wait: bool) -> None:
+        leader = team.leader
+        if team.must_leave:
+            self._drop(team, leader, team.cause)
+            return
+        has_ended = second.left_at is not None and second.left_at == leader.left_at
+        for copy, twin in (second, leader), (leader, second):
+            lag_s = self._now_s - copy.behind[0][0] if copy.behind and not has_ended else 0
+            is_ahead = twin.progress.delivered > copy.progress.delivered
+            if self._is_silent(twin) or not (self._is_silent(copy) or (is_ahead and lag_s > m.TICK_S)):
+                continue
+            own, twins = copy.recent, twin.recent
+            if self._is_silent(copy) or lag_s > choosing.LONGEST_LAG_S:
+                self._drop(team, copy, f"node {copy.node} fell behind", is_shunned=True)
+            elif may_wait and own.calls > twins.calls / 2 and own.own <= choosing.WAITED_FOR * twins.own:
+                team.waiting = twin if lag_s > choosing.LONGEST_LAG_S / 2 else None
+            return
+        self._measure(team)
+
+    def _on_loop_ended(self, team: Team, copy: Copy, step: int) -> None:
+        copy.left_at = step
+        if copy is not team.leader:
+            if copy.stage < Stage.CATCHING_UP and not self._is_ending:
+                self._drop(team, copy, f"new members left their loop at step {step}")
+            return
+        self._is_ending = True
+        for each in self.teams:
+            if each.second and each.second.stage is not Stage.COUNTING:
+                self._drop(each, each.second, "the loop has ended")
+
+    # What all stages share.
+
+    def _drop(self, team: Team, copy: Copy, reason: str, is_shunned: bool = False) -> bool:
+        """Returns False, and changes nothing, if the team cannot do without this copy."""
+        if copy is team.leader:
+            if not (heir := team.second) or not _is_trusted(heir):
+                return False
+            team.leader, team.asked_for = heir, None
+            self._out.append(m.Lead(heir.id))
+            is_undone, heir.stage = heir.stage is Stage.RETIRING, Stage.COUNTING
+            if is_undone:
+                self._stay(team, reason)
+            else:
+                text = f"goes on with the copy of {team} on node {heir.node}: {reason}"
+                self._out.append(m.Note("copy took over", text))
+                team.must_leave, team.cause = False, ""
+        elif copy.stage is Stage.RETIRING:
+            where = f"{team} from node {copy.node} to node {team.leader.node}"
+            slowness = {copy.node: team.slowness} if team.slowness > 1 else {}
+            self._out.append(m.Note("gang moved", f"moved {where}, because {team.cause}", slowness))
+            is_shunned, team.must_leave, team.cause = True, False, ""
+            team.backoff.begin(self._now_s)
+        elif not self._is_ending:
+            self._stay(team, reason, was_counted=copy.stage is Stage.COUNTING)
+        if is_shunned:
+            for_s = choosing.SHUNNED_BY_REPLICAS_S if self._keeps_replicas else choosing.SHUNNED_S
+            self._shunned[copy.node] = max(self._shunned.get(copy.node, 0), self._now_s + for_s)
+        team.second = team.waiting = None
+        del self._team_of[copy.id]
+        self._arrange()  # First, so that no relay takes the copy's end for a loss.
+        self._out.append(m.Drop(copy.id, team.leader.id, reason))
+        return True
+
+    def _stay(self, team: Team, reason: str, was_counted: bool = False) -> None:
+        if was_counted:
+            team.backoff = Backoff(team.backoff.first_s)
+        team.backoff.begin(self._now_s)
+        if self._keeps_replicas:
+            self._out.append(m.Note("replica missing", f"has one copy of {team}: {reason}"))
+        elif not team.is_mild:
+            self._out.append(m.Note("gang stays", f"stays where it is, although {team.cause}: {reason}"))
+        elif team.second and team.second.node:
+            self._out.append(m.Note("copy ended", f"keeps {team} on node {team.leader.node}: {reason}"))
+
+    def _enter(self, copy: Copy, stage: Stage) -> None:
+        copy.stage, copy.since_s = stage, self._now_s
+        self._arrange()
+        copy.awaited = self.layout.version if self.layout else 0
+
+    def _measure(self, team: Team) -> None:
+        for copy in team.copies:
+            copy.marked = copy.times
+
+    def _is_silent(self, copy: Copy) -> bool:
+        return self._now_s - copy.heard_s > choosing.SILENT_S
+
+    def _is_known(self, version: int) -> bool:
+        """Whether every relay that has members at work has this layout, and its links."""
+        copies = (copy for team in self.teams for copy in team.copies if copy.stage > Stage.STARTING)
+        return all(copy.progress.version >= version for copy in copies)
+
+    def _arrange(self) -> None:
+        """Post p is held by the trusted copies of team p, so it is lost only with that team."""
+        if not (old := self.layout):
+            return
+        relays = {
+            copy.id: RelayPeer(copy.address, index, _standing(team, copy))
+            for index, team in enumerate(self.teams)
+            for copy in team.copies
+            if copy.address
+        }
+        hubs = [
+            [each.id for each in team.copies if _is_trusted(each)] for team in self.teams[: len(old.hubs)]
+        ]
+        if (relays, hubs) != (old.relays, old.hubs):
+            self.layout = Layout(old.teams, relays, hubs, old.version + 1)
+            self._out.append(m.Arrange(self.layout))
+
+
+def _is_trusted(copy: Copy) -> bool:
+    return copy.stage >= Stage.CATCHING_UP
+
+
+def _standing(team: Team, copy: Copy) -> Standing:
+    is_relieved = team.second and team.second.stage is Stage.RELIEVING
+    if copy is team.waiting or copy.stage is not Stage.COUNTING or is_relieved:
+        return "follows"
+    return "leads" if copy is team.leader else "counts"
+
+
+def _ms(seconds: float) -> str:
+    return f"{seconds * 1e3:,.1f} ms"

@@ -1,1 +1,0 @@
-"""Moving a gang off slow machines: notice, probe, try a new generation beside the old, and switch."""

@@ -1,0 +1,175 @@
+"""A member's part when its rank gets a second copy: it hands over its state, or goes on from its twin's."""
+
+import pickle
+import signal
+import sys
+from collections.abc import Mapping
+from time import monotonic
+
+from drumline.cgroups import available_memory_bytes
+from drumline.errors import GangFailedError
+from drumline.linux import anonymous_bytes
+from drumline.protocol.control_messages import SavedCheckpoint
+from drumline.protocol.store_messages import Keep
+from drumline.protocol.types import Artifact
+from drumline.storage.object_client import Store
+from drumline.training.checkpoints.format import MAX_INLINE_BYTES, Position
+from drumline.training.collectives.call_log import MOST_BYTES, MOST_CALLS, Replay, Section
+from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.collectives.relay.exchange import RelayExchange
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.file_guard import FileGuard
+from drumline.training.member.snapshots import Snapshots
+from drumline.training.member.summaries import WholeState
+from drumline.training.member.tracking import Tracker
+from drumline.training.messages import HandOver, Launch, Resumption
+from drumline.training.move_messages import HandedOver, LeftLoop, StateDigested
+
+COMPARED_S, FEWEST_COMPARED_STEPS, MOST_COMPARED_STEPS = 0.3, 4, 2000
+RECURRING_SIGNALS = signal.SIGALRM, signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM
+_CALLS = "calls"
+
+
+def read_pieces(handed: HandOver, store: Store) -> dict[str, bytes]:
+    """Raises `GangFailedError` if this machine has no room for a new copy."""
+    if handed.memory_bytes > available_memory_bytes():
+        raise GangFailedError("the new machine has too little free memory")
+    pieces = dict(handed.resumption.inline)
+    for digest in set(handed.resumption.state.digests()) - pieces.keys():
+        pieces[digest] = bytes(store.get(handed.prefix + digest, [handed.store]))
+    return pieces
+
+
+class Copying:
+    """Owns the log of calls, and in a new copy the file guard. Make it before any of the user's code runs.
+
+    A new copy runs set-up and the code above the batch loop as a restart would. The calls in that code are
+    answered from its twin's log, until it reaches the place of the hand-over and `join`s the running calls.
+    """
+
+    def __init__(
+        self,
+        launch: Launch,
+        link: DriverLink,
+        group: CollectiveGroup,
+        store: Store,
+        tracker: Tracker,
+        snapshots: Snapshots,
+    ) -> None:
+        self.handed = handed = launch.hand_over  # Until it has joined.
+        self.compared_at = handed.compared_at if handed else -1
+        self._launch, self._link, self._group, self._store = launch, link, group, store
+        self._snapshots, self._state = snapshots, WholeState(tracker)
+        self._logs = (
+            group.rank == group.team[0] and "data" in launch.spec.tickets and launch.spec.deterministic
+        )
+        self._first_step: tuple[int, float] | None = None
+        self._guard: FileGuard | None = None
+        if handed and isinstance(relay := group.exchange, RelayExchange):
+            try:
+                self._guard = FileGuard(relay.link.sock)
+            except OSError as error:
+                raise GangFailedError(f"this kernel cannot guard files from its code: {error}") from None
+            group.log.sections = pickle.loads(store.get(handed.prefix + _CALLS, [handed.store]))
+            self._relay, group.exchange = relay, Replay(group.log, relay.pieces_fd)
+        self.begin("set-up")
+
+    def begin(self, section: Section) -> None:
+        if self.handed:
+            self._group.log.replay(section)
+        elif self._logs:
+            self._group.log.record(section)
+
+    def before_steps(self, step: int) -> None:
+        self._group.log.is_open = False
+        self._first_step = self._first_step or (step, monotonic())
+
+    def join(self) -> None:
+        assert self.handed and self._guard
+        group, handed, self.handed = self._group, self.handed, None
+        group.background.finish()
+        group.exchange, group.calls, group.agreed_flags = self._relay, handed.calls, handed.agreed_flags
+        self._relay.begin_at(handed.relay_call)
+        group.log.is_open = False
+        if not self._logs:
+            group.log.sections = {}
+        self._snapshots.one_model.begin_afresh()
+        self._guard.keep_pace()
+
+    def hand_over(self, position: Position, rows: int, keeps_start: bool, piece_counts: bytes) -> None:
+        """Call between two steps. It makes no collective call, and nothing that goes wrong is raised."""
+        objects: list[str] = []
+        self._snapshots.is_twinned = True
+        self._snapshots.one_model.begin_afresh()
+        try:
+            state = self._obstacle() or self._capture(position, rows, keeps_start, piece_counts, objects)
+        except Exception as error:  # Any object's own code may raise.
+            state = f"its state cannot be handed over: {error!r}"
+        self._link.notify(HandedOver(self._link.sender, state, objects))
+
+    def refuse(self, obstacle: str) -> None:
+        self._link.notify(HandedOver(self._link.sender, obstacle, []))
+
+    def send_digests(self, step: int) -> None:
+        self._link.notify(StateDigested(self._link.sender, step, *self._state.digests()))
+
+    def leave_loop(self, step: int) -> None:
+        """Blocks a copy until it leads."""
+        self._group.log.is_open = False
+        self._link.notify(LeftLoop(self._link.sender, step))
+        if self._guard:
+            self._guard.await_lift()
+
+    def _obstacle(self) -> str | None:
+        distributed = sys.modules.get("torch.distributed")
+        if distributed and distributed.is_initialized() and distributed.get_backend() != "drumline":
+            return "torch.distributed has connections of its own"
+        # A handler makes a call that waits for the file guard fail with EINTR, which `os.rename` would raise.
+        for each in RECURRING_SIGNALS:
+            if callable(signal.getsignal(each)):
+                return f"it handles {each.name}, which could interrupt a new copy's writes"
+        if None in self._group.log.sections.values():
+            limit = f"{MOST_CALLS:,} calls or {MOST_BYTES >> 20} MiB"
+            return f"the code above its batch loop exchanges more than {limit}"
+        return None
+
+    def _capture(
+        self, position: Position, rows: int, keeps_start: bool, piece_counts: bytes, objects: list[str]
+    ) -> HandOver | str:
+        group, snapshots, sender = self._group, self._snapshots, self._link.sender
+        state, pieces = snapshots.capture_whole(position)
+        if obstacle := (state.carried and state.carried.obstacle) or self._state.digests()[1]:
+            return obstacle
+        prefix = f"{self._launch.snapshot_group}/over-{sender.copy}-{group.team[0]}-{group.calls}-"
+        inline = {digest: bytes(each) for digest, each in pieces.items() if len(each) <= MAX_INLINE_BYTES}
+        stored: Mapping[str, bytes | memoryview] = {
+            digest: each for digest, each in pieces.items() if digest not in inline
+        }
+        if group.rank == group.team[0]:
+            stored = {**stored, _CALLS: pickle.dumps(group.log.sections)}
+        for name, piece in stored.items():
+            objects.append(prefix + name)
+            self._store.put(prefix + name, [piece], Keep.VALUE)
+        unsaved = SavedCheckpoint(Artifact(sender.run, sender.generation, position.step, False, ""), [])
+        self.compared_at = position.step + self._steps_to_compare(position.step)
+        assert isinstance(group.exchange, RelayExchange)
+        return HandOver(
+            Resumption(unsaved, position, state, inline, group.size, rows, 0, []),
+            self._store.address,
+            prefix,
+            self.compared_at,
+            len(group.team) * anonymous_bytes(),
+            group.calls,
+            group.exchange.call,
+            group.agreed_flags,
+            keeps_start,
+            snapshots.serial,
+            snapshots.is_put_off,
+            piece_counts,
+            snapshots.one_model.unequal,
+        )
+
+    def _steps_to_compare(self, step: int) -> int:
+        first, began = self._first_step or (step, 0.0)
+        steps = round(COMPARED_S * (step - first) / (monotonic() - began))
+        return min(max(steps, FEWEST_COMPARED_STEPS), MOST_COMPARED_STEPS)
