@@ -10,6 +10,9 @@ from drumline.training.loader.blocks import Labels
 from drumline.training.loader.plan import MB, EpochPlan, Rules
 
 MOST_DEMANDED = 8192
+MOST_BEFORE_START = (
+    1024  # Until a rank has begun. More tasks would keep the driver from starting the members.
+)
 BLOCKS_PER_TURN = 1024  # About 5 ms of planning.
 PAST_THE_END = 2**62  # The row that a gang awaits when it wants to know how many there are.
 GUESSED_PARTITION_BYTES = 16 * MB  # Until one has been seen.
@@ -130,7 +133,7 @@ class PrefetchPolicy:
 
         read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
         stop = 2 * len(plan.order) if read_again else self._within(budget_bytes, plan, window)
-        stop = min(stop, start + MOST_DEMANDED)
+        stop = min(stop, start + (MOST_DEMANDED if self._told_epochs else MOST_BEFORE_START))
         needed = self._needed(furthest, plan.epoch)
         counting = None if counted_epoch is None else self.plan(counted_epoch)
         return (
