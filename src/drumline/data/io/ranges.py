@@ -31,7 +31,7 @@ class RangeReader(io.RawIOBase):
         fetched: Callable[[int, bool], memoryview | None] = lambda position, is_progress: None,
     ) -> None:
         self._fetch, self._size, self._position, self._fetched = fetch, size, 0, fetched
-        self._small_reads = range(0)  # The latest that followed each other.
+        self._run = range(0)  # The latest reads that followed each other.
         self._held, self._span, self._ahead = memoryview(b""), range(0), BUFFER_BYTES
         self._expected: list[Range] = []
 
@@ -60,12 +60,11 @@ class RangeReader(io.RawIOBase):
     def _take(self, count: int) -> memoryview:
         if self._position >= self._size:
             return memoryview(b"")
-        is_small, run = count <= BUFFER_BYTES, self._small_reads
-        start = run.start if self._position == run.stop else self._position
-        data = self._fetched(self._position, not is_small or self._position - start > _LOOK_BYTES)
+        start = self._run.start if self._position == self._run.stop else self._position
+        data = self._fetched(self._position, self._position + count - start > _LOOK_BYTES)
         data = (data or self._from_reply(count))[:count]
         self._position += len(data)
-        self._small_reads = range(start, self._position) if is_small else range(0)
+        self._run = range(start, self._position)
         return data
 
     def _from_reply(self, count: int) -> memoryview:

@@ -104,8 +104,8 @@ def _spans(piece: Piece) -> Iterator[range]:
         yield range(min(_MARGIN_BYTES, size))
     if piece.stop < size:
         yield range(piece.stop - 1, min(stop + LOOKAHEAD_BYTES, size))
-    count = -((start - stop) // BLOCK_BYTES)
-    bounds = (start + (stop - start) * at // count for at in range(count + 1))
+    # Stores keep objects in parts, usually of this size. A range across two of them may cost the store both.
+    bounds = start, *range(start - start % BLOCK_BYTES + BLOCK_BYTES, stop, BLOCK_BYTES), stop
     yield from (range(*each) for each in pairwise(bounds))
 
 

@@ -1,0 +1,120 @@
+"""Input is fetched while earlier input is parsed, once, within a bound, and with the same frames."""
+
+import gzip
+import os
+import threading
+from contextlib import closing
+
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.data.io import read_ahead
+from drumline.data.io.read_ahead import ReadAhead
+from drumline.data.io.s3 import S3Storage
+from drumline.data.io.source import PLAIN_SCAN, Tally
+from tests.support.waiting import wait_for
+
+pytestmark = pytest.mark.usefixtures("only_loopback")
+
+MIB = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def rows():
+    """About 42 MB as text, with line ends inside quotes."""
+    ids = pl.Series("id", np.random.default_rng(0).integers(0, 10**15, 200_000))
+    return ids.to_frame().with_columns(text=pl.format('"{}"\n' + "x" * 170, pl.col("id")))
+
+
+@pytest.fixture
+def fetched(monkeypatch):
+    """The paths and ranges that were asked of S3, and whether the reading thread had to do so itself."""
+    requests, read = [], S3Storage.read
+
+    def noted(storage, file, span):
+        requests.append((file.path, span, threading.current_thread() is threading.main_thread()))
+        return read(storage, file, span)
+
+    monkeypatch.setattr(S3Storage, "read", noted)
+    return requests
+
+
+def as_one_task(dataset, split_bytes, predicate=None):
+    source = dataset.plan.source
+    splits = source.splits(source.pin(), split_bytes)
+    with closing(ReadAhead(source.storage, source.pieces_to_fetch(splits, predicate, PLAIN_SCAN))) as storage:
+        for split in splits:
+            yield from source.through(storage).read([split], None, predicate, Tally())
+
+
+@pytest.mark.parametrize("split_bytes", [5 * MIB, 22 * MIB, 48 * MIB])
+@pytest.mark.parametrize("name", ["a.csv", "a.ndjson", "a.csv.gz"])
+def test_the_frames_are_the_same_and_nothing_is_waited_for_unforeseen(
+    s3_store, fetched, rows, name, split_bytes
+):
+    format = name.split(".")[1]
+    data = getattr(rows, f"write_{format}")().encode()
+    s3_store.objects[name] = data = gzip.compress(data, 0) if name.endswith("gz") else data
+    dataset = getattr(dl, f"read_{format}")(
+        f"s3://b/{name}", schema=rows.schema, storage_options=s3_store.options()
+    )
+    source = dataset.plan.source
+    splits = source.splits(source.pin(), split_bytes)
+    plain = [frame for split in splits for frame in source.read([split], None, None, Tally())]
+    fetched.clear()
+    frames = list(as_one_task(dataset, split_bytes))
+    assert list(map(len, frames)) == list(map(len, plain))
+    assert pl.concat(frames).equals(rows)
+    assert not any(is_unforeseen for _, _, is_unforeseen in fetched)
+    assert sum(len(span) for _, span, _ in fetched) <= len(data) + 2 * MIB * (len(splits) - 1)
+
+
+def test_the_next_blocks_are_fetched_while_a_frame_is_in_use_but_no_more(s3_store, fetched, rows):
+    s3_store.objects |= dict.fromkeys(["in/a.csv", "in/b.csv"], rows.write_csv().encode())
+    dataset = dl.read_csv("s3://b/in", schema=rows.schema, storage_options=s3_store.options())
+    fetched.clear()
+    with closing(as_one_task(dataset, 48 * MIB)) as frames:
+        next(frames)
+        wait_for(lambda: len(fetched) >= 4, "the blocks after the first")
+    assert sorted(span.start for _, span, _ in fetched) == [0, 8 * MIB, 16 * MIB, 24 * MIB]
+
+
+@pytest.mark.parametrize("format", ["csv", "parquet"])
+def test_small_files_are_fetched_many_at_once_and_only_from_wanted_folders(s3_store, tmp_path, format):
+    getattr(pl.DataFrame({"n": [1]}), f"write_{format}")(tmp_path / "one")
+    keys = [f"in/day={day}/{n}.{format}" for day in (1, 2) for n in range(8)]
+    s3_store.objects |= dict.fromkeys(keys, (tmp_path / "one").read_bytes())
+    dataset = getattr(dl, f"read_{format}")("s3://b/in", storage_options=s3_store.options())
+    s3_store.requests.clear()
+    all_asked = threading.Barrier(8, timeout=60)
+
+    def hold_until_all_are_asked_for(request):
+        if request.action == "GET":
+            all_asked.wait()
+
+    s3_store.refuse = hold_until_all_are_asked_for
+    assert pl.concat(as_one_task(dataset, MIB, pl.col("day") == 2))["n"].sum() == 8
+    assert sorted(each.key for each in s3_store.requests if each.action == "GET") == keys[8:]
+
+
+def test_an_object_that_changes_after_its_first_block_is_refused(s3_store, rows):
+    s3_store.objects["a.csv"] = data = rows.write_csv().encode()
+    dataset = dl.read_csv("s3://b/a.csv", schema=rows.schema, storage_options=s3_store.options())
+    frames = as_one_task(dataset, 48 * MIB)
+    next(frames)
+    s3_store.objects["a.csv"] = data[:-3] + b"y" + data[-2:]
+    with pytest.raises(dl.DataLostError, match="has changed"):
+        list(frames)
+
+
+def test_the_next_local_file_is_read_into_the_page_cache(tmp_path, monkeypatch, rows):
+    for name in "a.csv", "b.csv":
+        rows.write_csv(tmp_path / name)
+    sent, send = [], os.sendfile
+    monkeypatch.setattr(read_ahead.os, "sendfile", lambda *given: sent.append(send(*given)))
+    frames = as_one_task(dl.read_csv(tmp_path, schema=rows.schema), 48 * MIB)
+    first = next(frames)
+    wait_for(lambda: sum(sent) >= 1.5 * (tmp_path / "a.csv").stat().st_size, "the second file")
+    assert pl.concat([first, *frames]).equals(pl.concat([rows, rows]))
