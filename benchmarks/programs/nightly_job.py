@@ -55,7 +55,7 @@ class Audit:
         self.mixed_ids[:] = self.x_sums[:] = 0
 
 
-def fit(gang: dl.Gang, epochs: int, batch_size: int) -> dict:
+def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False) -> dict:
     model, audit, clock = Model(), Audit(batch_size), time.perf_counter
     gang.track(weights=model.weights, velocity=model.velocity)
     gang.track(epochs=audit.epochs, now=audit.now, mixed_ids=audit.mixed_ids, x_sums=audit.x_sums)
@@ -66,9 +66,15 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int) -> dict:
                 times, epoch_starts, generation = [], [clock()], gang.generation
                 first_step_at = first_step_at or time.time()
             given = clock()
-            sums = model.backward(batch["x"], batch["y"])
-            computed = clock()
-            sums = gang.all_reduce(sums)
+            if has_pieces:
+                computed, sums = (
+                    given,
+                    gang.map_reduce(lambda rows: model.backward(rows["x"], rows["y"]), batch),
+                )
+            else:
+                sums = model.backward(batch["x"], batch["y"])
+                computed = clock()
+                sums = gang.all_reduce(sums)
             reduced = clock()
             gang.report(loss=(loss := model.update(sums)))
             audit.add(batch, loss)
@@ -141,6 +147,8 @@ def main() -> None:
     parser.add_argument("--epochs", type=int, default=20, help="0 only preprocesses")
     parser.add_argument("--batch", type=int, default=512)
     parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
+    parser.add_argument("--pieces", action="store_true", help="call map_reduce in place of all_reduce")
+    parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--slots", type=int, default=1, help="for each worker")
     parser.add_argument("--copies", type=int, help="read this many copies, from link_copies.py")
     parser.add_argument("--timeline", action="store_true", help="print each stage's load: see timeline.py")
@@ -165,8 +173,9 @@ def main() -> None:
         rows = rows.materialize()
         figures |= {"rows_ready_at": time.time(), "prep_s": time.time() - connected}
     if args.epochs:
-        function = partial(fit, epochs=args.epochs, batch_size=args.batch)
-        result = dl.train(function, rows, workers=args.workers, slots_per_worker=args.slots)
+        function = partial(fit, epochs=args.epochs, batch_size=args.batch, has_pieces=args.pieces)
+        options = {"replicas": args.replicas} if args.replicas > 1 else {}
+        result = dl.train(function, rows, workers=args.workers, slots_per_worker=args.slots, **options)
     figures |= {"started_at": STARTED, "ended_at": time.time()}
     if args.epochs:
         ranks, last = result.values, result.values[0]["epochs"][-1]

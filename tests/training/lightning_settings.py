@@ -109,6 +109,7 @@ def settings(folder):
         "averaged weights": {"callbacks": [cb.EMAWeightAveraging(decay=0.9)]},
         "equally averaged weights": {"max_steps": 8, "callbacks": [cb.WeightAveraging()]},
         "fine-tuning": {"accumulate_grad_batches": 2, "callbacks": [cb.BackboneFinetuning(1)]},
+        "pruning": {"callbacks": [cb.ModelPruning("l1_unstructured", amount=0.2)]},
         "monitors": {
             "logger": CSVLogger(folder),
             "log_every_n_steps": 1,

@@ -19,6 +19,11 @@ def test_the_pytorch_example_ends_with_the_same_bits_after_a_crash(shared_cluste
     )
 
 
+def test_the_example_of_pieces_learns(shared_cluster):
+    pytest.importorskip("torch")
+    assert float(shared_cluster.run(EXAMPLES / "pytorch/pieces.py").stdout.split()[-1]) < 0.05
+
+
 def test_the_digits_example_learns(shared_cluster):
     pytest.importorskip("sklearn")
     assert float(shared_cluster.run(EXAMPLES / "digits/train.py").stdout.split()[-1]) > 0.93
