@@ -113,7 +113,10 @@ class Trial:
             resume=resume,
         )
         began_at, _, held = result.values[0]
+        sys.path.append(folder)  # For the program's own classes.
+        importlib.invalidate_caches()
         saved = dl.load_checkpoint(f"loop-{self.seed}-{name}").state
+        sys.path.remove(folder)
         if stale := [name for name, text in held.items() if text != _as_saved(saved[name])]:
             raise StaleError(f"the {name} run's checkpoint lacks the last values of {stale}")
         return [text for _, text, _ in result.values], began_at

@@ -123,7 +123,7 @@ class Carrier:
             if is_unused and in_epoch and obj in self._remade:
                 return True
             sources = [source for loop in (self._epochs, self._batches) if (source := loop.source())]
-            return obj in sources or any(obj in frames.wrappers_of(source) for source in sources)
+            return any(obj is each for source in sources for each in (source, *frames.wrappers_of(source)))
 
         memory = _by_memory(tracked)
         writer = ChangeWriter(
