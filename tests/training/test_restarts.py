@@ -90,14 +90,15 @@ def test_a_tracked_name_follows_a_global_and_a_nested_attribute():
     def fit(gang):
         global rebound_global
         rebound_global, trainer = np.zeros(1), {"models": [SimpleNamespace(w=np.zeros(1))]}
-        gang.track(outer=rebound_global, inner=trainer["models"][0].w)
+        gang.track(outer=rebound_global, w=(first := trainer["models"][0].w))
         for epoch in gang.epochs(1):
             for _ in epoch.batches(5):
                 rebound_global, trainer["models"][0].w = rebound_global + 1, trainer["models"][0].w + 2
                 crash_once_saved(gang, "rebinds far away", 8)
+        return first
 
     dl.train(fit, dl.range(100), workers=2, name="rebinds far away", checkpoint_every=2)
-    assert dl.load_checkpoint("rebinds far away").state == {"outer": [10], "inner": [20]}
+    assert dl.load_checkpoint("rebinds far away").state == {"outer": [10], "w": [20]}
 
 
 @pytest.mark.parametrize("tracks", [(), ("constant",), ("w",), ("w", "count")])

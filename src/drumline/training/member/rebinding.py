@@ -18,8 +18,8 @@ class Holders:
     """The variables, attributes and entries that held an object when it was tracked."""
 
     def __init__(self, top: FrameType | None, name: str, obj: object) -> None:
-        self.first, found = obj, _places_of(obj, [call.frame for call in calls_below(top)])
-        namesakes = [(read, key) for read, key in found if isinstance(key, str) and key == name]
+        self.first, found = obj, _places_of(obj, name, [call.frame for call in calls_below(top)])
+        namesakes = [(read, key) for read, key in found if _is_called(key, name)]
         self._places, self._is_named = namesakes or found, bool(namesakes)
 
     def current(self, last: object, tracked: Collection[int]) -> Any:
@@ -34,8 +34,8 @@ class Holders:
         return next((value for value in others if type(value) is type(self.first)), last)
 
 
-def _places_of(obj: object, frames: list[FrameType]) -> list[tuple[Reader, Any]]:
-    """The variables and what they hold directly, or failing that the nearest places further in."""
+def _places_of(obj: object, name: str, frames: list[FrameType]) -> list[tuple[Reader, Any]]:
+    """The variables and what they hold directly. Further in, a namesake or else the nearest places."""
     readers: list[Reader] = [partial(read_variables, frame) for frame in frames]
     own = (frame for frame in frames if is_users(frame.f_globals.get("__name__")))
     readers += [partial(contents, Globals(frame.f_globals, frame.f_code), "attributes") for frame in own]
@@ -43,13 +43,18 @@ def _places_of(obj: object, frames: list[FrameType]) -> list[tuple[Reader, Any]]
     seen = {id(obj)}
     for depth in range(MOST_DEPTH + 1):
         entries = [(read, key, value) for read in readers for key, value in read().items()]
-        found += [(read, key) for read, key, value in entries if value is obj]
-        if found and depth:
+        places = [(read, key) for read, key, value in entries if value is obj]
+        found += [each for each in places if depth < 2 or _is_called(each[1], name) or not found]
+        if depth and (len(entries) > MOST_ENTRIES or any(_is_called(key, name) for _, key in found)):
             break
         inner = {id(value): value for *_, value in entries if id(value) not in seen}
         seen.update(inner)
         readers = [partial(contents, each, kind_of(each)) for each in inner.values() if _is_searched(each)]
     return found
+
+
+def _is_called(key: object, name: str) -> bool:
+    return isinstance(key, str) and key == name
 
 
 def _is_searched(value: Any) -> bool:
