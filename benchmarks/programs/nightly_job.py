@@ -88,21 +88,21 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False) -
     return {"weights": weights, "epochs": audit.epochs, "times": figures}
 
 
-def first_steps(gang: dl.Gang, steps: int, batch_size: int) -> float:
+def first_steps(gang: dl.Gang, epochs: int, steps: int, batch_size: int) -> float:
     """When this rank was given its first batch."""
     model, given_at = Model(), None
-    for epoch in gang.epochs(1):
+    for epoch in gang.epochs(epochs):
         for batch in epoch.batches(batch_size):
             given_at = given_at or time.time()
             model.update(gang.all_reduce(model.backward(batch["x"], batch["y"])))
             if gang.step >= steps:
-                break
+                return given_at
     return given_at
 
 
-def rows_of_copies(data: str, copies: int) -> dl.Dataset:
+def rows_of_copies(data: str, copies: int, folder: str | None = None) -> dl.Dataset:
     """The example's `feature_rows`, over the copies that `link_copies.py` made."""
-    logs = dl.read_csv(f"{data}/copies-{copies}", schema=f.LOG_SCHEMA, hive_partitioning=True)
+    logs = dl.read_csv(folder or f"{data}/copies-{copies}", schema=f.LOG_SCHEMA, hive_partitioning=True)
     return feature_rows(data, logs.with_columns(pl.col("trip_id") + pl.col("copy") * TRIPS_APART))
 
 
@@ -151,6 +151,7 @@ def main() -> None:
     parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--slots", type=int, default=1, help="for each worker")
     parser.add_argument("--copies", type=int, help="read this many copies, from link_copies.py")
+    parser.add_argument("--logs", help="read the logs or their copies from this folder, as on s3://")
     parser.add_argument("--timeline", action="store_true", help="print each stage's load: see timeline.py")
     parser.add_argument("--steps", type=int, help="stop after so many, to time the first. Nothing is checked")
     args = parser.parse_args()
@@ -159,12 +160,14 @@ def main() -> None:
 
     session = dl.connect()
     connected, timeline = time.time(), Timeline(session, STARTED) if args.timeline else None
-    rows = rows_of_copies(args.data, args.copies) if args.copies else feature_rows(args.data)
+    if args.copies:
+        rows = rows_of_copies(args.data, args.copies, args.logs)
+    else:
+        rows = feature_rows(args.data, dl.read_csv(args.logs, schema=f.LOG_SCHEMA) if args.logs else None)
     marks = {"connected": connected, "listed": time.time()}
     if args.steps:
-        result = dl.train(
-            partial(first_steps, steps=args.steps, batch_size=args.batch), rows, workers=args.workers
-        )
+        function = partial(first_steps, epochs=args.epochs, steps=args.steps, batch_size=args.batch)
+        result = dl.train(function, rows, workers=args.workers)
         marks |= {"first step": (first := float(np.mean(result.values))), "end": time.time()}
         if timeline:
             timeline.report(marks)

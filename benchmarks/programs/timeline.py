@@ -84,13 +84,14 @@ class Timeline:
             print(f"{line:88} {name}", file=sys.stderr)
 
     def _machines(self) -> list[np.ndarray]:
-        """None, unless all of them were watched."""
+        """Their counters, if all of them are being watched."""
         slots = [node.slots for node in self._session.nodes.values()]
         with contextlib.suppress(FileNotFoundError), dl.reserve(len(slots), slots=min(slots)) as group:
             actors = [Machine.options(lease=lease).remote() for lease in group.leases]
             dl.get([actor.counters.remote() for actor in actors])  # So that all have started.
             now, found = time.time(), dl.get([actor.counters.remote() for actor in actors])
-            return [np.column_stack([each[:, 0] + now, each[:, 1:]]) for each in found]
+            if all(each[-1, 0] > -1 for each in found):
+                return [np.column_stack([each[:, 0] + now, each[:, 1:]]) for each in found]
         return []
 
 

@@ -177,7 +177,10 @@ static PyObject *skip_lines(PyObject *module, PyObject *args) {
     fill_tables(&test);
     char *out = PyMem_Malloc(size);
     if (!out) return PyErr_NoMemory();
-    PyObject *kept = PyBytes_FromStringAndSize(out, copy_others(&test, data, data + size, out));
+    Py_BEGIN_ALLOW_THREADS; /* Other threads may be fetching the next chunks. */
+    size = copy_others(&test, data, data + size, out);
+    Py_END_ALLOW_THREADS;
+    PyObject *kept = PyBytes_FromStringAndSize(out, size);
     PyMem_Free(out);
     return kept;
 }
