@@ -10,7 +10,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from drumline.torch.rows import unite, worth_narrowing
+from drumline.torch.rows import distinct, unite, worth_narrowing
 from drumline.training.checkpoints.format import Touched
 from drumline.training.member.handle import Gang
 
@@ -35,12 +35,6 @@ def weighted_means(gang: Gang, terms: Sequence[Term], weight: int | None) -> lis
     """
     use, is_sum, weight = gang._table_use, weight is None, 1 if weight is None else weight
     dtype = np.dtype(np.float64 if any(is_wide(each.like) for each in terms) else np.float32)
-    terms = [
-        each._replace(gradient=gradient.detach().coalesce() if gradient.is_sparse else gradient.detach())
-        if (gradient := each.gradient) is not None
-        else each
-        for each in terms
-    ]
     has_rows = [use is not None and _has_rows(each.like) for each in terms]
     tables = [index for index, each in enumerate(terms) if each.is_table and has_rows[index]]
     sizes = [0 if each.is_table else each.like.numel() * (1 + each.like.is_complex()) for each in terms]
@@ -63,18 +57,17 @@ def weighted_means(gang: Gang, terms: Sequence[Term], weight: int | None) -> lis
     others: dict[int, Tensor] = {}
     for index, ((like, gradient, is_table), piece) in enumerate(zip(terms, pieces, strict=True)):
         if gradient is not None and gradient.layout == torch.strided and (has_rows[index] or not is_table):
-            _shaped_like(like, piece).copy_(gradient)
+            _shaped_like(like, piece).copy_(gradient.detach())
             torch.from_numpy(piece).mul_(weight)
             counts[index] = 1
             continue
         piece.fill(-0.0 if has_rows[index] else 0.0)
         if gradient is not None and has_rows[index] and _is_by_rows(gradient):
-            at = gradient.indices()[0].numpy()
-            values = gradient.values().to(torch.from_numpy(piece).dtype).mul(weight).add_(0.0).numpy()
-            piece.reshape(-1, *like.shape[1:])[sent[index].searchsorted(at) if index in sent else at] = values
+            _add_rows(piece, gradient.detach(), sent.get(index), weight)
             row_counts[index] = 1
         elif gradient is not None:
-            others[index], counts[index] = gradient, gang.size + 1
+            others[index] = gradient.detach().coalesce() if gradient.is_sparse else gradient.detach()
+            counts[index] = gang.size + 1
     sums[-1] = weight
     gang.all_reduce(sums, out=sums)
     total = 1 if is_sum else max(float(sums[-1]), 1)
@@ -118,16 +111,28 @@ def _choose_rows(
 
 def _own_rows(table: Term) -> np.ndarray:
     if (gradient := table.gradient) is not None and _is_by_rows(gradient):
-        return gradient.indices()[0].numpy()
+        return distinct(gradient._indices()[0].numpy())
     return np.arange(len(table.like) if gradient is not None and gradient.layout == torch.strided else 0)
+
+
+def _add_rows(piece: np.ndarray, gradient: Tensor, ids: np.ndarray | None, weight: int) -> None:
+    """Onto zeros and in their order, as a dense backward pass does. `coalesce` would sort them first."""
+    at, width = gradient._indices()[0].numpy(), prod(gradient.shape[1:])
+    places = torch.from_numpy(at if ids is None else ids.searchsorted(at))
+    rows = torch.from_numpy(piece).view(-1, width)
+    rows.index_fill_(0, places, 0.0)
+    rows.index_add_(0, places, gradient._values().reshape(-1, width).to(rows.dtype)).mul_(weight)
 
 
 def _sparse_mean(like: Tensor, piece: np.ndarray, ids: np.ndarray | None, total: float) -> Tensor:
     rows = piece.reshape(-1, prod(like.shape[1:]))
     if ids is None:
         # As a whole number, -0.0 is the least there is.
-        words = torch.from_numpy(rows.view(f"i{rows.itemsize}"))
-        ids = np.flatnonzero(words.amax(1).numpy() != torch.iinfo(words.dtype).min)
+        words = rows.view(f"i{rows.itemsize}")
+        is_touched = words[:, 0] != (absent := np.iinfo(words.dtype).min)
+        doubtful = np.flatnonzero(~is_touched)  # A processor that flushes tiny sums to zero keeps their sign.
+        is_touched[doubtful] = torch.from_numpy(words.take(doubtful, 0)).amax(1).numpy() != absent
+        ids = np.flatnonzero(is_touched)
         rows = rows.take(ids, 0)
     values = torch.from_numpy(rows).div_(total).view(-1, *like.shape[1:]).to(like.dtype)
     return torch.sparse_coo_tensor(

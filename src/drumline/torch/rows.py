@@ -26,6 +26,12 @@ def worth_narrowing(rows: Sequence[int], row_bytes: Sequence[int], last: Touched
     return list(spared) if sum(spared.values()) >= LEAST_SPARED_BYTES else []
 
 
+def distinct(ids: np.ndarray) -> np.ndarray:
+    """In order. `np.unique` hashes them first, which takes longer."""
+    ids = np.sort(ids)
+    return ids[np.diff(ids, prepend=-1) > 0]
+
+
 def unite(
     gang: Gang, own: Sequence[np.ndarray], rows: Sequence[int], room: int
 ) -> tuple[list[np.ndarray], int]:
@@ -56,8 +62,7 @@ def unite(
             union = used[word] * in_word + counter
             break
         if most <= room:
-            union = np.sort(body.reshape(gang.size, room)[np.arange(room) < lengths[:, None]])
-            union = union[np.diff(union, prepend=-1) > 0]
+            union = distinct(body.reshape(gang.size, room)[np.arange(room) < lengths[:, None]])
             break
         room = most
     cuts = pairwise(union.searchsorted(starts))
