@@ -62,7 +62,7 @@ def test_a_detached_job_can_be_followed_and_cancelled(shared_cluster):
     id = c.cli("submit", "--detach", c.write(WAITS_FOR_A_FILE)).stdout.strip()
     follower = c.start_cli("logs", "-f", id).wait_for_output("waiting")
     assert c.json("cancel", id)["state"] == "cancelled"
-    assert follower.wait(check=False).returncode == 1 and "was cancelled" in follower.stderr
+    assert follower.wait(check=False).returncode == 125 and "was cancelled" in follower.stderr
     wait_for(lambda: not is_running(int(follower.stdout.split()[3])), "the program to end")
     assert "already ended" in c.cli("cancel", id).stdout
 

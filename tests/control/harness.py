@@ -20,9 +20,10 @@ from drumline.control.effects import (
     Written,
 )
 from drumline.protocol import control_messages as messages
+from drumline.protocol import types
 from drumline.protocol.node_messages import Assign, PruneArtifacts
 from drumline.protocol.status_messages import GetStatus
-from drumline.protocol.types import Artifact, NodeInfo
+from drumline.protocol.types import Artifact, Caller, NodeInfo
 
 
 class FakeNode:
@@ -49,9 +50,9 @@ class Answer:
 
 
 class Program:
-    def __init__(self, bench, name):
+    def __init__(self, bench, name, caller=None):
         self.bench, self.peer = bench, next(bench.numbers)
-        self.caller = self.call(messages.OpenJob(name, name, {}))
+        self.caller = caller or self.call(messages.OpenJob(name, name, {}))
         self.call(messages.Attach(self.caller, True))
         self._runs = itertools.count()
 
@@ -108,6 +109,19 @@ class Bench:
 
     def program(self):
         return Program(self, f"program{next(self.numbers)}")
+
+    def submit(self, arguments=(), **options):
+        artifact, holders = Artifact(f"zip{next(self.numbers)}", 0, 0, True, "zip"), list(self.nodes)[:2]
+        for id in holders:
+            self.nodes[id].copies[artifact] = None
+        return self.send(
+            messages.Submit(types.Program(artifact, "night.py", list(arguments), ""), holders, **options)
+        )
+
+    def submitted(self, **options):
+        id = self.submit(**options).result()
+        [job] = [job for job in self.status().jobs if job.id == id]
+        return Program(self, id, Caller(id, job.attempt))
 
     def restart_controller(self, records=None, reporting=None, restarts=frozenset()):
         self.records = dict(self.records if records is None else records)
@@ -173,7 +187,13 @@ class Bench:
     def _start(self, restarts=frozenset()):
         self.term += 1
         self.machine = Controller(
-            self.term, self.revision, self.records, True, f"{self.term}nonce", lambda: 0, restarts
+            self.term,
+            self.revision,
+            self.records,
+            True,
+            f"{self.term}nonce",
+            lambda: self.ticks * TICK_S,
+            restarts,
         )
         self.feed(TimePassed(0))
 

@@ -6,7 +6,7 @@ import typer
 
 from drumline.cli import checkpoints, cluster, dashboard, demo, hosts, jobs, runs, status
 from drumline.cli.common import Dir
-from drumline.cli.output import printable
+from drumline.cli.output import print_error
 from drumline.errors import Error
 from drumline.protocol.build import BUILD
 
@@ -57,5 +57,5 @@ def main() -> None:
     try:
         app(prog_name="drumline")
     except (Error, OSError) as error:
-        print("error:", "\n".join(map(printable, str(error).split("\n"))), file=sys.stderr)
+        print_error(error)
         sys.exit(1)

@@ -25,14 +25,19 @@ def find_job(status: Status, id: str) -> JobStatus:
 
 
 async def relay_output(
-    client: ClusterClient, id: str, write: Callable[[int, bytes], None], follow: bool
+    client: ClusterClient, id: str, write: Callable[[int, bytes], None], follow: bool, is_whole: bool = True
 ) -> JobStatus:
-    """Pass on each attempt's output once, so far or until the job ends. Returns the job as last seen."""
+    """Pass on each attempt's output once, so far or until the job ends. Returns the job as last seen.
+
+    Unless `is_whole`, it begins with the job's last retry.
+    """
     attempt = offset = failures = 0
     while True:
         # Read before the log, so that the log of an attempt that is over by then is whole.
         status = await client.ask(GetStatus(), LEADER_TIMEOUT_S) if follow else await client.ask(GetStatus())
         job = find_job(status, id)
+        if not is_whole:
+            attempt, is_whole = job.first_attempt, True
         is_last_read = not follow or job.state != "running" or job.attempt > attempt
         if attempt < len(job.attempt_nodes):
             node = job.attempt_nodes[attempt]

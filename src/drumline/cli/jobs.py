@@ -1,31 +1,54 @@
 """Commands that start, watch and end jobs."""
 
 import asyncio
+import contextlib
+import math
 import os
+import re
 import secrets
+import signal
 import sys
 from collections import defaultdict
+from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 from typer import Argument, Option
 
 from drumline.cli import archive
 from drumline.cli.common import ClusterClient, Dir, Json, ask, connected
 from drumline.cli.follow import find_job, relay_output
-from drumline.cli.output import note, print_json, print_table
+from drumline.cli.output import note, print_error, print_json, print_table
 from drumline.cli.status import show_jobs
 from drumline.errors import ClusterUnavailableError, Error, InputError
 from drumline.protocol.control_messages import DATASET_VERSION_VARIABLE, CancelJob, ListNodes, Submit
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.node_messages import ArtifactPart
-from drumline.protocol.status_messages import GetEvents, GetStatus
+from drumline.protocol.status_messages import GetEvents, GetStatus, JobStatus
 from drumline.protocol.types import Artifact, NodeInfo, Program
 from drumline.storage.artifact_client import digest_of, store_artifact
 
 Job = Annotated[str, Argument(metavar="JOB", help="A job's id, such as j1.")]
+
+# Exit codes. The first two are those of sysexits.h and timeout(1), and the last a shell's for SIGTERM.
+UNREACHABLE, TIMED_OUT, CANCELLED, TERMINATED = 69, 124, 125, 128 + signal.SIGTERM
+_UNITS_S = {"": 1, "s": 1, "m": 60, "h": 3600, "d": 86400}
+
+
+def _seconds(text: str) -> float:
+    found = re.fullmatch(r"(\d+(?:\.\d+)?)([smhd]?)", text)
+    if not found or not 0 < (seconds := float(found[1]) * _UNITS_S[found[2]]) < math.inf:
+        raise typer.BadParameter("give a time above zero, such as 90s, 30m or 6h")
+    return seconds
+
+
+def _checked_key(key: str | None) -> str | None:
+    if key is not None and not (key.strip() and key.isprintable() and len(key) <= 200):
+        raise typer.BadParameter("give 1 to 200 printable characters")
+    return key
 
 
 def submit(
@@ -39,18 +62,45 @@ def submit(
         list[str] | None,
         Option(metavar="NAME[=VALUE]", help="Set a variable for the program and its workers. Repeatable."),
     ] = None,
+    key: Annotated[
+        str | None,
+        Option(
+            metavar="K",
+            callback=_checked_key,
+            help="Follow the job of this key if it runs or has finished, and go on with it if it has not.",
+        ),
+    ] = None,
+    timeout: Annotated[
+        float | None,
+        Option(metavar="TIME", parser=_seconds, help="Cancel the job after this long, such as 90s or 6h."),
+    ] = None,
+    priority: Annotated[
+        int, Option(metavar="N", min=-1000, max=1000, help="A higher job takes the slots of lower ones.")
+    ] = 0,
     dir: Dir = None,
 ) -> None:
     """Run a program on the cluster, stream its output, and exit with its code.
 
-    The Python files beside it go with it. If its machine dies, it starts again on another. Ctrl-C cancels it.
+    The Python files beside it go with it. If its machine dies, it starts again on another.
+    Ctrl-C and SIGTERM cancel it.
     """
     script = program.resolve()
     packed = archive.pack(script, include or [])
     # The owner is random because the job has no id yet. It also makes a repeated request harmless.
     artifact = Artifact(secrets.token_hex(16), 0, 0, True, digest_of(packed))
     order = Program(artifact, script.name, arguments or [], os.getcwd(), variables_from(env or []))
-    raise typer.Exit(asyncio.run(_submit(dir, order, packed, detach)))
+    with _own_code_if_unreachable():
+        code = asyncio.run(_submit(dir, Submit(order, [], key, timeout, priority), packed, detach))
+    raise typer.Exit(code)
+
+
+@contextlib.contextmanager
+def _own_code_if_unreachable() -> Iterator[None]:
+    try:
+        yield
+    except (ClusterUnavailableError, ConnectionError) as error:
+        print_error(error)
+        raise typer.Exit(UNREACHABLE) from None
 
 
 def variables_from(options: list[str]) -> dict[str, str]:
@@ -68,31 +118,49 @@ def variables_from(options: list[str]) -> dict[str, str]:
     return variables
 
 
-async def _submit(dir: Path | None, program: Program, packed: bytes, detach: bool) -> int:
+async def _submit(dir: Path | None, request: Submit, packed: bytes, detach: bool) -> int:
+    task, is_terminated = asyncio.current_task(), False
+
+    def terminate() -> None:
+        nonlocal is_terminated
+        if task and not is_terminated:  # A scheduler may signal both the process and its group.
+            is_terminated = task.cancel()
+
     async with connected(dir) as client:
         nodes = await client.ask(ListNodes())
-        submitting = asyncio.create_task(_hand_in(client, nodes, program, packed))
+        known = (await client.ask(GetStatus())).jobs if request.key else []
+        earlier = next((job for job in known if job.key == request.key), None)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminate)
+        submitting = asyncio.create_task(_hand_in(client, nodes, request, packed))
         try:
             id = await asyncio.shield(submitting)
             if detach:
                 print(id)
                 return 0
-            note(f"drumline: submitted job {id}")
-            return await _follow(client, id)
-        except asyncio.CancelledError:  # Ctrl-C. A second one leaves at once.
+            note(f"drumline: {_describe_earlier(earlier) if earlier else f'submitted job {id}'}")
+            return await _follow(client, id, is_whole=False)
+        except asyncio.CancelledError:  # A second Ctrl-C leaves at once.
             id = await submitting
             await client.ask(CancelJob(id))
             note(f"drumline: cancelled job {id}")
+            if is_terminated:
+                return TERMINATED
             raise
 
 
-async def _hand_in(client: ClusterClient, nodes: list[NodeInfo], program: Program, packed: bytes) -> str:
+def _describe_earlier(job: JobStatus) -> str:
+    outcome = {"running": "is running: following it", "finished": "has finished: this was its output"}
+    return f"job {job.id} has this key, and {outcome.get(job.state, 'did not finish: going on with it')}"
+
+
+async def _hand_in(client: ClusterClient, nodes: list[NodeInfo], request: Submit, packed: bytes) -> str:
     """Store the program on two nodes and name them to the controller. If one dies between, try others."""
+    program = request.program
     parts = [ArtifactPart(program.artifact.root, len(packed), packed)]
     while nodes:
         holders = await store_artifact(client.nodes, nodes, None, program.artifact, parts)
         try:
-            return await client.ask(Submit(program, holders), LEADER_TIMEOUT_S)
+            return await client.ask(replace(request, holders=holders), LEADER_TIMEOUT_S)
         except ClusterUnavailableError:
             chosen = [node for node in nodes if node.id in holders]
             nodes = await client.ask(ListNodes())
@@ -101,16 +169,21 @@ async def _hand_in(client: ClusterClient, nodes: list[NodeInfo], program: Progra
     raise ClusterUnavailableError("no node is alive to run the program")
 
 
-async def _follow(client: ClusterClient, id: str) -> int:
+async def _follow(client: ClusterClient, id: str, is_whole: bool = True) -> int:
     try:
-        job = await relay_output(client, id, _write_output, follow=True)
+        job = await relay_output(client, id, _write_output, True, is_whole)
     except ClusterUnavailableError as error:
-        raise Error(f"{error}. Job {id} goes on when it is back: see `drumline logs --follow {id}`") from None
+        advice = f"Job {id} goes on when it is back: see `drumline logs --follow {id}`"
+        raise ClusterUnavailableError(f"{error}. {advice}") from None
     if job.exit_code is None and job.state != "finished":
-        raise Error(
-            f"job {id} was cancelled" if job.state == "cancelled" else f"job {id} failed: {job.error}"
-        )
-    return job.exit_code or 0
+        print_error(f"job {id} {'was cancelled' if job.state == 'cancelled' else 'failed'}: {job.error}")
+    return _exit_code(job)
+
+
+def _exit_code(job: JobStatus) -> int:
+    if job.state == "cancelled":
+        return TIMED_OUT if job.timed_out else CANCELLED
+    return job.exit_code or int(job.state != "finished")
 
 
 def _write_output(_attempt: int, chunk: bytes) -> None:
@@ -138,7 +211,9 @@ def logs(
     dir: Dir = None,
 ) -> None:
     """Print a submitted job's output."""
-    raise typer.Exit(asyncio.run(_logs(dir, job, follow, json)))
+    with _own_code_if_unreachable() if follow else contextlib.nullcontext():
+        code = asyncio.run(_logs(dir, job, follow, json))
+    raise typer.Exit(code)
 
 
 async def _logs(dir: Path | None, id: str, follow: bool, json: bool) -> int:
@@ -154,7 +229,7 @@ async def _logs(dir: Path | None, id: str, follow: bool, json: bool) -> int:
                     for attempt, node in enumerate(job.attempt_nodes)
                 ]
             )
-            return (job.exit_code or int(job.state != "finished")) if follow else 0
+            return _exit_code(job) if follow else 0
         if follow:
             return await _follow(client, id)
         await relay_output(client, id, _write_output, follow=False)

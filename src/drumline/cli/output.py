@@ -13,6 +13,10 @@ def printable(text: str) -> str:
     return "".join(char if char.isprintable() else repr(char)[1:-1] for char in text)
 
 
+def print_error(error: object) -> None:
+    print("error:", "\n".join(map(printable, str(error).split("\n"))), file=sys.stderr)
+
+
 def note(text: str) -> None:
     print(printable(text), file=sys.stderr, flush=True)
 

@@ -1,4 +1,6 @@
-"""The notes that submitted programs keep of their calls, for as long as their jobs run."""
+"""The notes that submitted programs keep of their calls, for as long as their jobs can go on."""
+
+from collections.abc import Collection
 
 from drumline.control.jobs import Jobs
 from drumline.control.outbox import Outbox
@@ -27,6 +29,9 @@ class CallNotes:
         for run in (gang.record for gang in self._runs.of_job(request.caller.job)):
             calls[run.index] = LoggedCall(run.index, notes.get(run.index), run.id, run.name, run.state)
         return [calls[index] for index in sorted(calls)]
+
+    def indices(self, job: str) -> Collection[int]:
+        return self._by_job.get(job, {}).keys()
 
     def forget(self, job: str) -> None:
         for record in self._by_job.pop(job, {}).values():

@@ -7,6 +7,7 @@ from drumline.control.effects import Effect, Input, NotYet, Received, Reply, Req
 from drumline.control.moves import Moves
 from drumline.control.node_service import NodeService
 from drumline.control.outbox import Outbox
+from drumline.control.preemption import Preemption
 from drumline.control.records.interface import RESTORED_KEY
 from drumline.control.schema import ClusterRecord
 from drumline.control.service import NEEDS_CURRENT_RECORDS, ProgramService, check_size
@@ -57,6 +58,7 @@ class Controller:
         if lost_quorum:
             state.membership.await_the_dead()
         self.board, self._moves = StatusBoard(state), Moves(state)
+        self._preemption = Preemption(state)
         self._nodes = NodeService(state, self._retry_waiting)
         self._program_handlers = ProgramService(state, self._moves, self.board).handlers | {
             GetStatus: lambda call, _: outbox.reply(call, self.board.status(self._awaited())),
@@ -196,7 +198,7 @@ class Controller:
         pools = self._allocator.pools
         pools.take_overdue()
         self._allocator.drop_unclaimed(waited_s=self._outbox.now - self._rebuilt_at)
-        self._state.jobs.end_unattached(since=self._rebuilt_at)
+        self._state.jobs.end_overdue(since=self._rebuilt_at)
         self._state.generations.refuse_overdue()
         self._moves.give_way()
         if self._is_current:
@@ -205,6 +207,7 @@ class Controller:
         self._state.generations.start_ready(self._state.runs.all)
         pools.grant()
         pools.rebalance()
+        self._preemption.review()
         self._nodes.spread_attempts()
 
     def _advance(self) -> None:

@@ -96,6 +96,10 @@ class Copies:
         else:
             self.drop(owner)
 
+    def reopen(self, owner: str) -> None:
+        if replicas := self._replica_sets.get(owner):
+            replicas.ended = False
+
     def drop(self, owner: str) -> None:
         if replicas := self._replica_sets.pop(owner, None):
             self._forget(replicas)

@@ -17,6 +17,7 @@ GANG_GRACE_S = 1.0  # For batch work in a gang's way.
 ANSWER_WAIT_S = 5.0  # For a chosen node's sign of life. These two bound how long a reservation lasts.
 OVERTAKING_S = 15.0  # Smaller gangs may pass one that does not fit, until it has waited this long.
 PLACE_KEPT_S = 5.0
+LULL_S = 3.0  # A gang that has yielded does not start in a shorter one, as between a higher job's queries.
 NODE_RETURN_S = 300.0
 MAX_BATCH_TURN_S = 60.0
 LINKS_NAMED = 4
@@ -38,6 +39,8 @@ class Ticket:
     lacking: str | None = None  # What dead nodes or broken links keep from it.
     lacking_since: float = 0
     awaited_workers: int = 0  # How many must fit before it starts.
+    priority: int = 0
+    fits_since: float | None = None
 
     @property
     def slots(self) -> int:
@@ -56,8 +59,8 @@ class Ticket:
 class GangQueue:
     """Owns the waiting gangs' tickets and the one reservation.
 
-    A reservation ends in a grant of all its slots, or is released within a bounded time. Restarting gangs go
-    first, and batch work that gangs have shut out gets a turn.
+    A reservation ends in a grant of all its slots, or is released within a bounded time. Higher jobs go
+    first, then restarting gangs, and batch work that gangs have shut out gets a turn.
     """
 
     def __init__(self, outbox: Outbox, membership: Membership, table: SlotTable, pools: Pools) -> None:
@@ -65,8 +68,8 @@ class GangQueue:
         self.tickets: dict[str, Ticket] = {}
         self._reserving: Ticket | None = None
         self._uncleared: list[Machine] = []
-        self._places_kept: dict[str, float] = {}
-        self._batch_turn_ends = 0.0
+        self._places_kept: dict[str, tuple[float, int]] = {}  # Until when, and at what priority.
+        self._batch_turn_ends, self._batch_turn_priority = 0.0, 0
         self._ahead = "other work"  # What last held back the rest of the queue.
         self._nodes_changed = False
         self._examined_firm: int | None = None  # The queue is examined again only when this has changed.
@@ -91,9 +94,9 @@ class GangQueue:
         self._examined_firm = None
         return ticket
 
-    def keep_place(self, run: str) -> None:
+    def keep_place(self, run: str, priority: int) -> None:
         """Hold other gangs back briefly, since an aborted one is about to ask for its slots again."""
-        self._places_kept[run] = self._outbox.now + PLACE_KEPT_S
+        self._places_kept[run] = self._outbox.now + PLACE_KEPT_S, priority
 
     def note_nodes_changed(self, dying: Machine | None = None) -> None:
         self._nodes_changed = True
@@ -109,6 +112,11 @@ class GangQueue:
         if ticket.lacking:
             return ticket.lacking
         needed, free, each = f"{ticket.slots} slots for a gang", self._table.firm, ticket.slots_per_worker
+        if (
+            ticket.slots <= free
+            and (higher := self._pools.held_above(ticket.priority).total()) > free - ticket.slots
+        ):
+            return f"{needed}; jobs of higher priority have {higher} of the {free} that gangs have not"
         if ticket.slots > free:
             return f"{needed}; {free} are available"
         room = ticket.in_reach(self.room(1))
@@ -123,7 +131,7 @@ class GangQueue:
     def overdue(self) -> list[tuple[Ticket, str]]:
         """The tickets to refuse, and why. Call it as time passes."""
         now, refusals = self._outbox.now, []
-        self._places_kept = {run: until for run, until in self._places_kept.items() if until > now}
+        self._places_kept = {run: kept for run, kept in self._places_kept.items() if kept[0] > now}
         self._examined_firm = None
         if any(map(self._is_unresponsive, self._uncleared)):
             self._release()
@@ -179,6 +187,25 @@ class GangQueue:
             if machine.firm >= at_least and not self._is_unresponsive(machine)
         ]
 
+    def in_order(self) -> list[Ticket]:
+        return sorted(
+            self.tickets.values(),
+            key=lambda each: (-each.priority, not each.restarting, not each.request.has_yielded),
+        )
+
+    def would_fit(self, ticket: Ticket, freed: Counter[Machine]) -> bool:
+        room = self._room_for(ticket, freed)
+        return sum(slots // ticket.slots_per_worker for _, slots in room) >= ticket.awaited_workers
+
+    def _room_for(self, ticket: Ticket, freed: Counter[Machine]) -> list[tuple[NodeInfo, int]]:
+        """A gang may take the slots of batch work, unless that is a higher job's."""
+        higher, machines = self._pools.held_above(ticket.priority), self._table.machines
+        room = [
+            (node, slots + freed[machines[node.id]] - higher[machines[node.id]])
+            for node, slots in self.room(0)
+        ]
+        return ticket.in_reach([each for each in room if each[1] >= ticket.slots_per_worker])
+
     def _is_ready(self, ticket: Ticket, machine: Machine) -> bool:
         return machine.asked_at is None and (ticket.request.lent or self._pools.is_clear(machine))
 
@@ -206,26 +233,36 @@ class GangQueue:
 
     def _choose(self) -> None:
         table = self._table
-        for ticket in sorted(self.tickets.values(), key=lambda ticket: not ticket.restarting):
+        now, waiting = self._outbox.now, None  # The highest that waits for running gangs to end.
+        for ticket in self.in_order():
             if ticket.lacking:
                 continue
-            if self._places_kept and not ticket.restarting:
-                self._ahead = f"run {next(iter(self._places_kept))}, which is restarting"
+            fits_since, ticket.fits_since = ticket.fits_since, None
+            if waiting and ticket.priority < waiting.priority:
+                self._ahead = f"run {waiting.run}, whose job has a higher priority"
                 return
-            room = self.room(ticket.slots_per_worker) if ticket.slots <= table.firm else []
-            room = ticket.in_reach(room)
+            for run, (_, priority) in self._places_kept.items():
+                if priority > ticket.priority or (priority == ticket.priority and not ticket.restarting):
+                    self._ahead = f"run {run}, which is restarting"
+                    return
+            room = self._room_for(ticket, Counter()) if ticket.slots <= table.firm else []
             fitting = sum(slots // ticket.slots_per_worker for _, slots in room)
             if fitting >= ticket.awaited_workers:
-                if ticket.restarting or not self._is_batch_turn():
+                ticket.fits_since = now if fits_since is None else fits_since
+                is_lull = ticket.request.has_yielded and now - ticket.fits_since < LULL_S
+                if is_lull and self._pools.has_job_above(ticket.priority):
+                    self._ahead = "a job of higher priority"
+                elif ticket.restarting or not self._is_batch_turn(ticket.priority):
                     self._reserve(ticket, self._place(ticket, min(fitting, ticket.most_workers), room))
                 else:
                     self._ahead = "batch work, which gangs have shut out for a while"
                 return
             # Holding others back helps only if the end of the running gangs would make enough room.
-            has_waited = ticket.restarting or self._outbox.now - ticket.since > OVERTAKING_S
-            if has_waited and table.gang_slots and ticket.slots <= table.firm + table.gang_slots:
-                self._ahead = f"run {ticket.run}, which waits for {ticket.slots} slots"
-                return
+            if table.gang_slots and ticket.slots <= table.firm + table.gang_slots:
+                if ticket.restarting or now - ticket.since > OVERTAKING_S:
+                    self._ahead = f"run {ticket.run}, which waits for {ticket.slots} slots"
+                    return
+                waiting = waiting or ticket
 
     def _place(self, ticket: Ticket, workers: int, room: list[tuple[NodeInfo, int]]) -> list[Machine]:
         request = ticket.request
@@ -234,14 +271,15 @@ class GangQueue:
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
         return [self._table.machines[node.id] for node in place(needs, candidates)]
 
-    def _is_batch_turn(self) -> bool:
+    def _is_batch_turn(self, priority: int) -> bool:
         """Batch work that gangs have shut out gets the slots for half as long as it waited."""
         now = self._outbox.now
-        if now < self._batch_turn_ends:
+        if now < self._batch_turn_ends and priority <= self._batch_turn_priority:
             return self._pools.is_busy()
-        starved_s = min(self._pools.starved_s(), now - self._batch_turn_ends)
+        starved_s = min(self._pools.starved_s(priority), now - self._batch_turn_ends)
         if starved_s > TURN_S:
             self._batch_turn_ends = now + min(starved_s / 2, MAX_BATCH_TURN_S)
+            self._batch_turn_priority = priority
             return True
         return False
 

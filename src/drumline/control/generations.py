@@ -85,8 +85,9 @@ class Generations:
             return self.reply_placement(gang, [call], record.current, gang.members)
         if not (ticket := self._queue.tickets.get(record.id)):
             sizes = request.sizes or (record.workers, record.workers)
-            shape = *sizes, record.slots_per_worker, record.generations > 0
+            shape = *sizes, record.slots_per_worker, record.generations > 0 and not request.has_yielded
             ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
+            ticket.priority = self._jobs.priority_of(record.job)
             if reason := ticket.misfit(self._membership.could_return()):
                 raise GangRefusedError(reason)
             self._queue.add(ticket)
@@ -155,7 +156,7 @@ class Generations:
             held.machine.abort_reasons[held.lease.id] = reason
         self.end(gang)
         gang.abort_reason = reason
-        self._queue.keep_place(gang.record.id)
+        self._queue.keep_place(gang.record.id, self._jobs.priority_of(gang.record.job))
         self._events.add("generation aborted", gang.record.id, f"generation {generation}: {reason}")
         self.tell_aborted(gang, generation, reason)
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Literal
 
 from msgspec.structs import replace
@@ -13,13 +14,13 @@ from drumline.control.history import EventLog
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.schema import JobRecord, NodeRecord
-from drumline.errors import ClusterUnavailableError
+from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import Attach, DriverEnded, JobEnded, OpenJob, Submit
 from drumline.protocol.node_messages import DriverOrder
 from drumline.protocol.types import Caller, Program
 from drumline.rpc.frames import FencedError, Request
 
-ENDED_JOBS_KEPT = 200
+ENDED_JOBS_KEPT = 200  # And as many again that have keys.
 MAX_FRUITLESS_ATTEMPTS = 10
 ATTACH_WAIT_S = 10.0
 SUBMIT_WAIT_S = 300.0
@@ -52,6 +53,7 @@ class Jobs:
         self._outbox, self._events, self._membership, self._copies = outbox, events, membership, copies
         self._cluster = outbox.cluster
         self.on_attempt_over: Callable[[JobRecord, str], None] = lambda record, reason: None
+        self.on_retry: Callable[[str], None] = lambda job: None  # It may refuse, by raising.
         self.on_forgotten: Callable[[str], None] = lambda job: None
         self.all = {record.id: Job(record, outbox.now) for record in records}
         self.running = {id: job for id, job in self.all.items() if job.record.state == "running"}
@@ -84,6 +86,9 @@ class Jobs:
         self.current(caller)
         self._outbox.confirm_term()
 
+    def priority_of(self, job: str) -> int:
+        return self.all[job].record.priority if job in self.all else 0
+
     def is_current(self, caller: Caller) -> bool:
         return caller.job in self.running and self.running[caller.job].record.attempt == caller.attempt
 
@@ -100,18 +105,15 @@ class Jobs:
         if request.key not in self._by_key:
             if mismatch := self._mismatch(request.versions):
                 raise ClusterUnavailableError(mismatch)
-            self._create(request.key, request.name, None, request.versions)
+            record = JobRecord(self._new_id(), request.key, request.name, None, versions=request.versions)
+            self._begin(record, "job started")
         self._outbox.reply(call, self._by_key[request.key].record.caller)
 
     def submit(self, call: RequestId, request: Submit) -> None:
-        artifact = request.program.artifact
-        if artifact.owner not in self._by_key:
-            if not self._copies.are_enough(request.holders):
-                raise ClusterUnavailableError("the program could not be stored on two live machines")
-            self._create(artifact.owner, request.program.script, request.program, {})
-            self._outbox.when_durable(lambda: self._copies.keep(artifact, request.holders))
-        id = self._by_key[artifact.owner].record.id
-        self._outbox.when_durable(lambda: self._copies.reply_when_saved(artifact.owner, call, id))
+        record = (self._by_key.get(request.program.artifact.owner) or self._accept(request)).record
+        owner = record.key
+        self._outbox.confirm_term()
+        self._outbox.when_durable(lambda: self._copies.reply_when_saved(owner, call, record.id))
         self._outbox.when_durable(self.place_drivers)
 
     def attach(self, call: RequestId, request: Attach) -> None:
@@ -200,12 +202,15 @@ class Jobs:
             elif self._outbox.now - job.waiting_since > NODE_RETURN_S:
                 self.end(job, "failed", "no machine that holds its program has returned")
 
-    def end_unattached(self, since: float) -> None:
-        """End the jobs whose programs went while no controller led, or before they attached."""
+    def end_overdue(self, since: float) -> None:
+        """End those past their timeouts, and those whose programs went unseen or never attached."""
         for job in list(self.running.values()):
             waited_s = self._outbox.now - max(since, job.waiting_since)
             if not job.record.program and job.driver is None and waited_s > ATTACH_WAIT_S:
                 self.end(job, "failed", "its program did not report to the controller")
+            elif job.record.deadline is not None and self._events.wall_clock() >= job.record.deadline:
+                job.record.timed_out = True
+                self.end(job, "cancelled", "its timeout passed")
 
     def end(self, job: Job, state: EndState, reason: str) -> None:
         record = job.record
@@ -219,10 +224,12 @@ class Jobs:
         self._close_attempt(job, _describe_end(record))
         self._events.add(f"job {state}", record.id, reason)
         if record.program:
-            self._outbox.when_durable(lambda: self._copies.drop(record.key))
+            self._outbox.when_durable(partial(self._copies.drop, record.key))
         self._ended.append(record.id)
-        while len(self._ended) > ENDED_JOBS_KEPT:
-            old = self.all.pop(self._ended.pop(0)).record
+        alike = [id for id in self._ended if bool(self.all[id].record.user_key) == bool(record.user_key)]
+        for id in alike[:-ENDED_JOBS_KEPT]:
+            self._ended.remove(id)
+            old = self.all.pop(id).record
             del self._by_key[old.key]
             self.on_forgotten(old.id)
             self._outbox.delete(JobRecord, old.id)
@@ -237,15 +244,49 @@ class Jobs:
                 return f"this program's versions differ from node {node.id}'s: {listed}"
         return None
 
-    def _create(self, key: str, name: str, program: Program | None, versions: dict[str, str]) -> None:
+    def _accept(self, request: Submit) -> Job:
+        program, key = request.program, request.key
+        deadline = None if request.timeout_s is None else self._events.wall_clock() + request.timeout_s
+        job = next((job for job in self.all.values() if job.record.user_key == key), None) if key else None
+        if job and (old := job.record.program):
+            if (old.script, old.arguments) != (program.script, program.arguments):
+                raise Error(
+                    f"the key {key!r} belongs to job {job.record.id}, which has another program or other "
+                    "arguments. Give other work another key"
+                )
+            if job.record.state == "running" and deadline is not None:
+                job.record.deadline = deadline
+                self._outbox.save(job.record)
+            if not job.record.may_go_on:
+                return job
+        if not self._copies.are_enough(request.holders):
+            raise ClusterUnavailableError("the program could not be stored on two live machines")
+        if job:
+            self.on_retry(job.record.id)
+            self._ended.remove(job.record.id)
+            del self._by_key[job.record.key]
+        record = JobRecord(
+            job.record.id if job else self._new_id(), program.artifact.owner, program.script, program
+        )
+        record.user_key, record.priority, record.deadline = key, request.priority, deadline
+        # A retry is the job's next attempt, so it finds what the earlier ones have done.
+        record.attempt_nodes = job.record.attempt_nodes if job else []
+        record.attempt = record.first_attempt = len(record.attempt_nodes)
+        self._outbox.when_durable(lambda: self._copies.keep(program.artifact, request.holders))
+        return self._begin(record, "job retried" if job else "job started")
+
+    def _new_id(self) -> str:
         self._cluster.jobs += 1
-        record = JobRecord(f"j{self._cluster.jobs}", key, name, program, versions=versions)
+        self._outbox.save(self._cluster)
+        return f"j{self._cluster.jobs}"
+
+    def _begin(self, record: JobRecord, event: str) -> Job:
         record.started_at = self._events.wall_clock()
         job = Job(record, self._outbox.now)
-        self.all[record.id] = self.running[record.id] = self._by_key[key] = job
-        self._outbox.save(self._cluster)
+        self.all[record.id] = self.running[record.id] = self._by_key[record.key] = job
         self._save(record)
-        self._events.add("job started", record.id, name)
+        self._events.add(event, record.id, record.name)
+        return job
 
     def _place(self, record: JobRecord) -> None:
         taken = {job.record.node for job in self.running.values()}

@@ -1,5 +1,6 @@
-"""Leases for batch work and actors: shared evenly between jobs, and between the pools of a job."""
+"""Leases for batch work and actors: shared evenly between jobs of one priority, and a job's pools."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -21,6 +22,7 @@ TURN_S = 2.0  # With fewer slots than pools, a pool with none waits this long fo
 class JobShare:
     """One job's part of the slots, not counting its gangs."""
 
+    priority: int
     pools: "dict[str, Pool]" = field(default_factory=dict)
     hungry: "dict[Pool, None]" = field(default_factory=dict)
     revocable: "dict[Pool, None]" = field(default_factory=dict)
@@ -35,6 +37,7 @@ class Pool:
     peer: int | None  # None while its holder has not reported to this leader.
     served_at: float  # When it last held something, or began to ask.
     published_at: float = -1
+    unserved_since: float | None = None  # Since then, it has lacked slots that nothing has been revoked for.
     leases: dict[str, HeldLease] = field(default_factory=dict)
     revocable: dict[str, HeldLease] = field(default_factory=dict)  # Would free a slot. Oldest first.
     claims: list[Machine] = field(default_factory=list)  # Room promised to it, once revoked leases end.
@@ -50,10 +53,11 @@ class Pool:
 
 
 class Pools:
-    """Owns the lease pools. It serves the job with the fewest slots first, and never ends an actor."""
+    """Owns the lease pools. It serves the highest job first, then the poorest, and never ends an actor."""
 
     def __init__(self, outbox: Outbox, table: SlotTable) -> None:
         self._outbox, self._table = outbox, table
+        self.priority_of: Callable[[str], int] = lambda job: 0
         self._shares: dict[str, JobShare] = {}
         self._by_peer: dict[int | None, dict[Pool, None]] = {}
         self._claims: dict[Machine, list[Pool]] = {}
@@ -126,20 +130,47 @@ class Pools:
         return machine.free + sum(pool.want.slots for pool in self._claims.get(machine, ())) >= 0
 
     def make_room(self, machine: Machine, grace_s: float) -> None:
-        """Revoke batch leases, the newest first, until the machine is no longer overdrawn."""
+        """Revoke batch leases, the lowest job's newest first, until the machine is no longer overdrawn."""
         if machine.free >= 0:
             return
         self.drop_claims(machine)
         overdrawn = -machine.free
         batch = [held for held in machine.leases.values() if held.lease.kind == "batch" and held.occupied]
-        for held in sorted(batch, key=lambda held: (held.take_at is None, -held.granted_at)):
+        batch.sort(
+            key=lambda held: (held.take_at is None, self._pool_of(held).share.priority, -held.granted_at)
+        )
+        for held in batch:
             if overdrawn > 0:
                 self._revoke(held, grace_s)
                 overdrawn -= held.occupied
 
-    def starved_s(self) -> float:
+    def has_job_above(self, priority: int) -> bool:
+        return any(share.priority > priority for share in self._shares.values())
+
+    def held_above(self, priority: int) -> Counter[Machine]:
+        """The slots of higher jobs' batch work, with those promised to it."""
+        slots: Counter[Machine] = Counter()
+        for share in (share for share in self._shares.values() if share.priority > priority):
+            for pool in share.pools.values():
+                for machine in pool.claims:
+                    slots[machine] += pool.want.slots
+                for held in pool.revocable.values():
+                    slots[held.machine] += held.slots
+        return slots
+
+    def unserved_for(self, seconds: float) -> list[WantLeases]:
+        """What has lacked slots for so long although batch leases were revoked for it, the highest first."""
+        shares = sorted(self._shares.values(), key=lambda share: -share.priority)
+        return [
+            pool.want
+            for pool in (pool for share in shares for pool in share.hungry)
+            if pool.unserved_since is not None and self._outbox.now - pool.unserved_since > seconds
+        ]
+
+    def starved_s(self, priority: int) -> float:
         """The longest that a pool which could be served now has asked while its job had no slots."""
-        waiting = [pool for share in self._shares.values() if not share.slots for pool in share.hungry]
+        shares = (share for share in self._shares.values() if share.priority >= priority and not share.slots)
+        waiting = [pool for share in shares for pool in share.hungry]
         return max((self._outbox.now - pool.served_at for pool in waiting if self._room_for(pool)), default=0)
 
     def is_busy(self) -> bool:
@@ -164,6 +195,11 @@ class Pools:
 
     def rebalance(self) -> None:
         self._serve_poorest(self._claim_one, fails_alike=_same_need)
+        for pool in (pool for share in self._shares.values() for pool in share.hungry):
+            if not pool.want.slots or pool.missing <= len(pool.claims):
+                pool.unserved_since = None
+            elif pool.unserved_since is None:
+                pool.unserved_since = self._outbox.now
 
     def publish(self) -> None:
         """Tell holders of changes. A notice lists the whole pool, so a large one gets one a tick at most."""
@@ -180,10 +216,10 @@ class Pools:
     def _serve_poorest(
         self, serve: Callable[[Pool], bool], fails_alike: Callable[[Pool, Pool], bool]
     ) -> None:
-        """Serve the poorest pool of the poorest job, again and again, until none can be served."""
+        """Serve the poorest pool of the highest, poorest job, again and again, until none can be."""
         pools = [pool for share in self._shares.values() for pool in share.hungry]
         while pools:
-            pool = min(pools, key=lambda pool: (pool.share.slots, pool.rank))
+            pool = min(pools, key=lambda pool: (-pool.share.priority, pool.share.slots, pool.rank))
             if not serve(pool):
                 pools = [other for other in pools if other is not pool and not fails_alike(pool, other)]
             elif pool.missing <= 0:
@@ -233,6 +269,8 @@ class Pools:
             for held in [victim, *(held for held in machine.leases.values() if held is not victim)]:
                 owner = self._pool_of(held) if held.lease.kind == "batch" else pool
                 if short > 0 and owner is not pool and held.lease.id in owner.revocable:
+                    if owner.share.priority > pool.share.priority:
+                        continue
                     chosen.append(held)
                     short -= held.occupied
             if short <= 0:
@@ -243,16 +281,18 @@ class Pools:
         return False
 
     def _victims(self, poor: Pool) -> Iterable[HeldLease]:
-        """Leases that may be revoked for a pool, the richest holder's first."""
+        """Leases that may be revoked for a pool, the lowest and richest holder's first."""
         now, slots = self._outbox.now, poor.want.slots
         starved = not poor.leases and not poor.claims and now - poor.served_at > TURN_S
-        for share in sorted(self._shares.values(), key=lambda share: -share.slots):
+        for share in sorted(self._shares.values(), key=lambda share: (share.priority, -share.slots)):
+            if share.priority > poor.share.priority:
+                return
             for rich in sorted(share.revocable, key=lambda pool: -len(pool.revocable)):
                 if share is poor.share:
                     lead = len(rich.revocable) * rich.want.slots - poor.rank[0]
                 else:
                     lead = share.slots - poor.share.slots
-                if lead >= slots + max(slots, rich.want.slots):
+                if share.priority < poor.share.priority or lead >= slots + max(slots, rich.want.slots):
                     yield from reversed(rich.revocable.values())
                 elif starved and lead >= 0:
                     yield from (held for held in rich.revocable.values() if now - held.granted_at > TURN_S)
@@ -284,7 +324,7 @@ class Pools:
         self._table.take(machine, -pool.want.slots, firm=False)
 
     def _pool(self, want: WantLeases) -> Pool:
-        share = self._shares.setdefault(want.caller.job, JobShare())
+        share = self._shares.setdefault(want.caller.job, JobShare(self.priority_of(want.caller.job)))
         if want.pool not in share.pools:
             share.pools[want.pool] = Pool(want, share, None, self._outbox.now)
             self._connect(share.pools[want.pool], None)
@@ -324,6 +364,7 @@ class Pools:
             pool.share.hungry[pool] = None
             return
         pool.share.hungry.pop(pool, None)
+        pool.unserved_since = None
         if not pool.leases:  # A job may go through any number of pools.
             del pool.share.pools[pool.want.pool], self._by_peer[pool.peer][pool]
 

@@ -1,5 +1,8 @@
 """Runs and their commits. A commit and an abort change one record, so they have one order."""
 
+from collections.abc import Collection
+from functools import partial
+
 from msgspec.structs import replace
 
 from drumline.control import resuming
@@ -136,10 +139,7 @@ class Runs:
             if user.record.state == "open":
                 raise Error(f"run {user.record.id} is still going, and needs that checkpoint")
         for user in dict.fromkeys([*users, gang]):
-            user.record.saved, user.record.deleted = None, True
-            self._outbox.save(user.record)
-            if user.record.job not in self._jobs.all:
-                self._forget(user)
+            self._lose_checkpoint(user)
         self._archive.store_summaries(run, b"")
         self._events.add("checkpoint deleted", run, gang.record.name or "")
         self._outbox.when_durable(lambda: self._copies.drop(run))
@@ -166,11 +166,42 @@ class Runs:
                 self._generations.leave_queue(gang.record.id, FencedError(reason))
                 self._generations.abort(gang, gang.record.current, reason)
 
+    def reopen(self, job: str, calls: Collection[int]) -> None:
+        """For a retry, which finds the failed runs of these calls as a lost machine would have left them."""
+        failed = [each for each in self.of_job(job) if each.record.state == "failed"]
+        failed = [each for each in failed if each.record.index in calls]
+        # Their next commits will prune the checkpoints from which runs of other calls have resumed.
+        owners = {each.record.id for each in failed}
+        users = [
+            each for each in self.all.values() if not each.owns_checkpoint and each.checkpoint_owner in owners
+        ]
+        for user in users:
+            if user.record.state == "open":
+                raise Error(
+                    f"job {job} cannot be retried now: run {user.record.id} is going on from its checkpoint"
+                )
+        for user in users:
+            self._lose_checkpoint(user)
+        for gang in failed:
+            record = gang.record
+            if record.deleted:  # The call begins a new run.
+                self._forget(gang)
+                continue
+            record.state, record.error, record.cancelled, record.ended_at = "open", None, False, None
+            self._outbox.save(record)
+            self._outbox.when_durable(partial(self._copies.reopen, record.id))
+
     def forget_job(self, job: str) -> None:
         self._archive.forget_job(job)
         for gang in self.of_job(job):
             if not gang.owns_checkpoint:
                 self._forget(gang)
+
+    def _lose_checkpoint(self, gang: GangRun) -> None:
+        gang.record.saved, gang.record.deleted = None, True
+        self._outbox.save(gang.record)
+        if gang.record.job not in self._jobs.all:
+            self._forget(gang)
 
     def _record_commit(self, gang: GangRun, request: Commit) -> None:
         record, artifact = gang.record, request.artifact

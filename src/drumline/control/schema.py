@@ -54,6 +54,16 @@ class JobRecord(Record):
     started_at: float | None = None
     ended_at: float | None = None
     traceback: str = ""
+    user_key: str | None = None  # From `submit --key`.
+    priority: int = 0
+    deadline: float | None = None  # Seconds since 1970.
+    timed_out: bool = False
+    first_attempt: int = 0  # Of its last retry.
+
+    @property
+    def may_go_on(self) -> bool:
+        """Whether it has ended, and a `submit` with its key would start it again."""
+        return bool(self.user_key) and self.state in ("failed", "cancelled")
 
     @property
     def caller(self) -> Caller:

@@ -38,11 +38,18 @@ class ClusterState:
         runs = schema.load(stored, schema.RunRecord)
         self.runs = Runs(outbox, events, nodes, self.generations, copies, jobs, self.archive, runs)
         self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
-        jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self.runs.forget_job
+        jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
+        self.allocator.pools.priority_of = jobs.priority_of
+        jobs.on_retry = lambda job: self.runs.reopen(job, self.calls.indices(job))
 
     def _attempt_over(self, job: schema.JobRecord, reason: str) -> None:
         self.allocator.pools.close_job(job.id)
         self.runs.attempt_over(job, reason)
         if job.state != "running":
-            self.calls.forget(job.id)
+            if not job.may_go_on:
+                self.calls.forget(job.id)
             self.archive.store_stages(job.id)
+
+    def _forget_job(self, job: str) -> None:
+        self.calls.forget(job)
+        self.runs.forget_job(job)

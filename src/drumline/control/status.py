@@ -112,6 +112,10 @@ class StatusBoard:
             error=record.error,
             started_at=record.started_at,
             ended_at=record.ended_at,
+            key=record.user_key,
+            priority=record.priority,
+            timed_out=record.timed_out,
+            first_attempt=record.first_attempt,
         )
 
     def _waiting_for(self, job: Job) -> str | None:

@@ -15,7 +15,7 @@ class Attempts:
     def __init__(self) -> None:
         self._current: dict[str, int] = {}
         self._unannounced_since: dict[str, float] = {}
-        self._ended: dict[str, None] = {}  # Oldest first.
+        self._ended: dict[str, int] = {}  # With their last attempts, oldest first. A retry has a later one.
 
     @property
     def jobs(self) -> set[str]:
@@ -23,7 +23,7 @@ class Attempts:
         return set(self._current)
 
     def check(self, caller: Caller, now: float) -> None:
-        if caller.job in self._ended:
+        if caller.attempt <= self._ended.get(caller.job, -1):
             raise FencedError(f"job {caller.job} has ended")
         if caller.job not in self._current:
             self._unannounced_since[caller.job] = now
@@ -33,8 +33,7 @@ class Attempts:
 
     def announce(self, attempts: Mapping[str, int]) -> None:
         for job in self._current.keys() - attempts.keys() - self._unannounced_since.keys():
-            del self._current[job]
-            self._ended[job] = None
+            self._ended[job] = self._current.pop(job)
         for job, attempt in attempts.items():
             self._current[job] = max(attempt, self._current.get(job, attempt))
             self._unannounced_since.pop(job, None)

@@ -49,7 +49,8 @@ class NodeFolder:
             raise Error(f"another node is running in {path}") from None
         self.allegiance = self._written = self._read_allegiance()
         self._writing, self._next_witness_write = asyncio.Lock(), 0.0
-        self._jobs_with_scratch: set[str] = set()
+        self._scratch_of: dict[str, Path] = {}
+        self._being_removed: dict[Path, asyncio.Future[None]] = {}
         self.clear_scratch()
         self._stopped_marker = path / "stopped"
         self.was_stopped = self._stopped_marker.exists()
@@ -65,13 +66,18 @@ class NodeFolder:
         shutil.rmtree(self._scratch, ignore_errors=True)
 
     def scratch_of(self, job: str) -> Path:
-        self._jobs_with_scratch.add(job)
-        return self._scratch / job
+        if job not in self._scratch_of:
+            path = self._scratch / job
+            while path in self._being_removed:  # The job has been retried already.
+                path = path.with_name(f"{path.name}+")
+            self._scratch_of[job] = path
+        return self._scratch_of[job]
 
     def keep_only_jobs(self, jobs: Collection[str]) -> None:
-        for job in self._jobs_with_scratch.difference(jobs):
-            self._jobs_with_scratch.remove(job)
-            disk.off_loop(shutil.rmtree, self._scratch / job, True)
+        self._being_removed = {path: each for path, each in self._being_removed.items() if not each.done()}
+        for job in self._scratch_of.keys() - set(jobs):
+            path = self._scratch_of.pop(job)
+            self._being_removed[path] = disk.off_loop(shutil.rmtree, path, True)
 
     async def follow(self, cluster: str, term: int) -> None:
         if (allegiance := replace(self.allegiance, cluster=cluster, highest_term=term)) != self.allegiance:

@@ -280,6 +280,7 @@ class AdmitGang(Request[Placement], id=116):
     # These two are never used. The driver asks again when they change.
     unreachable: list[str] = []
     links_down: list[tuple[str, str]] = []
+    has_yielded: bool = False  # It lost nothing, so it waits for its whole size, as a new gang does.
 
 
 class AbortGeneration(Request[None], id=117):
@@ -295,6 +296,21 @@ class GenerationAborted(Request[None], id=118):
     run: str
     generation: int
     reason: str
+
+    @property
+    def topic(self) -> str:
+        return generation_topic(self.run, self.generation)
+
+
+YIELD_REPEAT_S = 0.5
+
+
+class YieldWanted(Request[None], id=140):
+    """To the driver: save a checkpoint, and then end the generation. It is repeated while it stands."""
+
+    run: str
+    generation: int
+    for_job: str
 
     @property
     def topic(self) -> str:
@@ -363,10 +379,16 @@ class FindCheckpoint(Request[SavedCheckpoint | None], id=123):
 
 
 class Submit(Request[str], id=124):
-    """Returns the job's id. The program's artifact is already on `holders`."""
+    """Returns the job's id. The program's artifact is already on `holders`.
+
+    If a job has that `key`, it is the answer. If it failed or was cancelled, it first starts again.
+    """
 
     program: Program
     holders: list[str]
+    key: str | None = None
+    timeout_s: float | None = None
+    priority: int = 0
 
 
 class CancelJob(Request[None], id=125):

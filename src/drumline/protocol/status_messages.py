@@ -128,6 +128,10 @@ class JobStatus(Struct):
     error: str | None = None  # Why it failed or was cancelled, as the controller saw it.
     started_at: float | None = None  # Seconds since 1970. Releases up to 0.2.0 kept no times.
     ended_at: float | None = None
+    key: str | None = None
+    priority: int = 0
+    timed_out: bool = False  # Why it was cancelled.
+    first_attempt: int = 0  # Of its last retry.
 
 
 class GangStatus(Struct):

@@ -30,6 +30,7 @@ async def admit(
     timeout_s: float | None,
     lent: bool = False,
     sizes: tuple[int, int] | None = None,
+    has_yielded: bool = False,
 ) -> Placement:
     """Wait for the run's next generation, and ask again whenever a link fails or is repaired."""
     changed = asyncio.Event()
@@ -37,7 +38,9 @@ async def admit(
     try:
         while True:
             changed.clear()
-            request = replace(admission(session, run, after, timeout_s, lent), sizes=sizes)
+            request = replace(
+                admission(session, run, after, timeout_s, lent), sizes=sizes, has_yielded=has_yielded
+            )
             with session.waiting_for(f"{slots} slots for the gang"), BackgroundTasks() as tasks:
                 asking = tasks.spawn(session.leader.call(request), is_awaited=True)
                 await asyncio.wait([asking, tasks.spawn(changed.wait())], return_when=asyncio.FIRST_COMPLETED)

@@ -28,6 +28,10 @@ class GenerationLostError(Exception):
     checkpoint_unreadable: bool = False
 
 
+class YieldedError(GenerationLostError):
+    """The gang has saved a checkpoint, and given its slots to a job of higher priority."""
+
+
 class AlreadyFinishedError(Exception):
     """The finished run that was to be continued has nothing left to do."""
 

@@ -125,6 +125,10 @@ class MemberHeartbeat(FromMember[None], id=1003):
     has_advanced: bool  # Since the last heartbeat.
 
 
+class AwaitSaveOrder(FromMember[None], id=1020):
+    """From rank 0. Answered when the gang is to take a snapshot, whether or not one is due."""
+
+
 class AwaitRollCall(FromMember[None], id=1004):
     """Answered once any member has failed. The member then says that it is `MemberPresent`."""
 

@@ -34,6 +34,7 @@ from drumline.training.driver.run_state import RunState, TrainCall, TrainSpec
 from drumline.training.failures import (
     AlreadyFinishedError,
     GenerationLostError,
+    YieldedError,
     describe_error,
     rebuild_error,
 )
@@ -154,9 +155,10 @@ class Coordinator:
         await self._unless_input_fails(self._prepare(run))
         code = self._spec.code
         await self._state.check.load(run, code and code + self._inputs.validation_fingerprint)
-        number, loss = run.generations - 1, None
+        number = run.generations - 1
+        loss: GenerationLostError | None = None
         while True:
-            placement = await self._unless_input_fails(self._admit(number))
+            placement = await self._unless_input_fails(self._admit(number, isinstance(loss, YieldedError)))
             number, workers, start = placement.generation, len(placement.leases), None
             try:
                 start = await self._open_start(number, placement.saved)
@@ -165,6 +167,10 @@ class Coordinator:
                 with self._inputs.lending(generation.lend):
                     await self._unless_input_fails(generation.run())
                 return
+            except YieldedError as error:
+                self._state.tell(f"waits at step {self._progress.saved_step}: {error.reason}")
+                loss = error
+                continue
             except GenerationLostError as error:
                 loss = error
             except RepeatAgainError as error:
@@ -225,13 +231,13 @@ class Coordinator:
             records.pop("validation", None)
         return checkpoint.position_for(self._spec.workers), records
 
-    async def _admit(self, after: int) -> Placement:
-        session, timeout_s = self._session, self._spec.queue_timeout_s
+    async def _admit(self, after: int, has_yielded: bool) -> Placement:
+        session, timeout_s = self._session, None if has_yielded else self._spec.queue_timeout_s
         lent = bool(self._spec.plans)  # The tasks that make the gang's rows may be using those slots.
         required = self._state.required_workers
         sizes = required or self._spec.min_workers, required or self._spec.workers
         slots = sizes[0] * self._spec.slots_per_worker
-        return await admit(session, self._progress.run, after, slots, timeout_s, lent, sizes)
+        return await admit(session, self._progress.run, after, slots, timeout_s, lent, sizes, has_yielded)
 
     async def _open_start(self, number: int, saved: SavedCheckpoint | None) -> CheckpointReader | None:
         try:

@@ -5,7 +5,13 @@ import contextlib
 import os
 
 from drumline.errors import ActorDiedError, Error, GangFailedError
-from drumline.protocol.control_messages import AbortGeneration, GenerationAborted, Placement, generation_topic
+from drumline.protocol.control_messages import (
+    AbortGeneration,
+    GenerationAborted,
+    Placement,
+    YieldWanted,
+    generation_topic,
+)
 from drumline.protocol.move_messages import SparesWanted
 from drumline.protocol.status_messages import MemberStatus
 from drumline.protocol.types import Artifact
@@ -24,7 +30,8 @@ from drumline.training.driver.copies.messages import SlotsWanted
 from drumline.training.driver.copies.performer import Copies
 from drumline.training.driver.run_state import RunState
 from drumline.training.driver.stalls import TICK_S
-from drumline.training.failures import GenerationLostError
+from drumline.training.driver.yielding import Yielding
+from drumline.training.failures import GenerationLostError, YieldedError
 from drumline.training.messages import Launch, MemberProgress, Sender, SnapshotTaken, StepSummary
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
 from drumline.training.relay_messages import FromRelay
@@ -32,7 +39,12 @@ from drumline.training.relay_messages import FromRelay
 OUTPUT_WAIT_S = 1.0
 
 _ABOUT_COPIES = FromRelay, SnapshotTaken, AwaitRelays, HandedOver, StateDigested, LeftLoop
-_NOTICES: tuple[type, ...] = (GenerationAborted, SparesWanted, *messages.FromMember.__subclasses__())
+_NOTICES: tuple[type, ...] = (
+    GenerationAborted,
+    SparesWanted,
+    YieldWanted,
+    *messages.FromMember.__subclasses__(),
+)
 
 
 class Generation:
@@ -56,6 +68,8 @@ class Generation:
         self._copies = Copies(self, owner, placement.leases)
         self.lend = self._copies.lend
         self.saver = Saver(session, owner, nodes, self._snapshot_group, self._copies.node_of)
+        self._yielding = Yielding(self._yield)
+        owner.after_saved = self._yielding.on_saved
         self._wait_shown = contextlib.ExitStack()
         self._recorder, self._check = owner.recorder, owner.check
 
@@ -135,6 +149,10 @@ class Generation:
     def _abort(self, reason: str) -> None:
         self._session.leader.notify(AbortGeneration(self._session.caller, self._run, self.number, reason))
 
+    def _yield(self, reason: str) -> None:
+        if not self.saver.has_final:
+            self.handle(state.DriverFailed(YieldedError(reason)))
+
     async def _follow_member(self, rank: int) -> None:
         member = self._members[rank]
         with contextlib.suppress(ActorDiedError):
@@ -183,11 +201,18 @@ class Generation:
                     for ended in list(map(exit_of, self._copies.leaders or self._members)):
                         await ended
 
-    def _on_message(self, connection: Connection, message: state.Event | SparesWanted) -> object:
+    def _on_message(
+        self, connection: Connection, message: state.Event | SparesWanted | YieldWanted
+    ) -> object:
         match message:
             case SparesWanted():
                 self._copies.handle(SlotsWanted())
                 return None
+            case YieldWanted():
+                self._yielding.on_wanted(message)
+                return None
+            case messages.AwaitSaveOrder():
+                return self.tasks.spawn(self._yielding.await_order())
             case messages.AwaitRollCall():
                 return self.tasks.spawn(self._await_roll_call())
             case messages.MemberCutOff():

@@ -1,6 +1,6 @@
 """The arguments of one `train` call, and the driver's state that outlives each generation."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -76,6 +76,7 @@ class RunState:
         )
         self.recorder = Recorder(session, self.progress, self.inputs, self.warn_once)
         self.required_workers: int | None = None  # Set if the saved state has refused another size.
+        self.after_saved: Callable[[], None] = lambda: None  # The running generation's.
         self._warned: set[str] = set()
 
     def member_spec(self, start: CheckpointReader | None) -> MemberSpec:
@@ -104,6 +105,7 @@ class RunState:
         self.check.on_saved(artifact)
         self.progress.saved_step = artifact.step
         self.progress.step = max(self.progress.step, artifact.step)  # The members' reports may lag.
+        self.after_saved()
 
     def tell(self, text: str) -> None:
         self.session.print("stderr", f"drumline: run {self.spec.name or self.progress.run} {text}")

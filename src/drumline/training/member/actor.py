@@ -12,6 +12,7 @@ from drumline.runtime.context import current_worker
 from drumline.runtime.failures import task_error
 from drumline.training.checkpoints.set_layouts import load_in_hash_order
 from drumline.training.collectives.group import CollectiveGroup, Listener, Peer
+from drumline.training.member.awaited_order import AwaitedOrder
 from drumline.training.member.copying import Copying, read_pieces
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.generators import seed_generators
@@ -22,7 +23,7 @@ from drumline.training.member.saved_pieces import SavedPieces
 from drumline.training.member.snapshots import Snapshots
 from drumline.training.member.steps import StepController
 from drumline.training.member.tracking import Tracker
-from drumline.training.messages import FilesRead, Launch, MemberCutOff, MemberHeartbeat
+from drumline.training.messages import AwaitSaveOrder, FilesRead, Launch, MemberCutOff, MemberHeartbeat
 from drumline.training.reruns.read_files import watch_reads
 
 
@@ -49,9 +50,10 @@ class Member:
             link.notify(MemberHeartbeat(launch.sender, "drumline", "", True))  # It has connected.
             tracker = self._load_state(launch, link)
             snapshots = Snapshots(launch, link, group, self._worker.store, tracker)
+            save_order = AwaitedOrder(launch.driver, self._worker.key, AwaitSaveOrder(launch.sender))
             copying = Copying(launch, link, group, self._worker.store, tracker, snapshots)
             switch = RelaySwitch(launch, group, self._worker.key)
-            steps = StepController(launch, link, group, tracker, snapshots, copying, switch)
+            steps = StepController(launch, link, group, tracker, snapshots, copying, switch, save_order)
         except Error as error:
             link.halt_for(error)
         send_heartbeats(

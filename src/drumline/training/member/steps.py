@@ -17,6 +17,7 @@ from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.loader.arrays import join
 from drumline.training.loader.batches import Loader
 from drumline.training.loader.resizing import Resizes
+from drumline.training.member.awaited_order import AwaitedOrder
 from drumline.training.member.copying import Copying
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.epoch_values import EpochValues
@@ -128,6 +129,7 @@ class StepController:
         snapshots: Snapshots,
         copying: Copying,
         switch: RelaySwitch,
+        save_order: AwaitedOrder[None],
     ) -> None:
         resumption = self._resumption = launch.resumption
         start = resumption.position if resumption else Position()
@@ -155,6 +157,7 @@ class StepController:
         self._link, self._group, self._tracker, self._snapshots = link, group, tracker, snapshots
         self._copying, self._switch = copying, switch
         self._keeps_start = copying.handed.keeps_start if copying.handed else "data" in self.loaders
+        self._save_order = save_order
         self._start, self._batch_size = start, start.batch_size
         self._next_epoch, self._next_batch = start.epoch, start.batch
         self._resizes = start.resizes
@@ -493,6 +496,9 @@ class StepController:
             reporter.send(self.step)
             if self.guarded(self._switch.is_ordered):
                 group.flags |= RELAYS_FLAG
+            if not group.rank and self.guarded(self._save_order.has_arrived):
+                self.guarded(self._save_order.take)
+                group.flags |= SNAPSHOT_FLAG
         if self.step == self._copying.compared_at:
             self._copying.send_digests(self.step)
         if group.take_flag(RELAYS_FLAG):

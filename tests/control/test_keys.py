@@ -1,0 +1,83 @@
+"""`submit --key` and `--timeout`, in the controller."""
+
+import pytest
+
+from drumline.control.jobs import ENDED_JOBS_KEPT
+from drumline.errors import Error
+from drumline.protocol import control_messages as messages
+from drumline.protocol.call_messages import ListCalls, NoteCall
+from drumline.rpc.frames import FencedError
+from tests.control.harness import Bench
+
+
+def saved_and_cancelled(bench):
+    program = bench.submitted(key="night")
+    program.call(NoteCall(program.caller, 0, b"note"))
+    run = program.open_run(2, name="model")
+    program.admit(run).result()
+    program.commit(run, 7).result()
+    program.call(messages.CancelJob(program.caller.job))
+    return program, run
+
+
+def test_a_retry_is_the_next_attempt_and_finds_its_run_under_a_new_leader():
+    first, run = saved_and_cancelled(bench := Bench())
+    bench.restart_controller()
+    second = bench.submitted(key="night")
+    assert (second.caller.job, second.caller.attempt) == (first.caller.job, 1)
+    assert [(call.note, call.state) for call in second.call(ListCalls(second.caller))] == [(b"note", "open")]
+    assert second.open_run(2, name="model").id == run.id
+    placement = second.admit(run, after=0).result()
+    assert (placement.generation, placement.saved.artifact.step) == (1, 7)
+    with pytest.raises(FencedError):
+        first.commit(run, 8).result()
+
+
+def test_a_running_or_finished_job_is_not_started_again():
+    bench = Bench()
+    program = bench.submitted(key="night")
+    assert bench.submit(key="night").result() == program.caller.job
+    [job] = bench.status().jobs
+    bench.send(messages.DriverEnded(program.caller, 0), bench.nodes[job.node].peer)
+    for _ in range(ENDED_JOBS_KEPT + 1):
+        other = bench.program()
+        other.call(messages.CloseJob(other.caller, "finished"))
+    assert bench.submit(key="night").result() == job.id
+    assert [(each.state, each.attempt) for each in bench.status().jobs if each.key] == [("finished", 0)]
+    with pytest.raises(Error, match="other arguments"):
+        bench.submit(key="night", arguments=["tuesday"]).result()
+
+
+def test_a_retry_does_not_prune_a_checkpoint_from_under_another_run():
+    saved_and_cancelled(bench := Bench())
+    other = bench.program()
+    resumed = other.open_run(2, name="model", resume=True)
+    with pytest.raises(Error, match=f"run {resumed.id} is going on from its checkpoint"):
+        bench.submit(key="night").result()
+    other.call(messages.CloseJob(other.caller, "failed"))
+    bench.submitted(key="night")
+    assert [(gang.state, gang.saved_step) for gang in bench.status().gangs] == [
+        ("queued", 7),
+        ("failed", None),
+    ]
+
+
+def test_a_run_whose_checkpoint_was_deleted_is_begun_anew():
+    first, run = saved_and_cancelled(bench := Bench())
+    first.call(messages.DeleteCheckpoint(run.id))
+    second = bench.submitted(key="night")
+    assert [call.run for call in second.call(ListCalls(second.caller))] == [None]
+
+
+def test_a_timeout_outlasts_the_leader_and_a_retry_has_its_own():
+    bench = Bench()
+    bench.submitted(key="night", timeout_s=5)
+    bench.wait(3)
+    bench.restart_controller()
+    bench.wait(1.5)
+    assert bench.status().jobs[0].state == "running"
+    bench.wait(1)
+    assert [(job.state, job.timed_out) for job in bench.status().jobs] == [("cancelled", True)]
+    bench.submitted(key="night")
+    bench.wait(10)
+    assert [(job.state, job.timed_out) for job in bench.status().jobs] == [("running", False)]
