@@ -200,8 +200,10 @@ class _Widener:
         if not self._cannot_overflow(operand):
             bits = 128 if dtype in (pl.Int128, pl.UInt128) else 64
             # A wrapped sum is off by a multiple of 2**bits, which no rounding of the floats can hide.
-            wraps = (of(pl.Float64) - total.cast(pl.Float64)) / 2.0 ** (bits - 8)
-            total = pl.when(_cast_or_fail(wraps.cast(pl.Int64), pl.Int8()) < 127).then(total)
+            wraps = (of(pl.Float64) - total.cast(pl.Float64)).abs() > 2.0 ** (bits - 1)
+            # Polars would give a bare literal the type of the cast, which then could not fail.
+            flag = pl.when(wraps).then(pl.lit(256).cast(pl.Int32)).otherwise(pl.lit(0).cast(pl.Int32))
+            total = pl.when(_cast_or_fail(flag, pl.Int8()) == 0).then(total)
         return to_tree(total), is_wide
 
     def _cannot_overflow(self, operand: Tree) -> bool:

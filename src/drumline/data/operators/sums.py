@@ -101,6 +101,8 @@ def _is_arithmetic(tree: Tree, of_totals: bool) -> bool:
                 return bool(name.startswith(_TOTAL) == of_totals)
             case {"Cast": {"expr": operand, "dtype": {"Literal": _}}}:
                 return is_plain(operand)
+            case {"Function": {"function": "Abs", "input": [operand]}}:
+                return is_plain(operand)
             case {"BinaryExpr": {"left": left, "right": right}}:
                 return is_plain(left) and is_plain(right)
             case {"Ternary": operands}:

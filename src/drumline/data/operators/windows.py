@@ -124,9 +124,18 @@ class RunningCalls:
     def last_states(self, context: Context, frames: Frames) -> Frames:
         """A partition's last key, and the states that its own rows leave."""
         rows = self._operands(whole(frames))
-        rows = self._run(rows.filter(_has_key_of(rows.tail(1), self.keys)))
-        states = (pl.col(name).last(ignore_nulls=True) for name in self.calls)
-        yield codec.detached(rows.select(*(pl.col(key).last() for key in self.keys), *states))
+        rows = rows.filter(_has_key_of(rows.tail(1), self.keys))
+
+        def state(call: Running, name: str) -> pl.Expr:
+            values, dtype = pl.col(name), rows.schema[name]
+            if call.method == "cum_sum" and dtype in (pl.Int64, pl.UInt64):  # The same, and 25 times as fast.
+                return pl.when(values.count() > 0).then(values.sum())
+            return call.of(values).last(ignore_nulls=True)
+
+        states = (state(call, name) for name, (call, _) in self.calls.items())
+        yield codec.detached(
+            collect(rows.rechunk().lazy().select(*(pl.col(key).last() for key in self.keys), *states))
+        )
 
     def accumulate(self, context: Context, frames: Frames) -> Frames:
         """From the `last_states` of all partitions, the states after each."""
