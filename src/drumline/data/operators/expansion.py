@@ -47,7 +47,11 @@ class Expand:
             totals = np.cumsum(expected[order])[np.searchsorted(hashes, hashes, "right") - 1]
         else:
             totals = np.cumsum(expected)
-        cuts = np.flatnonzero(np.diff(totals // sizes.BLOCK_BYTES)) + 1
+        # The totals never fall, so each multiple of a block is found by bisection, with no further array.
+        cuts = np.unique(
+            totals.searchsorted(np.arange(1, totals[-1] // sizes.BLOCK_BYTES + 1) * sizes.BLOCK_BYTES)
+        )
+        cuts = cuts[cuts > 0]
         return [frame[start:stop] for start, stop in pairwise([0, *cuts.tolist(), frame.height])]
 
 
@@ -79,4 +83,5 @@ def by_any_sample(operation: Operation, frame: pl.DataFrame) -> NDArray[Any]:
 
 def _sampled(operation: Operation, frame: pl.DataFrame) -> NDArray[Any]:
     rows = np.unique(scramble(np.arange(SAMPLE_ROWS, dtype=np.uint64)) % np.uint64(frame.height))
-    return np.full(frame.height, codec.size_of(collect(operation.apply(frame[rows].lazy()))) / len(rows))
+    row_bytes = codec.size_of(collect(operation.apply(frame[rows].lazy()))) / len(rows)
+    return np.broadcast_to(row_bytes, frame.height)

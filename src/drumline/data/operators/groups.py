@@ -93,14 +93,17 @@ def aggregate_each_row(
     return groups.agg(pl.selectors.by_name(keys).first(), *expressions).drop("__drumline_group")
 
 
-def _is_end(keys: Keys) -> pl.Expr:
-    key = pl.struct(pl.all() if keys is None else pl.selectors.by_name(keys))
+def _is_end(keys: Keys, schema: pl.Schema) -> pl.Expr:
+    key = pl.all() if keys is None else pl.selectors.by_name(keys).as_expr()
+    dtype = schema.get(keys[0]) if keys and len(keys) == 1 else None
+    if not (dtype and (dtype.is_integer() or dtype == pl.String)):  # A struct takes three times as long.
+        key = pl.struct(key)
     return key.is_first_distinct() | key.is_last_distinct()
 
 
 def first_and_last(keys: Keys, rows: pl.LazyFrame) -> pl.LazyFrame:
     """Of each key. Two rows are enough to show that it repeats."""
-    return rows.filter(_is_end(keys))
+    return rows.filter(_is_end(keys, rows.collect_schema()))
 
 
 @dataclass(frozen=True)
@@ -115,7 +118,9 @@ class ReadCandidates:
             if share.fits:
                 yield share.whole()
                 continue
-            yield codec.merge([codec.detached(frame.filter(_is_end(keys))) for frame in share.frames()])
+            yield codec.merge(
+                [codec.detached(frame.filter(_is_end(keys, frame.schema))) for frame in share.frames()]
+            )
 
 
 @dataclass(frozen=True)
