@@ -1,7 +1,7 @@
 """How long the driver keeps ranks waiting, and what it sends for a checkpoint, with many tiny blocks.
 
 The driver serves rows from one event loop. A timer on that loop finds the longest time between two of its
-turns, in each epoch. `cpu` leaves out the time for which the host ran other programs. It also runs on 0.3.0.
+turns, in each epoch. `cpu` counts only the time in which the driver ran. It also runs on 0.3.0.
 """
 
 import argparse
@@ -76,9 +76,10 @@ def main() -> None:
             "longest_hold_cpu_s": np.minimum(wall, cpu).max(),
             "holds_over_100_ms": int(sum(wall > 0.1)),
         }
-        # Most steps ask for no rows, and after the first epoch the driver starts no tasks.
-        print_figures(figures | {"driver_bytes_per_step": np.median(np.diff(sent[epochs == epoch]))})
+        print_figures(figures)
         start = stop
+    # Ranks ask for rows well ahead, so in the last steps the driver sends only checkpoints.
+    print_figures({"checkpoint_bytes": np.median(np.diff(sent[-6:]))})
 
 
 if __name__ == "__main__":

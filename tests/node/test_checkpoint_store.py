@@ -18,6 +18,8 @@ from drumline.protocol.node_messages import (
     UnnotedCopies,
 )
 from drumline.protocol.store_messages import Keep
+from drumline.rpc.auth import Gate
+from drumline.rpc.connection import Routes, serve
 from drumline.rpc.frames import FencedError
 from drumline.storage import artifact_files
 from drumline.storage.artifact_client import (
@@ -28,6 +30,7 @@ from drumline.storage.artifact_client import (
     store_artifact,
 )
 from drumline.storage.object_client import Store
+from drumline.training.checkpoints.offer import OfferedRecords
 from tests.node.harness import CALLER, KEY, artifact_of, until, with_rig
 
 LARGE = random.Random(0).randbytes(2 * CHUNK_BYTES)
@@ -83,6 +86,40 @@ async def test_a_repeated_part_is_stored_once_and_lasts_as_long_as_its_last_arti
     assert [await read(node, second, content) for content in (b"small", LARGE)] == [b"small", LARGE]
     await node.link.call(PruneArtifacts(1, "r1", None))
     assert files_of(node) == []
+
+
+@with_rig
+async def test_an_offered_part_is_fetched_whenever_the_holder_has_no_intact_copy(rig):
+    class CountedRecords(OfferedRecords):
+        sent = 0
+
+        def _read(self, connection, request):
+            self.sent += len(chunk := super()._read(connection, request))
+            return chunk
+
+    node, server = await rig.start(), serve(Gate(KEY, "127.0.0.1"), routes := Routes())
+    records = CountedRecords(routes, server.address)
+    records.replace({"data": [LARGE]})
+
+    async def sent_for(step):
+        (artifact, root), records.sent = artifact_of(b"%d" % step, step=step), 0
+        parts = [*root, ArtifactPart(digest_of(LARGE), len(LARGE))]
+        await node.call(HoldArtifact(CALLER, artifact, parts, records.offer))
+        await node.link.call(PruneArtifacts(1, "r1", artifact))
+        assert await read(node, artifact, LARGE) == LARGE
+        return records.sent
+
+    assert [await sent_for(1), await sent_for(2)] == [len(LARGE), 0]
+    flip(files_of(node, "*.part")[0], 5)
+    assert await sent_for(3) == len(LARGE)
+    await node.link.call(PruneArtifacts(1, "r1", None))
+    assert await sent_for(4) == len(LARGE)
+    await node.link.call(PruneArtifacts(1, "r1", None))
+    records.close()
+    with pytest.raises(DataLostError):
+        await sent_for(5)
+    assert files_of(node) == []
+    server.close()
 
 
 @with_rig

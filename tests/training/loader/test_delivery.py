@@ -20,7 +20,7 @@ from drumline.protocol.store_messages import UnreadableError
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, serve
 from drumline.training.loader import batches as loader
-from drumline.training.loader import chunks, version1
+from drumline.training.loader import chunks, locator, prefetch, version1
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.reader import RowReader
 from drumline.training.loader.service import RowService, open_rows
@@ -254,6 +254,52 @@ def test_losses_restarts_and_small_stores_leave_the_batches_unchanged(rig, seed)
         if len(got) < len(expected):
             got.pop()  # The checkpoint was one step behind.
     assert got == expected
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_short_turns_of_planning_and_short_answers_leave_the_batches_unchanged(rig, seed, monkeypatch):
+    frames, rules, size, _ = random_case(seed)
+    expected = ids_of((first := rig(frames, rules)).steps(2, size))
+    monkeypatch.setattr(prefetch, "BLOCKS_PER_TURN", 1)
+    monkeypatch.setattr(locator, "RANGES_PER_ANSWER", 1)
+    assert ids_of(rig(frames, rules).steps(2, size)) == expected
+    resumed, step = rig(frames, rules), len(expected) // 4
+    resumed.stream.blocks.update(first.stream.blocks)
+    assert ids_of(resumed.steps(2, size, step=step)) == expected[step:]
+
+
+def test_a_turn_plans_few_blocks_and_orders_nothing_before_it_has_found_the_ranks_window():
+    seen, block = [], Block("name", "store", 10, 80, "", b"")
+    policy = prefetch.PrefetchPolicy(small_rules(2), lambda at: seen.append(at) or [block], lambda _: ())
+    policy.partitions, orders = 20_000, (None, [])
+    policy.restart(prefetch.EpochRow(1, 190_000))
+    while orders[0] is None:
+        seen.clear()
+        policy.begin_turn()
+        orders = policy.orders(10**9)
+        assert 0 < len(seen) <= prefetch.BLOCKS_PER_TURN
+    plan = policy.plan(1)
+    assert orders[0][0] == plan.order[plan.windows[plan.window_at(190_000)].start]
+
+
+@pytest.mark.parametrize(("windows_in_budget", "demanded"), [(1.2, 24), (1.5, 40), (2.5, 50)])
+def test_the_budget_stretches_to_complete_the_next_window(windows_in_budget, demanded):
+    block = Block("name", "store", 1000, 8000, "", b"")
+    policy = prefetch.PrefetchPolicy(replace(small_rules(2), wide=20), lambda _: [block], lambda _: ())
+    policy.partitions = 400
+    assert len(policy.orders(int(windows_in_budget * 20 * 8000))[0]) == demanded
+
+
+def test_counting_rows_demands_all_that_it_may_at_once(rig, monkeypatch):
+    monkeypatch.setattr(prefetch, "MOST_DEMANDED", 40)
+    monkeypatch.setattr(prefetch, "MOST_BEFORE_START", 40)
+    counted, unmade = rig(frames_of([[3]] * 400), small_rules(1)), []
+    stream, want = counted.stream, counted.stream.want
+    stream.want = lambda wanted: (unmade.append(len(set(wanted) - stream.live)), want(wanted))
+    reader = loader.Loader(counted.service.ticket, 0)
+    assert [reader.count_batches(epoch, 100, ()) for epoch in (0, 1)] == [12, 12]
+    reader.close()
+    assert 30 <= np.median(unmade) <= max(unmade) <= 80
 
 
 def test_a_single_epoch_holds_producers_back_and_makes_each_partition_once(rig):

@@ -10,11 +10,12 @@ from drumline.training.loader.blocks import Labels
 from drumline.training.loader.plan import MB, EpochPlan, Rules
 
 MOST_DEMANDED = 8192
-MOST_BEFORE_START = (
-    1024  # Until a rank has begun. More tasks would keep the driver from starting the members.
-)
-BLOCKS_PER_TURN = 1024  # About 5 ms of planning.
+# Until a rank has begun. More tasks would keep the driver from starting the members.
+MOST_BEFORE_START = 1024
+BLOCKS_PER_TURN = 512  # About 5 ms of planning.
 PAST_THE_END = 2**62  # The row that a gang awaits when it wants to know how many there are.
+# A window is read only once it is whole, so the budget stretches this far if that completes the next one.
+STRETCH = 1.5
 GUESSED_PARTITION_BYTES = 16 * MB  # Until one has been seen.
 
 
@@ -133,6 +134,10 @@ class PrefetchPolicy:
 
         read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
         stop = 2 * len(plan.order) if read_again else self._within(budget_bytes, plan, window)
+        if window < len(plan.windows) and not read_again:
+            following = self._needed(EpochRow(plan.epoch, plan.windows[window].end_index), plan.epoch)
+            if following <= self._within(int(budget_bytes * STRETCH), plan, window):
+                stop = max(stop, following)
         stop = min(stop, start + (MOST_DEMANDED if self._told_epochs else MOST_BEFORE_START))
         needed = self._needed(furthest, plan.epoch)
         counting = None if counted_epoch is None else self.plan(counted_epoch)

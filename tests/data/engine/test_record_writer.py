@@ -1,0 +1,54 @@
+"""A running query's record, written as a log."""
+
+import random
+
+import pytest
+
+from drumline.data.operators.work import Output, Part
+from drumline.data.planner import record
+from drumline.data.scheduler.stage import Needs, Stage
+
+
+def output_of(task):
+    return Output(tuple(Part(task, 8 * task, f"{task}.{at}", b"schema") for at in range(task % 3)))
+
+
+def written(writer):
+    while writer.take_section():
+        pass
+    return writer.pieces()
+
+
+@pytest.fixture(autouse=True)
+def small_pieces(monkeypatch):
+    for name, value in [("PARTS_PER_SECTION", 5), ("SECTIONS_PER_PIECE", 2), ("PIECES_PER_MERGE", 4)]:
+        monkeypatch.setattr(record, name, value)
+    monkeypatch.setattr(record, "HEAD_PIECE_BYTES", 100)
+
+
+def test_every_record_is_whole_and_costs_about_what_is_new():
+    query, stage = record.QueryRecord(pins=[b"file" * 100]), Stage("g", "rows", [Needs()] * 2000)
+    writer, made, sent = record.RecordWriter(query, {"last": stage}), {}, set()
+    for task in random.Random(0).sample(range(2000), 2000):
+        stage.record(task, made.setdefault(task, output_of(task)))
+        if len(made) % 7 == 0 or len(made) == 2000:
+            sent.update(pieces := written(writer))
+            found = record.decode(b"".join(pieces))
+            assert (found.pins, found.outputs) == (query.pins, {"last": made})
+    assert sum(map(len, sent)) < 4 * sum(map(len, pieces))
+    assert all(again is piece for again, piece in zip(written(writer), pieces, strict=True))
+
+
+def test_saved_outputs_are_written_once_whenever_their_stage_takes_them_over():
+    saved = {task: output_of(task) for task in random.Random(1).sample(range(100), 60)}
+    query, stages = record.QueryRecord(outputs={"last": dict(saved)}), {}
+    writer = record.RecordWriter(query, stages)
+    assert writer.take_section()
+
+    query.choices["last.per task"], stages["last"] = [1], Stage("g", "rows", [Needs()] * 100)
+    for task, output in [*query.outputs.pop("last").items(), *((at, output_of(at)) for at in range(100))]:
+        stages["last"].record(task, output)
+    data = b"".join(written(writer))
+    found = record.decode(data)
+    assert found.outputs == {"last": {task: output_of(task) for task in range(100)}}
+    assert (found.choices, data.count(b"98.1")) == ({"last.per task": [1]}, 1)

@@ -1,0 +1,86 @@
+"""Checkpoints whose models or records are too large to lie in the manifest."""
+
+import json
+
+from tests.support.waiting import wait_for
+
+LARGE_RECORD = """
+import json, os, sys, time, zlib
+import drumline as dl
+
+def fit(gang):
+    state = {"digest": 0}
+    gang.track(state=state)
+    for epoch in gang.epochs(int(sys.argv[2])):
+        for batch in epoch.batches(4000):
+            state["digest"] = zlib.crc32(batch["id"].tobytes(), state["digest"])
+            if (epoch.index, gang.step) == (1, 15) and os.path.exists(sys.argv[3]):
+                print("at the gate")
+                while os.path.exists(sys.argv[3]):
+                    time.sleep(0.05)
+    return state["digest"]
+
+rows = dl.range(40_000).repartition(16_000, by="id")
+run = dl.train(fit, rows, workers=1, name=sys.argv[1], resume="resume" in sys.argv, checkpoint_every=1)
+print(json.dumps(run.values))
+"""
+
+LARGE_MODEL = """
+import json, os, sys
+import numpy as np, psutil
+import drumline as dl
+
+SIZE = 48 * 2**20
+
+def fit(gang):
+    fetched = psutil.Process().io_counters().write_chars  # Into the node's store.
+    weights = np.random.default_rng(0).random(SIZE // 8)
+    gang.track(weights=weights)
+    for epoch in gang.epochs(6):
+        memory = psutil.Process().memory_info()
+        weights += 1
+        for _ in epoch.batches(1):
+            pass
+        if (gang.generation, gang.rank, epoch.index) == (0, 0, int(sys.argv[1])):
+            os._exit(1)
+    expected = np.random.default_rng(0).random(SIZE // 8)
+    for _ in range(6):
+        expected += 1
+    return gang.generation, bool((weights == expected).all()), (memory.rss - memory.shared) / SIZE, fetched / SIZE
+
+print(json.dumps(dl.train(fit, dl.range(6), workers=6, checkpoint_every=1).values))
+"""
+
+
+def last_line(finished):
+    return json.loads(finished.stdout.splitlines()[-1])
+
+
+def test_a_large_record_reaches_new_holders_and_resumes(make_cluster):
+    cluster = make_cluster(nodes=5, slots=1)
+    gate = cluster.work / "gate"
+    straight = last_line(cluster.run(LARGE_RECORD, "straight", 3, gate))
+    gate.touch()
+    program = cluster.start(LARGE_RECORD, "rough", 2, gate)
+    program.wait_for_output("at the gate")
+
+    def holders_of_last_step():
+        gangs = (each for each in cluster.status()["gangs"] if each["name"] == "rough")
+        return next((g for g in gangs if (g["saved_step"] or 0) >= 14 and len(g["saved_on"]) == 3), None)
+
+    # The record has not changed since the first epoch, and two nodes that lack it must now hold it.
+    gang = wait_for(holders_of_last_step, "three copies")
+    lost = [node for node in gang["saved_on"] if node != gang["members"][0]["node"]][:2]
+    cluster.wipe(*lost)
+    gate.unlink()
+    program.wait(check=True)
+    cluster.wipe(*(set(gang["saved_on"]) - set(lost)))
+    assert last_line(cluster.run(LARGE_RECORD, "rough", 3, gate, "resume")) == straight
+
+
+def test_a_restart_fetches_a_model_once_for_each_node_and_members_keep_no_copy(make_cluster):
+    cluster = make_cluster(nodes=2, slots=3, memory="128MB")  # So some of its pieces spill.
+    clean, restarted = (last_line(cluster.run(LARGE_MODEL, dies_in)) for dies_in in (-1, 4))
+    assert [rank[:2] for rank in restarted] == [[1, True]] * 6
+    assert max(rank[2] for rank in restarted) < max(rank[2] for rank in clean) + 0.9
+    assert 2 <= sum(rank[3] for rank in restarted) < 4.5  # It may hold the epoch's first state too.
