@@ -38,6 +38,7 @@ def fit(gang):
     gang.track(weights=weights)
     for epoch in gang.epochs(6):
         memory = psutil.Process().memory_info()
+        own = (memory.rss - memory.shared) / SIZE
         weights += 1
         for _ in epoch.batches(1):
             pass
@@ -46,7 +47,7 @@ def fit(gang):
     expected = np.random.default_rng(0).random(SIZE // 8)
     for _ in range(6):
         expected += 1
-    return gang.generation, bool((weights == expected).all()), (memory.rss - memory.shared) / SIZE, fetched / SIZE
+    return gang.generation, bool((weights == expected).all()), own, fetched / SIZE
 
 print(json.dumps(dl.train(fit, dl.range(6), workers=6, checkpoint_every=1).values))
 """

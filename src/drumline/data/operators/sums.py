@@ -101,7 +101,12 @@ def _is_arithmetic(tree: Tree, of_totals: bool) -> bool:
                 return bool(name.startswith(_TOTAL) == of_totals)
             case {"Cast": {"expr": operand, "dtype": {"Literal": _}}}:
                 return is_plain(operand)
-            case {"Function": {"function": "Abs", "input": [operand]}}:
+            case {
+                "BinaryExpr": {
+                    "left": {"Function": {"function": "Abs", "input": [operand]}},
+                    "right": {"Literal": {"Dyn": {"Float": bound}}},
+                }
+            } if bound == 2.0**63:  # The overflow check. Saved runs need Polars' bits from any other `abs`.
                 return is_plain(operand)
             case {"BinaryExpr": {"left": left, "right": right}}:
                 return is_plain(left) and is_plain(right)
