@@ -19,7 +19,7 @@ from tests.faults.hosts import Hosts
 from tests.support.cluster import Cluster
 from tests.support.throttle import throttled
 
-MOVE_EVENTS = ("trial started", "trial ended", "gang moved", "gang stays")
+MOVE_EVENTS = ("copy", "replica", "trial", "gang moved", "gang stays")  # 0.3.0 has trials.
 LONGEST_RUN_S = 7200
 
 
@@ -44,7 +44,7 @@ def run(fault: str, logs: Path, args: argparse.Namespace) -> dict:
         result = json.loads(job.wait(LONGEST_RUN_S).stdout.splitlines()[-1])
         faults.close()
         marks = marks_in(job.stdout)
-        events = [event for event in cluster.json("events") if event["kind"] in MOVE_EVENTS]
+        events = [event for event in cluster.json("events") if event["kind"].startswith(MOVE_EVENTS)]
     for event in events:
         print(f"{event['time'] - struck_at:6.2f} s  {event['kind']}: {event['text']}", file=sys.stderr)
     figures = {"fault": fault, "total_s": result["total_s"], "weights": result["weights"]}

@@ -17,7 +17,7 @@ import psutil
 from tests.faults import outside
 from tests.faults.hosts import CLIENT
 from tests.faults.record import Began, Called, Copied, Shown, Stepped
-from tests.faults.schedule import END, MOVE, NODES, THROTTLED_FROM_STEP
+from tests.faults.schedule import END, MOVE, NODES, REPLICAS, THROTTLED_FROM_STEP
 from tests.support.processes import is_running, kill_group
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
@@ -55,13 +55,15 @@ class Injector:
             if fault.point == MOVE:
                 self._strike_in_a_move(fault)
                 continue
-            if fault.point is not None:
+            if fault.point == REPLICAS:
+                self._wait(lambda: trial.record.refresh()[Copied] or trial.has_reached(END), "a replica")
+            elif fault.point is not None:
                 self._wait(lambda: trial.has_reached(fault.point), f"step {fault.point}")  # noqa: B023
             # Choosing takes a while, and the final commit does not.
             if fault.point == END:
                 trial.record.refresh()
                 victims = self._victims(fault)
-            if fault.point is not None:
+            if fault.point not in (None, REPLICAS):
                 trial.release(fault.point)
             due = time.monotonic() + fault.delay_s
             self._wait(lambda: time.monotonic() >= due, "the delay", due)  # noqa: B023

@@ -17,7 +17,7 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
@@ -28,7 +28,7 @@ from tests.faults.checkers import RECOVERY_S, recoveries_s
 from tests.faults.hosts import Hosts
 from tests.faults.injector import Injector
 from tests.faults.record import Began, Called, Copied, Injected, Sampled, Stepped, Trained
-from tests.faults.schedule import draw, draw_with_links, draw_with_move
+from tests.faults.schedule import draw, draw_with_links, draw_with_move, draw_with_replicas
 from tests.faults.trial import RESIZING, SMALL, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 from tests.support.network import namespaces_work
@@ -44,6 +44,7 @@ class Outcome:
     problems: dict[str, list[str]] = field(default_factory=dict)
     faults: list[tuple[str, str]] = field(default_factory=list)  # What landed, and in which phase.
     generations: int = 0
+    takeovers: int = 0  # By a copy, with no restart.
     copies: int = 0  # Members that were added to a running generation.
     sizes: list[int] = field(default_factory=list)  # Of each generation that took a step, with `RESIZING`.
     longest_stall_s: float = 0  # From a step, fault or cure to the next step.
@@ -60,6 +61,7 @@ def run_seed(seed, job, folder, draw=draw):
     schedule, outcome, began = draw(seed, job.steps, job.epochs), Outcome(seed), time.monotonic()
     shape = SMALL | {"memory": schedule.memory, "controllers": schedule.controllers, "slots": schedule.slots}
     options = {"submitted": schedule.submitted, "load": schedule.load, "every": schedule.checkpoint_every}
+    job = replace(job, replicas=schedule.replicas)
     print(schedule)
     with contextlib.closing(Hosts(folder, **shape) if schedule.namespaces else Cluster(folder)) as cluster:
         cluster.up(**{} if schedule.namespaces else shape)
@@ -74,6 +76,8 @@ def run_seed(seed, job, folder, draw=draw):
             if crashed := [id for id in injector.machines if "Traceback" in cluster.log(id)]:
                 outcome.problems["crash"] = [_first_traceback(cluster.log(id)) for id in crashed]
             _count(trial.record, injector.cured_at, job, outcome)
+            events = cluster.cli("events", check=False).stdout
+            outcome.takeovers = events.count("copy took over") + events.count("gang moved")
             outcome.recoveries_s = recoveries_s(trial.record)
             if late := [s for s in outcome.recoveries_s if s > RECOVERY_S]:
                 outcome.problems["recovery"] = [f"the job went on {s:.0f} s after a repair" for s in late]
@@ -157,6 +161,7 @@ def _summarise(outcomes, schedules, seconds):
     print(f"{len(faults)} of {sum(len(s.faults) for s in schedules)} faults landed while the job ran.")
     print(f"{sum(outcome.generations for outcome in outcomes)} generations began.")
     print(f"{sum(outcome.copies for outcome in outcomes)} members were added to running ones.")
+    print(f"{sum(outcome.takeovers for outcome in outcomes)} copies took over.")
     if resized := [outcome.seed for outcome in outcomes if len(set(outcome.sizes)) > 1]:
         print(f"The gang took steps at more than one size in {len(resized)} seeds: {sorted(resized)}")
     if recoveries := [s for outcome in outcomes for s in outcome.recoveries_s]:
@@ -203,10 +208,12 @@ def main():
     parser.add_argument("--data", type=Path, help="from examples/nightly/generate.py; made if not given")
     parser.add_argument("--epochs", type=int, default=20, help="3 meets as many faults for half the CPU")
     parser.add_argument("--moves", action="store_true", help="throttle a node, and strike as the gang moves")
+    parser.add_argument("--replicas", action="store_true", help="strike a gang that has replicas")
     parser.add_argument("--resizes", action="store_true", help="a gang of 7 that may shrink to 2")
     parser.add_argument("--links", action="store_true", help="break only links, in every way and for longer")
     args = parser.parse_args()
     drawing = draw_with_move if args.moves else draw_with_links if args.links else draw
+    drawing = draw_with_replicas if args.replicas else drawing
 
     scratch, began, outcomes = Path(tempfile.mkdtemp(prefix="drumline-faults-")), time.monotonic(), []
     print(f"Runs that fail or stall are kept in {scratch}", flush=True)
@@ -225,7 +232,8 @@ def main():
                 verdict = "FAILED" if outcome.problems else "ok"
                 print(
                     f"seed {outcome.seed}: {verdict} in {outcome.seconds:.0f} s, "
-                    f"{outcome.generations} generations, longest stall {outcome.longest_stall_s:.1f} s:",
+                    f"{outcome.generations} generations, {outcome.takeovers} takeovers, "
+                    f"longest stall {outcome.longest_stall_s:.1f} s:",
                     "; ".join(f"{what} in {phase}" for what, phase in outcome.faults),
                     *(f"\n  {name}: {each}" for name, found in outcome.problems.items() for each in found),
                     flush=True,

@@ -3,7 +3,7 @@
 import random
 from dataclasses import dataclass, replace
 
-END, MOVE = "end", "move"
+END, MOVE, REPLICAS = "end", "move", "replicas"
 ROOMY, TIGHT = "256MB", "16MB"  # The feature rows take 41 MB, and each shuffle about as much.
 THROTTLED_FROM_STEP = 50
 NODES = ("n0", "n1", "n2", "n3")
@@ -56,7 +56,7 @@ LINK_DURATIONS_S = (0.5, 3), (3, 12), (12, 20), (26, 36)
 class Fault:
     kind: str
     target: str
-    point: int | str | None  # The step, END or MOVE from which `delay_s` counts. None: from the last fault.
+    point: int | str | None  # The step or the point from which `delay_s` counts. None: from the last fault.
     delay_s: float
     duration_s: float
     for_good: bool  # A wish, which is granted if the design tolerates it.
@@ -73,12 +73,13 @@ class Schedule:
     checkpoint_every: int | None
     faults: tuple[Fault, ...]
     slots: int = 2  # Of each node.
+    replicas: int = 1
 
     @property
     def holds(self):
         """END is always one, so that no fault before it comes too late."""
         points = {fault.point for fault in self.faults}
-        return points - {None, MOVE} | {END} | ({THROTTLED_FROM_STEP} if MOVE in points else set())
+        return points - {None, MOVE, REPLICAS} | {END} | ({THROTTLED_FROM_STEP} if MOVE in points else set())
 
 
 def draw(seed, steps, epochs):
@@ -128,6 +129,18 @@ def draw_with_move(seed, steps, epochs):
         for index, fault in enumerate(schedule.faults[: rng.randint(1, 3)])
     ]
     return replace(schedule, faults=tuple(faults))
+
+
+def draw_with_replicas(seed, steps, epochs):
+    """The seed's cluster and faults. They begin as the first replicas start, or once those count."""
+    schedule, rng = draw(seed, steps, epochs), random.Random(f"replicas {seed}")
+    faults = [
+        replace(
+            fault, point=None if index else REPLICAS, delay_s=round(rng.uniform(0, rng.choice((1, 4))), 3)
+        )
+        for index, fault in enumerate(schedule.faults[:4])
+    ]
+    return replace(schedule, faults=tuple(faults), replicas=2)
 
 
 def draw_with_links(seed, steps, epochs):

@@ -3,7 +3,15 @@
 import pytest
 
 from tests.faults.random_runs import run_seed
-from tests.faults.schedule import ROOMY, Fault, Schedule, draw, draw_with_links, draw_with_move
+from tests.faults.schedule import (
+    ROOMY,
+    Fault,
+    Schedule,
+    draw,
+    draw_with_links,
+    draw_with_move,
+    draw_with_replicas,
+)
 from tests.faults.trial import RESIZING, prepare
 from tests.support.network import namespaces_work
 from tests.support.seccomp import skip_without_file_guard
@@ -32,6 +40,13 @@ def test_a_job_goes_on_after_its_links_are_repaired(seed, short_job, tmp_path):
 def test_a_fault_beside_a_move_breaks_no_promise(job, tmp_path):
     skip_without_file_guard()
     outcome = run_seed(0, job, tmp_path, draw_with_move)
+    assert outcome.problems == {}
+    assert outcome.copies and outcome.faults
+
+
+def test_faults_among_replicas_break_no_promise(job, tmp_path):
+    skip_without_file_guard()
+    outcome = run_seed(0, job, tmp_path, draw_with_replicas)
     assert outcome.problems == {}
     assert outcome.copies and outcome.faults
 

@@ -36,6 +36,7 @@ class Job:
     workers: int = 4
     min_workers: int | None = None  # A run that is resized has other bits than the clean one.
     epochs: int = 20
+    replicas: int = 1
     workload: str = "workload"  # A module under tests.faults, whose `main` is the program.
     clean: dict[tuple[int, int], str] | None = None
 
@@ -77,6 +78,7 @@ class Trial:
         self._arguments += [f"--epochs={job.epochs}", *(f"--hold={point}" for point in holds)]
         self._arguments += [f"--checkpoint-every={every}"] if every else []
         self._arguments += [f"--min-workers={job.min_workers}"] if job.min_workers else []
+        self._arguments += [f"--replicas={job.replicas}"] if job.replicas > 1 else []
         self._nodes = {node["id"]: node for node in cluster.status()["nodes"]}
         self.disks = {id: Path(node["dir"]) for id, node in self._nodes.items()}
         self._done = threading.Event()

@@ -179,7 +179,7 @@ def summary(record):
         "runs of several generations": dict(Counter(trainer for (trainer, _), n in runs.items() if n > 1)),
         "programs started again": len(record["attempt"]) - len(grouped(record["attempt"], "run")),
         "runs of several sizes": sum(len(run["values"][0].get("sizes", [])) > 1 for run in record["trained"]),
-        "trials": events["trial started"],
+        "trials": events["copy started"],
         "moves": events["gang moved"],
         "queries": len(record["feature"]),
         "bytes captured": sum(wire["bytes"] for wire in record["wire"]),

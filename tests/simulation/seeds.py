@@ -2,6 +2,7 @@
 
 from tests.simulation.broken_links import BrokenLinks
 from tests.simulation.cluster import Cluster
+from tests.simulation.copies import Copies
 from tests.simulation.engine import Engine
 from tests.simulation.fleet import Fleet
 from tests.simulation.generation import Generation
@@ -20,6 +21,7 @@ def simulate(seed, trace=False):
     Engine(seed).run()
     Cluster(seed, trace).run()
     if seed % MOVING_EVERY == 0:
+        Copies(seed).run()
         MovingCluster(seed, trace).run()
     if seed % RESIZING_EVERY == 1:
         ResizingCluster(seed, trace).run()

@@ -17,7 +17,12 @@ from drumline.node.membership import Joins
 from drumline.node.store import budget
 from drumline.node.store.free_space import FreeSpace
 from drumline.training.driver import generation_state
+from drumline.training.driver.copies import choosing
+from drumline.training.driver.copies import state as copies_state
+from drumline.training.driver.copies.snapshots import RankSnapshots
+from drumline.training.driver.copies.state import CopiesState
 from drumline.training.driver.generation_state import GenerationState, Phase
+from drumline.training.repeats import Judge
 from tests.simulation.seeds import failure_of, simulate
 
 SHARES, SEEDS_PER_SHARE = 4, 250
@@ -108,6 +113,10 @@ def keep_running(end, generation, outcome):
     return instructions
 
 
+def excuse_every_difference(compare, judge, first, repeat, earlier):
+    return compare(judge, first, repeat, earlier and first)
+
+
 def never_shrink(add, queue, ticket):
     ticket.workers = ticket.most_workers
     add(queue, ticket)
@@ -125,6 +134,21 @@ DEFECTS = {
     "a flapping node gets work": ("recovery", (Joins, "probation_s", lambda *_: 0)),
     "a start has no deadline": ("generation progress", (GenerationState, "_on_start_tick", lambda _: [])),
     "a gang shrinks too far": ("gang size", wrapped(gang_queue.GangQueue, "add", shrink_to_one)),
+    "lost state passes for a clock": ("same result", wrapped(Judge, "compare", excuse_every_difference)),
+    "any copy may take over": ("same result", (copies_state, "_is_trusted", lambda copy: copy.stage > 3)),
+    "no copy may take over": ("needless restart", (copies_state, "_is_trusted", lambda copy: copy.id < 2)),
+    "a difference only drops a replica": (
+        "difference",
+        (CopiesState, "_on_difference", lambda state, team, copy, *_: state._drop(team, copy, "it differs")),
+    ),
+    "a checkpoint waits for no replica": (
+        "compared first",
+        wrapped(RankSnapshots, "take", lambda take, snapshots, leader, _: take(snapshots, leader, [])),
+    ),
+    "moves never back off": ("flapping", (choosing.Backoff, "begin", lambda *_: None)),
+    "a race is always won": ("needless move", (choosing, "race", lambda *_: (True, 1, 1))),
+    "slow nodes are not found": ("move progress", (choosing.Watch, "suspects", lambda *_: {})),
+    "the gang waits for good": ("copy pause", (CopiesState, "_take_over", lambda *_: None)),
     "spares keep their slots": ("spare slots", (Moves, "give_way", lambda _: None)),
     "launches too early": ("exact members", wrapped(GenerationState, "_on_started", launch_without_one)),
     "a saved end is lost": ("saved end", wrapped(GenerationState, "_lose", lose_while_finishing)),

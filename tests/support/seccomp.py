@@ -1,4 +1,4 @@
-"""A gang moves only where the kernel can guard files from a trial's set-up code."""
+"""A gang moves only where the kernel can guard files from a new copy's code."""
 
 import functools
 import subprocess

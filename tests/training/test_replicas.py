@@ -24,7 +24,7 @@ def fit(gang):
         for batch in epoch.batches(2):
             began = time.perf_counter()
             if not os.path.exists(released):
-                sum(range(200_000))
+                time.sleep(0.02)
             sums = gang.map_reduce(lambda rows: np.cos(rows["id"][:, None] + weights).sum(0), batch, 1)
             noise = np.random.random() + os.getpid() * os.path.exists(released + "-spoilt")
             weights[:] = 0.99 * weights + sums + gang.all_reduce(np.full(3, noise))
@@ -66,9 +66,10 @@ class Run:
         return [each["text"] for each in self.cluster.json("events") if each["kind"] == kind]
 
     def await_events(self, kind, count=1, having=""):
-        wait_for(
-            lambda: sum(having in text for text in self.events(kind)) >= count, f"{count} {kind} {having}"
-        )
+        try:
+            wait_for(lambda: sum(having in text for text in self.events(kind)) >= count, f"{kind} {having}")
+        finally:
+            print(self.cluster.cli("events").stdout)
 
     def gang(self):
         return self.cluster.status()["gangs"][0]

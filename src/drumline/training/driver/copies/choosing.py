@@ -24,8 +24,9 @@ SHUNNED_S, SHUNNED_BY_REPLICAS_S = 120.0, 20.0  # A node that was left, or that 
 FIRST_WAIT_S, FIRST_REPLICA_WAIT_S, LONGEST_WAIT_S, CALM_S = 4.0, 0.5, 600.0, 60.0
 NO_ROOM_WAIT_S = 4.0
 LONGEST_CATCHING_UP_S = 3.0  # If it would take longer, the gang waits for the copy in short spells.
-LONGEST_LAG_S, SILENT_S = 2.0, 2.0  # Of a replica.
-WAITED_FOR = 1.15  # A replica that lags is kept if its work takes at most this many times its twin's.
+# Of a replica. If its twin is lost, the gang waits until it has caught up.
+LONGEST_LAG_S, SILENT_S = 1.0, 2.0
+WAITED_FOR = 1.15  # A replica that lags is kept if its work takes at most this many of the gang's steps.
 
 
 class Times(NamedTuple):
@@ -75,6 +76,7 @@ class Watch:
 
     def __init__(self) -> None:
         self._moments: deque[tuple[float, Mapping[int, Times]]] = deque()
+        self._nearest_s: dict[int, float] = {}  # By copy, the least that its turns have added to its work.
 
     def clear(self) -> None:
         self._moments.clear()
@@ -122,12 +124,14 @@ class Watch:
         step_s = (now_s - then_s) / max(each.calls for each in times.values())
         usual_own = median_low(each.own for each in times.values())
         turns = [each.turn for id, each in times.items() if id != hub and each.turns]
-        # A team that has none to be compared with is taken to be as near as the hub's own.
-        usual_turn = median_low(turns) if len(turns) > 1 else usual_own
+        middle_turn = median_low(turns or [0])
         usual_held = median_low(each.held_s for each in times.values())
         losses = {}
         for id, each in times.items():
-            takes_s, usual_s = each.own, usual_own
+            takes_s, usual_s, usual_turn = each.own, usual_own, middle_turn
+            if len(turns) == 1 and each.turns:  # With no other to go by, its own past has to do.
+                self._nearest_s[id] = min(self._nearest_s.get(id, each.turn), each.turn - each.own)
+                usual_turn = usual_own + self._nearest_s[id]
             if hub is not None and each.turn - usual_turn > takes_s - usual_s:
                 takes_s, usual_s = each.turn, usual_turn
             loss_s = max(takes_s - usual_s, (each.held_s - usual_held) / each.calls)

@@ -21,9 +21,9 @@ class Ticked(Event, frozen=True):
 
 
 class RelaysStarted(Event, frozen=True):
-    """Those of the first copies, which the members use or are about to."""
+    """Those of the first copies, which the members use or are about to. None if they could not start."""
 
-    layout: Layout
+    layout: Layout | None
 
 
 class Stepped(Event, frozen=True):
@@ -74,6 +74,10 @@ class Digested(Event, frozen=True):
 class LoopEnded(Event, frozen=True):
     copy: int
     step: int
+
+
+class Returned(Event, frozen=True):
+    """The function has returned on every rank."""
 
 
 class Lost(Event, frozen=True):

@@ -24,7 +24,7 @@ from drumline.training.collectives.relay.layout import Layout, first_layout, tea
 from drumline.training.driver import generation_state
 from drumline.training.driver.copies import messages as m
 from drumline.training.driver.copies.snapshots import RankSnapshots
-from drumline.training.driver.copies.state import CopiesState, Stage
+from drumline.training.driver.copies.state import CopiesState
 from drumline.training.driver.generation_state import MemberExited, NoBetterCause
 from drumline.training.driver.run_state import RunState
 from drumline.training.messages import FromMember, HandOver, Launch, Sender, SnapshotTaken
@@ -175,6 +175,11 @@ class Copies:
             case messages.MemberFailed():
                 self.on_end(sender, _last_line(message.error), message)
             case HandedOver() | StateDigested() | LeftLoop():
+                handing = crew.answers[HandedOver]
+                if isinstance(message, HandedOver) and not handing:
+                    crew.answers[StateDigested].clear()
+                elif isinstance(message, StateDigested) and handing and sender.rank not in handing:
+                    return None  # It belongs to an earlier hand-over.
                 (answers := crew.answers[type(message)])[sender.rank] = message
                 if len(answers) == len(crew.ranks):
                     self._on_answers(crew, [answers.pop(rank) for rank in crew.ranks])
@@ -257,7 +262,6 @@ class Copies:
         match answers[0]:
             case HandedOver():
                 crew.handed = answers
-                crew.answers.pop(StateDigested, None)
                 self.handle(m.StateTaken(crew.id, first_obstacle([each.state for each in answers])))
                 self._release(crew.node, crew.handed)
                 crew.handed = []
@@ -273,6 +277,8 @@ class Copies:
         if not (crew := self._crew_of(taken.sender)):
             saver.discard(taken)
             return self._run.pace.interval_s
+        if taken.state.value:
+            self.handle(m.Returned())
         is_new = self._leads(crew) and taken.serial > self._snapshots[rank].used
         answer = saver.answer_to(taken) if is_new else self._run.pace.interval_s
         self._snapshots[rank].add(crew.id, taken)
@@ -280,9 +286,7 @@ class Copies:
         return answer
 
     def _pass_snapshots(self, rank: int) -> None:
-        team = self._state.teams[self._team_of[rank]]
-        others = [(each.id, each.left_at) for each in team.copies[1:] if each.stage >= Stage.RETIRING]
-        used, unused = self._snapshots[rank].take(team.leader.id, others)
+        used, unused = self._snapshots[rank].take(*self._state.teams[self._team_of[rank]].witnesses)
         for taken in unused:
             self._host.saver.discard(taken)
         for taken in used:
@@ -357,6 +361,8 @@ class Copies:
         """If they do not start, the gang keeps its direct links."""
         if addresses := await self.start_relays():
             self._relays.set_result(addresses)
+        else:
+            self.handle(m.RelaysStarted(None))
 
     def _launch(self, crew: Crew) -> None:
         assert self._state.layout

@@ -55,6 +55,7 @@ class Copy:
     )  # When results came that it has not taken.
     times: Times = field(default_factory=Times)
     marked: Times = field(default_factory=Times)  # Its times when the team's measurement began.
+    is_waited_for: bool = False  # By the gang, in every other tick, until it is level.
     is_warm: bool = False  # In a race, once the hub's reports have none of its late arrivals.
     digests: Digests | None = None
     first_try: Digests | None = None
@@ -91,6 +92,12 @@ class Team:
     def copies(self) -> list[Copy]:
         return [self.leader, self.second] if self.second else [self.leader]
 
+    @property
+    def witnesses(self) -> tuple[int, list[tuple[int, int | None]]]:
+        """The leader, and any other copy that a checkpoint waits for, with where its loop ended."""
+        others = [each for each in self.copies[1:] if each.stage >= Stage.RETIRING]
+        return self.leader.id, [(each.id, each.left_at) for each in others]
+
     def __str__(self) -> str:
         first, *others = self.ranks
         if others and others[-1] - first == len(others):
@@ -125,6 +132,8 @@ class CopiesState:
         self._shunned: dict[str, float] = {}  # Until when.
         self._now_s = self._no_room_until_s = 0.0
         self._has_stepped = self._is_ending = self._wants_relays = self._spans_machines = False
+        # From then on no copy may take over. The end would stop it in the middle of the code below the loop.
+        self._has_returned = False
         self._out: list[m.Instruction] = []
 
     def handle(self, event: m.Event) -> list[m.Instruction]:
@@ -134,13 +143,18 @@ class CopiesState:
                 self._on_tick(event)
             case m.RelaysStarted(layout):
                 self._on_relays(layout)
+            case m.Returned():
+                self._has_returned = True
             case m.Leave(node, reason):
                 self._leave(node, reason)
             case m.SlotsWanted():
                 self._no_room_until_s = self._now_s + choosing.NO_ROOM_WAIT_S
                 for team in self.teams:
-                    if team.second:
-                        self._drop(team, team.second, WANTED)
+                    if second := team.second:
+                        is_ahead = (
+                            second.stage is Stage.COUNTING and second.is_level and not team.leader.is_level
+                        )
+                        self._drop(team, team.leader if is_ahead else second, WANTED)
             case _ if found := self._find(getattr(event, "copy", -1)):
                 is_frequent = isinstance(event, m.Stepped | m.Reported)
                 self._on_copy(*found, event)
@@ -183,8 +197,9 @@ class CopiesState:
 
     def _on_tick(self, tick: m.Ticked) -> None:
         self._now_s += m.TICK_S
+        was_waiting = any(team.waiting for team in self.teams)  # So no spell is longer than a tick.
         for team in self.teams:
-            was_waiting, team.waiting = team.waiting, None
+            team.waiting = None
             if team.second:
                 self._review(team, team.second, may_wait=not was_waiting)
         if tick.lacks_rows or not self._has_stepped or any(team.waiting for team in self.teams):
@@ -240,7 +255,13 @@ class CopiesState:
             self._wants_relays = True
             self._out.append(m.StartRelays())
 
-    def _on_relays(self, layout: Layout) -> None:
+    def _on_relays(self, layout: Layout | None) -> None:
+        if not layout:
+            self._obstacle = "its relays could not start"
+            for team in self.teams:
+                if team.second:
+                    self._drop(team, team.second, self._obstacle)
+            return
         self.layout, self._spans_machines = layout, not self._wants_relays
         self._watch.clear()
         for team in self.teams:
@@ -390,19 +411,24 @@ class CopiesState:
         old, new = team.leader.recent, copy.recent
         if min(old.calls, new.calls) < choosing.FEWEST_CALLS:
             return
-        gained_per_s = (new.calls - old.calls) / (self._now_s - copy.since_s)
-        most = choosing.WAITED_FOR if self._keeps_replicas else 1 - choosing.LEAST_GAIN
-        if gained_per_s * choosing.LONGEST_CATCHING_UP_S > copy.lag:
-            return
-        if team.must_leave or new.own <= most * old.own:
+        seconds = self._now_s - copy.since_s
+        gained_per_s = (new.calls - old.calls) / seconds
+        most_s = choosing.WAITED_FOR * seconds / old.calls
+        if not self._keeps_replicas:
+            most_s = (1 - choosing.LEAST_GAIN) * old.own
+        if copy.is_waited_for and new.own <= choosing.WAITED_FOR * seconds / old.calls:
             team.waiting = team.leader if may_wait else None
+        elif gained_per_s * choosing.LONGEST_CATCHING_UP_S > copy.lag:
+            self._measure(team)
+        elif team.must_leave or new.own <= most_s:
+            copy.is_waited_for, team.waiting = True, team.leader if may_wait else None
         elif gained_per_s <= 0:
             self._lose_race(team, copy, old.own, new.own)
 
     def _judge_race(self, team: Team, copy: Copy, seconds: float) -> None:
         if not (copy.is_warm or team.must_leave):
             if seconds > m.TICK_S and copy.recent.calls >= choosing.FEWEST_CALLS:
-                copy.is_warm, copy.since_s = True, self._now_s
+                copy.is_warm = True
                 self._measure(team)
             return
         outcome = choosing.race(team.leader.recent, copy.recent, seconds, team is self.teams[0])
@@ -439,10 +465,13 @@ class CopiesState:
             is_ahead = twin.progress.delivered > copy.progress.delivered
             if self._is_silent(twin) or not (self._is_silent(copy) or (is_ahead and lag_s > m.TICK_S)):
                 continue
-            own, twins = copy.recent, twin.recent
-            if self._is_silent(copy) or lag_s > choosing.LONGEST_LAG_S:
+            seconds, own, twins = self._now_s - second.since_s, copy.recent, twin.recent
+            is_near_pace = (
+                own.calls > twins.calls / 2 and own.own * twins.calls <= choosing.WAITED_FOR * seconds
+            )
+            if self._is_silent(copy) or lag_s > choosing.LONGEST_LAG_S * (1 + is_near_pace):
                 self._drop(team, copy, f"node {copy.node} fell behind", is_shunned=True)
-            elif may_wait and own.calls > twins.calls / 2 and own.own <= choosing.WAITED_FOR * twins.own:
+            elif may_wait and is_near_pace:
                 team.waiting = twin if lag_s > choosing.LONGEST_LAG_S / 2 else None
             return
         self._measure(team)
@@ -463,7 +492,7 @@ class CopiesState:
     def _drop(self, team: Team, copy: Copy, reason: str, is_shunned: bool = False) -> bool:
         """Returns False, and changes nothing, if the team cannot do without this copy."""
         if copy is team.leader:
-            if not (heir := team.second) or not _is_trusted(heir):
+            if not (heir := team.second) or not _is_trusted(heir) or self._has_returned:
                 return False
             team.leader, team.asked_for = heir, None
             self._out.append(m.Lead(heir.id))
@@ -509,7 +538,7 @@ class CopiesState:
 
     def _measure(self, team: Team) -> None:
         for copy in team.copies:
-            copy.marked = copy.times
+            copy.marked, copy.since_s = copy.times, self._now_s
 
     def _is_silent(self, copy: Copy) -> bool:
         return self._now_s - copy.heard_s > choosing.SILENT_S
