@@ -11,8 +11,8 @@ from drumline.rpc.background import BackgroundTasks
 
 LONGEST_SPREAD_S = 0.5
 SHARE_OF_GAP = 0.9
-# A request costs both ends as much as 400 KB of its bytes do, and a larger one holds up the gradients.
-REQUEST_BYTES = 512 * 2**10
+# Larger requests cost less CPU, but gradients queue behind them. See journal/paced-reads.md.
+REQUEST_BYTES = 128 * 2**10
 SHORTEST_WAIT_S, LONGEST_WAIT_S = 0.001, 0.02
 
 Want = tuple[Range, memoryview]
