@@ -23,6 +23,7 @@ class Workload:
     steps: int
     lends: bool
     sizes: tuple[int, int] | None = None
+    priority: int = 0
     job: str | None = None
     finished: bool = False
     excused: bool = False  # A fault or an operator has ended it, as the design allows.
@@ -156,7 +157,7 @@ class Driver(Client):
     def _train(self):
         workload = self.workload
         shape = workload.workers, workload.slots_per_worker
-        run = yield messages.OpenRun(self.caller, 0, workload.name, *shape, {}, False)
+        run = yield messages.OpenRun(self.caller, 0, workload.name, *shape, self._terms(), False)
         self._newest, is_over = run.generations - 1, run.state == "finished"
         while not is_over:
             placement = yield self._admission(run.id)
@@ -167,6 +168,12 @@ class Driver(Client):
                 self.world.log(workload.name, "restarts:", error)
             if not is_over and self.world.random.random() < 0.5:
                 yield messages.AbortGeneration(self.caller, run.id, self._newest, "a member is lost")
+
+    def _terms(self):
+        return {}
+
+    def _is_last(self, step):
+        return step >= self.workload.steps
 
     def _admission(self, run):
         lends, sizes = self.workload.lends, self.workload.sizes
@@ -187,9 +194,7 @@ class Driver(Client):
         step = placement.saved.artifact.step if placement.saved else 0
         while is_whole():
             step += 1
-            artifact = Artifact(
-                run, placement.generation, step, step >= self.workload.steps, f"{self.world.now}"
-            )
+            artifact = Artifact(run, placement.generation, step, self._is_last(step), f"{self.world.now}")
             # As in `Saver`: the next checkpoint takes a refused one's place, but the last is tried again.
             while not (yield from self._save(artifact)) and artifact.final:
                 pass

@@ -8,9 +8,10 @@ from tests.simulation.fleet import Fleet
 from tests.simulation.generation import Generation
 from tests.simulation.moving_cluster import MovingCluster
 from tests.simulation.resizing_cluster import ResizingCluster
+from tests.simulation.shared_cluster import SharedCluster
 from tests.simulation.store import Store
 
-MOVING_EVERY, RESIZING_EVERY, LINKS_EVERY = 3, 6, 6  # A cluster is most of a seed's time.
+MOVING_EVERY, RESIZING_EVERY, LINKS_EVERY, SHARED_EVERY = 3, 6, 6, 6  # A cluster is most of a seed's time.
 
 
 def simulate(seed, trace=False):
@@ -27,6 +28,8 @@ def simulate(seed, trace=False):
         ResizingCluster(seed, trace).run()
     if seed % LINKS_EVERY == 2:
         BrokenLinks(seed, trace).run()
+    if seed % SHARED_EVERY == 4:
+        SharedCluster(seed, trace).run()
 
 
 def failure_of(seed):

@@ -172,9 +172,8 @@ class Runs:
         failed = [each for each in failed if each.record.index in calls]
         # Their next commits will prune the checkpoints from which runs of other calls have resumed.
         owners = {each.record.id for each in failed}
-        users = [
-            each for each in self.all.values() if not each.owns_checkpoint and each.checkpoint_owner in owners
-        ]
+        resumed = [each for each in self.all.values() if each.record.saved and not each.owns_checkpoint]
+        users = [each for each in resumed if each.checkpoint_owner in owners]
         for user in users:
             if user.record.state == "open":
                 raise Error(
