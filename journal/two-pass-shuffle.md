@@ -60,7 +60,8 @@ One run each, the new one first. Stage times are from the first task's start to 
 machines with another cluster's benchmark, and reached its last stage after 33.9 s instead of 20.4.
 
 Both transfers now run at about 250 MB/s a machine, so the network bounds them. What is left to gain is mostly the second one. If
-the scheduler kept runs of maps on one node, the second pass could read locally. That is not built.
+the scheduler kept runs of maps on one node, the second pass could read locally. That is not built. Instead
+[the reducers now do](first-step.md#rows-crossed-the-network-twice).
 
 ## On one host
 

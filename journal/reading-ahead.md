@@ -1,0 +1,31 @@
+# Keeping links and disks busy while cores parse
+
+Every large run had its logs in the page cache. With 0.3.0, a task asked for 8 MiB, waited, parsed them, and only then asked again. From S3, finding a
+chunk's last line took a request of its own, and the chunk was then fetched from its start.
+
+The roofline is the slower of plain downloading and parsing from memory. `benchmarks/preprocessing/scan.py` times both beside the scan.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Two executors for each core | Twice the memory, and gangs would wait for twice as many to leave |
+| A thread that runs the whole reader one chunk ahead | One request at a time, and it starts anew with each split |
+| `posix_fadvise` for a local file | Linux caps each call at the device's own read-ahead, and S3 would need a second mechanism |
+| **A task lists the ranges that it will read, and threads fetch a window of them** | One mechanism for both. Readers do not change, so neither do frames or blocks |
+
+Only the last was built. For a disk, "fetching" is `sendfile` to `/dev/null`, which fills the page cache and copies nothing. For S3 the window is 24 MiB,
+since it counts toward the executor's 150 MB. A text reader looks ahead for line ends before it reads on, so a small read never gives up a block.
+Each task starts with an empty window, and other executors use the link meanwhile.
+
+## Ranges must fit the store's parts
+
+The first version cut each split into equal blocks, and took 1.7 to 2.8 times as long as plain downloading from SeaweedFS on the same host. That store
+keeps objects in parts of 8 MiB, and reads a whole part for any range in it. These are its CPU seconds for 438 MB, in two runs:
+
+| Whole objects | Four equal ranges | Aligned ranges of 4 MiB | **Aligned ranges of 8 MiB** |
+|---|---|---|---|
+| 3.3, 3.0 | 6.9, 7.0 | 6.7, 6.4 | 3.1, 3.1 |
+
+A split from the middle of a file still asks for the header, for the start of the next split, and for two partial blocks.
+
