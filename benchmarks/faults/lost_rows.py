@@ -13,7 +13,7 @@ import os
 import subprocess
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -27,6 +27,7 @@ from benchmarks.marks import Mark, marks_in
 from benchmarks.programs.nightly_job import MIXER, SHIFT, Model, feature_rows, rows_of_copies
 from drumline.data.block_stream import BlockStream
 from drumline.data.planner import sizes
+from drumline.data.scheduler.executors import Engine, engine_of
 from drumline.runtime.connecting import current_session
 
 MARK_EVERY = 8
@@ -57,13 +58,23 @@ def fit(gang: dl.Gang, args: argparse.Namespace) -> tuple[str, np.ndarray]:
 def watch(events: Events, is_over: threading.Event) -> None:
     """Notes what the driver sees: nodes, generations, second copies and tasks that are done again."""
     session, seen = current_session(), {}
-    redone = defaultdict(list)
+
+    async def find_engine() -> Engine:
+        return engine_of(session)
+
+    engine, redone = session.run(find_engine()), defaultdict(list)
     while not is_over.wait(0.05):
         now = {"nodes": len(session.nodes), "waits for": session.progress.waiting_for}
         for gang in list(session.progress.gangs):
             now |= {"generation": gang.generation, "members": len(gang.members), "move": gang.move}
+        for rows in list(engine._stages.values()):
+            if rows.name.endswith("rows"):
+                now["quarters with second copies"] = 4 * len(getattr(rows, "seconds", ())) // len(rows.needs)
+                now["nodes avoided"] = sorted(session.health.avoided)
+                if not rows.unknown and "blocks by node" not in seen:
+                    now["blocks by node"] = dict(Counter(rows.holders))
         events += [(time.time(), f"{key} {value}") for key, value in now.items() if seen.get(key) != value]
-        seen = now
+        seen |= now
         for stage in list(session.progress.stages):
             if stage.redone_tasks > len(times := redone[id(stage), stage.name]):
                 times += [time.time()] * (stage.redone_tasks - len(times))

@@ -290,6 +290,17 @@ def test_the_budget_stretches_to_complete_the_next_window(windows_in_budget, dem
     assert len(policy.orders(int(windows_in_budget * 20 * 8000))[0]) == demanded
 
 
+@pytest.mark.parametrize("first_epoch", [0, 1])
+def test_the_last_epoch_releases_rows_only_if_no_earlier_one_kept_them(first_epoch):
+    block = Block("name", "store", 1000, 8000, "", b"")
+    policy = prefetch.PrefetchPolicy(replace(small_rules(1), wide=20), lambda _: [block], lambda _: ())
+    policy.partitions = 100
+    for position in [(first_epoch, 0), (1, 50_000)]:
+        policy.reached(0, prefetch.EpochRow(*position), 2)
+        _, released = policy.orders(8000)
+    assert bool(released) == bool(first_epoch)
+
+
 def test_counting_rows_demands_all_that_it_may_at_once(rig, monkeypatch):
     monkeypatch.setattr(prefetch, "MOST_DEMANDED", 40)
     monkeypatch.setattr(prefetch, "MOST_BEFORE_START", 40)

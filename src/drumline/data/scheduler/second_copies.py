@@ -37,7 +37,7 @@ class SecondCopies:
         self._waiting: dict[str, OrderedDict[int, int]] = {}  # By holder: tasks, and their places in line.
         self._queued = 0
         self._busy: set[str] = set()
-        self._closed = False
+        self._closed = self._has_warned = False
         self._stop_watching_nodes = self._session.on_nodes(lambda *_: self.on_change(()))
         self.on_change(range(len(stage.needs)))
 
@@ -89,8 +89,13 @@ class SecondCopies:
         try:
             request = CopyObjects(self._session.caller, engine.stores.address(holder), names, note)
             size = await self._session.pool.call(self._session.nodes[node].address, request)
-        except Error as error:
-            return NO_ROOM_RETRY_S if isinstance(error, OutOfSpaceError) else RETRY_S
+        except OutOfSpaceError as error:
+            if not self._has_warned:
+                self._has_warned = True
+                self._session.print("stderr", f"node {node} keeps no more second copies of rows: {error}")
+            return NO_ROOM_RETRY_S
+        except Error:
+            return RETRY_S
         if engine.stores.is_in_use(node):
             engine.scheduler.copied(node, stage, task, output)
             engine.wake()

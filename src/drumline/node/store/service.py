@@ -29,7 +29,8 @@ from drumline.rpc.sockets import scatter_async
 
 # Well below a reader's timeout, so that it gets a refusal and does not blame this store.
 ARRIVAL_S = m.SILENT_SOURCE_S / 3
-DISK_RESERVE = 0.1  # Second copies leave this share of the disk to spills and checkpoints.
+# Second copies leave this share of the disk to spills and checkpoints, or the store's size if that is less.
+DISK_RESERVE = 0.1
 
 
 @dataclass
@@ -59,7 +60,7 @@ class StoreService:
         gate = Gate(key, host, advertise=advertise)
         self.address = gate.address
         self.shortages = Shortages()
-        self._check_caller = check_caller
+        self._check_caller, self._capacity = check_caller, capacity
         self._catalog = Catalog(dir / "spill", capacity, self.address)
         self._space = self._catalog.space
         self._fetcher = Fetcher(self._catalog, key)
@@ -201,8 +202,8 @@ class StoreService:
     async def _copy_objects(self, _: Connection, request: m.CopyObjects) -> int:
         self._check_caller(request.caller)
         disk = await off_loop(shutil.disk_usage, self._space.folder)
-        if disk.free < disk.total * DISK_RESERVE:
-            raise OutOfSpaceError(f"{self.address} keeps the rest of its disk for what cannot wait")
+        if disk.free < min(disk.total * DISK_RESERVE, self._capacity):
+            raise OutOfSpaceError(f"its disk has only {disk.free // 2**20:,} MiB free")
         wanted = [m.Range(request.source, name, 0, -1) for name in request.names]
         async with self._fetcher.stream(request.source, wanted) as (sock, sizes):
             for name, size in zip(request.names, sizes, strict=True):
