@@ -166,3 +166,32 @@ def test_only_a_checkpoint_without_the_record_goes_on_gathering():
     state, pieces = Tracker().capture()
     old = Tracker(replace(state, touched=None), pieces)
     assert old.table_use is None and Tracker(*old.capture()).table_use is None
+
+
+@pytest.mark.skipif(not importlib.util.find_spec("lightning"), reason="needs Lightning")
+def test_lightning_sends_only_touched_rows(connected):
+    def fit(gang):
+        import lightning
+        import torch
+
+        from drumline.lightning import Trainer
+
+        class Model(lightning.LightningModule):
+            def __init__(self):
+                super().__init__()
+                self.stops = torch.nn.Embedding.from_pretrained(torch.zeros(ROWS, WIDTH), False, sparse=True)
+
+            def training_step(self, batch):
+                return -self.stops(batch["id"]).mean()
+
+            def configure_optimizers(self):
+                return torch.optim.SGD(self.parameters(), lr=8 * WIDTH)
+
+        sizes, model = count_bytes(gang), Model()
+        trainer = Trainer(gang, 4, max_epochs=1)
+        model.on_train_start = sizes.clear  # The weights have been broadcast.
+        trainer.fit(model)
+        return max(sizes), model.stops.weight.detach().mean(1)[:25].tolist()
+
+    for most, means in dl.train(fit, dl.range(24), workers=2).values:
+        assert most < ROWS * WIDTH * 4 / 100 and means == [1] * 24 + [0]
