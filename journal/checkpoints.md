@@ -53,7 +53,20 @@ and not built:
 The bound is needlessly strict where cores are idle: a crash then loses 6 s of a 100 MB model's training on average,
 rather than 1.5 s. A 10 GB model is saved every 21 minutes. `checkpoint_every` overrides it.
 
-## Not done
+## Reading it back
 
-Each rank reads its whole state from the three holders on a restart, so restoring a large model grows with the gang.
-Reading each shared piece once, and passing it between members, would fix that.
+With 12 ranks on 3 nodes, the holders read a 64 MB model far more often than there were nodes: each rank fetched it, together with the epoch's
+first state, and the holder hashed each part again for each reader. The member then kept all pieces beside the model that it had filled from them.
+
+| Option | Verdict |
+|---|---|
+| A node's ranks divide the pieces, and meet at a barrier | A further collective at every start, and ranks must first agree on what they share. Not built |
+| Read each piece from a holder only when it is unpacked | No memory, but a function may restore late, when the checkpoint has been pruned. Not built |
+| **The first rank to want a piece puts it in the node's store, under a lock** | No new message. The store spills it first under pressure, and drops it with the generation |
+
+That gave 12 reads of the model: two states, three nodes, and the holder's hash. The reader checks the digest anyway, so a holder now hashes its
+copy only when a reader says that the bytes were wrong. That gave 6. Members copy a piece out with `pread`, one at a time, into the buffer that the array will use.
+With a 256 MB model, a member's own memory is 1.22 models before a restart and after it. Its peak goes from 2.27 to 3.32, since the model, the
+epoch's first state and the unpacked state exist together for a moment. Unpacking into the tracked arrays themselves would save that, and was not built.
+
+[Many blocks](many-blocks.md) has what the datasets' records cost.

@@ -206,3 +206,26 @@ Smaller frames saved no more, and wide ones pay for each column in each frame. O
 The same check found a hot key's `mode` at 198 and 215 MB beside the store, and at 207 with jemalloc keeping nothing. The commonest values so far were held in memory,
 and until the part with the true mode came, every value tied with one row. So the peak grew with the key, and depended on where the mode's hash fell. Now each part's
 commonest values go to the store, and only those with the highest count are read back. That took 143 MB, and 32 s against 27 and 31, in single runs on a busy host.
+
+## Fresh pages for large frames
+
+A `unique` over frames of a million rows took 47 page faults in 1,000 rows and 720 to 770 ns a row, on nodes of one slot. With a quarter of that it took 1 and 320.
+An executor past its limit gives its free pages back every 10 ms, and faults them in again. Single runs on a busy host:
+
+| Change | Faults in 1,000 rows | ns a row |
+|---|---|---|
+| None | 43.8 | 718 |
+| A limit 20 MB higher; 60 MB higher | 28.3; 13.8 | 632; 558 |
+| Shuffle frames of 8 MiB | 33.1 | 656 |
+| No second combine | 22.6 | 467 |
+| **Smaller temporaries, three runs** | 12.8 to 13.6 | 284 to 298, beside 198 to 206 for small frames |
+
+Finding where to cut a frame made four arrays as long as it, and now makes one. `unique` wrapped a lone key in a struct, which took 322 ms for a million rows instead of 114.
+Neither changes a block. The other rows would break the memory promise, or make a large shuffle's pieces smaller or more, so large frames still fault 25 times as often as small ones.
+
+## Medians of many columns
+
+The medians of 100 columns of a million rows took 26 s, and those of 10 took 1.2. A profile showed no quadratic work, but five passes over rows that no longer fit in the stores.
+From 64 columns on, each pass also transposed them, which pays only where a frame is cut into many pieces. Rows that all have one key are now left unstacked and are not split by
+hash, a pass for partial aggregates is skipped if there are none, and one sort gives both middle values. That takes 7.0 to 7.9 s, and 0.6 to 0.9. The first three changes can move a
+float sum's last bits, so they come with version 4 of the record. One executor still does all the work. `data/quantiles.py` uses all of them, but cannot yet be a part of a plan.

@@ -45,6 +45,19 @@ Sums over keys that hardly repeat pay most, since each shuffled row grows from 1
 thread combines in 6.6 ms instead of 3.3. Planning a `group_by` of 1,000 sums took 3.2 s of processor time instead of 0.6.
 A bound on all values, noted by the maps, could spare the column where nothing can overflow, but needs a second run of the input where it fails.
 
+Part of that was the check itself. For a million results on one thread, the best of nine, dividing the difference and casting it to an integer took 13.3 ms.
+Comparing it with 2⁶³ and casting a flag takes 2.2. A partition's last state of an Int64 `cum_sum` was a running sum's last value, 7 ms, and is now a plain sum.
+Medians of seven, for version 4 over version 3 in one program, at loads of 25 to 40:
+
+| Query | With the cast | With the comparison |
+|---|---|---|
+| 5 million Int64 sums | 0.93 over 0.84 | 0.87 over 0.65 |
+| Int64 `cum_sum` | 0.56 over 0.30 | 0.54 over 0.34, before the plain sum |
+| `rank` | 1.13 over 0.98 | 1.81 over 1.71 |
+
+So on whole queries the gain was lost in the noise. What remains is the float column: its running sum takes 7 ms a million rows, twice, and a shuffle carries it. `rank` has no
+such column, and pays only for wider counts. With bare literals in the flag, Polars gave them the type of the cast and dropped it, so nothing was refused. The tests caught that.
+
 **A wrong guess.** The failing cast was first given an alias, to name the column in the error. Polars drops inner aliases. It does print
 the expression, so the cast now adds and subtracts a constant by which the executor knows it.
 

@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import os
 import time
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -27,15 +28,18 @@ def write_files(folder: Path, ids: range) -> None:
         (day / f"{number:06}.csv").write_text(f"id\n{id}\n")
 
 
-def fit(gang, driver: int, batch_size: int):
-    """Returns the sum of this rank's ids, and each step's epoch, time, and the driver's bytes so far."""
-    total, steps, process = np.zeros(1, np.int64), [], psutil.Process(driver)
+def fit(gang, driver: int, batch_size: int, log: str) -> int:
+    """Logs each step's epoch, time, and the driver's bytes so far. A list would be in every checkpoint."""
+    total = np.zeros(1, np.int64)
     gang.track(total=total)
     for epoch in gang.epochs(EPOCHS):
         for batch in epoch.batches(batch_size):
             total += batch["id"].sum()
-            steps.append((epoch.index, time.monotonic(), process.io_counters().write_chars))
-    return int(total[0]), np.array(steps)
+            with open(f"{log}{gang.rank}", "a") as file:
+                print(
+                    epoch.index, time.monotonic(), psutil.Process(driver).io_counters().write_chars, file=file
+                )
+    return int(total[0])
 
 
 async def watch_loop(turns: list[tuple[float, float]]) -> None:
@@ -61,11 +65,10 @@ def main() -> None:
         files = dl.read_csv(f"{folder}/*/*.csv", schema={"id": pl.Int64})
         data = dl.concat([dl.range(ranged, blocks=1 if options.shuffled else options.blocks), files])
         data = data.repartition(options.blocks, by="id") if options.shuffled else data
-        run = dl.train(
-            lambda gang: fit(gang, driver, batch_size), data, workers=options.workers, checkpoint_every=1
-        )
-    assert sum(total for total, _ in run.values) == EPOCHS * rows * (rows - 1) // 2
-    epochs, times, sent = run.values[0][1].T
+        function = partial(fit, driver=driver, batch_size=batch_size, log=f"{folder}/steps")
+        run = dl.train(function, data, workers=options.workers, checkpoint_every=1)
+        epochs, times, sent = np.loadtxt(f"{folder}/steps0").T
+    assert sum(run.values) == EPOCHS * rows * (rows - 1) // 2
     print_figures({"blocks": options.blocks, "files": options.files, "first_step_s": times[0] - began})
     clocks, start = np.array(turns), times[0]
     for epoch in range(EPOCHS):
