@@ -6,7 +6,8 @@ After a shuffle, every feature row depends on every input split. If a machine's 
 was kept, the whole input is read again. Either the intermediate outputs stay, so that only the lost share of
 each stage reruns, or each block of rows is copied to a second machine.
 
-The sizes here are from before shuffles were [compressed](two-pass-shuffle.md).
+The sizes here are from before shuffles were [compressed](two-pass-shuffle.md). On real machines the gap grew to 14 s, and
+["both" came back](machine-loss.md).
 
 ## Both, measured
 

@@ -137,7 +137,7 @@ the rows of one rank's batch, which were not measured.
 ## What is still poor
 
 - Copies need room. At Fernhollow's size 16 machines of 64 GB hold under a third of the compressed rows, so most would
-  still cross the network. Copies on the members' disks were not tried.
+  still cross the network. [Paced reads](paced-reads.md) has what that costs. Copies on the members' disks were not tried.
 - Rows and copies together take about 1.1 times the plain rows, where the rows alone take 0.57.
 - Blocks with text or lists are not compressed, and input with many sorted labels gains nothing.
 - The driver spends 0.11 to 0.14 of a core on assigning 4.8 GB/s to 64 to 256 ranks, as it did with strips.

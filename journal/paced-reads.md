@@ -1,0 +1,52 @@
+# Rows that must cross the network in every epoch
+
+## The problem
+
+At 40 TB the members' nodes can [keep](row-traffic.md) under a third of the rows. Taking rows added 1.6 to 2.5 ms to a step, and a node's process used up to
+0.9 of a core. The target is a step within a tenth of one that takes no rows, with a fifth of them kept.
+
+## The roofline
+
+Eight members of 2,048 rows take 720 KB of compressed rows in a step, or 90 MB/s at 8 ms. Moving those through TLS in large requests costs 0.53 s a GB at each
+end, which is a tenth of a core for a node that both reads and serves. A member spends 0.48 ms of CPU a step on decompressing and picking, with a p99 of 2.5,
+and does so while it waits at least 4 ms for the sum. The cores are 60% idle. So nothing need show in the step.
+
+## Where it went
+
+**Requests, not bytes.** `python -m benchmarks.network.row_reads` gives the CPU seconds for each GB, at both ends together. A profile has nearly all of it in
+system calls and the loop's waking. The host was busy, and the first two rows were measured when it was busier.
+
+| Sources | 11 | 47 | 200 |
+|---|---|---|---|
+| Each gather alone, as in 0.3.0 | 2.1 | 5.4 | 7.9 |
+| Shared requests of 512 KiB | 2.3, 2.3 | 2.2, 2.8 | 4.1, 3.1 |
+| Each gather alone, in turn with the next | 2.0, 1.8, 1.7 | 4.1, 4.0, 4.5 | 5.1, 4.7, 6.0 |
+| **Shared requests of 128 KiB** | 3.5, 3.3, 4.1 | 3.6, 3.8, 4.4 | 4.5, 4.6, 4.6 |
+
+**Bursts.** Each gather was spread over time, one source after another. But a node's members all begin theirs in the same step, so their turns fell together:
+with 11 sources, 3.4 MB at once in every fifth step. One pacer for each node now asks at an even rate, and gathers that want the same source share a request.
+
+## On real machines
+
+64 workers of 2,048 rows on 8 of 11 shared machines, with a fifth of the rows kept. The variants took four turns of 108 steps in one gang. The machines were noisy:
+turns with no rows took 9.0 to 13.8 ms.
+
+| ms | Mean step | Median | p99 | The slowest member's own time | The node's cores |
+|---|---|---|---|---|---|
+| No rows | 11.2 | 10.7 | 22 | 4.8 | 0.02 |
+| Each gather paced alone, as in 0.3.0 | 13.5 | 12.5 | 29 | 6.0 | 0.20 |
+| One pacer, 512 KiB | 13.0 | 11.9 | 33 | 5.7 | 0.25 |
+| **One pacer, 128 KiB** | 12.7 | 11.9 | 23 | 6.0 | 0.32 |
+| 512 KiB, and the node under `SCHED_BATCH` with a long slice | 13.2 | 12.2 | 35 | 5.7 | 0.23 |
+| 512 KiB, and the node under `SCHED_IDLE` | 12.9 | 11.7 | 38 | 5.6 | 0.24 |
+| 512 KiB, asked for only when a member begins its sum | 13.7 | 12.4 | 43 | 5.6 | 0.22 |
+| That, 2 ms later | 13.9 | 12.8 | 33 | 5.9 | 0.22 |
+| That at once, with `SCHED_BATCH` | 14.1 | 12.9 | 36 | 5.9 | 0.22 |
+
+**The target is narrowly missed:** 1.13 times the step with no rows, where 0.3.0's pacing gave 1.20. The median is 1.11 times.
+
+**We had blamed the node's process for taking the members' cores, which was wrong.** Under `SCHED_IDLE` it can take almost none, and the step was no shorter. Nor did it help to move
+the reads into the time when the cores are idle, since the gradients are on the wire just then. Small requests cost CPU, and were the only thing that brought the p99 back.
+What is left is about 1 ms in the slowest member's arithmetic. We suspect the kernel's and the tunnel's work for each packet, and did not show it.
+
+`python -m benchmarks.training.row_traffic --designs "no rows" fifth` repeats the comparison with whole epochs, and checks their rows. It takes `--replicas`, which was not timed.
