@@ -218,10 +218,12 @@ class Bench:
                 return [Answered(peer, order, True)]
             case Notify(peer, Assign() as order):
                 self._by_peer[peer].leases, self._by_peer[peer].drivers = order.leases, order.drivers
-            case Notify(peer, PruneArtifacts(_, owner, keep, ended)):
+            case Notify(peer, PruneArtifacts(_, owner, keep, ended, spared)):
                 copies = self._by_peer[peer].copies
                 for artifact in [
-                    artifact for artifact in copies if artifact.owner == owner and artifact != keep
+                    artifact
+                    for artifact in copies
+                    if artifact.owner == owner and artifact not in (keep, spared)
                 ]:
                     if ended or not keep or artifact.order < keep.order:
                         del copies[artifact]

@@ -9,11 +9,19 @@ from drumline.cli.output import counted, size
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import LocalCluster, Sizing
+from drumline.protocol.backup_messages import CheckBackup
 from drumline.protocol.control_messages import ConfirmRecords, RemoveNode
 from drumline.protocol.status_messages import GetStatus
 
 Memory = Annotated[str | None, Option(metavar="SIZE", help="Each node's store, such as 256MB or 2GB.")]
 Slots = Annotated[int | None, Option(help="How many tasks or gang members each node runs at once.")]
+Backup = Annotated[
+    str | None,
+    Option(
+        metavar="FOLDER_OR_S3_URL", help="Copy named runs here, and in a new cluster take them from here."
+    ),
+]
+BACKUP_TIMEOUT_S = 600.0  # The controller gives up sooner on a backup that is silent.
 
 
 def up(
@@ -21,6 +29,7 @@ def up(
     slots: Slots = None,
     memory: Memory = None,
     controllers: Annotated[int | None, Option(help="1, or 3 with their records in etcd.")] = None,
+    backup: Backup = None,
     dir: Dir = None,
 ) -> None:
     """Start a cluster on this host, or restart whichever of its processes are down.
@@ -28,7 +37,7 @@ def up(
     An option that is left out keeps the cluster's setting. A new cluster is sized to fit this host.
     """
     cluster = LocalCluster(ClusterFolder(dir))
-    shape = cluster.up(Sizing(nodes, slots, memory, controllers))
+    shape = cluster.up(Sizing(nodes, slots, memory, controllers), backup)
     print(
         f"The cluster in {cluster.folder.path} is up: {counted(shape.nodes, 'node')} of "
         f"{counted(shape.slots, 'slot')} and {size(shape.store_capacity)}, "
@@ -41,6 +50,9 @@ def up(
         print(f"Paused, and left alone: {', '.join(sorted(paused))}.")
     if shape.nodes == 1:
         print("Training needs a second node, since a checkpoint is saved on two.")
+    if shape.backup:
+        runs = ask(dir, CheckBackup(), BACKUP_TIMEOUT_S)
+        print(f"Its backup in {shape.backup} holds {counted(runs, 'run')}.")
 
 
 def down(dir: Dir = None) -> None:

@@ -71,9 +71,9 @@ async def connected(dir: Path | None) -> AsyncIterator[ClusterClient]:
         client.nodes.close()
 
 
-def ask(dir: Path | None, request: Request[R]) -> R:
+def ask(dir: Path | None, request: Request[R], timeout_s: float = ASK_TIMEOUT_S) -> R:
     async def once() -> R:
         async with connected(dir) as client:
-            return await client.ask(request)
+            return await client.ask(request, timeout_s)
 
     return asyncio.run(once())

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from typer import Option
 
-from drumline.cli.cluster import Memory, Slots
+from drumline.cli.cluster import Backup, Memory, Slots
 from drumline.cli.common import Dir
 from drumline.launch import hosts
 from drumline.launch.failures import LaunchError
@@ -24,10 +24,11 @@ def controller(
         str | None, Option(metavar="A,B,C", help="All three controllers' addresses, if it is not alone.")
     ] = None,
     listen: Listen = None,
+    backup: Backup = None,
     dir: Dir = None,
 ) -> None:
     """Run one controller of a cluster that spans hosts, in the foreground."""
-    hosts.become_controller(ClusterFolder(dir), address, peers, listen)
+    hosts.become_controller(ClusterFolder(dir), address, peers, listen, backup)
 
 
 def node(

@@ -150,7 +150,7 @@ def state_of(gang: GangStatus) -> str:
 
 
 def holders_of(gang: GangStatus) -> str:
-    return ",".join(gang.saved_on) or "no live node"
+    return ",".join(gang.saved_on) or ("the backup" if gang.is_from_backup else "no live node")
 
 
 def last_values(gang: GangStatus) -> str:

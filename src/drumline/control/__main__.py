@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -19,9 +20,12 @@ from drumline.errors import Error
 from drumline.protocol.leader_link import LeaderLink
 from drumline.rpc.auth import Gate, WrongKeyError
 from drumline.rpc.connection import serve
+from drumline.rpc.retry import every
 from drumline.rpc.sockets import split_address
 
 log = logging.getLogger("drumline.control")
+
+AGENT_CHECK_S = 1.0
 
 
 def run(config: ControllerConfig) -> None:
@@ -54,9 +58,20 @@ async def _control(config: ControllerConfig, token: str) -> None:
     try:
         server = ControllerServer(config, records)
         serve(Gate(token.encode(), config.host, port, advertise), server.routes)
-        await asyncio.gather(server.run(), _meet_leader(config, token))
+        await asyncio.gather(server.run(), _meet_leader(config, token), _keep_backup_agent(config))
     finally:
         await records.close()
+
+
+async def _keep_backup_agent(config: ControllerConfig) -> None:
+    """It is a process of its own, so that neither a large copy nor a hung mount can hold up the leader."""
+    command = sys.executable, "-P", "-m", "drumline.backup", msgspec.json.encode(config)
+    while config.backup:
+        with subprocess.Popen(command, stdin=subprocess.PIPE) as agent:  # It ends when the pipe closes.
+            async for _ in every(AGENT_CHECK_S):
+                if agent.poll() is not None:
+                    break
+        log.warning("the backup agent ended with code %d, and starts again", agent.returncode)
 
 
 async def _meet_leader(config: ControllerConfig, token: str) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 
 from drumline.control import effects, schema
+from drumline.control.backups import Backups
 from drumline.control.effects import Effect, Input, NotYet, Received, Reply, RequestId
 from drumline.control.moves import Moves
 from drumline.control.node_service import NodeService
@@ -64,6 +65,8 @@ class Controller:
             GetStatus: lambda call, _: outbox.reply(call, self.board.status(self._awaited())),
             messages.ConfirmRecords: self._confirm_records,
         }
+        self.backups = Backups(state)
+        self._program_handlers |= self.backups.handlers
         self._is_announced = False
         self._rebuilt_at: float | None = None
         self._is_current = False  # The records are known to be the newest.
@@ -131,6 +134,7 @@ class Controller:
             elif handler := self._program_handlers.get(type(request)):
                 self._check_ready(request)
                 check_size(request)
+                self.backups.prepare_for(request)
                 handler(call, request)
             elif type(request) not in self._nodes.handlers and not isinstance(request, messages.Heartbeat):
                 raise Error(f"a controller does not serve {type(request).__name__}")

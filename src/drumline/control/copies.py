@@ -49,6 +49,7 @@ class Copies:
         self._stranded: dict[str, None] = {}  # Owners for which nothing can be done until a node joins.
         self._copying: dict[str, tuple[MemberNode, float]] = {}  # By owner, with the time to try elsewhere.
         self._may_prune = False
+        self._spared: tuple[Artifact, list[str]] | None = None  # With the nodes that held it.
 
     def recorded(self, owner: str) -> Artifact | None:
         return self._replica_sets[owner].artifact if owner in self._replica_sets else None
@@ -99,6 +100,15 @@ class Copies:
     def reopen(self, owner: str) -> None:
         if replicas := self._replica_sets.get(owner):
             replicas.ended = False
+
+    def spare(self, artifact: Artifact | None) -> None:
+        """Keep one artifact while it is copied to the backup, and let the last such go."""
+        last, self._spared = self._spared, None
+        if artifact:
+            self._spared = artifact, [node.id for node in self.holders(artifact)]
+        if last and (replicas := self._replica_sets.get(last[0].owner)):
+            replicas.unpruned |= dict.fromkeys(last[1])
+            self._prune(replicas)
 
     def drop(self, owner: str) -> None:
         if replicas := self._replica_sets.pop(owner, None):
@@ -242,7 +252,8 @@ class Copies:
 
     def _prune(self, replicas: ReplicaSet) -> None:
         if replicas.acknowledged and self._may_prune:
-            order = PruneArtifacts(self._term, replicas.artifact.owner, replicas.artifact, replicas.ended)
+            keep, spared = replicas.artifact, self._spared[0] if self._spared else None
+            order = PruneArtifacts(self._term, keep.owner, keep, replicas.ended, spared)
             for node in replicas.unpruned:
                 if node != replicas.third and (member := self._membership.live.get(node)):
                     self._outbox.at_once(Notify(member.peer, order))

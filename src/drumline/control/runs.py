@@ -70,6 +70,8 @@ class Runs:
         self._outbox.confirm_term()
         record = gang.record
         run = Run(record.id, record.name, record.state, record.generations, None, record.error)
+        if restored := self.all.get(gang.checkpoint_owner, gang).record.restored:
+            run = replace(run, backed_up_at=restored.copied_at)
         self._generations.reply_with_saved(call, gang, lambda saved: replace(run, saved=saved))
 
     def reply_checkpoint(self, call: RequestId, request: FindCheckpoint) -> None:
@@ -101,6 +103,13 @@ class Runs:
         start = f"resumes {saved.owner} at step {saved.step}" if saved else "starts at step 0"
         self._events.add("run opened", record.id, f"{request.name or 'a run'} of job {job} {start}")
         return gang
+
+    def adopt(self, record: RunRecord) -> None:
+        """Take in an ended run from the backup. No node holds its checkpoint yet."""
+        self.all[record.id] = self._by_job.setdefault(record.job, {})[record.index] = GangRun(record)
+        self._outbox.save(record)
+        if record.saved:
+            self._copies.keep(record.saved)
 
     def commit(self, call: RequestId, request: Commit) -> None:
         artifact = request.artifact

@@ -74,6 +74,14 @@ class JobRecord(Record):
         return None if self.incarnation is None else self.attempt_nodes[-1]
 
 
+class Restored(Struct):
+    """Where a run came from, if an earlier cluster left it in the backup."""
+
+    folder: str
+    copied_at: float
+    was_fetched: bool = False  # Nodes have held its checkpoint.
+
+
 class RunRecord(Record):
     folder = "run"
     job: str
@@ -94,6 +102,7 @@ class RunRecord(Record):
     ended_at: float | None = None
     cancelled: bool = False  # Why it failed.
     members: int | None = None  # Of the current generation, if that has other than `workers`.
+    restored: Restored | None = None
 
     @property
     def size(self) -> int:

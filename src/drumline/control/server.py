@@ -21,7 +21,14 @@ from drumline.control.controller import TICK_S, Controller
 from drumline.control.effects import Input, Refuse, Reply, Write
 from drumline.control.records.interface import Records, Term, TermLostError
 from drumline.errors import ClusterUnavailableError
-from drumline.protocol import call_messages, control_messages, move_messages, node_messages, status_messages
+from drumline.protocol import (
+    backup_messages,
+    call_messages,
+    control_messages,
+    move_messages,
+    node_messages,
+    status_messages,
+)
 from drumline.protocol.build import BUILD, build_mismatch
 from drumline.protocol.control_messages import FindLeader, NotLeaderError
 from drumline.protocol.status_messages import ControllerStatus
@@ -33,7 +40,7 @@ log = logging.getLogger(__name__)
 
 MAX_UNSENT_BYTES = 256 * 2**20
 
-_MESSAGE_MODULES = call_messages, control_messages, move_messages, status_messages
+_MESSAGE_MODULES = backup_messages, call_messages, control_messages, move_messages, status_messages
 
 
 class ControllerServer:
@@ -85,6 +92,7 @@ class ControllerServer:
         nonce = secrets.token_hex(8)
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
         machine.board.controllers = self._controllers
+        machine.backups.is_on = self._config.backup is not None
         self._machine, self._writes, self._unfed = machine, asyncio.Queue(), deque()
         duties = [self._tick(machine), self._write(term), term.lost.wait()]
         tasks = BackgroundTasks()

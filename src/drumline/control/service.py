@@ -14,6 +14,7 @@ from drumline.control.status import StatusBoard
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol import status_messages as status
+from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder
 from drumline.protocol.call_messages import ListCalls, NoteCall
 from drumline.protocol.move_messages import EndCopy, LeaseCopy, LeaseRelays, NoteMove
 
@@ -30,6 +31,8 @@ NEEDS_CURRENT_RECORDS = (
     messages.FinishUnchanged,
     ListCalls,
     NoteCall,
+    NextBackupOrder,
+    AwaitBackup,
 )
 MAX_RECORDED_BYTES = 256 * 1024
 

@@ -154,6 +154,7 @@ class StatusBoard:
             step=max(progress.step if is_fresh else 0, artifact.step if artifact else 0),
             saved_step=artifact.step if artifact else None,
             saved_on=[node.id for node in self._copies.holders(artifact)] if artifact else [],
+            is_from_backup=record.restored is not None,
             slots_needed=ticket.slots if ticket else record.size * record.slots_per_worker,
             slots_held=queue.reserved_slots(ticket) if ticket else gang.slots,
             members=members,

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import secrets
 from collections.abc import Iterator
 from pathlib import Path
@@ -23,6 +24,7 @@ class Shape(Struct, frozen=True):
     slots: int
     store_capacity: int
     version: int = FORMAT_VERSION
+    backup: str | None = None
 
     @property
     def controller_ids(self) -> list[str]:
@@ -52,6 +54,21 @@ class ClusterFolder:
 
     def pid_file(self, id: str) -> Path:
         return self.path / "run" / f"{id}.pid"
+
+    def checked_backup(self, place: str | None) -> str | None:
+        """The value of `--backup`, as a controller takes it. An empty one means none."""
+        if not place:
+            return None
+        if "://" in place:
+            if not re.fullmatch(r"s3://[\w.-]+(/[^/?]+)*/?", place):  # Not repeated, since it may hold keys.
+                raise LaunchError(
+                    "--backup takes a folder, or s3://BUCKET/PREFIX with the keys in AWS_* variables"
+                )
+            return place.rstrip("/")
+        path = Path(os.path.abspath(os.path.expanduser(place)))
+        if path.resolve().is_relative_to(self.path.resolve()):
+            raise LaunchError(f"a backup in {path} would be lost with the cluster's folder: put it elsewhere")
+        return str(path)
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:

@@ -21,7 +21,9 @@ from drumline.rpc.sockets import own_host_towards, split_address
 EVERY_INTERFACE = "0.0.0.0"
 
 
-def become_controller(folder: ClusterFolder, address: str, peers: str | None, listen: str | None) -> NoReturn:
+def become_controller(
+    folder: ClusterFolder, address: str, peers: str | None, listen: str | None, backup: str | None
+) -> NoReturn:
     addresses = sorted(set(parse_addresses(peers or address)))  # So that the order given does not matter.
     if address not in addresses:
         raise LaunchError(f"--peers must list every controller, and lacks this one's --address, {address}")
@@ -41,6 +43,7 @@ def become_controller(folder: ClusterFolder, address: str, peers: str | None, li
         address=address,
         host=listen or split_address(address)[0],
         peers=members if len(members) > 1 else [],
+        backup=folder.checked_backup(backup),
     )
     _become(config, folder, addresses, may_make_token=len(members) == 1)
 

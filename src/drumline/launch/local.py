@@ -65,8 +65,11 @@ class LocalCluster:
         pid_files = self.folder.pid_file("*").parent.glob("*.pid")
         return {path.stem: daemon for path in pid_files if (daemon := Daemon.running_from(path))}
 
-    def up(self, sizing: Sizing) -> Shape:
-        """Start whichever processes are down, on what is left of their disks, and wait until they serve."""
+    def up(self, sizing: Sizing, backup: str | None = None) -> Shape:
+        """Start whichever processes are down, on what is left of their disks, and wait until they serve.
+
+        A `backup` of None keeps the cluster's setting.
+        """
         with self.folder.locked():
             running, before = self.running(), self.folder.read_shape()
             if not before and self.folder.address_file.exists():
@@ -74,6 +77,12 @@ class LocalCluster:
                     f"{self.folder.path} is part of a cluster that spans hosts: use another --dir"
                 )
             shape = self._reshape(before, sizing, running) if before else _new_shape(sizing)
+            if backup is not None and (place := self.folder.checked_backup(backup)) != shape.backup:
+                if running:
+                    raise LaunchError(
+                        "the cluster is running, and its backup changes only after `drumline down`"
+                    )
+                shape = replace(shape, backup=place)
             if len(shape.controllers) > 1:
                 find_etcd()
             token = self.folder.read_token() if before else self.folder.ensure_token()
@@ -115,7 +124,8 @@ class LocalCluster:
         if not running and len(addresses) == 1 and not ports.is_free(addresses[0]):
             addresses = ports.choose_addresses(1)  # No process remembers the old one.
         capacity = sizes.parse_memory(sizing.memory) if sizing.memory else before.store_capacity
-        shape = Shape(addresses, sizing.nodes or before.nodes, sizing.slots or before.slots, capacity)
+        nodes, slots = sizing.nodes or before.nodes, sizing.slots or before.slots
+        shape = Shape(addresses, nodes, slots, capacity, backup=before.backup)
         only_grows = shape.nodes >= before.nodes and shape == replace(before, nodes=shape.nodes)
         if running and not only_grows:
             raise LaunchError(
@@ -158,6 +168,7 @@ class LocalCluster:
                 peers=peers if len(peers) > 1 else [],
                 lifeline_fd=self.lifeline_fd,
                 log_file=str(self.folder.log_file(peer.id)),
+                backup=shape.backup,
             )
             for peer in peers
         ]

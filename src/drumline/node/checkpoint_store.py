@@ -151,7 +151,9 @@ class CheckpointStore:
 
     async def prune(self, order: PruneArtifacts) -> None:
         keep = order.keep
-        others = (artifact for artifact in self._held if artifact.owner == order.owner and artifact != keep)
+        others = (
+            each for each in self._held if each.owner == order.owner and each not in (keep, order.spared)
+        )
         await self._drop(
             [self._held[each] for each in others if order.ended or not keep or each.order < keep.order]
         )

@@ -239,6 +239,7 @@ class Run(Struct, frozen=True):
     generations: int  # How many have been granted.
     saved: SavedCheckpoint | None
     error: str | None = None
+    backed_up_at: float | None = None  # Set if `saved` has come from the backup.
 
 
 class OpenRun(Request[Run], id=115):
@@ -281,6 +282,7 @@ class AdmitGang(Request[Placement], id=116):
     unreachable: list[str] = []
     links_down: list[tuple[str, str]] = []
     has_yielded: bool = False  # It lost nothing, so it waits for its whole size, as a new gang does.
+    replicas: int = 1  # It is placed so that this many copies of each node's members fit.
 
 
 class AbortGeneration(Request[None], id=117):

@@ -54,6 +54,7 @@ class PruneArtifacts(Request[None], id=504):
     owner: str
     keep: Artifact | None
     ended: bool = False  # The owner is over, so higher orders go too.
+    spared: Artifact | None = None  # It is being copied to the backup.
 
 
 class UnnotedCopies(Request[None], id=505):

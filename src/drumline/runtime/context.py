@@ -2,11 +2,14 @@
 
 from functools import cached_property
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from drumline.errors import Error
 from drumline.protocol.types import Caller, WorkerSite
 from drumline.runtime.messages import Environment
-from drumline.storage.object_client import Store
+
+if TYPE_CHECKING:
+    from drumline.storage.object_client import Store
 
 
 class WorkerContext(WorkerSite, dict=True):
@@ -22,7 +25,9 @@ class WorkerContext(WorkerSite, dict=True):
         return Path(self.scratch_dir)
 
     @cached_property
-    def store(self) -> Store:
+    def store(self) -> "Store":
+        from drumline.storage.object_client import Store  # The backup agent must not import NumPy.
+
         return Store(self.node, self.key, self.caller)
 
 

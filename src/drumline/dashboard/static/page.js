@@ -87,7 +87,7 @@ function showRun(runs, job, events) {
   byId("run").hidden = !runs.length;
   if (!runs.length) return;
   const [{ gang }] = runs;
-  const holders = gang.saved_on.join(", ") || "no live node";
+  const holders = gang.saved_on.join(", ") || (gang.is_from_backup ? "the backup" : "no live node");
   const facts = [
     `job ${gang.job}`, epochOf(gang) && `epoch ${epochOf(gang)}`, `generation ${gang.generation}`,
     !isOver(gang) && `${gang.slots_held} of ${gang.slots_needed} slots`,

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -23,6 +24,7 @@ from drumline.protocol.control_messages import (
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import ReportProgress
 from drumline.protocol.types import Artifact
+from drumline.runtime.display import duration
 from drumline.runtime.groups import admit
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.format import Packed, Position
@@ -211,7 +213,9 @@ class Coordinator:
         if self.confirm:
             await self.confirm(self._inputs)
         if run.saved:
-            self._state.tell(f"resumes from step {position.step}")
+            age = run.backed_up_at and duration(max(0, time.time() - run.backed_up_at))
+            source = f", which is from the backup and {age} old" if age else ""
+            self._state.tell(f"resumes from step {position.step}{source}")
         elif initial := self._spec.initial:
             if isinstance(initial, Error):
                 raise initial

@@ -11,6 +11,7 @@ from drumline.data.reruns.description import nodes_of
 from drumline.data.reruns.queries import QueriesNote, queries_of
 from drumline.data.reruns.write_history import write_history_of
 from drumline.errors import Error, ResumeError
+from drumline.protocol.backup_messages import AwaitBackup
 from drumline.runtime.reruns.call_log import CallLog, call_log_of, is_main_thread
 from drumline.runtime.session import Session
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
@@ -197,4 +198,8 @@ async def _coordinate(
     if watch:
         watch(coordinator)
     async with naming_misread_file(spec.plans.get("data")):
-        return await coordinator.run()
+        finished = await coordinator.run()
+    if spec.name:
+        with session.waiting_for("the backup to hold the final checkpoint"):
+            await session.leader.call(AwaitBackup(finished.artifact.owner))
+    return finished

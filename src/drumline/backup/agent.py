@@ -1,0 +1,146 @@
+"""Lists the backup for the leading controller, and carries out its orders."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import tempfile
+from collections.abc import Callable
+from typing import IO, TypeVar, TypeVarTuple
+
+import msgspec
+
+from drumline.backup.layout import PACK_BYTES, VERSION, Backup, StoredRun, new_folder
+from drumline.backup.places import place_at
+from drumline.control.config import ControllerConfig
+from drumline.errors import DataLostError, Error
+from drumline.protocol import backup_messages as messages
+from drumline.protocol.backup_messages import BackupOrder, BackupProgress, RunHistory
+from drumline.protocol.leader_link import LeaderLink
+from drumline.protocol.node_messages import ArtifactPart, ListParts, Offer, ReadOffered
+from drumline.protocol.types import Artifact, NodeInfo
+from drumline.rpc.auth import Gate
+from drumline.rpc.connection import Connection, Routes, serve
+from drumline.rpc.pool import ConnectionPool
+from drumline.rpc.sockets import split_address
+from drumline.storage.artifact_client import READ_SILENCE_S, digest_of, read_part, store_artifact
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
+
+RETRY_S = 1.0
+
+
+class Agent:
+    """Talks only to its own controller, so it works only while that one leads."""
+
+    def __init__(self, config: ControllerConfig, key: bytes) -> None:
+        self._config, self._key = config, key
+        self._leader, self._pool = LeaderLink([config.address], key), ConnectionPool(key)
+
+    async def run(self) -> None:
+        while True:
+            # One connection, since a listing must be newer than the term of the leader that gets it.
+            leader = await self._leader.wait(timeout_s=None)
+            try:
+                await self._serve(
+                    leader, Backup(await asyncio.to_thread(place_at, self._config.backup or ""))
+                )
+            except (Error, OSError) as error:
+                log.warning("%s", error)
+                leader.notify(BackupProgress(str(error) or repr(error)))
+                await asyncio.sleep(RETRY_S)
+
+    async def _serve(self, leader: Connection, backup: Backup) -> None:
+        while True:
+            if order := await leader.call(messages.NextBackupOrder(await self._do(backup.listing))):
+                await self._carry_out(leader, backup, order)
+            else:
+                await leader.call(messages.AwaitBackupWork())
+
+    async def _carry_out(self, leader: Connection, backup: Backup, order: BackupOrder) -> None:
+        match order:
+            case messages.ClaimBackup(number, cluster):
+                await self._do(backup.claim, number, cluster)
+            case messages.DescribeRuns(folders):
+                runs = {folder: (await self._do(backup.description, folder)).run for folder in folders}
+                await leader.call(messages.AdoptRuns(runs))
+            case messages.WriteCopy():
+                await self._write(backup, order)
+            case messages.RestoreCopy():
+                await leader.call(await self._restore(backup, order))
+            case messages.DeleteCopies(folders):
+                for folder in folders:
+                    await self._do(backup.delete, folder)
+
+    async def _do(self, action: Callable[[*Ts], T], *arguments: *Ts) -> T:
+        try:
+            result = await asyncio.to_thread(action, *arguments)
+        except OSError as error:
+            raise error if isinstance(error, Error) else Error(f"{self._config.backup}: {error}") from None
+        self._leader.notify(BackupProgress())
+        return result
+
+    async def _write(self, backup: Backup, order: messages.WriteCopy) -> None:
+        folder, history = (
+            new_folder(order.run.id, order.claim[0], order.version),
+            msgspec.msgpack.encode(order.history),
+        )
+        pending, packs, parts = bytearray(history), 0, []
+
+        async def write_packs(least_bytes: int) -> None:
+            nonlocal packs
+            while len(pending) >= least_bytes:
+                await self._do(backup.write_pack, folder, packs, bytes(pending[:PACK_BYTES]))
+                del pending[:PACK_BYTES]
+                packs += 1
+
+        if artifact := order.run.artifact:
+            for part in await self._parts_of(artifact, order.holders):
+                pending += await read_part(self._pool, order.holders, artifact, part.digest)
+                parts.append((part.digest, part.size))
+                await write_packs(PACK_BYTES)
+        await write_packs(1)
+        if (await self._do(backup.claims))[-1:] != [order.claim]:
+            raise Error("the backup was emptied, or taken over by a newer cluster, during a copy")
+        stored = StoredRun(VERSION, order.run, (digest_of(history), len(history)), parts)
+        await self._do(backup.describe, folder, stored)
+
+    async def _parts_of(self, artifact: Artifact, holders: list[NodeInfo]) -> list[ArtifactPart]:
+        for holder in holders:
+            with contextlib.suppress(Error):
+                return await self._pool.ask(holder.address, ListParts(artifact), READ_SILENCE_S)
+        raise DataLostError(f"no holder of {artifact.owner} at step {artifact.step} answers")
+
+    async def _restore(self, backup: Backup, order: messages.RestoreCopy) -> messages.CopyRestored:
+        stored = await self._do(backup.description, order.folder)
+        with tempfile.TemporaryFile(dir=self._config.dir) as file:
+            for number in range(-(-stored.size // PACK_BYTES)):
+                file.write(await self._do(backup.read_pack, order.folder, number))
+            file.seek(0)
+            extents = {}
+            for digest, size in stored.history, *stored.parts:
+                extents[digest] = range(file.tell(), file.tell() + size)
+                if digest_of(await self._do(file.read, size)) != digest:
+                    raise backup.damage(order.folder, f"part {digest} does not match its digest")
+            history = msgspec.msgpack.decode(os.pread(file.fileno(), stored.history[1], 0), type=RunHistory)
+            holders = await self._hand_to_nodes(stored, file, extents, order.nodes)
+        return messages.CopyRestored(stored.run.id, holders, history)
+
+    async def _hand_to_nodes(
+        self, stored: StoredRun, file: IO[bytes], extents: dict[str, range], nodes: list[NodeInfo]
+    ) -> list[str]:
+        def read(_: Connection, request: ReadOffered) -> bytes:
+            self._leader.notify(BackupProgress())
+            span = extents[request.digest][request.offset :][: request.length]
+            return os.pread(file.fileno(), len(span), span.start)
+
+        assert stored.run.artifact
+        routes, parts = Routes(), [ArtifactPart(*part) for part in stored.parts]
+        gate = Gate(self._key, self._config.host, advertise=split_address(self._config.address)[0])
+        offer = Offer(gate.address, f"the backup of {stored.run.id}")
+        with contextlib.ExitStack() as stack:
+            stack.callback(routes.subscribe(offer.topic, [ReadOffered], read))
+            stack.callback(serve(gate, routes).close)
+            return await store_artifact(self._pool, nodes, None, stored.run.artifact, parts, offer=offer)

@@ -1,0 +1,107 @@
+"""The backup's files, as docs/backup.md gives them. Every method blocks."""
+
+import re
+import secrets
+from collections import defaultdict
+
+import msgspec
+from msgspec import Struct
+
+from drumline.backup.places import Place
+from drumline.durable import Versioned
+from drumline.errors import DataLostError, Error
+from drumline.protocol.backup_messages import BackupListing, RunCopy, RunDescription, RunVersion
+from drumline.storage.artifact_client import digest_of
+
+VERSION = 1
+PACK_BYTES = 16 * 2**20
+_CLAIM = re.compile(r"(\d+)-(\w+)\.v(\d+)")
+_FOLDER = re.compile(r"r(\d+)\.cluster(\d+)\.generation(-?\d+)\.step(-?\d+)\.(running|ended)\.[0-9a-f]{8}")
+_DESCRIPTION = re.compile(r"run-(\d+)")
+_PACK = re.compile(r"pack-\d+")
+
+
+class StoredRun(Struct, frozen=True):
+    version: int
+    run: RunDescription
+    # Digests and sizes. The run's history and then these parts lie end to end in the packs.
+    history: tuple[str, int]
+    parts: list[tuple[str, int]]
+
+    @property
+    def size(self) -> int:
+        return sum(size for _, size in (self.history, *self.parts))
+
+
+class Backup:
+    """No file is written twice: each try at a copy has a folder of its own. Other files are left alone."""
+
+    def __init__(self, place: Place) -> None:
+        self._place = place
+
+    def claims(self) -> list[tuple[int, str]]:
+        claims = [claim for name in self._place.sizes("clusters") if (claim := _CLAIM.fullmatch(name))]
+        for claim in claims:
+            self._check_version(int(claim[3]))
+        return sorted((int(claim[1]), claim[2]) for claim in claims)
+
+    def claim(self, number: int, cluster: str) -> None:
+        self._place.write(f"clusters/{number}-{cluster}.v{VERSION}", b"")
+
+    def listing(self) -> BackupListing:
+        folders: dict[str, dict[str, int]] = defaultdict(dict)
+        for path, size in self._place.sizes("runs").items():
+            folder, _, name = path.partition("/")
+            folders[folder][name] = size
+        copies = []
+        for folder, files in folders.items():
+            if match := _FOLDER.fullmatch(folder):
+                run, claim, generation, step = map(int, match.groups()[:4])
+                stated = [int(each[1]) for name in files if (each := _DESCRIPTION.fullmatch(name))]
+                packed = sum(size for name, size in files.items() if _PACK.fullmatch(name))
+                version = RunVersion(generation, step, match[5] == "ended")
+                copies.append(RunCopy(folder, run, version, claim, bool(stated), stated == [packed]))
+        # Claims are read last, so that they include the writer of every listed copy.
+        return BackupListing(self.claims(), copies)
+
+    def write_pack(self, folder: str, number: int, data: bytes) -> None:
+        self._place.write(f"runs/{folder}/pack-{number}", data)
+
+    def read_pack(self, folder: str, number: int) -> bytes:
+        try:
+            return self._place.read(f"runs/{folder}/pack-{number}")
+        except FileNotFoundError:
+            raise self.damage(folder, f"pack-{number} is missing") from None
+
+    def describe(self, folder: str, stored: StoredRun) -> None:
+        """Completes the copy."""
+        text = msgspec.json.format(msgspec.json.encode(stored)) + b"\n"
+        self._place.write(f"runs/{folder}/run-{stored.size}", f"{digest_of(text)}\n".encode() + text)
+
+    def description(self, folder: str) -> StoredRun:
+        if not (name := next(filter(_DESCRIPTION.fullmatch, self._place.sizes(f"runs/{folder}")), None)):
+            raise self.damage(folder, "its description is missing")
+        digest, _, text = self._place.read(f"runs/{folder}/{name}").partition(b"\n")
+        if digest != digest_of(text).encode():
+            raise self.damage(folder, f"{name} does not match its digest")
+        self._check_version(msgspec.json.decode(text, type=Versioned).version)
+        return msgspec.json.decode(text, type=StoredRun)
+
+    def delete(self, folder: str) -> None:
+        """The description goes first, so that what an interruption leaves is not taken for damage."""
+        for name in sorted(
+            self._place.sizes(f"runs/{folder}"), key=lambda name: not _DESCRIPTION.match(name)
+        ):
+            self._place.delete(f"runs/{folder}/{name}")
+
+    def damage(self, folder: str, how: str) -> DataLostError:
+        return DataLostError(f"{self._place.url}/runs/{folder} is damaged: {how}")
+
+    def _check_version(self, version: int) -> None:
+        if version != VERSION:
+            raise Error(f"{self._place.url} has format {version}, and this Drumline reads {VERSION}")
+
+
+def new_folder(run: str, claim: int, version: RunVersion) -> str:
+    place = f"generation{version.generation}.step{version.step}.{'ended' if version.has_ended else 'running'}"
+    return f"{run}.cluster{claim}.{place}.{secrets.token_hex(4)}"

@@ -1,0 +1,124 @@
+"""Requests about the backup, from the leader's backup agent and from programs."""
+
+from msgspec import Struct
+
+from drumline.protocol.metric_history import MetricHistory
+from drumline.protocol.types import Artifact, NodeInfo
+from drumline.rpc.frames import Request
+
+
+class RunVersion(Struct, frozen=True, order=True):
+    """How far a run had come. Only `has_ended` can fall, when a failed run is retried."""
+
+    generation: int  # These two are its checkpoint's, or -1 before the first.
+    step: int
+    has_ended: bool
+
+
+class RunCopy(Struct, frozen=True):
+    """A folder of the backup, as its listing shows it."""
+
+    folder: str
+    run: int
+    version: RunVersion
+    claim: int  # Of the cluster that wrote it.
+    is_described: bool  # Its description is written last.
+    is_whole: bool
+
+
+class BackupListing(Struct, frozen=True):
+    claims: list[tuple[int, str]]  # Numbers and clusters' ids, in order. The last cluster has the backup.
+    copies: list[RunCopy]
+
+
+class RunDescription(Struct, frozen=True):
+    """What a new cluster needs to know of a run. It is stored, and has no text but the name and terms."""
+
+    id: str
+    name: str
+    workers: int
+    slots_per_worker: int
+    terms: dict[str, str]
+    generations: int
+    processor: str | None
+    has_raised: bool
+    artifact: Artifact | None
+    started_at: float | None
+    copied_at: float
+
+
+class RunHistory(Struct, frozen=True):
+    """Stored too."""
+
+    metrics: MetricHistory
+    summaries: bytes
+
+
+class ClaimBackup(Struct, tag=True):
+    number: int
+    cluster: str
+
+
+class DescribeRuns(Struct, tag=True):
+    folders: list[str]
+
+
+class WriteCopy(Struct, tag=True):
+    claim: tuple[int, str]
+    version: RunVersion
+    run: RunDescription
+    history: RunHistory
+    holders: list[NodeInfo]
+
+
+class RestoreCopy(Struct, tag=True):
+    folder: str
+    nodes: list[NodeInfo]
+
+
+class DeleteCopies(Struct, tag=True):
+    folders: list[str]
+
+
+BackupOrder = ClaimBackup | DescribeRuns | WriteCopy | RestoreCopy | DeleteCopies
+
+
+class NextBackupOrder(Request[BackupOrder | None], id=901):
+    """Brings a fresh listing, which is the only proof that a copy has been made. The last order is over."""
+
+    listing: BackupListing
+
+
+class AwaitBackupWork(Request[None], id=902):
+    """Answers once it is worth listing the backup again."""
+
+
+class AdoptRuns(Request[None], id=903):
+    """The answer to `DescribeRuns`."""
+
+    runs: dict[str, RunDescription]  # By folder.
+
+
+class CopyRestored(Request[None], id=904):
+    run: str
+    holders: list[str]
+    history: RunHistory
+
+
+class BackupProgress(Request[None], id=905):
+    """The last order is under way or, with a `problem`, it or the listing has failed."""
+
+    problem: str | None = None
+
+
+class AwaitBackup(Request[None], id=906):
+    """Answers once an ended run is in the backup, or at once if there is no backup.
+
+    Raises `ClusterUnavailableError` if copying it has failed for too long.
+    """
+
+    run: str
+
+
+class CheckBackup(Request[int], id=907):
+    """Returns the number of runs in the backup. Raises `ClusterUnavailableError` if it cannot be used."""

@@ -1,0 +1,131 @@
+"""Real clusters, lost with all of their disks."""
+
+import os
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from tests.support.processes import is_running
+from tests.support.waiting import wait_for
+
+pytestmark = pytest.mark.usefixtures("only_loopback")
+
+# Its weights fill several packs. Steps are slow while a file exists.
+TRAIN = """
+    import os, sys, time, zlib
+    import numpy as np
+    import drumline as dl
+
+    slow = os.environ["SLOW"]
+
+    def fit(gang):
+        weights = np.random.default_rng(0).random(2_500_000)
+        gang.track(weights=weights)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(2):
+                weights[:100] += gang.all_reduce(np.array([np.sqrt(batch["id"]).sum()])) * weights[:100] % 1
+                gang.report(first=weights[0])
+                time.sleep(0.2 * os.path.exists(slow))
+
+    result = dl.train(fit, dl.range(2000), workers=2, **eval(f"dict({sys.argv[1]})"))
+    weights = dl.load_checkpoint(sys.argv[2]).state["weights"]
+    print(result.steps, result.metrics["step"].min(), zlib.crc32(weights))
+"""
+LOAD = "import drumline as dl, sys; saved = dl.load_checkpoint(sys.argv[1]); print(saved.run, saved.outcome)"
+
+
+def train(cluster, name, more="", slow="no such file"):
+    return cluster.start(TRAIN, f"name={name!r}, {more}", name, env={"SLOW": str(slow)})
+
+
+def lose(cluster):
+    cluster.kill(*(path.stem for path in (cluster.dir / "run").glob("*.pid")))
+
+
+def test_a_new_cluster_loads_starts_from_and_resumes_runs_with_their_bits(make_cluster, tmp_path):
+    backup, slow = tmp_path / "backup", tmp_path / "slow"
+    old = make_cluster(backup=backup)
+    clean = train(old, "monday").wait().stdout
+    warm = train(old, "tuesday", "init_from='monday'").wait().stdout
+    slow.touch()
+    train(old, "monday", slow=slow)
+    wait_for(lambda: list(backup.glob("runs/r3.*.generation0.*/run-*")), "a copy of the running run")
+    lose(old)
+
+    new = make_cluster(up=False)
+    assert "holds 3 runs" in new.cli("up", "--nodes=3", "--slots=2", f"--backup={backup}").stdout
+    assert new.cli("checkpoints", "list").stdout.count("the backup") == 3
+    assert new.run(LOAD, "monday").stdout == "r1 finished\n"
+    assert train(new, "wednesday", "init_from='monday'").wait().stdout == warm != clean
+    resumed = train(new, "monday", "resume=True").wait()
+    assert resumed.stdout == clean
+    assert re.search(r"resumes from step \d+, which is from the backup and [\d min]+ s old", resumed.stderr)
+    assert new.run(LOAD, "monday").stdout == "r5 finished\n"
+
+    new.cli("checkpoints", "delete", "tuesday")
+    kept = ["r1", "r4", "r5"]
+    wait_for(lambda: sorted(path.name[:2] for path in backup.glob("runs/*")) == kept, "the rest to be pruned")
+
+    old.cli("up", check=False)
+    refused = train(old, "monday").wait(check=False)
+    assert "a newer cluster has taken over" in refused.stderr
+
+
+def test_a_backup_in_s3_waits_out_an_outage_holds_no_keys_and_notices_damage(make_cluster, s3_store):
+    def start():
+        cluster = make_cluster(up=False)
+        cluster.env |= {name.upper(): value for name, value in options.items()}
+        return cluster.up(nodes=3, slots=2, backup="s3://bucket/models/")
+
+    options = s3_store.options(aws_access_key_id="made-up-id", aws_secret_access_key="made-up-secret")
+    old = start()
+    s3_store.refuse = lambda request: (503, "SlowDown")
+    program = train(old, "monday")
+    old.wait_for_status(lambda status: [run["state"] for run in status["gangs"]] == ["finished"])
+    wait_for(lambda: any(event["kind"] == "backup failed" for event in old.json("events")), "an event")
+    assert program.returncode is None and old.json("jobs")[0]["state"] == "running"
+    s3_store.refuse = lambda request: None
+    program.wait()
+    lose(old)
+    assert not any(b"made-up" in key.encode() + data for key, data in s3_store.objects.items())
+
+    (pack,) = (key for key in s3_store.objects if re.search(r"ended.*pack-1$", key))
+    intact = s3_store.objects[pack]
+    s3_store.objects[pack] = bytes([intact[0] ^ 1]) + intact[1:]
+    new = start()
+    assert re.search(r"DataLostError.* is damaged: part", new.run(LOAD, "monday", check=False).stderr)
+    s3_store.objects[pack] = intact
+    wait_for(lambda: new.run(LOAD, "monday", check=False).stdout == "r1 finished\n", "the mended copy")
+
+
+def test_the_next_leader_goes_on_copying_and_an_agent_ends_with_its_controller(make_cluster, tmp_path):
+    cluster = make_cluster(controllers=3, backup=tmp_path)
+    pid = cluster.pid(leader := cluster.leader())
+    with open(f"/proc/{pid}/task/{pid}/children") as file:
+        children = [int(child) for child in file.read().split()]
+    maps = {child: Path(f"/proc/{child}/maps").read_text() for child in children}
+    (agent,) = (child for child in children if "msgspec" in maps[child])
+    assert "numpy" not in maps[agent] and "polars" not in maps[agent]
+    os.kill(pid, signal.SIGKILL)
+    wait_for(lambda: not is_running(agent), "the agent to end")
+    cluster.kill(leader)
+    train(cluster, "monday").wait()
+    assert list(tmp_path.glob("runs/r1.*.ended.*/run-*"))
+
+
+@pytest.mark.parametrize(
+    ("place", "message"),
+    [
+        ("s3://id:secret@bucket/prefix", "AWS_* variables"),
+        ("gs://bucket", "takes a folder, or s3://"),
+        ("{cluster}/backup", "would be lost with the cluster's folder"),
+        ("{file}", "the backup cannot be read"),
+    ],
+)
+def test_up_refuses_a_backup_that_cannot_work(make_cluster, place, message):
+    cluster = make_cluster(up=False)
+    place = place.format(cluster=cluster.dir, file=cluster.write(""))
+    refused = cluster.cli("up", "--nodes=1", f"--backup={place}", check=False)
+    assert refused.returncode and message in refused.stderr and "secret" not in refused.output

@@ -1,0 +1,72 @@
+"""A stored backup still opens, and a harmed one is noticed.
+
+The fixture is the backup of a cluster that ran PROGRAM. It was lost during the run "half".
+"""
+
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from drumline.backup.layout import VERSION, Backup
+from drumline.backup.places import Folder
+from drumline.errors import DataLostError, Error
+
+PROGRAM = """
+    import os, sys, time
+    import numpy as np
+    import drumline as dl
+
+    def fit(gang):
+        total = np.zeros(1)
+        gang.track(total=total)
+        for epoch in gang.epochs(2):
+            for batch in epoch.batches(5):
+                total[:] = total / 2 + gang.all_reduce(np.array([float(batch["id"].sum())]))
+                gang.report(total=total[0])
+                time.sleep(1000 * (gang.step == 9 and "HANG" in os.environ))
+        return total[0]
+
+    name, *resume = sys.argv[1:]
+    result = dl.train(fit, dl.range(100), workers=2, name=name, resume=bool(resume), checkpoint_every=8)
+    print(result.values[0], result.steps, len(result.metrics))
+"""
+
+
+@pytest.fixture
+def folder(tmp_path):
+    with tarfile.open(Path(__file__).with_name("backup-1.tar.gz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return tmp_path / "backup"
+
+
+def test_a_stored_backup_resumes_with_its_bits(folder, make_cluster):
+    cluster = make_cluster(backup=folder)
+    clean = cluster.run(PROGRAM, "new").stdout
+    assert cluster.run(PROGRAM, "whole", "resume").stdout == clean
+    resumed = cluster.run(PROGRAM, "half", "resume")
+    assert resumed.stdout == clean and "from step 8, which is from the backup" in resumed.stderr
+
+
+def test_a_copy_that_lacks_a_file_or_some_bytes_is_not_whole(folder):
+    backup = Backup(Folder(str(folder)))
+    assert [copy.is_whole for copy in backup.listing().copies] == [True, True]
+    next(folder.glob("runs/r1.*/run-*")).unlink()
+    pack = next(folder.glob("runs/r2.*/pack-0"))
+    pack.write_bytes(pack.read_bytes()[:-1])
+    (folder / "runs/notes.txt").write_text("Not Drumline's.")
+    found = sorted((copy.run, copy.is_described, copy.is_whole) for copy in backup.listing().copies)
+    assert found == [(1, False, False), (2, True, False)]
+
+
+def test_a_changed_description_is_noticed(folder):
+    path = next(folder.glob("runs/r1.*/run-*"))
+    path.write_bytes(path.read_bytes().replace(b"whole", b"whale"))
+    with pytest.raises(DataLostError, match="does not match its digest"):
+        Backup(Folder(str(folder))).description(path.parent.name)
+
+
+def test_a_later_format_is_refused(folder):
+    (folder / f"clusters/2-abc.v{VERSION + 1}").touch()
+    with pytest.raises(Error, match=f"format {VERSION + 1}"):
+        Backup(Folder(str(folder))).listing()
