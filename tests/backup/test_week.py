@@ -1,0 +1,130 @@
+"""The recurring example publishes the same models in a troubled week as in a clean one."""
+
+import json
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from tests.support.waiting import wait_for
+
+EXAMPLE = Path(__file__).parents[2] / "examples/recurring"
+DAYS = [f"2027-01-{day:02}" for day in range(5, 12)]
+REJECTED = {"2027-01-09", "2027-01-10"}  # Their windows hold the broken day.
+
+# Runs the example, with slow steps while a file exists, so that each fault lands in the middle of training.
+SLOWED = """
+    import functools, os, time
+    import drumline as dl
+    import night
+
+    def slowed(fit, gang):
+        def report(report=gang.report, **numbers):
+            time.sleep(0.2 * (gang.step > 20 and os.path.exists(os.environ["SLOW"])))
+            report(**numbers)
+
+        gang.report = report
+        return fit(gang)
+
+    train = dl.train
+    dl.train = lambda fit, *data, **options: train(functools.partial(slowed, fit), *data, **options)
+    night.main()
+"""
+URGENT = "import drumline as dl; print(dl.train(lambda gang: gang.rank, workers=6).values)"
+
+
+class Week:
+    def __init__(self, make_cluster, root, logs):
+        self._make_cluster, self._logs = make_cluster, logs
+        self.models, self.backup, self.slow = root / "models", root / "backup", root / "slow"
+        self.models.mkdir(parents=True)
+        self.build_cluster()
+
+    def build_cluster(self):
+        self.cluster = self._make_cluster(backup=self.backup)
+        shutil.copy(EXAMPLE / "night.py", self.cluster.work)
+        self._program = self.cluster.write(SLOWED, "slowed.py")
+
+    def submit(self, day):
+        options = f"--key=minutes-{day}", "--timeout=10m", f"--env=SLOW={self.slow}"
+        arguments = day, self._logs, self.models, "--window=2"
+        return self.cluster.start_cli("submit", *options, self._program, "--", *arguments)
+
+    def begin(self, day):
+        self.slow.touch()
+        night = self.submit(day)
+        self.wait_for_run(day, lambda run: (run["saved_step"] or 0) > 20)
+        return night
+
+    def wait_for_run(self, day, condition):
+        def find(status):
+            return [run for run in status["gangs"] if run["name"] == f"minutes-{day}" and condition(run)]
+
+        return self.cluster.wait_for_status(find)[0]
+
+    def finish(self, day, night=None):
+        self.slow.unlink(missing_ok=True)
+        night = (night or self.submit(day)).wait(check=False)
+        assert night.returncode == (3 if day in REJECTED else 0), night.output
+        return night.output
+
+    def outcome(self):
+        weights = "import drumline as dl, sys\nfor day in sys.argv[1:]:\n"
+        weights += "    print(dl.load_checkpoint(f'minutes-{day}').state['offsets'].tobytes().hex())"
+        files = {path.name: path.read_bytes() for path in self.models.iterdir()}
+        return files, self.cluster.run(weights, *DAYS).stdout
+
+
+def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
+    logs = tmp_path / "logs"
+    make_cluster(up=False).run(EXAMPLE / "generate.py", logs)
+    clean = Week(make_cluster, tmp_path / "clean", logs)
+    for day in DAYS:
+        clean.finish(day)
+    expected = clean.outcome()
+    clean.cluster.down()
+    assert set(expected[0]) == {f"{day}.json" for day in DAYS if day not in REJECTED}
+    first, last = (json.loads(expected[0][f"{day}.json"]) for day in (DAYS[0], DAYS[-1]))
+    stops = [json.loads(model["stops"]["json"])["columns"]["stop"] for model in (first, last)]
+    assert (len(stops[0]), len(stops[1])) == (12, 18) and stops[1][:12] == stops[0]
+
+    week = Week(make_cluster, tmp_path / "troubled", logs)
+    week.finish(DAYS[0])
+
+    # The scheduler stops the night and retries it, and then retries it once too often.
+    night = week.begin(DAYS[1])
+    os.kill(night.pid, signal.SIGTERM)
+    assert night.wait(check=False).returncode == 143
+    assert "resumes from step" in week.finish(DAYS[1])
+    week.finish(DAYS[1])
+    assert [run["name"] for run in week.cluster.status()["gangs"]] == [f"minutes-{day}" for day in DAYS[:2]]
+
+    # An urgent job takes every slot.
+    night = week.begin(DAYS[2])
+    assert (
+        "[0, 1, 2, 3, 4, 5]" in week.cluster.cli("submit", "--priority=9", week.cluster.write(URGENT)).stdout
+    )
+    week.finish(DAYS[2], night)
+    assert week.wait_for_run(DAYS[2], lambda run: run["state"] == "finished")["generation"] > 0
+
+    # Every machine is lost with its disk.
+    night = week.begin(DAYS[3])
+    wait_for(lambda: list(week.backup.glob("runs/*.generation0.*.running.*/run-*")), "a running run's copy")
+    week.cluster.kill("c0", "n0", "n1", "n2")
+    night.kill()
+    week.build_cluster()
+    assert "which is from the backup" in week.finish(DAYS[3])
+
+    # A machine of the gang is lost.
+    night = week.begin(DAYS[4])
+    node = week.wait_for_run(DAYS[4], lambda run: run["members"])["members"][0]["node"]
+    week.cluster.kill(node)
+    week.finish(DAYS[4], night)
+    week.cluster.up()
+
+    # The cluster is replaced between two nights, and the second starts from a model of three nights ago.
+    week.finish(DAYS[5])
+    week.cluster.down()
+    week.build_cluster()
+    week.finish(DAYS[6])
+    assert week.outcome() == expected
