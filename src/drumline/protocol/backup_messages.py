@@ -83,35 +83,35 @@ class DeleteCopies(Struct, tag=True):
 BackupOrder = ClaimBackup | DescribeRuns | WriteCopy | RestoreCopy | DeleteCopies
 
 
-class NextBackupOrder(Request[BackupOrder | None], id=901):
+class NextBackupOrder(Request[BackupOrder | None], id=1501):
     """Brings a fresh listing, which is the only proof that a copy has been made. The last order is over."""
 
     listing: BackupListing
 
 
-class AwaitBackupWork(Request[None], id=902):
+class AwaitBackupWork(Request[None], id=1502):
     """Answers once it is worth listing the backup again."""
 
 
-class AdoptRuns(Request[None], id=903):
+class AdoptRuns(Request[None], id=1503):
     """The answer to `DescribeRuns`."""
 
     runs: dict[str, RunDescription]  # By folder.
 
 
-class CopyRestored(Request[None], id=904):
+class CopyRestored(Request[None], id=1504):
     run: str
     holders: list[str]
     history: RunHistory
 
 
-class BackupProgress(Request[None], id=905):
+class BackupProgress(Request[None], id=1505):
     """The last order is under way or, with a `problem`, it or the listing has failed."""
 
     problem: str | None = None
 
 
-class AwaitBackup(Request[None], id=906):
+class AwaitBackup(Request[None], id=1506):
     """Answers once an ended run is in the backup, or at once if there is no backup.
 
     Raises `ClusterUnavailableError` if copying it has failed for too long.
@@ -120,5 +120,5 @@ class AwaitBackup(Request[None], id=906):
     run: str
 
 
-class CheckBackup(Request[int], id=907):
+class CheckBackup(Request[int], id=1507):
     """Returns the number of runs in the backup. Raises `ClusterUnavailableError` if it cannot be used."""
