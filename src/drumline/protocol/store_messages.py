@@ -95,6 +95,7 @@ class CopyObjects(Request[int], id=616):
     source: str
     names: list[str]
     note: bytes
+    is_paced: bool = False  # There is no hurry, and a gang's steps come first.
 
 
 # From a `Store` client. Its handles last until it releases them or its first connection closes.
@@ -187,6 +188,7 @@ class ReadRanges(Request[list[int]], id=614):
 
     ranges: list[Range]
     may_wait: bool = False  # The store was told to fetch these objects, and may not have them yet.
+    bytes_per_s: int = 0  # If given, they are sent evenly at no more than this rate.
 
 
 class ReadBuckets(Request[list[bytes]], id=615):

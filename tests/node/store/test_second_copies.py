@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from drumline.errors import Error, OutOfSpaceError
-from drumline.node.store import fetcher, service
+from drumline.node.store import fetcher, sender, service
 from drumline.protocol.store_messages import CopyObjects, Keep, ListObjects, Range, UnreadableError
 from tests.node.store.test_store import CALLER, MB, start_node  # noqa: F401
 
@@ -30,8 +30,8 @@ def silent():
         yield f"127.0.0.1:{listener.getsockname()[1]}"
 
 
-def copy(holder, node):
-    return node.store._call(CopyObjects(CALLER, holder.store.address, NAMES, b"receipt"))
+def copy(holder, node, is_paced=False):
+    return node.store._call(CopyObjects(CALLER, holder.store.address, NAMES, b"receipt", is_paced))
 
 
 def read(node, source, second):
@@ -49,6 +49,18 @@ def test_a_copy_serves_a_reader_whose_source_is_silent(start_node, holder, silen
     monkeypatch.setattr(fetcher, "PATIENCE_S", 3600)
     read(reader, silent, second.store.address)
     read(second, silent, second.store.address)
+
+
+def test_a_paced_copy_is_whole_and_slower_beside_a_gang(start_node, holder, monkeypatch):  # noqa: F811
+    rates, send = [], sender._send_paced
+    monkeypatch.setattr(sender, "_send_paced", lambda *given: rates.append(given[-1]) or send(*given))
+    idle, busy = start_node("idle"), start_node("busy")
+    for _ in range(2):
+        read(busy, holder.store.address, "")
+    for node in (idle, busy):
+        copy(holder, node, is_paced=True)
+        read(node, node.store.address, "")
+    assert rates == [service.COPY_BYTES_PER_S, service.COPY_BYTES_PER_S_IN_GANG]
 
 
 def test_either_copy_is_enough_and_none_is_an_error(start_node, holder):  # noqa: F811

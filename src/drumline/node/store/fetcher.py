@@ -92,13 +92,13 @@ class Fetcher:
 
     @contextlib.asynccontextmanager
     async def stream(
-        self, source: str, ranges: list[Range], may_wait: bool = False, is_patient: bool = True
+        self, source: str, request: ReadRanges, is_patient: bool = True
     ) -> AsyncIterator[tuple[socket.socket, list[int]]]:
         """Yield a socket that is about to deliver the ranges, and their lengths."""
         sock, silence_s = None, SILENT_SOURCE_S if is_patient else PATIENCE_S
         try:
             sock = self._idle.take(source) or await self._dial(source, silence_s)
-            await send_async(sock, [frames.request_frame(ReadRanges(ranges, may_wait), 1)], silence_s)
+            await send_async(sock, [frames.request_frame(request, 1)], silence_s)
             lengths = frames.decode_reply(*await receive_frame_async(sock, silence_s), ReadRanges)
             if isinstance(lengths, Error):
                 raise lengths
@@ -152,5 +152,5 @@ class Fetcher:
         async with (turns := self._turns.setdefault(source, _Turns(GATHERS_PER_SOURCE))):
             if turns.outage or (not is_patient and self._is_passed_over(source)):
                 raise UnreadableError(turns.outage or f"{source} was silent a moment ago")
-            async with self.stream(source, ranges, is_patient=is_patient) as (sock, _):
+            async with self.stream(source, ReadRanges(ranges), is_patient) as (sock, _):
                 await scatter_async(sock, targets, SILENT_SOURCE_S if is_patient else PATIENCE_S)

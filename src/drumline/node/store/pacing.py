@@ -52,6 +52,11 @@ class Pace:
         self._begun_at: deque[float] = deque(maxlen=3)
         self._latest: Spread | None = None
 
+    @property
+    def is_reading(self) -> bool:
+        """Only a gang's members gather again and again."""
+        return len(self._begun_at) > 1
+
     def begin(self, is_ahead: bool) -> Spread | None:
         if self._latest:
             self._latest.hurry()

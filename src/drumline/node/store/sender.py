@@ -1,5 +1,6 @@
 """Serves the bytes of objects on the store's own port, apart from the node's calls and heartbeats."""
 
+import asyncio
 import socket
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
@@ -7,6 +8,7 @@ from functools import partial
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.indexes import entries_in
+from drumline.node.store.pacing import REQUEST_BYTES
 from drumline.node.store.space import STAGING_BYTES
 from drumline.protocol.store_messages import Range, ReadBuckets, ReadRanges, UnreadableError
 from drumline.rpc import frames
@@ -78,6 +80,16 @@ async def _send(catalog: Catalog, sock: socket.socket, reply: bytes, pieces: Seq
         reply = b""
 
 
+async def _send_paced(
+    catalog: Catalog, sock: socket.socket, reply: bytes, pieces: Sequence[Piece], bytes_per_s: int
+) -> None:
+    await _send(catalog, sock, reply, [])
+    for extent, offset, length in pieces:
+        for at in range(0, length, REQUEST_BYTES):
+            await asyncio.sleep((size := min(REQUEST_BYTES, length - at)) / bytes_per_s)
+            await _send(catalog, sock, b"", [(extent, offset + at, size)])
+
+
 async def _answer(
     catalog: Catalog, await_arrival: AwaitArrival, sock: socket.socket, header: frames.Header, body: bytearray
 ) -> None:
@@ -88,8 +100,11 @@ async def _answer(
             await await_arrival(ranges)
         with catalog.reading(wanted.name for wanted in ranges) as extents:
             pieces = pieces_of(catalog, ranges, extents)
-            lengths = [length for _, _, length in pieces]
-            await _send(catalog, sock, frames.reply_frame(header.call_id, lengths), pieces)
+            reply = frames.reply_frame(header.call_id, [length for _, _, length in pieces])
+            if request.bytes_per_s:
+                await _send_paced(catalog, sock, reply, pieces, request.bytes_per_s)
+            else:
+                await _send(catalog, sock, reply, pieces)
     else:
         with catalog.reading(f"{request.group}/{key}" for key in request.keys) as extents:
             entries = await entries_in(catalog.space, extents, request.start, request.stop)

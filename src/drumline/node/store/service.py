@@ -31,6 +31,8 @@ from drumline.rpc.sockets import scatter_async
 ARRIVAL_S = m.SILENT_SOURCE_S / 3
 # Second copies leave this share of the disk to spills and checkpoints, or the store's size if that is less.
 DISK_RESERVE = 0.1
+# For second copies. Gradients queue behind the bytes of a member's node. See journal/machine-loss.md.
+COPY_BYTES_PER_S, COPY_BYTES_PER_S_IN_GANG = 64 * 2**20, 16 * 2**20
 
 
 @dataclass
@@ -187,7 +189,7 @@ class StoreService:
         for source in (source for source in sources if source != self.address):
             whole, may_wait = m.Range(source, name, 0, -1), source != sources[-1]
             try:
-                async with self._fetcher.stream(source, [whole], may_wait) as (sock, [size]):
+                async with self._fetcher.stream(source, m.ReadRanges([whole], may_wait)) as (sock, [size]):
                     extent = await self._space.fill(size, keep, partial(_receive_next, sock))
             except m.UnreadableError as error:
                 failure = error
@@ -205,7 +207,12 @@ class StoreService:
         if disk.free < min(disk.total * DISK_RESERVE, self._capacity):
             raise OutOfSpaceError(f"its disk has only {disk.free // 2**20:,} MiB free")
         wanted = [m.Range(request.source, name, 0, -1) for name in request.names]
-        async with self._fetcher.stream(request.source, wanted) as (sock, sizes):
+        feeds_gang = any(client.pace.is_reading for client in self._clients.values())
+        rate = (COPY_BYTES_PER_S_IN_GANG if feeds_gang else COPY_BYTES_PER_S) if request.is_paced else 0
+        async with self._fetcher.stream(request.source, m.ReadRanges(wanted, bytes_per_s=rate)) as (
+            sock,
+            sizes,
+        ):
             for name, size in zip(request.names, sizes, strict=True):
                 extent = await self._space.fill(size, m.Keep.RECOVERY, partial(_receive_next, sock))
                 stored = self._catalog.add(m.ObjectInfo(name, size, b""), extent)
