@@ -1,5 +1,7 @@
 # Moving a gang off a slow machine
 
+This is the design of 0.3.0. [Second copies](copies.md) have replaced its trial and its probe, and keep its judge and its file guard.
+
 ## The problem
 
 A gang steps at its slowest member's pace. On one host, one slow machine took a run from 32 s to 105 s while sound slots

@@ -66,6 +66,7 @@ def fit(gang, job, folder, epochs, holds, resizes=False, attempt_id=None):
     recorder.add(
         (Copied if is_copy else Began)(generation, rank, os.getpid(), token, first_state, size * resizes)
     )
+    first_text = repr(first_state)  # Of what set-up makes, only numbers and strings may differ in a new copy.
     sent = np.zeros(2 * size + len(model.sums), np.float32)
     sent[rank] = token
     for epoch in gang.epochs(epochs):
@@ -73,7 +74,7 @@ def fit(gang, job, folder, epochs, holds, resizes=False, attempt_id=None):
             if rank == 0 and str(gang.step) in holds:
                 hold(folder, gang.step)
             if not lineage or lineage[-1][0] != generation:
-                assert state_of(gang.step, **tracked) == first_state
+                assert repr(state_of(gang.step, **tracked)) == first_text
                 lineage.append((generation, gang.step))
             lanes = sent.copy() if resizes else sent  # No state may depend on the rank or the size then.
             lanes[size + rank], lanes[2 * size :] = gang.step, model.backward(batch["x"], batch["y"])
