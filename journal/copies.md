@@ -38,12 +38,14 @@ rank names. So every call is compared, and any mix of copies' snapshots is a who
 The [judge](moving.md#what-counts-as-the-same) of 0.3.0 is kept: a variable that differs gets a second try from the same state. A new relay keeps the sums that
 it has delivered until its copy is accepted, and a second set of members simply connects to it. The gang does not notice either try.
 
-Three things that a restart hides made a sound copy differ:
+Four things that a restart hides made a sound copy differ:
 
 - **DDP lays out its buckets anew in its second step,** with two broadcasts. After a restart all ranks do that together, but a new copy would do it alone. Turning that
   off would leave one bucket, with no overlap. So every wrapper now does it before its first step, with the parameters in reverse order. The two broadcasts are answered locally.
 - **The check that ranks hold one model** numbered modules in the order in which it met them. With gradients that are averaged every third step, a snapshot came before the new
   copy had met its module, and it was dropped. Replicas would have stopped the run. Modules now go by their parameters' names, and both copies forget the loop's at a hand-over.
+- **The scratch space of `map_reduce`** holds whichever piece a member took last. Two tries can agree by chance, so on real machines it was taken for lost state.
+  Until the comparison, each call now ends with both copies computing one and the same piece.
 - **Flags come some calls late** between copies, so rank 0 asked twice to switch the keeping of epochs' first states. This one was found by reading.
 
 ## Files

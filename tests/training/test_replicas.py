@@ -20,12 +20,17 @@ def fit(gang):
     weights = np.zeros(3)
     large = np.zeros(5000), np.zeros(5000)  # Snapshots hold a piece that ranks share, and one with timings.
     gang.track(weights=weights)
+    scratch = np.zeros((1, 3))
+
+    def sums_of(rows):
+        return np.cos(rows["id"][:, None] + weights, out=scratch).sum(0)
+
     for epoch in gang.epochs(3):
         for batch in epoch.batches(2):
             began = time.perf_counter()
             if not os.path.exists(released):
                 time.sleep(0.02)
-            sums = gang.map_reduce(lambda rows: np.cos(rows["id"][:, None] + weights).sum(0), batch, 1)
+            sums = gang.map_reduce(sums_of, batch, 1)
             noise = np.random.random() + os.getpid() * os.path.exists(released + "-spoilt")
             weights[:] = 0.99 * weights + sums + gang.all_reduce(np.full(3, noise))
             large[0][gang.step % 5000], large[1][gang.step % 5000] = weights[0], time.perf_counter() - began
@@ -99,8 +104,10 @@ def run(make_cluster):
 
 def test_one_copy_prints_reports_and_goes_on_below_the_loop(run):
     assert run.gang()["slots_held"] == 8
+    assert "scratch" not in run.cluster.cli("events").stdout
     assert run.finish() == 1
-    if not run.events("copy took over"):  # On a busy host one may, and it can repeat a line.
+    assert all("fell behind" in text for text in run.events("copy took over"))  # As on a busy host.
+    if not run.events("copy took over"):
         assert run.output.count("epoch 2") == 1
     assert sorted((run.cluster.work / "released-ends").read_text()) == list("0123")
 

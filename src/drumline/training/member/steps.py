@@ -356,7 +356,7 @@ class StepController:
         """A new copy has reached the place where its twin handed over."""
         if handed := self._copying.handed:
             self.guarded(self._copying.join)
-            self.pieces.counts = handed.piece_counts
+            self.pieces.counts, self.pieces.is_compared = handed.piece_counts, True
 
     def _hand_over(self) -> None:
         """It waits for a place that a restart could go on from, with no check of a resize still to come."""
@@ -367,6 +367,7 @@ class StepController:
             self._group.take_flag(HAND_OVER_FLAG)
             self.reporter.send_metrics()
             self._copying.hand_over(self._position(), self.epoch_rows, self._keeps_start, self.pieces.counts)
+            self.pieces.is_compared = self.step < self._copying.compared_at
 
     def _prepare_batch(self) -> None:
         if (batch := self.loaders["data"].prepare()) and self._is_in_batch:
@@ -500,6 +501,7 @@ class StepController:
                 self.guarded(self._save_order.take)
                 group.flags |= SNAPSHOT_FLAG
         if self.step == self._copying.compared_at:
+            self.pieces.is_compared = False
             self._copying.send_digests(self.step)
         if group.take_flag(RELAYS_FLAG):
             group.flags &= ~RELAYS_FLAG

@@ -54,6 +54,9 @@ class MapReduce:
 
     def __init__(self, group: CollectiveGroup, purity: Purity, seed: int) -> None:
         self.is_computing = False
+        # Until two copies of this rank have been compared, each call ends by computing the same piece in
+        # both. Their scratch space would otherwise hold whichever piece each had taken last.
+        self.is_compared = False
         self.purity = purity
         self.findings: defaultdict[str, Findings] = defaultdict(Findings)  # By function.
         self.expects_batch = False  # Whether the last step's batch was given to it.
@@ -118,6 +121,9 @@ class MapReduce:
         else:
             _check_unchanged(batch, digest)
             result = self._share_directly(fn, shelf, form, piece_rows, terms, count)
+        if self.is_compared:
+            with self._seeds:
+                self._try_out(fn, {column: values[:length].copy() for column, values in batch.items()})
         if scratch and calls < FIRST_CHECKS and place[2]:
             self.purity.poison(scratch)
         return result
