@@ -9,6 +9,7 @@ import contextlib
 import json
 import sys
 import time
+from itertools import pairwise
 from pathlib import Path
 
 from benchmarks.breakable import breakable_cluster
@@ -33,7 +34,8 @@ def run(fault: str, logs: Path, args: argparse.Namespace) -> dict:
         if in_namespaces:
             cluster.delay(0)
         cluster.up() if in_namespaces else cluster.up(**shape)
-        job = cluster.start(JOB, logs.absolute(), f"--workers={size.workers}", f"--epochs={args.epochs}")
+        options = [f"--workers={size.workers}", f"--epochs={args.epochs}"]
+        job = cluster.start(JOB, logs.absolute(), *options, *["--replicas=2"] * args.replicas)
         job.wait_for_output("mark")
         time.sleep(args.after_s)
         node, struck_at = cluster.status()["gangs"][0]["members"][args.rank]["node"], time.time()
@@ -48,7 +50,9 @@ def run(fault: str, logs: Path, args: argparse.Namespace) -> dict:
     for event in events:
         print(f"{event['time'] - struck_at:6.2f} s  {event['kind']}: {event['text']}", file=sys.stderr)
     figures = {"fault": fault, "total_s": result["total_s"], "weights": result["weights"]}
-    figures["moves"] = sum(event["kind"] == "gang moved" for event in events)
+    figures["moves"] = sum(event["kind"] in ("gang moved", "copy took over") for event in events)
+    later = [mark.at for mark in marks if mark.at > struck_at]
+    figures["longest_between_marks_s"] = max(end - start for start, end in pairwise(later))
     return figures | pace_figures(marks, struck_at)
 
 
@@ -58,6 +62,7 @@ def main() -> None:
     parser.add_argument("--size", choices=SIZES, default="small")
     parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
     parser.add_argument("--epochs", type=int, default=20)
+    parser.add_argument("--replicas", action="store_true")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--rank", type=int, default=-1, help="whose node is struck")
     parser.add_argument("--after-s", type=float, default=6, help="from the first step")

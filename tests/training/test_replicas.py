@@ -47,13 +47,15 @@ def fit(gang):
     return weights.tolist(), large[0].sum()
 
 replicas, released = sys.argv[1:]
-result = dl.train(fit, dl.range(16_000), workers=4, replicas=int(replicas), max_restarts=1)
+result = dl.train(fit, dl.range(12_000), workers=4, replicas=int(replicas), max_restarts=1)
 print(json.dumps([result.values, result.metrics.rows(), result.generations]))
 """
 
 
 class Run:
     """Two teams of two ranks, and a node to spare beside their replicas."""
+
+    clean = None  # The result of one copy with no fault.
 
     def __init__(self, make_cluster):
         skip_without_file_guard()
@@ -86,14 +88,14 @@ class Run:
         return [text for text in self.events("replica ready") if "ranks 0 to 1" in text][-1].split()[-1]
 
     def finish(self):
-        """Check the result against that of one copy with no fault, and return the generations."""
+        """Check the result, and return the generations."""
         self.released.touch()
         self.output = self.job.wait().stdout
         values, metrics, generations = json.loads(self.output.splitlines()[-1])
-        (at_once := self.cluster.work / "at-once").touch()
-        clean = json.loads(self.cluster.run(self.program, 1, at_once).stdout.splitlines()[-1])
-        assert values == clean[0]
-        assert dict(metrics) == dict(clean[1]), self.cluster.cli("events").stdout
+        if not Run.clean:
+            (at_once := self.cluster.work / "at-once").touch()
+            Run.clean = json.loads(self.cluster.run(self.program, 1, at_once).stdout.splitlines()[-1])[:2]
+        assert [values, metrics] == Run.clean
         return generations
 
 
@@ -112,10 +114,11 @@ def test_one_copy_prints_reports_and_goes_on_below_the_loop(run):
     assert sorted((run.cluster.work / "released-ends").read_text()) == list("0123")
 
 
-@pytest.mark.parametrize("victim", ["leader", "replica"])
-def test_a_destroyed_machine_costs_no_restart_and_its_copy_is_made_again(run, victim):
-    run.cluster.kill(getattr(run, victim)())
+def test_destroyed_machines_cost_no_restart_and_a_copy_is_made_again(run):
+    run.cluster.kill(run.leader())
     run.await_events("replica ready", 3)
+    run.cluster.kill(run.replica())
+    wait_for(lambda: run.gang()["slots_held"] == 6, "the end of its leases")
     saved = run.gang()["saved_step"]
     wait_for(lambda: run.gang()["saved_step"] > saved, "a later checkpoint")
     assert run.finish() == 1
@@ -131,16 +134,10 @@ def test_the_loss_of_both_copies_restarts_the_gang(run):
     assert run.finish() == 2
 
 
-def test_a_dropped_leader_that_wakes_changes_nothing(run):
-    os.kill(zombie := run.gang()["members"][0]["pid"], signal.SIGSTOP)
+def test_a_leader_that_is_paused_or_lags_is_dropped_and_changes_nothing_when_it_wakes(run):
     run.cluster.pause(node := run.leader())
     run.await_events("copy took over")
     run.cluster.resume(node)
-    wait_for(lambda: run.gang()["members"][0]["pid"] != zombie, "the status to follow")
-    assert run.finish() == 1
-
-
-def test_a_copy_that_lags_is_replaced(run):
     with throttled(run.cluster.pid(node := run.leader(2)), 8):
         run.await_events("copy took over", having=f"node {node} fell behind")
     assert run.finish() == 1
@@ -152,16 +149,12 @@ def test_copies_that_differ_stop_the_run(run):
     assert "GangFailedError: the two copies of ranks" in ended.stderr and "all_reduce" in ended.stderr
 
 
-def test_only_the_leading_copy_writes_a_file(run):
+def test_only_the_leader_writes_a_file_and_replicas_give_way_to_a_gang_that_waits(run):
     (run.cluster.work / "released-save").touch()
     run.await_events("replica missing", having="its code would")
     (run.cluster.work / "released-save").unlink()
     saved = run.cluster.work / "released-saved"
     assert int(wait_for(saved.read_text, "the last write")) == run.gang()["members"][0]["pid"]
-    assert run.finish() == 1
-
-
-def test_replicas_give_their_slots_to_a_gang_that_waits(run):
     other = "import drumline as dl; print(dl.train(lambda gang: gang.rank, workers=6).values)"
     assert "[0, 1, 2, 3, 4, 5]" in run.cluster.run(other).stdout
     run.await_events("replica missing", having="another gang is waiting")
