@@ -31,13 +31,12 @@ class Design:
     workers: int = 256
     pieces: int = 0  # Whether it calls `map_reduce`.
     replicas: int = 1
-    rows: int = (
-        0  # Whether it trains on the logs' rows. If not, a row is one byte, and the inputs are constant.
-    )
+    rows: int = 0  # Whether it trains on the logs. If not, a row is one byte, and the inputs are constant.
     floats: int = 0  # Added to the gradient.
     step_rows: int = 524_288
     steps: int = 400
     warm: int = 60  # Steps that are not timed.
+    series: int = 0  # Whether it also gives each second's mean and longest step, to show a fault's course.
 
     @classmethod
     def parse(cls, text: str) -> "Design":
@@ -94,6 +93,11 @@ def take_turn(design: Design, rows: dl.Dataset | None) -> dict:
         "worst": took.max(),
     }
     figures["last_half"] = took[len(took) // 2 :].mean()
+    if design.series:
+        seconds = first["ends"][design.warm + 1 :].astype(int)
+        parts = [took[seconds == second] for second in range(seconds[0], seconds[-1] + 1)]
+        texts = [f"{part.mean():.0f}/{part.max():.0f}" if len(part) else "-" for part in parts]
+        figures["series"] = f"from {seconds[0]} " + " ".join(texts)
     return figures | {
         "start_s": first["ends"][0] - began,
         "generations": result.generations,
