@@ -37,6 +37,11 @@ def test_members_do_not_crowd_a_cache_while_like_machines_are_free():
     assert set(members(place(GangNeeds(256), machines(48, cores=8))).values()) == {8}
 
 
+def test_a_gang_with_replicas_leaves_room_for_each_twin():
+    assert set(members(place(GangNeeds(168), machines(47, cores=8))).values()) == {4}
+    assert set(members(place(GangNeeds(168, replicas=2), machines(47, cores=8))).values()) == {8}
+
+
 def test_a_gang_spreads_when_its_rows_would_fill_a_link():
     hungry = StepLoad(0.001, 42_000, 4_000_000)
     assert set(members(place(GangNeeds(16, hungry), machines(16))).values()) == {1}

@@ -33,6 +33,7 @@ class GangNeeds:
     previous: Collection[str] = ()  # The nodes of the last generation.
     avoid: Collection[str] = ()  # These two are used only as a last resort.
     avoid_pairs: Collection[tuple[str, str]] = ()
+    replicas: int = 1
 
 
 class _Option(NamedTuple):
@@ -47,6 +48,8 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
     for usable in [node for node in candidates if node.id not in shunned], candidates:
         if _room(usable) >= needs.workers:
             options = [option for nodes in _alike(needs, usable) for option in _options(needs, nodes)]
+            if needs.replicas > 1:
+                options = _with_most_twins(options, usable)
             limit_s = TIE * min(option.step_s for option in options)
             return _by_rank(min((option for option in options if option.step_s <= limit_s), key=_preference))
     return []
@@ -55,6 +58,28 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
 def _preference(option: _Option) -> tuple[int, int, float]:
     """Each further machine may prove slower than its samples. A host's logical nodes just share its work."""
     return len({node.host for node in option.members}), -len(option.members), option.step_s
+
+
+def _with_most_twins(options: list[_Option], nodes: Sequence[Candidate]) -> list[_Option]:
+    """Best on nodes of their own, since the model does not see twins crowd a node."""
+    lacking = [
+        (_without_twin(each, nodes), _without_twin(each, [node for node in nodes if not each.members[node]]))
+        for each in options
+    ]
+    fewest = min(lacking)
+    return [each for each, counts in zip(options, lacking, strict=True) if counts == fewest]
+
+
+def _without_twin(option: _Option, nodes: Sequence[Candidate]) -> int:
+    """How many members could have no second copy. A team's twin is whole, and on another node."""
+    free, lacking = {node: node.room - option.members[node] for node in nodes}, 0
+    for node, count in option.members.most_common():
+        others = (other for other in free if other is not node and other.processor == node.processor)
+        if twin := next((other for other in others if free[other] >= count), None):
+            free[twin] -= count
+        else:
+            lacking += count
+    return lacking
 
 
 def _room(nodes: Sequence[Candidate]) -> int:
