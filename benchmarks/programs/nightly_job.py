@@ -56,13 +56,13 @@ class Audit:
 
 
 def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False) -> dict:
-    model, audit, clock = Model(), Audit(batch_size), time.perf_counter
+    model, audit, clock = Model(), Audit(batch_size), time.time  # A rank may change machines.
     gang.track(weights=model.weights, velocity=model.velocity)
     gang.track(epochs=audit.epochs, now=audit.now, mixed_ids=audit.mixed_ids, x_sums=audit.x_sums)
     times, epoch_starts, generation, first_step_at = [], [], None, None
     for epoch in gang.epochs(epochs):
         for batch in epoch.batches(batch_size):
-            if generation != gang.generation:  # Another process has another clock.
+            if generation != gang.generation:
                 times, epoch_starts, generation = [], [clock()], gang.generation
                 first_step_at = first_step_at or time.time()
             given = clock()
