@@ -44,6 +44,7 @@ the order to prune names one artifact to spare.
 ## At a job's end
 
 `train` waits, and not the job's end. The program can then publish only what is in the backup, and gets an exception that it can act on. If the backup fails for five minutes, `train` raises.
+It also waits before it raises the function's own error, since a program may catch that and finish.
 Finishing with a warning would make exit code 0 mean two things, and waiting for ever would hide the outage from the scheduler. The run is safe on the cluster meanwhile, so the retry costs nothing.
 
 ## What it costs

@@ -100,6 +100,36 @@ def test_a_backup_in_s3_waits_out_an_outage_holds_no_keys_and_notices_damage(mak
     wait_for(lambda: new.run(LOAD, "monday", check=False).stdout == "r1 finished\n", "the mended copy")
 
 
+def test_a_run_that_raises_is_copied_before_its_program_goes_on(make_cluster, tmp_path):
+    program = """
+        import os, signal, sys
+        import numpy as np
+        import drumline as dl
+
+        def fit(gang):
+            gang.track(weights=(weights := np.random.default_rng(0).random(5_000_000)))
+            for epoch in gang.epochs(10**6):
+                for _ in epoch.batches(1):
+                    weights[:1] += gang.all_reduce(np.ones(1))
+                    if os.path.exists(stop):
+                        raise ValueError("made-up-secret")
+
+        controller, stop = int(sys.argv[1]), sys.argv[2]
+        try:
+            dl.train(fit, dl.range(1000), workers=2, name="stopped")
+        except dl.TaskError:
+            os.killpg(controller, signal.SIGKILL)
+            os._exit(0)
+    """
+    old = make_cluster(backup=tmp_path / "backup")
+    running = old.start(program, old.pid("c0"), tmp_path / "stop")
+    wait_for(lambda: list(tmp_path.glob("backup/runs/*.generation0.*/run-*")), "a copy of the running run")
+    (tmp_path / "stop").touch()
+    running.wait()
+    assert make_cluster(backup=tmp_path / "backup").run(LOAD, "stopped").stdout == "r1 raised\n"
+    assert not any(b"made-up" in path.read_bytes() for path in tmp_path.glob("backup/runs/*/*"))
+
+
 def test_the_next_leader_goes_on_copying_and_an_agent_ends_with_its_controller(make_cluster, tmp_path):
     cluster = make_cluster(controllers=3, backup=tmp_path)
     pid = cluster.pid(leader := cluster.leader())

@@ -5,13 +5,14 @@ import random
 
 import pytest
 
-from drumline.control.backups import COPY_INTERVAL_S, PATIENCE_S, RETRY_S
+from drumline.control.backups import COPY_INTERVAL_S, LONGEST_RETRY_S, PATIENCE_S, RETRY_S
 from drumline.control.controller import Controller
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import AwaitBackup, BackupListing, BackupProgress, RunCopy, RunHistory
 from drumline.protocol.control_messages import DeleteCheckpoint, FailRun, FindCheckpoint, OpenRun, RemoveNode
 from drumline.protocol.metric_history import MetricHistory
+from drumline.protocol.status_messages import GetEvents
 from tests.control.harness import Bench
 
 
@@ -79,6 +80,9 @@ class Cluster(Bench):
         program, run = self.begin(name)
         program.commit(run, step, final=True).result()
         return run
+
+    def await_backup(self, run):
+        return self.send(AwaitBackup(next(each.job for each in self.status().gangs if each.run == run.id), 0))
 
     def meaning(self, name):
         """What loading, a warm start and a resume would get."""
@@ -175,8 +179,8 @@ def test_a_checkpoint_stays_on_its_holders_while_it_is_copied_and_no_commit_wait
 
 def test_an_old_copy_goes_only_once_a_whole_one_replaces_it(cluster):
     for step in 1, 2:
-        cluster.answer(cluster.send(AwaitBackup(cluster.train(step).id)))
-    awaited = cluster.send(AwaitBackup(cluster.train(3).id))
+        cluster.answer(cluster.await_backup(cluster.train(step)))
+    awaited = cluster.await_backup(cluster.train(3))
     cluster.backup.write(cluster.next_order(), is_whole=False)
     assert not awaited.done
     assert Cluster(cluster.backup).meaning("model")[0].step == 2
@@ -207,16 +211,16 @@ def test_a_replaced_cluster_is_refused_and_its_late_copy_is_not_taken_for_the_ne
     new = Cluster(cluster.backup)
     assert new.train(5).id == run.id
     cluster.backup.write(late)
-    new.answer(new.send(AwaitBackup(run.id)))
+    new.answer(new.await_backup(run))
     assert cluster.backup.steps() == [(1, 5)]
     with pytest.raises(ClusterUnavailableError, match="a newer cluster has taken over"):
-        cluster.answer(cluster.send(AwaitBackup(run.id)))
+        cluster.answer(cluster.await_backup(run))
 
 
 def test_records_that_are_older_than_the_backup_delete_nothing(cluster):
     cluster.train(1)
     old_records = dict(cluster.records)
-    cluster.answer(cluster.send(AwaitBackup(cluster.train(2).id)))
+    cluster.answer(cluster.await_backup(cluster.train(2)))
     restored = Cluster(cluster.backup, is_read=False)
     restored.restart_controller(old_records, reporting=[])
     for node in cluster.nodes:
@@ -229,7 +233,7 @@ def test_records_that_are_older_than_the_backup_delete_nothing(cluster):
 
 
 def test_a_cluster_with_runs_of_its_own_does_not_take_anothers_backup(cluster):
-    cluster.answer(cluster.send(AwaitBackup(cluster.train(1).id)))
+    cluster.answer(cluster.await_backup(cluster.train(1)))
     other = Cluster(Backup())
     other.train(7)
     other.backup = cluster.backup
@@ -242,11 +246,10 @@ def test_a_cluster_with_runs_of_its_own_does_not_take_anothers_backup(cluster):
 @pytest.mark.parametrize("problem", ["the disk is full", None])
 def test_train_fails_once_the_backup_has_failed_or_hung_for_long_and_the_copy_follows_later(cluster, problem):
     run = cluster.train(1)
-    awaited = cluster.send(AwaitBackup(run.id))
+    awaited = cluster.await_backup(run)
     for _ in range(int(PATIENCE_S / 10) + 1):
         assert not awaited.done
-        if problem:
-            assert isinstance(cluster.next_order(), messages.WriteCopy)
+        if problem and cluster.next_order():
             cluster.send(BackupProgress(problem))
         cluster.wait(10.4)
         if awaited.done:
@@ -256,12 +259,13 @@ def test_train_fails_once_the_backup_has_failed_or_hung_for_long_and_the_copy_fo
     ):
         awaited.result()
     assert cluster.ticks / 10 >= PATIENCE_S
-    cluster.answer(cluster.send(FindCheckpoint("model")))
-    assert cluster.send(AwaitBackup(run.id)).result() is None
+    cluster.wait(LONGEST_RETRY_S)
+    cluster.work()
+    assert cluster.await_backup(run).result() is None
 
 
 def test_a_new_cluster_never_says_that_a_name_is_unknown_before_it_has_read_the_backup(cluster):
-    cluster.answer(cluster.send(AwaitBackup(cluster.train(1).id)))
+    cluster.answer(cluster.await_backup(cluster.train(1)))
     new = Cluster(cluster.backup, is_read=False)
     found = new.send(FindCheckpoint("model"))
     new.wait(1)
@@ -274,7 +278,7 @@ def test_a_new_cluster_never_says_that_a_name_is_unknown_before_it_has_read_the_
 
 def test_a_damaged_copy_is_an_error_and_never_an_older_run(cluster):
     for step in 1, 2:
-        cluster.answer(cluster.send(AwaitBackup(cluster.train(step).id)))
+        cluster.answer(cluster.await_backup(cluster.train(step)))
     new = Cluster(cluster.backup)
     found = new.send(FindCheckpoint("model"))
     assert isinstance(new.next_order(), messages.RestoreCopy)
@@ -285,3 +289,20 @@ def test_a_damaged_copy_is_an_error_and_never_an_older_run(cluster):
     new.wait(RETRY_S)
     new.send(DeleteCheckpoint("r2"))
     assert new.meaning("model")[0].step == 1
+
+
+def test_a_copy_that_keeps_failing_is_one_event_and_is_forgiven_once_it_works(cluster):
+    program, run = cluster.begin()
+    program.commit(run, 10).result()
+    cluster.work()
+    program.commit(run, 20).result()
+    cluster.wait(COPY_INTERVAL_S + 1)
+    for _ in range(12):
+        cluster.backup.write(cluster.next_order(), is_whole=False)
+        cluster.work()
+        cluster.wait(LONGEST_RETRY_S + 1)
+    assert [event.kind for event in cluster.send(GetEvents()).result()].count("backup failed") == 1
+    cluster.work()
+    program.commit(run, 30, final=True).result()
+    cluster.answer(cluster.await_backup(run))
+    assert cluster.backup.steps() == [(1, 30)]

@@ -122,9 +122,13 @@ def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
     week.finish(DAYS[4], night)
     week.cluster.up()
 
+    # A rejected night is retried.
     # The cluster is replaced between two nights, and the second starts from a model of three nights ago.
-    week.finish(DAYS[5])
+    verdict = week.finish(DAYS[5])
+    assert week.finish(DAYS[5]).splitlines()[0] in verdict
+    assert [run["name"] for run in week.cluster.status()["gangs"]].count(f"minutes-{DAYS[5]}") == 1
     week.cluster.down()
     week.build_cluster()
+    week.finish(DAYS[3])  # The new cluster does not know that this key has finished.
     week.finish(DAYS[6])
     assert week.outcome() == expected

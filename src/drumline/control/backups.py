@@ -20,7 +20,7 @@ from drumline.protocol.control_messages import FindCheckpoint, GetRun, OpenRun, 
 COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
 PATIENCE_S = 300.0
 SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
-RETRY_S = 2.0
+RETRY_S, LONGEST_RETRY_S = 2.0, 30.0
 FINISHED_RUNS_KEPT = 2  # The older one is there in case the newer is damaged, or is deleted as a bad model.
 NO_JOB = "-"
 
@@ -50,6 +50,7 @@ class Backups:
         self._checked = 0, 0
         self._copied_at: dict[str, float] = {}
         self._requested: dict[str, None] = {}  # Runs to restore.
+        self._order: BackupOrder | None = None
         self._subject = ""  # The run that the last order is about.
         self._failures: dict[str, _Failure] = {}  # By subject.
 
@@ -111,8 +112,12 @@ class Backups:
         raise NotYet
 
     def _await_copy(self, request: messages.AwaitBackup) -> None:
-        record = self._runs.get(self._runs.get(request.run).checkpoint_owner).record
-        if not self.is_on or record.name is None or record.deleted:
+        gang = next(
+            (each for each in self._runs.of_job(request.job) if each.record.index == request.index), None
+        )
+        if not (self.is_on and gang):
+            return
+        if (record := self._runs.get(gang.checkpoint_owner).record).name is None or record.deleted:
             return
         wanted = self._wanted(self._by_name()[record.name])
         # Newer runs may have taken its place already.
@@ -121,7 +126,7 @@ class Backups:
             if self._refusal or not self._is_copied(each):
                 if problem := self._refusal or self._problem(each.id, PATIENCE_S, for_s=PATIENCE_S):
                     raise ClusterUnavailableError(
-                        f"run {record.name!r} has finished and is saved on the cluster, but is not in the "
+                        f"run {record.name!r} has ended and is saved on the cluster, but is not in the "
                         f"backup: {problem}"
                     )
                 raise NotYet
@@ -138,8 +143,9 @@ class Backups:
 
     def _next_order(self, request: messages.NextBackupOrder) -> BackupOrder | None:
         self._listing, self._listed_at = request.listing, self._outbox.now
-        self._heard_at, self._subject = self._outbox.now, ""
+        self._heard_at = self._outbox.now
         self._find_whole_copies(request.listing)
+        self._check_last_order()
         self._state.copies.spare(None)
         if (refusal := self._find_refusal(request.listing)) and refusal != self._refusal:
             self._state.events.add("backup refused", self._state.cluster.id, refusal)
@@ -147,13 +153,20 @@ class Backups:
         self._subject, order = next(self._orders(), ("", None))
         if self._subject or not order:
             self._failures.pop("", None)
-        self._failures = {id: each for id, each in self._failures.items() if not id or self._is_pending(id)}
+        self._order = order
         if isinstance(order, messages.WriteCopy):
             self._copied_at[self._subject] = self._outbox.now
             self._state.copies.spare(order.run.artifact)
         self._forget_superseded()
         self._outbox.confirm_term()
         return order
+
+    def _check_last_order(self) -> None:
+        copy, order = self._whole.get(self._subject), self._order
+        if isinstance(order, messages.WriteCopy) and not (copy and copy.version >= order.version):
+            self._note_failure(self._subject, "its copy was written, but the backup does not list it whole")
+        elif order:
+            self._failures.pop(self._subject, None)
 
     def _await_work(self, _: object) -> None:
         """It is asked again at every tick, so it goes through the runs only after a write or each second."""
@@ -167,12 +180,12 @@ class Backups:
         self._heard_at = self._outbox.now
         if request.problem:
             self._note_failure(self._subject, request.problem)
-            self._copied_at.pop(self._subject, None)
-            self._subject = ""
+            self._subject, self._order = "", None
             self._state.copies.spare(None)
 
     def _note_failure(self, subject: str, problem: str) -> None:
         now, last = self._outbox.now, self._failures.get(subject)
+        self._copied_at.pop(subject, None)
         self._failures[subject] = _Failure(problem, last.first_at if last else now, now)
         if not last:
             self._state.events.add("backup failed", subject or self._state.cluster.id, problem)
@@ -192,7 +205,6 @@ class Backups:
     def _restored(self, request: messages.CopyRestored) -> None:
         record, state = self._runs.get(request.run).record, self._state
         self._requested.pop(record.id, None)
-        self._failures.pop(record.id, None)
         if record.saved and record.restored:
             record.restored.was_fetched = True
             self._outbox.save(record)
@@ -328,13 +340,11 @@ class Backups:
         waited_s = self._outbox.now - self._copied_at.get(record.id, -COPY_INTERVAL_S)
         return waited_s >= COPY_INTERVAL_S or not self._can_stand_in(record)
 
-    def _is_pending(self, subject: str) -> bool:
-        if not (gang := self._runs.all.get(subject)):
-            return subject == self._subject or not self._may_try(subject)
-        return bool(gang.record.restored) or not self._can_stand_in(gang.record)
-
     def _may_try(self, subject: str) -> bool:
-        return subject not in self._failures or self._outbox.now - self._failures[subject].last_at >= RETRY_S
+        if not (failure := self._failures.get(subject)):
+            return True
+        pause_s = min(RETRY_S + (failure.last_at - failure.first_at) / 4, LONGEST_RETRY_S)
+        return self._outbox.now - failure.last_at >= pause_s
 
     def _has_holders(self, record: RunRecord) -> bool:
         return bool(record.saved and self._state.copies.holders(record.saved))

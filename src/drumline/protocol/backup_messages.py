@@ -112,12 +112,13 @@ class BackupProgress(Request[None], id=1505):
 
 
 class AwaitBackup(Request[None], id=1506):
-    """Answers once an ended run is in the backup, or at once if there is no backup.
+    """Answers once the ended run of this call to `train` is in the backup, or at once if there is none.
 
     Raises `ClusterUnavailableError` if copying it has failed for too long.
     """
 
-    run: str
+    job: str
+    index: int
 
 
 class CheckBackup(Request[int], id=1507):

@@ -10,7 +10,7 @@ from drumline.data.reruns import side_files
 from drumline.data.reruns.description import nodes_of
 from drumline.data.reruns.queries import QueriesNote, queries_of
 from drumline.data.reruns.write_history import write_history_of
-from drumline.errors import Error, ResumeError
+from drumline.errors import Error, GangFailedError, ResumeError, TaskError
 from drumline.protocol.backup_messages import AwaitBackup
 from drumline.runtime.reruns.call_log import CallLog, call_log_of, is_main_thread
 from drumline.runtime.session import Session
@@ -197,9 +197,17 @@ async def _coordinate(
     coordinator = Coordinator(session, call, spec)
     if watch:
         watch(coordinator)
-    async with naming_misread_file(spec.plans.get("data")):
-        finished = await coordinator.run()
-    if spec.name:
-        with session.waiting_for("the backup to hold the final checkpoint"):
-            await session.leader.call(AwaitBackup(finished.artifact.owner))
+
+    async def wait_for_backup() -> None:
+        if spec.name:
+            with session.waiting_for("the backup to hold the last checkpoint"):
+                await session.leader.call(AwaitBackup(session.caller.job, call.index))
+
+    try:
+        async with naming_misread_file(spec.plans.get("data")):
+            finished = await coordinator.run()
+    except (TaskError, GangFailedError):  # The program may catch it, and finish.
+        await wait_for_backup()
+        raise
+    await wait_for_backup()
     return finished
