@@ -18,11 +18,13 @@ def allow_many_files() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
 
 
-def call_on_stop(stop: Callable[[], object], lifeline_fd: int | None) -> None:
+def call_on_stop(
+    stop: Callable[[], object], lifeline_fd: int | None, on_sigterm: Callable[[], object] | None = None
+) -> None:
     """On SIGTERM, SIGINT or the end of the lifeline."""
     loop = asyncio.get_running_loop()
-    for number in signal.SIGTERM, signal.SIGINT:
-        loop.add_signal_handler(number, stop)
+    loop.add_signal_handler(signal.SIGTERM, on_sigterm or stop)
+    loop.add_signal_handler(signal.SIGINT, stop)
     if lifeline_fd is not None:
         loop.add_reader(lifeline_fd, lambda: (loop.remove_reader(lifeline_fd), stop()))
 

@@ -170,7 +170,7 @@ DEFECTS = {
     "gangs do not wait for room": ("slots", (Pools, "is_clear", lambda *_: True)),
     "an aborted gang keeps its slots": ("partial hold", wrapped(Generations, "end", keep_one_member)),
     "suspects too soon": ("false death", (membership, "REPORT_WAIT_S", 0.1)),
-    "attempts are not counted": ("one driver", wrapped(Jobs, "_start_again", reuse_attempt)),
+    "attempts are not counted": ("one driver", wrapped(Jobs, "start_again", reuse_attempt)),
     "lost copies stay lost": ("progress", (Copies, "_target", lambda *_: None)),
     "the queue is never examined": ("progress", (gang_queue.GangQueue, "_choose", lambda _: None)),
     "samples are ignored": ("fast machines", (measurements.Measurements, "note_sample", lambda *_: None)),

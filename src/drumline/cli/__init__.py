@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from drumline.cli import checkpoints, cluster, dashboard, demo, hosts, jobs, runs, status
+from drumline.cli import checkpoints, cluster, dashboard, demo, drain, hosts, jobs, runs, status
 from drumline.cli.common import Dir
 from drumline.cli.output import print_error
 from drumline.errors import Error
@@ -36,7 +36,7 @@ def _common_options(
 for _command in (
     *(demo.demo, cluster.up, cluster.down, status.status, dashboard.dashboard),
     *(jobs.submit, jobs.jobs, jobs.logs, jobs.cancel, jobs.events, runs.runs, runs.metrics),
-    *(hosts.controller, hosts.node, hosts.token, cluster.remove_node, cluster.confirm_records),
+    *(hosts.controller, hosts.node, hosts.token, drain.drain, cluster.remove_node, cluster.confirm_records),
 ):
     app.command()(_command)
 

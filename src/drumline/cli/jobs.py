@@ -38,7 +38,7 @@ UNREACHABLE, TIMED_OUT, CANCELLED, TERMINATED = 69, 124, 125, 128 + signal.SIGTE
 _UNITS_S = {"": 1, "s": 1, "m": 60, "h": 3600, "d": 86400}
 
 
-def _seconds(text: str) -> float:
+def seconds_in(text: str) -> float:
     found = re.fullmatch(r"(\d+(?:\.\d+)?)([smhd]?)", text)
     if not found or not 0 < (seconds := float(found[1]) * _UNITS_S[found[2]]) < math.inf:
         raise typer.BadParameter("give a time above zero, such as 90s, 30m or 6h")
@@ -72,7 +72,7 @@ def submit(
     ] = None,
     timeout: Annotated[
         float | None,
-        Option(metavar="TIME", parser=_seconds, help="Cancel the job after this long, such as 90s or 6h."),
+        Option(metavar="TIME", parser=seconds_in, help="Cancel the job after this long, such as 90s or 6h."),
     ] = None,
     priority: Annotated[
         int, Option(metavar="N", min=-1000, max=1000, help="A higher job takes the slots of lower ones.")

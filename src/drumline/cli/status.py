@@ -101,7 +101,7 @@ def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
     rows = [
         (
             node.id,
-            node.state,
+            "draining" if node.draining else node.state,
             f"{node.slots_used}/{node.slots}",
             f"{size(node.store_bytes)} of {size(node.store_capacity)}",
             size(node.spilled_bytes),

@@ -44,6 +44,10 @@ class Allocator:
             for machine in self.table.machines.values():
                 self.fit(machine)
 
+    def set_draining(self, machine: Machine, is_draining: bool) -> None:
+        self.queue.note_nodes_changed(dying=machine if is_draining else None)
+        self.table.set_draining(machine, is_draining)
+
     def remove_machine(self, machine: Machine) -> None:
         """Its leases must have ended."""
         self.queue.note_nodes_changed(dying=machine)

@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 
 from drumline.control import effects, schema
 from drumline.control.backups import Backups
+from drumline.control.draining import Draining
 from drumline.control.effects import Effect, Input, NotYet, Received, Reply, RequestId
 from drumline.control.moves import Moves
 from drumline.control.node_service import NodeService
@@ -18,6 +19,7 @@ from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.build import BUILD
 from drumline.protocol.control_messages import Leader, NotLeaderError, Register
+from drumline.protocol.drain_messages import Drain, Vacating
 from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit
 from drumline.protocol.status_messages import GetStatus
 from drumline.rpc.frames import FencedError
@@ -59,10 +61,12 @@ class Controller:
         if lost_quorum:
             state.membership.await_the_dead()
         self.board, self._moves = StatusBoard(state), Moves(state)
-        self._preemption = Preemption(state)
+        self._preemption, self._draining = Preemption(state), Draining(state)
         self._nodes = NodeService(state, self._retry_waiting)
         self._program_handlers = ProgramService(state, self._moves, self.board).handlers | {
             GetStatus: lambda call, _: outbox.reply(call, self.board.status(self._awaited())),
+            Drain: lambda call, request: outbox.reply(call, self._draining.drain(request)),
+            Vacating: self._draining.report,
             messages.ConfirmRecords: self._confirm_records,
         }
         self.backups = Backups(state)
@@ -206,6 +210,7 @@ class Controller:
         self._state.generations.refuse_overdue()
         self._moves.give_way()
         if self._is_current:
+            self._draining.review()
             self._state.jobs.place_drivers()
             self._state.copies.repair()
         self._state.generations.start_ready(self._state.runs.all)

@@ -66,6 +66,20 @@ class Copies:
         live = self._membership.live
         return self._are_apart({node: live[node].info.host for node in nodes if node in live})
 
+    def depending_on(self, node: str) -> list[str]:
+        """The owners whose artifacts would lack a copy without this draining node. Has those copied."""
+        owners = []
+        for owner in self._owners_on.get(node, ()):
+            replicas = self._replica_sets[owner]
+            staying = self._staying(replicas)
+            noted = {id: host for id, host in replicas.noted.items() if id in staying}
+            # A running gang's third copy may never catch up with its commits.
+            if not self._are_apart(noted):
+                owners.append(owner)
+            if len(staying) < COPIES_WANTED or not self._are_apart(noted):
+                self._unfinished[owner] = None
+        return owners
+
     def keep(self, artifact: Artifact, holders: Collection[str] = ()) -> None:
         """The artifact's record is durable. It replaces the owner's last, whose waiters now wait for it."""
         replicas = ReplicaSet(artifact, self._outbox.revision)
@@ -206,12 +220,18 @@ class Copies:
 
     def _target(self, replicas: ReplicaSet) -> MemberNode | None:
         """Where the next copy should go, if one is wanted and can be made."""
-        hosts, live = self._hosts(replicas), self._membership.live
-        new_host = len(hosts) < min(COPIES_WANTED, len(self._membership.hosts))
-        wanted = len(replicas.holders) < min(COPIES_WANTED, len(live)) or (new_host and len(hosts) < 2)
+        hosts, live, draining = self._hosts(replicas), self._membership.live, self._membership.draining
+        all_hosts: Collection[str] = self._membership.hosts
+        if draining:
+            all_hosts = {member.info.host for id, member in live.items() if id not in draining}
+        new_host = len(hosts) < min(COPIES_WANTED, len(all_hosts))
+        is_short = len(self._staying(replicas)) < min(COPIES_WANTED, len(live) - len(draining))
+        wanted = is_short or (new_host and len(hosts) < 2)
         if not replicas.holders or not wanted:
             return None
-        preferred = [live[replicas.third]] if replicas.third in live else []
+        preferred = (
+            [live[replicas.third]] if replicas.third in live and replicas.third not in draining else []
+        )
         for spares_members in True, False:
             for member in itertools.chain(preferred, self._membership.rotate()):
                 id, host = member.info.id, member.info.host
@@ -222,7 +242,10 @@ class Copies:
         return None
 
     def _hosts(self, replicas: ReplicaSet) -> set[str]:
-        return {member.info.host for member in replicas.holders.values()}
+        return {replicas.holders[node].info.host for node in self._staying(replicas)}
+
+    def _staying(self, replicas: ReplicaSet) -> set[str]:
+        return replicas.holders.keys() - self._membership.draining
 
     def _are_apart(self, host_by_node: dict[str, str]) -> bool:
         required = self._membership.copies_required

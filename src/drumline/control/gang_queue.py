@@ -184,7 +184,7 @@ class GangQueue:
         return [
             (machine.info, machine.firm)
             for machine in sorted(self._table.machines.values(), key=lambda m: (-m.firm, -m.free))
-            if machine.firm >= at_least and not self._is_unresponsive(machine)
+            if machine.firm >= at_least and not (machine.is_draining or self._is_unresponsive(machine))
         ]
 
     def in_order(self) -> list[Ticket]:
@@ -214,9 +214,11 @@ class GangQueue:
 
     def _assess(self, ticket: Ticket) -> None:
         live, lacking = self._membership.infos(), None
+        draining = self._membership.draining
         usable = [node for node, _ in ticket.in_reach([(node, node.slots) for node in live])]
+        serving = [node for node in usable if node.id not in draining]
         # A new gang waits until it can be as large as the live nodes allow. A restart takes what is free.
-        held = 0 if ticket.restarting else sum(node.slots // ticket.slots_per_worker for node in usable)
+        held = 0 if ticket.restarting else sum(node.slots // ticket.slots_per_worker for node in serving)
         ticket.awaited_workers = max(ticket.workers, min(ticket.most_workers, held))
         if ticket.misfit(live):
             alive = sum(node.slots for node in live)
@@ -227,6 +229,8 @@ class GangQueue:
             links = [*ticket.request.links_down, *(("the program", id) for id in ticket.request.unreachable)]
             named = "; ".join(f"{one} cannot talk to {other}" for one, other in links[:LINKS_NAMED])
             lacking = f"links to be repaired: {named}"
+        elif ticket.misfit(serving):
+            lacking = f"drained nodes to serve again: {', '.join(sorted(draining)[:LINKS_NAMED])}"
         if not ticket.lacking:
             ticket.lacking_since = self._outbox.now
         ticket.lacking = lacking

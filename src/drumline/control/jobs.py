@@ -175,7 +175,7 @@ class Jobs:
             return
         job = self.running[request.caller.job]
         if request.exit_code is None:
-            self._start_again(job, "its program was killed or stopped")
+            self.start_again(job, "its program was killed or stopped")
         else:
             job.record.exit_code = request.exit_code
             state: EndState = "failed" if request.exit_code else "finished"
@@ -183,7 +183,7 @@ class Jobs:
 
     def node_died(self, node: str) -> None:
         for job in [job for job in self.running.values() if job.record.node == node]:
-            self._start_again(job, f"its node {node} died")
+            self.start_again(job, f"its node {node} died")
 
     def orders_for(self, node: str) -> list[DriverOrder]:
         return [
@@ -291,22 +291,24 @@ class Jobs:
     def _place(self, record: JobRecord) -> None:
         taken = {job.record.node for job in self.running.values()}
         node = next((member for member in self._membership.rotate() if member.info.id not in taken), None)
-        info = (node or next(self._membership.rotate())).info
+        if not (node := node or next(self._membership.rotate(), None)):
+            return  # All are draining.
+        info = node.info
         record.attempt_nodes.append(info.id)
         record.incarnation = info.incarnation
         self._save(record)
         self._events.add("driver started", record.id, f"attempt {record.attempt}, on {info.id}")
 
-    def _start_again(self, job: Job, reason: str) -> None:
+    def start_again(self, job: Job, reason: str, is_loss: bool = True) -> None:
         record = job.record
-        if record.fruitless_attempts >= MAX_FRUITLESS_ATTEMPTS:
+        if is_loss and record.fruitless_attempts >= MAX_FRUITLESS_ATTEMPTS:
             reason += f", after {MAX_FRUITLESS_ATTEMPTS} restarts with no progress"
             return self.end(job, "failed", reason)
         record.attempt, record.traceback = record.attempt + 1, ""
-        record.fruitless_attempts += 1
+        record.fruitless_attempts += is_loss
         record.incarnation, job.waiting_since = None, self._outbox.now
         self._close_attempt(job, f"job {record.id} is being started again: {reason}")
-        self._events.add("driver lost", record.id, reason)
+        self._events.add("driver lost" if is_loss else "driver moved", record.id, reason)
 
     def _close_attempt(self, job: Job, reason: str) -> None:
         self._save(job.record)

@@ -12,6 +12,7 @@ from drumline.control.outbox import Outbox
 from drumline.control.schema import NodeRecord
 from drumline.control.step_model import Candidate
 from drumline.protocol.control_messages import Heard, Heartbeat, Processor, Register, Shortage
+from drumline.protocol.drain_messages import DrainMode
 from drumline.protocol.types import NodeInfo
 
 SILENCE_S = 2.0
@@ -54,6 +55,7 @@ class Membership:
         # A disk that was copied while the cluster was down believes all nodes dead. They get a short wait.
         self._absent = {record.id for record in records if record.state == "dead" and in_doubt}
         self._removed = {record.id for record in records if record.state == "removed"}
+        self._draining = {record.id for record in records if record.drain}
         self._by_last_heard: OrderedDict[str, MemberNode] = OrderedDict()
         self._rotation: OrderedDict[str, MemberNode] = OrderedDict()
         self.saved_revision = 0  # At the newest commit that this leader has made.
@@ -76,6 +78,15 @@ class Membership:
     def awaited(self) -> set[str]:
         return self.unheard | self._absent if self._outbox.now <= self._report_by else self.unheard
 
+    @property
+    def draining(self) -> set[str]:
+        return {id for id in self._draining if id in self.live}
+
+    def set_drain(self, id: str, mode: DrainMode | None) -> None:
+        self.records[id].drain = mode
+        self._outbox.save(self.records[id])
+        (self._draining.add if mode else self._draining.discard)(id)
+
     def infos(self) -> list[NodeInfo]:
         return [member.info for member in self.live.values()]
 
@@ -97,19 +108,21 @@ class Membership:
         return self._outbox.revision if record.last_told is None else record.last_told
 
     def rotate(self) -> Iterator[MemberNode]:
-        """The live nodes, beginning with the one that has gone longest without a turn."""
+        """The live nodes that take work, beginning with the one that has gone longest without a turn."""
         for _ in range(len(self._rotation)):
             id, member = next(iter(self._rotation.items()))
             self._rotation.move_to_end(id)
-            yield member
+            if id not in self._draining:
+                yield member
 
     def join(self, request: Register) -> NodeInfo:
         """Record a new incarnation. Any earlier one must have been declared dead."""
         id = request.node.id
         previous = self.records[id].info.incarnation if id in self.records else 0
         info = replace(request.node, incarnation=previous + 1)
+        drain = self.records[id].drain if previous and request.node.incarnation else None
         self.records[id] = NodeRecord(id, info, request.pid, request.dir, request.versions, "alive")
-        self._outbox.save(self.records[id])
+        self.set_drain(id, drain)
         self._events.add("node joined", id, f"incarnation {info.incarnation}, at {info.address}")
         self.unheard.discard(id)
         self._removed.discard(id)
@@ -164,7 +177,7 @@ class Membership:
             record.state = "unheard"
             self.unheard.add(id)
         self._outbox.save(record)
-        self._events.add("node stopped" if was_stopped else "node died", id, cause)
+        self._events.add("node stopped" if was_stopped or record.drain else "node died", id, cause)
         self._forget(id)
 
     def await_the_dead(self) -> None:

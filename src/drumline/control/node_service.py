@@ -134,8 +134,7 @@ class NodeService:
             reported = {lease.id for lease in report.leases}
             self._end_leases(machine, "ended", lambda held: held.visible and held.lease.id not in reported)
         else:
-            table.add_machine(member.info)
-            self._allocator.queue.note_nodes_changed()
+            self._allocator.set_draining(table.add_machine(member.info), id in self._membership.draining)
             for lease in report.leases if is_continuing else ():
                 if self._jobs.is_current(lease.caller) and lease.kind != "gang":
                     self._allocator.pools.adopt(lease)

@@ -1,5 +1,6 @@
 """Leases for batch work and actors: shared evenly between jobs of one priority, and a job's pools."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -144,6 +145,13 @@ class Pools:
                 self._revoke(held, grace_s)
                 overdrawn -= held.occupied
 
+    def evict(self, machine: Machine) -> None:
+        """Revoke all its batch leases, and let their running tasks end."""
+        self.drop_claims(machine)
+        for held in machine.leases.values():
+            if held.lease.kind == "batch":
+                self._revoke(held, math.inf)
+
     def has_job_above(self, priority: int) -> bool:
         return any(share.priority > priority for share in self._shares.values())
 
@@ -244,7 +252,7 @@ class Pools:
     def _suits(self, pool: Pool, machine: Machine) -> bool:
         # An actor cannot be revoked, so it must not settle on slots that are only lent.
         room = machine.firm if pool.want.kind == "actor" else machine.info.slots
-        return room >= pool.want.slots and machine.info.id not in pool.want.avoid
+        return room >= pool.want.slots and not machine.is_draining and machine.info.id not in pool.want.avoid
 
     def _honour_claims(self, machine: Machine) -> None:
         while claimants := self._claims.get(machine):

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from drumline.control.records.interface import RecordsError
+from drumline.protocol.drain_messages import DrainMode
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, StageProgress
 from drumline.protocol.types import Artifact, Caller, NodeInfo, Program
@@ -36,6 +37,7 @@ class NodeRecord(Record):
     # Unheard: dead, and not seen since the records came into doubt. Removed: not expected to return.
     state: Literal["alive", "dead", "unheard", "removed"]
     last_told: int | None = None  # Once it is dead, the newest revision that it can have heard of.
+    drain: DrainMode | None = None  # It lasts as long as the node's process.
 
 
 class JobRecord(Record):

@@ -25,6 +25,7 @@ from drumline.protocol import (
     backup_messages,
     call_messages,
     control_messages,
+    drain_messages,
     move_messages,
     node_messages,
     status_messages,
@@ -40,7 +41,14 @@ log = logging.getLogger(__name__)
 
 MAX_UNSENT_BYTES = 256 * 2**20
 
-_MESSAGE_MODULES = backup_messages, call_messages, control_messages, move_messages, status_messages
+_MESSAGE_MODULES = (
+    backup_messages,
+    call_messages,
+    control_messages,
+    drain_messages,
+    move_messages,
+    status_messages,
+)
 
 
 class ControllerServer:

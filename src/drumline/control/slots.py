@@ -14,6 +14,7 @@ class Machine:
     free: int  # Less what is promised. Negative until revoked leases have ended.
     firm: int  # What would be free if all batch work were revoked and all lent slots taken back.
     asked_at: float | None = None  # When it was asked to prove that it is alive.
+    is_draining: bool = False  # It gets no new lease that takes work.
     leases: "dict[str, HeldLease]" = field(default_factory=dict)
     abort_reasons: dict[str, str] = field(default_factory=dict)  # By lease, until the node is told.
 
@@ -46,7 +47,7 @@ class SlotTable:
     def __init__(self, lease_prefix: str) -> None:
         self.machines: OrderedDict[str, Machine] = OrderedDict()  # The least recently given a lease first.
         self.leases: dict[str, HeldLease] = {}
-        self.firm = 0  # Over all machines.
+        self.firm = 0  # Over all machines that are not draining.
         self.gang_slots = 0
         self.outdated: dict[str, None] = {}  # Nodes whose orders must be sent again.
         self.to_ask: set[str] = set()  # Those among them that must answer.
@@ -64,8 +65,14 @@ class SlotTable:
 
     def remove_machine(self, machine: Machine) -> None:
         del self.machines[machine.info.id]
-        self.firm -= machine.firm
+        self.set_draining(machine, True)
         self._unfile(machine)
+
+    def set_draining(self, machine: Machine, is_draining: bool) -> None:
+        self.firm += machine.firm * (machine.is_draining - is_draining)
+        machine.is_draining = is_draining
+        if not is_draining:
+            self.on_room(machine)
 
     def ask_for_sign_of_life(self, machine: Machine, now: float) -> None:
         if machine.asked_at is None:
@@ -86,7 +93,7 @@ class SlotTable:
         self._file(machine)
         if firm:
             machine.firm -= slots
-            self.firm -= slots
+            self.firm -= 0 if machine.is_draining else slots
         if slots < 0:
             self.on_room(machine)
 

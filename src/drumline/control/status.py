@@ -84,6 +84,7 @@ class StatusBoard:
         return NodeStatus(
             id=record.id,
             state="alive" if member else "dead",
+            draining=bool(member and record.drain),
             pid=record.pid,
             dir=record.dir,
             address=info.address,

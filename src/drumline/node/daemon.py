@@ -144,6 +144,9 @@ class NodeDaemon:
             self._store.close()
             self._folder.clear_scratch()
 
+    async def drain(self) -> None:
+        await self._membership.drain(self._config.id)
+
     def registration(self) -> Register:
         self._last_assignment = (-1, -1)
         return Register(

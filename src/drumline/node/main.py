@@ -19,6 +19,7 @@ from drumline.node.folder import NodeFolder
 
 log = logging.getLogger(__name__)
 
+DRAIN_S = 25.0  # With the shutdown, this fits in the 30 s that container runtimes usually give.
 SHUTDOWN_S = 3.0
 
 
@@ -45,14 +46,23 @@ def read_versions() -> dict[str, str]:
 
 
 async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> None:
-    stop = asyncio.Event()
-    call_on_stop(stop.set, config.lifeline_fd)
+    stopping, at_once = asyncio.Event(), asyncio.Event()
+
+    def stop(may_drain: bool = False) -> None:
+        if stopping.is_set() or not may_drain:
+            at_once.set()
+        stopping.set()
+
+    call_on_stop(stop, config.lifeline_fd, on_sigterm=lambda: stop(may_drain=True))
     keep_log_short(config.log_file)
     folder = NodeFolder(Path(config.dir).resolve())
-    node = NodeDaemon(config, folder, key, versions, stop)
+    node = NodeDaemon(config, folder, key, versions, stopping)
     running = asyncio.create_task(node.run())
-    running.add_done_callback(lambda _: stop.set())
-    await stop.wait()
+    running.add_done_callback(lambda _: stop())
+    await stopping.wait()
+    if not at_once.is_set():
+        either = asyncio.create_task(node.drain()), asyncio.create_task(at_once.wait())
+        await asyncio.wait(either, timeout=DRAIN_S, return_when=asyncio.FIRST_COMPLETED)
     if running.cancel():
         folder.note_stopping()
         await asyncio.wait([running], timeout=SHUTDOWN_S)

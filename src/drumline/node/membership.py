@@ -11,6 +11,7 @@ from typing import Any, Protocol
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.node.folder import NodeFolder
 from drumline.protocol.control_messages import Heard, Heartbeat, Leader, NotLeaderError, Register
+from drumline.protocol.drain_messages import Drain
 from drumline.protocol.leader_link import LeaderLink
 from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import ConnectionLostError, FencedError, Request
@@ -19,6 +20,7 @@ from drumline.rpc.retry import attempts_async
 log = logging.getLogger(__name__)
 
 REFUSED_RETRY_S = 1.0
+FIRST_ANSWER_S, ELECTION_S, DRAIN_POLL_S = 1.0, 5.0, 0.1
 # A node that loses its leader soon after it has rejoined lets the next connection prove itself first.
 # Otherwise a link that keeps resetting would cost its jobs a restart each time.
 BRIEF_SESSION_S, PROBATION_S = 5.0, 2.0
@@ -80,6 +82,19 @@ class LeaderSession:
             with contextlib.suppress(ClusterUnavailableError):
                 if self._link:
                     return await self._link.call(request, timeout_s=None)
+
+    async def drain(self, node: str) -> None:
+        """Returns once nothing more can be moved off the node, or at once if no controller leads."""
+        patience_s = FIRST_ANSWER_S
+        with contextlib.suppress(Error, TimeoutError):
+            while self._link and self._leader and not (patience_s == FIRST_ANSWER_S and self._leader.closed):
+                remainders = await asyncio.wait_for(self._link.call(Drain(node, "stopping")), patience_s)
+                if all(each.is_stuck for each in remainders):
+                    for each in remainders:
+                        log.warning("stopping despite %s", each.text)
+                    return
+                patience_s = ELECTION_S
+                await asyncio.sleep(DRAIN_POLL_S)
 
     async def keep(self) -> None:
         """Runs until cancelled, unless the token or the build is wrong from the start."""

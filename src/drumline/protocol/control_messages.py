@@ -312,7 +312,7 @@ class YieldWanted(Request[None], id=140):
 
     run: str
     generation: int
-    for_job: str
+    for_job: str  # Empty if it is for a drain.
 
     @property
     def topic(self) -> str:

@@ -113,6 +113,7 @@ class NodeStatus(Struct):
     processor: str | None = None  # These three are None for a dead node.
     slowness: float | None = None  # Its time for some arithmetic, over the median machine's.
     round_trip_s: float | None = None  # The median, to a sample of the other machines.
+    draining: bool = False
 
 
 class JobStatus(Struct):

@@ -12,6 +12,7 @@ from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.retry import attempts
 from drumline.rpc.sockets import LOOPBACK, split_address
 from drumline.runtime.cluster_link import ClusterLink
+from drumline.runtime.drains import Drains
 from drumline.runtime.node_health import NodeHealth
 from drumline.runtime.node_links import NodeLinks
 from drumline.storage.object_client import Store
@@ -23,8 +24,9 @@ RETRY_INTERVAL_S = 0.1
 
 
 class LocalStore:
-    def __init__(self, cluster: ClusterLink, health: NodeHealth, links: NodeLinks) -> None:
-        self._cluster, self._health, self._links = cluster, health, links
+    def __init__(self, cluster: ClusterLink, health: NodeHealth, links: NodeLinks, drains: Drains) -> None:
+        self._cluster, self._health, self._links, self._drains = cluster, health, links, drains
+        self._drained: list[Store] = []  # They stay open, since values that were read may still map them.
         self.host = LOOPBACK  # The driver's address, once it has one.
         self._open: tuple[NodeInfo, Store] | None = None
         self._opening = threading.Lock()
@@ -36,6 +38,7 @@ class LocalStore:
         if opened := self._open:
             return opened[0]
         nodes = [node for node in list(self._cluster.nodes.values()) if self._is_usable(node)]
+        nodes = [node for node in nodes if node.id not in self._drains.nodes] or nodes
         here = (LOOPBACK, self.host)
         own = [node for node in nodes if node.id == os.environ.get("DRUMLINE_NODE")]
         near = own or [node for node in nodes if split_address(node.address)[0] in here] or nodes
@@ -53,6 +56,10 @@ class LocalStore:
     def _connect(self) -> tuple[NodeInfo, Store]:
         cluster = self._cluster
         with self._opening:
+            is_draining = (opened := self._open) and opened[0].id in self._drains.nodes
+            if opened and is_draining and any(map(self._is_usable, self._drains.staying())):
+                self._drained.append(opened[1])
+                self._open = None
             while (opened := self._open) is None:
                 if cluster.thread.failure:
                     raise cluster.thread.fresh_failure()
@@ -65,9 +72,14 @@ class LocalStore:
 
     def leave_if_lost(self) -> None:
         if (opened := self._open) and not self._is_usable(opened[0]):
-            self.close()
+            self._leave()
 
     def close(self) -> None:
+        self._leave()
+        while self._drained:
+            self._drained.pop().close()
+
+    def _leave(self) -> None:
         """Calls that are stuck on the node fail."""
         opened, self._open = self._open, None
         if opened:

@@ -13,6 +13,7 @@ from typing import Any, Literal, Self, TypeVar
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import CloseJob, Lend, OpenJob
+from drumline.protocol.drain_messages import Remainder, Vacating
 from drumline.protocol.status_messages import Progress, ReportProgress
 from drumline.protocol.types import Caller
 from drumline.protocol.versions import installed_versions
@@ -23,6 +24,7 @@ from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.collector import ObjectCollector
 from drumline.runtime.context import WorkerContext
 from drumline.runtime.display import ProgressDisplay
+from drumline.runtime.drains import Drains
 from drumline.runtime.failures import fatal_error, in_one_line, user_traceback
 from drumline.runtime.leases import LeasePools
 from drumline.runtime.loans import Loans
@@ -35,6 +37,7 @@ from drumline.runtime.session_calls import CallInSession, answer_call
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.manager import Requester, TaskManager
 from drumline.runtime.tasks.messages import ModulesReloaded, WorkerWaiting
+from drumline.runtime.tasks.references import ReferenceTable
 from drumline.runtime.worker_links import WorkerLinks
 
 T = TypeVar("T")
@@ -80,7 +83,8 @@ class Session(ClusterLink):
         self.on_new_leader.append(self._loans.tell_again)
         self.health, self.collector = NodeHealth(), ObjectCollector(self)
         self.node_links = NodeLinks(self, self.health)
-        self._local_store = LocalStore(self, self.health, self.node_links)
+        self.drains = Drains(self)
+        self._local_store = LocalStore(self, self.health, self.node_links, self.drains)
         self.workers = WorkerLinks(self, self.node_links, self._loans, self.print)
         self.lease_pools = LeasePools(self, self.health, self.workers)
         if worker:
@@ -155,6 +159,7 @@ class Session(ClusterLink):
             gate = Gate(self.key, worker.host, advertise=worker.advertise)
         else:
             manager = TaskManager(self.lease_pools, self.collector, self._loans, self._local_store)
+            self.drains.movers.append(partial(self._name_unmovable_values, manager.references))
             gate = Gate(self.key, host := await self._attach(addresses))
             self._local_store.host = host
             requester = Requester(lambda answer: self.client.on_answer(answer))
@@ -168,6 +173,11 @@ class Session(ClusterLink):
             self.at_close.enter_context(library.watching_reloads())
             self.spawn(self._report_progress())
         self._server, self.address = serve(gate, self.routes), gate.address
+
+    def _name_unmovable_values(self, references: ReferenceTable, report: Vacating) -> None:
+        text = f"values of job {self.caller.job} that cannot be recomputed, such as those of put()"
+        nodes = self.drains.nodes & references.nodes_with_only_copies()
+        report.remainders += [Remainder(node, text, is_stuck=True) for node in nodes]
 
     async def _report_progress(self) -> None:
         assert self._display

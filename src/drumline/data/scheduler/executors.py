@@ -14,6 +14,7 @@ from drumline.data.operators.executor import Executor
 from drumline.data.operators.work import Output, Partition, SharedObject, Task
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.capacity import room_for_plain_rows, useful_slots
+from drumline.data.scheduler.evacuation import Evacuation
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Stage
 from drumline.data.scheduler.stores import Stores, object_names
@@ -91,6 +92,7 @@ class Engine:
         self._lineage_only: set[Stage] = set()
         self._remade: set[Stage] = set()  # Lineage-only stages whose outputs a recovery has stored again.
         self.stores = Stores(session, self.scheduler, self._stages, self.wake)
+        session.drains.movers.append(Evacuation(session, self.scheduler, self.stores).vacate)
         self._loop = asyncio.get_running_loop()
         self._leases = lease_pool(self._on_grant, self._on_revoke)
         self._workers: dict[str, _Worker] = {}

@@ -217,13 +217,17 @@ class Scheduler:
         for stage in self._stages:
             if node in stage.copies:
                 stage.copies.remove(node)
-            for task in [task for task, second in stage.seconds.items() if second == node]:
-                del stage.seconds[task]
-                self._changed[stage].append(task)
+        self.seconds_lost(node)
         self.outputs_lost(node, self.held_by(node))
         for executor in [name for name, state in self._executors.items() if state.node == node]:
             self._stop(executor)
         self._queue = None
+
+    def seconds_lost(self, node: str) -> None:
+        for stage in self._stages:
+            for task in [task for task, second in stage.seconds.items() if second == node]:
+                del stage.seconds[task]
+                self._changed[stage].append(task)
 
     def outputs_lost(self, node: str, tasks: Iterable[TaskId]) -> None:
         for stage, task in tasks:

@@ -5,14 +5,9 @@ import time
 from collections import OrderedDict
 from collections.abc import Iterable
 
-import msgspec
-
-from drumline.data.operators.work import Output, Receipt
 from drumline.data.scheduler.executors import Engine
 from drumline.data.scheduler.stage import Stage
-from drumline.data.scheduler.stores import object_names
 from drumline.errors import Error, OutOfSpaceError
-from drumline.protocol.store_messages import CopyObjects
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.sockets import split_address
 
@@ -57,13 +52,13 @@ class SecondCopies:
 
     async def _keep_copying(self, node: str) -> None:
         while self._waiting and node in self._session.nodes:
-            if not self._engine.stores.is_in_use(node) or not (taken := self._take_for(node)):
+            is_usable = self._engine.stores.is_in_use(node) and node not in self._session.drains.nodes
+            if not is_usable or not (taken := self._take_for(node)):
                 await asyncio.sleep(RETRY_S)
                 continue
             holder, task = taken
-            output = self._stage.outputs[task]
-            if output and self._stage.holders[task] == holder and task not in self._stage.seconds:
-                pause_s = await self._copy(task, output, holder, node)
+            if self._stage.holders[task] == holder and task not in self._stage.seconds:
+                pause_s = await self._copy(task, holder, node)
                 self.on_change([task])
                 await asyncio.sleep(pause_s)
         self._busy.discard(node)
@@ -81,22 +76,11 @@ class SecondCopies:
             del self._waiting[holder]
         return holder, task
 
-    async def _copy(self, task: int, output: Output, holder: str, node: str) -> float:
+    async def _copy(self, task: int, holder: str, node: str) -> float:
         """Returns how long the node should rest."""
-        stage, engine, began = self._stage, self._engine, time.monotonic()
-        names, note = object_names(stage.group, task, output), msgspec.msgpack.encode(Receipt(task, output))
-        stage.visited.add(node)
+        began = time.monotonic()
         try:
-            request = CopyObjects(self._session.caller, engine.stores.address(holder), names, note)
-            size = await self._session.pool.call(self._session.nodes[node].address, request)
-        except OutOfSpaceError as error:
-            if not self._has_warned:
-                self._has_warned = True
-                self._session.print("stderr", f"node {node} keeps no more second copies of rows: {error}")
-            return NO_ROOM_RETRY_S
-        except Error:
-            return RETRY_S
-        if engine.stores.is_in_use(node):
-            engine.scheduler.copied(node, stage, task, output)
-            engine.wake()
+            size = await self._engine.stores.copy(self._stage, task, holder, node)
+        except Error as error:
+            return NO_ROOM_RETRY_S if isinstance(error, OutOfSpaceError) else RETRY_S
         return began + size / BYTES_PER_S - time.monotonic()

@@ -13,7 +13,7 @@ from drumline.data.operators.work import Output, Receipt
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import Error
-from drumline.protocol.store_messages import SILENT_SOURCE_S, ListObjects, ObjectInfo
+from drumline.protocol.store_messages import SILENT_SOURCE_S, CopyObjects, ListObjects, ObjectInfo
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.rpc.retry import attempts_async
@@ -58,6 +58,24 @@ class Stores:
         for node in nodes:
             self._session.spawn_unchecked(self.ask(node, request))
 
+    async def copy(self, stage: Stage, task: int, holder: str, node: str) -> int:
+        """Give an output a second copy on `node`, if it lacks one. Returns the bytes that were sent."""
+        output = stage.outputs[task]
+        if not output or stage.holders[task] != holder or task in stage.seconds:
+            return 0
+        names, note = object_names(stage.group, task, output), msgspec.msgpack.encode(Receipt(task, output))
+        stage.visited.add(node)
+        request = CopyObjects(self._session.caller, self.address(holder), names, note)
+        size = await self._session.pool.call(self._session.nodes[node].address, request)
+        if self.is_in_use(node):
+            self._scheduler.copied(node, stage, task, output)
+            self._changed()
+        return size
+
+    def drop_seconds(self, node: str) -> None:
+        self._scheduler.seconds_lost(node)
+        self._changed()
+
     def on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         for node in died:
             self._scheduler.node_lost(node.id)
@@ -69,7 +87,9 @@ class Stores:
 
     async def adopt(self, group: str) -> None:
         """Take over the outputs that an earlier attempt of this job left on the nodes."""
-        await asyncio.gather(*(self._adopt_from(node, group) for node in self._session.nodes))
+        draining = self._session.drains.nodes  # These come last, since the first copy that is found counts.
+        for nodes in self._session.nodes.keys() - draining, draining:
+            await asyncio.gather(*(self._adopt_from(node, group) for node in nodes))
 
     async def unreadable(self, source: str, reader: str | None = None) -> None:
         """Find out what a failed read means. Returns once the scheduler knows."""

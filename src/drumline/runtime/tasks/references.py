@@ -176,6 +176,13 @@ class ReferenceTable:
             if (entry := self._entries[ref]).task:
                 self._unset(entry)
 
+    def nodes_with_only_copies(self) -> set[str]:
+        """Those whose loss would lose a value. An actor has read the arguments of a call that it runs."""
+        calls = (task.call for task in self.pending.values() if not task.definition)
+        read = {ref for call in calls if call.arguments is None for ref in call.needs[-1:]}
+        values = (each.value for each in self._entries.values() if not (each.task or each.id in read))
+        return {value.stored.node for value in values if value and value.stored}
+
     def _start(self, task: TaskRecord) -> None:
         call = task.call
         task.pending = True

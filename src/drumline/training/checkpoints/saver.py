@@ -154,7 +154,7 @@ class Saver:
 
     async def _save(self, artifact: Artifact, parts: list[ArtifactPart]) -> Artifact:
         session = self._session
-        nodes, busy, offer = list(session.nodes.values()), set(self._member_nodes), self._records.offer
+        nodes, busy, offer = session.drains.checkpoint_holders(), set(self._member_nodes), self._records.offer
         self._holders = await store_artifact(
             session.pool, nodes, session.caller, artifact, parts, self._holders, busy, offer
         )

@@ -12,6 +12,7 @@ from drumline.protocol.control_messages import (
     YieldWanted,
     generation_topic,
 )
+from drumline.protocol.drain_messages import Vacating
 from drumline.protocol.move_messages import SparesWanted
 from drumline.protocol.status_messages import MemberStatus
 from drumline.protocol.types import Artifact
@@ -88,7 +89,8 @@ class Generation:
                 self._members.append(placed.remote(self.key))
                 self.tasks.spawn(self._follow_member(rank))
             self.tasks.spawn(self._tick())
-            return await self._outcome
+            with self._session.drains.moving(self._vacate):
+                return await self._outcome
         except GenerationLostError:
             output_wait_s = 0
             raise
@@ -148,6 +150,12 @@ class Generation:
 
     def _abort(self, reason: str) -> None:
         self._session.leader.notify(AbortGeneration(self._session.caller, self._run, self.number, reason))
+
+    def _vacate(self, report: Vacating) -> None:
+        self._copies.vacate(report)
+        # The node may stop too soon. Also, a gang that may shrink hands over only after its first snapshot.
+        if not self._session.drains.nodes.isdisjoint(self._nodes):
+            self._yielding.order_checkpoint()
 
     def _yield(self, reason: str) -> None:
         if not self.saver.has_final:

@@ -1,4 +1,4 @@
-"""Ends a generation whose slots a job of higher priority wants, once it has saved a checkpoint."""
+"""Ends a generation that must give way to a higher job or a drain, once it has saved a checkpoint."""
 
 import asyncio
 import math
@@ -25,10 +25,15 @@ class Yielding:
         if monotonic() - self._heard_at > STANDS_S:
             self._ordered_at = -math.inf
         self._for_job, self._heard_at = notice.for_job, monotonic()
-        if self._is_awaited and self._heard_at - self._ordered_at > ORDER_AGAIN_S:
+        self.order_checkpoint()
+
+    def order_checkpoint(self) -> None:
+        """Call it again and again, since rank 0 may not be listening yet."""
+        if self._is_awaited and monotonic() - self._ordered_at > ORDER_AGAIN_S:
             self._order.set()
-            self._order, self._is_awaited, self._ordered_at = asyncio.Event(), False, self._heard_at
+            self._order, self._is_awaited, self._ordered_at = asyncio.Event(), False, monotonic()
 
     def on_saved(self) -> None:
         if monotonic() - self._heard_at < STANDS_S:
-            self._end(f"it gave its slots to job {self._for_job}, which has a higher priority")
+            gave = f"it gave its slots to job {self._for_job}, which has a higher priority"
+            self._end(gave if self._for_job else "one of its nodes is draining")

@@ -89,10 +89,16 @@ class Lost(Event, frozen=True):
 
 
 class Leave(Event, frozen=True):
-    """Replace every copy on this node, whether or not another is faster."""
+    """Replace every copy on this node, whether or not another is faster. It may be repeated."""
 
     node: str
     reason: str
+
+
+class Stay(Event, frozen=True):
+    """Undoes `Leave`."""
+
+    node: str
 
 
 class SlotsWanted(Event, frozen=True):

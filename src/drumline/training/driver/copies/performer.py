@@ -10,6 +10,7 @@ from typing import Any, Protocol
 from msgspec.structs import replace
 
 from drumline.errors import ActorDiedError, Error
+from drumline.protocol.drain_messages import Vacating
 from drumline.protocol.move_messages import EndCopy, LeaseCopy, LeaseRelays, NoteMove
 from drumline.protocol.types import Lease
 from drumline.rpc.background import BackgroundTasks
@@ -135,6 +136,16 @@ class Copies:
         self._is_lent = lent
         leases = [lease for crew in self._crews.values() for lease in crew.leases] or self._first_leases
         self._session.lend([lease.id for lease in leases], self._loan, lent)
+
+    def vacate(self, report: Vacating) -> None:
+        draining = self._session.drains.nodes
+        for node in {team.leader.node for team in self._state.teams if team.must_leave} - draining:
+            self.handle(m.Stay(node))
+        for node in draining:
+            self.handle(m.Leave(node, f"node {node} is draining"))
+        for team in self._state.teams:
+            if team.must_leave and team.refusal:
+                report.staying[self._name] = team.refusal
 
     def stop(self) -> None:
         for crew in self._crews.values():

@@ -87,6 +87,7 @@ class Team:
     slowness: float = 1
     is_mild: bool = False  # Then a failure to replace it is not worth telling the user.
     must_leave: bool = False
+    refusal: str = ""  # Why it could not.
 
     @property
     def copies(self) -> list[Copy]:
@@ -147,6 +148,9 @@ class CopiesState:
                 self._has_returned = True
             case m.Leave(node, reason):
                 self._leave(node, reason)
+            case m.Stay(node):
+                for team in self.teams:
+                    team.must_leave &= team.leader.node != node
             case m.SlotsWanted():
                 self._no_room_until_s = self._now_s + choosing.NO_ROOM_WAIT_S
                 for team in self.teams:
@@ -228,12 +232,13 @@ class CopiesState:
                 self._add(team)
 
     def _leave(self, node: str, reason: str) -> None:
-        self._shunned[node] = float("inf")
+        """The controller places no copy on that node."""
         for team in self.teams:
-            if team.second and team.second.node == node:
+            if team.second and team.second.node == node and team.second.stage is not Stage.RETIRING:
                 self._drop(team, team.second, reason)
-            if team.leader.node == node:
+            if team.leader.node == node and not team.must_leave:
                 team.must_leave, team.cause, team.slowness, team.is_mild = True, reason, 1, False
+                team.refusal, team.backoff = "", Backoff(team.backoff.first_s)
 
     def _add(self, team: Team) -> None:
         if self._obstacle:
@@ -242,7 +247,7 @@ class CopiesState:
         self._team_of[copy.id] = team
         shunned = [node for node, until_s in self._shunned.items() if until_s > self._now_s]
         shunned += [each.leader.node for each in self.teams if each.second and each.cause]
-        self._out.append(m.Place(copy.id, self.teams.index(team), shunned))
+        self._out.append(m.Place(copy.id, self.teams.index(team), [] if team.must_leave else shunned))
 
     # A new copy's trial.
 
@@ -507,7 +512,7 @@ class CopiesState:
             where = f"{team} from node {copy.node} to node {team.leader.node}"
             slowness = {copy.node: team.slowness} if team.slowness > 1 else {}
             self._out.append(m.Note("gang moved", f"moved {where}, because {team.cause}", slowness))
-            is_shunned, team.must_leave, team.cause = True, False, ""
+            is_shunned, team.must_leave, team.cause = not team.must_leave, False, ""
             team.backoff.begin(self._now_s)
         elif not self._is_ending:
             self._stay(team, reason, was_counted=copy.stage is Stage.COUNTING)
@@ -524,6 +529,7 @@ class CopiesState:
         if was_counted:
             team.backoff = Backoff(team.backoff.first_s)
         team.backoff.begin(self._now_s)
+        team.refusal = reason
         if self._keeps_replicas:
             self._out.append(m.Note("replica missing", f"has one copy of {team}: {reason}"))
         elif not team.is_mild:

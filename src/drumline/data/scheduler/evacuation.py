@@ -1,0 +1,61 @@
+"""Gives each output on a draining node a second copy, which takes its place when the node stops."""
+
+import asyncio
+import itertools
+
+from drumline.data.scheduler.scheduler import Scheduler
+from drumline.data.scheduler.stage import TaskId
+from drumline.data.scheduler.stores import Stores
+from drumline.errors import Error, OutOfSpaceError
+from drumline.protocol.drain_messages import Remainder, Vacating
+from drumline.runtime.session import Session
+
+COPIES_AT_ONCE = 4
+
+
+class Evacuation:
+    def __init__(self, session: Session, scheduler: Scheduler, stores: Stores) -> None:
+        self._session, self._scheduler, self._stores = session, scheduler, stores
+        self._busy: set[str] = set()
+        self._full: dict[str, set[str]] = {}  # By draining node: those that had no room in its last pass.
+        self._turns = itertools.count()
+
+    def vacate(self, report: Vacating) -> None:
+        session = self._session
+        for node in session.drains.nodes:
+            self._stores.drop_seconds(node)
+        self._full = {node: full for node, full in self._full.items() if node in session.drains.nodes}
+        for node in session.drains.nodes:
+            if not (
+                tasks := [each for each in self._scheduler.held_by(node) if each[1] not in each[0].seconds]
+            ):
+                continue
+            text = f"rows of job {session.caller.job}"
+            is_stuck = self._full.get(node, set()).issuperset(self._targets())
+            text += ", for which no other node has room" if is_stuck else ""
+            report.remainders.append(Remainder(node, text, is_stuck))
+            if node not in self._busy:
+                self._busy.add(node)
+                session.spawn(self._copy_all(node, tasks))
+
+    def _targets(self) -> list[str]:
+        return [node.id for node in self._session.drains.staying() if self._stores.is_in_use(node.id)]
+
+    async def _copy_all(self, node: str, tasks: list[TaskId]) -> None:
+        """One pass. The next tries again whatever this one fails to copy."""
+        full: set[str] = set()
+
+        async def work() -> None:
+            while tasks and node in self._session.drains.nodes:
+                if not (targets := [each for each in self._targets() if each not in full]):
+                    return
+                (stage, task), target = tasks.pop(), targets[next(self._turns) % len(targets)]
+                try:
+                    await self._stores.copy(stage, task, node, target)
+                except Error as error:
+                    if isinstance(error, OutOfSpaceError):
+                        full.add(target)
+
+        await asyncio.gather(*(work() for _ in range(COPIES_AT_ONCE)))
+        self._full[node] = full
+        self._busy.discard(node)

@@ -1,0 +1,38 @@
+"""Moving work off a node before it stops. Each request is safe to repeat."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from drumline.rpc.frames import Request
+
+# A node that is stopping goes whether or not its work has another place.
+DrainMode = Literal["asked", "stopping"]
+
+
+class Remainder(Struct, frozen=True):
+    """Something that is still on a draining node."""
+
+    node: str
+    text: str
+    is_stuck: bool = False  # It will not move unless something changes.
+
+
+class Drain(Request[list[Remainder]], id=320):
+    """Begin a drain or go on with it. The node can be stopped once nothing remains."""
+
+    node: str
+    mode: DrainMode | None  # None ends the drain.
+
+
+class Vacate(Request[None], id=321):
+    """To programs, again and again during a drain, and once after it. They answer with `Vacating`."""
+
+    nodes: list[str]
+    round: int
+
+
+class Vacating(Request[None], id=322):
+    round: int
+    remainders: list[Remainder]  # Rows and values. The controller knows of the rest.
+    staying: dict[str, str]  # By run: why its members cannot be replaced while it runs.

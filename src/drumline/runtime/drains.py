@@ -1,0 +1,49 @@
+"""A program's part in a drain: it moves what it has on the draining nodes, and says what remains."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+
+from drumline.protocol.drain_messages import Vacate, Vacating
+from drumline.protocol.types import NodeInfo
+from drumline.runtime.cluster_link import ClusterLink
+
+# Called twice a second during a drain, and once after it. It adds to the report what it has yet to move.
+Mover = Callable[[Vacating], None]
+
+
+class Drains:
+    def __init__(self, cluster: ClusterLink) -> None:
+        self._cluster = cluster
+        self.nodes: frozenset[str] = frozenset()
+        self.movers: list[Mover] = []
+        cluster.routes.add(Vacate, lambda _, notice: self._on_notice(notice))
+        cluster.on_new_leader.append(self._forget)
+
+    @contextlib.contextmanager
+    def moving(self, mover: Mover) -> Iterator[None]:
+        self.movers.append(mover)
+        try:
+            yield
+        finally:
+            self.movers.remove(mover)
+
+    def staying(self) -> list[NodeInfo]:
+        return [node for node in list(self._cluster.nodes.values()) if node.id not in self.nodes]
+
+    def checkpoint_holders(self) -> list[NodeInfo]:
+        """The staying nodes, unless a checkpoint needs a draining one to be on two machines."""
+        staying, live = self.staying(), list(self._cluster.nodes.values())
+        is_apart = len({node.host for node in staying}) >= min(2, len({node.host for node in live}))
+        return staying if len(staying) >= 2 and is_apart else live
+
+    def _forget(self) -> None:
+        """The last leader's final notice may have been lost. The new one repeats any drain that goes on."""
+        if self.nodes:
+            self._on_notice(Vacate([], 0))
+
+    def _on_notice(self, notice: Vacate) -> None:
+        self.nodes = frozenset(notice.nodes)
+        report = Vacating(notice.round, [], {})
+        for mover in self.movers:
+            mover(report)
+        self._cluster.tell_leader(report)

@@ -1,0 +1,130 @@
+"""Drains of a node under running work, by the command and by SIGTERM."""
+
+import os
+import signal
+
+import pytest
+
+from tests.support.waiting import wait_for
+
+# It dawdles from step 6 until the file `go` exists, and saves only when it is told to.
+NIGHT = """
+    import os, sys, time
+    import numpy as np
+    import drumline as dl
+
+    def fit(gang):
+        total = np.zeros(1)
+        for epoch in gang.epochs(3):
+            for batch in epoch.batches(5):
+                total[:] = total * 0.999 + gang.all_reduce(np.array([batch["id"].sum() * np.random.random()]))
+                if gang.step >= 6 and not os.path.exists("go"):
+                    time.sleep(0.02)
+        return total[0]
+
+    options = {"checkpoint_every": 10**9, "max_restarts": 0, "min_workers": 1, **eval(sys.argv[1])}
+    print("total", dl.train(fit, dl.range(80_000), name="night", **options).values[0])
+"""
+
+
+def training(c, how, **options):
+    run = c.start(NIGHT, options) if how == "run" else c.start_cli("submit", c.write(NIGHT), options)
+    c.wait_for_status(lambda now: now["gangs"] and now["gangs"][0]["step"] >= 7)
+    return run
+
+
+def gang_of(c):
+    return c.status()["gangs"][0]
+
+
+def nodes_of(gang):
+    return [member["node"] for member in gang["members"]]
+
+
+def finish_with_clean_bits(c, run, workers):
+    (c.work / "go").touch()
+    [total] = [line for line in run.wait().stdout.splitlines() if line.startswith("total ")]
+    status = c.status()
+    assert c.run(NIGHT, {"workers": workers}).stdout == f"{total}\n"
+    return status
+
+
+@pytest.mark.parametrize("deterministic", [True, False])
+def test_a_gang_leaves_with_its_rows_and_its_bits(make_cluster, deterministic):
+    c = make_cluster(nodes=4, slots=2)
+    run = training(c, "run", workers=4, deterministic=deterministic)
+    node = nodes_of(gang_of(c))[0]
+    assert "can be stopped" in c.cli("drain", node).stdout
+    c.kill(node)
+    status = finish_with_clean_bits(c, run, 4)
+    [gang], [job] = status["gangs"], status["jobs"]
+    assert node not in nodes_of(gang) and gang["generation"] == (0 if deterministic else 1)
+    assert sum(stage["redone_tasks"] for stage in job["stages"]) == 0
+
+
+def test_a_submitted_program_goes_on_elsewhere_from_a_fresh_checkpoint(make_cluster):
+    c = make_cluster(nodes=4, slots=2)
+    run = training(c, "submit", workers=2)
+    node = c.status()["jobs"][0]["node"]
+    c.cli("drain", node)
+    c.kill(node)
+    [job], gang = c.json("jobs"), gang_of(c)
+    assert job["attempt"] == 1 and job["node"] != node and gang["saved_step"] >= 7
+    finish_with_clean_bits(c, run, 2)
+
+
+def test_sigterm_moves_the_gang_before_the_node_stops(make_cluster):
+    c = make_cluster(nodes=4, slots=2)
+    run = training(c, "run", workers=4)
+    node = nodes_of(gang_of(c))[-1]
+    os.kill(c.pid(node), signal.SIGTERM)
+    c.wait_for_node(node, "dead")
+    finish_with_clean_bits(c, run, 4)  # A loss would fail it, since it may not restart.
+
+
+def test_a_drain_without_room_says_so_and_can_be_undone(make_cluster):
+    c = make_cluster(nodes=3, slots=1)
+    run = training(c, "run", workers=3)
+    refused = c.cli("drain", "n1", check=False)
+    assert refused.returncode == 1 and "3 members, while the other nodes have room for 2" in refused.stderr
+    assert "draining" in c.cli("status").stdout
+    c.cli("drain", "--cancel", "n1")
+    assert finish_with_clean_bits(c, run, 3)["gangs"][0]["generation"] == 0
+
+
+def test_a_drain_outlasts_its_leader_but_not_its_node(make_cluster):
+    c = make_cluster(nodes=4, slots=1)
+    (c.work / "go").touch()
+    c.run(NIGHT.replace("80_000", "100"), {"workers": 2})
+    first, second, *_ = wait_for(lambda: len(on := gang_of(c)["saved_on"]) == 3 and on, "three copies")
+    c.cli("drain", first)
+    c.cli("drain", second)
+    c.kill("c0")
+    c.up()
+    assert {node["id"] for node in c.status()["nodes"] if node["draining"]} == {first, second}
+    assert len(set(gang_of(c)["saved_on"]) - {first, second}) == 2
+    third = min(set(gang_of(c)["saved_on"]) - {first, second})
+    assert "need two other machines" in c.cli("drain", third, check=False).stderr
+
+    waiting = c.start(NIGHT.replace("80_000", "100"), {"workers": 4, "min_workers": 4})
+    c.wait_for_status(lambda now: "drained nodes" in (now["jobs"][-1]["waiting_for"] or ""))
+    c.cli("drain", "--cancel", third)
+    c.kill(first, second)
+    c.up()
+    assert "total" in waiting.wait().stdout
+
+
+def test_what_cannot_move_is_named(make_cluster):
+    c = make_cluster(nodes=2, slots=1)
+    program = """
+        import time, drumline as dl
+        class Counter:
+            def ready(self): pass
+        counter, value = dl.remote(Counter).remote(), dl.put(bytes(2**22))
+        dl.get(counter.ready.remote())
+        print("ready", flush=True)
+        time.sleep(600)
+    """
+    c.start(program).wait_for_output("ready")
+    said = "".join(c.cli("drain", node, check=False).stderr for node in ("n0", "n1", "n7"))
+    assert "an actor of job j1" in said and "put()" in said and "no node n7" in said
