@@ -1,7 +1,6 @@
 """Keeps a stage's outputs on a second machine, so that losing one machine makes nothing again."""
 
 import asyncio
-import time
 from collections import OrderedDict
 from collections.abc import Iterable
 
@@ -11,8 +10,6 @@ from drumline.errors import Error, OutOfSpaceError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.sockets import split_address
 
-# For each node. Faster copying would delay the gradients. See journal/machine-loss.md.
-BYTES_PER_S = 64 * 2**20
 RETRY_S = 1.0
 NO_ROOM_RETRY_S = 60.0
 
@@ -66,7 +63,8 @@ class SecondCopies:
     def _take_for(self, node: str) -> tuple[str, int] | None:
         nodes = self._session.nodes
         self._waiting = {holder: line for holder, line in self._waiting.items() if holder in nodes}
-        near = {id for id, other in nodes.items() if machine_of(other) == machine_of(nodes[node])}
+        own = machine_of(nodes[node])
+        near = {id for id, other in nodes.items() if machine_of(other) == own}
         far = self._waiting.keys() - (near if len(near) < len(nodes) else {node})
         if not far:
             return None
@@ -78,9 +76,13 @@ class SecondCopies:
 
     async def _copy(self, task: int, holder: str, node: str) -> float:
         """Returns how long the node should rest."""
-        began = time.monotonic()
         try:
-            size = await self._engine.stores.copy(self._stage, task, holder, node)
-        except Error as error:
-            return NO_ROOM_RETRY_S if isinstance(error, OutOfSpaceError) else RETRY_S
-        return began + size / BYTES_PER_S - time.monotonic()
+            await self._engine.stores.copy(self._stage, task, holder, node, is_paced=True)
+        except OutOfSpaceError as error:
+            if not self._has_warned:
+                self._has_warned = True
+                self._session.print("stderr", f"node {node} keeps no more second copies of rows: {error}")
+            return NO_ROOM_RETRY_S
+        except Error:
+            return RETRY_S
+        return 0

@@ -58,14 +58,14 @@ class Stores:
         for node in nodes:
             self._session.spawn_unchecked(self.ask(node, request))
 
-    async def copy(self, stage: Stage, task: int, holder: str, node: str) -> int:
+    async def copy(self, stage: Stage, task: int, holder: str, node: str, is_paced: bool = False) -> int:
         """Give an output a second copy on `node`, if it lacks one. Returns the bytes that were sent."""
         output = stage.outputs[task]
         if not output or stage.holders[task] != holder or task in stage.seconds:
             return 0
         names, note = object_names(stage.group, task, output), msgspec.msgpack.encode(Receipt(task, output))
         stage.visited.add(node)
-        request = CopyObjects(self._session.caller, self.address(holder), names, note)
+        request = CopyObjects(self._session.caller, self.address(holder), names, note, is_paced)
         size = await self._session.pool.call(self._session.nodes[node].address, request)
         if self.is_in_use(node):
             self._scheduler.copied(node, stage, task, output)
