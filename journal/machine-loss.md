@@ -43,6 +43,11 @@ And every rank asked for six buffers together, so the first step waited for most
 - **Readers do not wait for the controller.** Each range names both stores. After 0.4 s of silence a node asks the other, and passes over the first for 10 s.
   A member has about 150 steps of rows read ahead. The first version timed the whole request, with its wait in the node's own queue, which would have
   closed sound connections at every start of a large gang.
+- **They are sent evenly, and slowly to a node with members.** At first a node fetched a whole block at once, and rested to average 64 MiB/s. On the 12 machines, steps took
+  18 to 33 ms for the 32 s of copying, against 13 to 21 in the run with no copies. That cost far more than a loss. Now the source sends 128 KiB at a time, at 16 MiB/s if the
+  receiver has members. At 40 TB, 19 machines in 20 have none.
+- **They leave some disk free.** The first rule was a tenth of it. The machines had 22 GB free of 252, so nothing was copied, and nothing said so. That is the run
+  of the timeline above. The reserve is now at most the store's size, and the run prints a refusal.
 - **The last epoch releases nothing** if an earlier one kept all rows. It used to release them behind the slowest rank, and a restart goes back to a checkpoint.
 
 ## Measured
@@ -52,10 +57,12 @@ Seconds for which training stood still. All runs of one size ended with the same
 | | 0.3.0 | With second copies |
 |---|---|---|
 | Four nodes in network namespaces on a very busy host, 7 GB, in turn | 6.1, 5.0, 5.4 | 2.1, 2.6, 2.2 |
-| The same with five nodes and `replicas=2`, once | | 0.5, while a new copy of the lost rank began |
+| 12 machines, 137 GB, once each. The first figure is the new code's, with no copies | 7.2, and 2.2 in short stalls after | 3.7, and 0.6 after |
+| Five nodes on that host and `replicas=2`, once | | 0.5, while a new copy of the lost rank began |
 
 ## What is still poor
 
 - A loss in the first minutes, before the copies are complete, costs what it did.
 - Noticing takes 2 s, which is now most of a plain run's gap. [A shorter limit](suspicion.md) gave false alarms.
+- Most of a first epoch's blocks are made on the machines that have no members. On the 12 machines, nodes held from 24 to 549 blocks.
 - After a restart, the members' nodes have none of the rows that they had kept.
