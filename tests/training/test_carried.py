@@ -326,3 +326,14 @@ def test_a_running_hash_cannot_be_saved_so_its_loop_starts_again(connected, caps
 
     assert train(fit, "hash").values == [hashlib.sha256(b"x" * 10).hexdigest()] * 2
     assert "fit.digest holds a HASH, whose progress cannot be saved" in capsys.readouterr().err
+
+
+def test_an_iterator_of_the_batches_in_a_variable_is_no_obstacle(connected, capsys):
+    def fit(gang):
+        for epoch in gang.epochs(3):
+            batches = iter(epoch.batches(5))
+            while next(batches, None) is not None:
+                pass
+
+    train(fit, "iterator", checkpoint_every=1)
+    assert "cannot be saved" not in capsys.readouterr().err

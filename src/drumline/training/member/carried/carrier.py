@@ -123,7 +123,8 @@ class Carrier:
             if is_unused and in_epoch and obj in self._remade:
                 return True
             sources = [source for loop in (self._epochs, self._batches) if (source := loop.source())]
-            return any(obj is each for source in sources for each in (source, *frames.wrappers_of(source)))
+            found = sources + [each for source in sources for each in frames.wrappers_of(source)]
+            return id(obj) in set(map(id, found))
 
         memory = _by_memory(tracked)
         writer = ChangeWriter(
