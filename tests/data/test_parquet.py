@@ -271,8 +271,8 @@ def test_an_error_in_a_filter_is_not_blamed_on_the_file(tmp_path, open_by):
 @pytest.fixture
 def fetched(monkeypatch):
     """The sizes of the ranges that are asked of S3."""
-    sizes, fetch = [], S3Storage._read
-    monkeypatch.setattr(S3Storage, "_read", lambda *call: sizes.append(len(call[-1])) or fetch(*call))
+    sizes, fetch = [], S3Storage.read
+    monkeypatch.setattr(S3Storage, "read", lambda *call: sizes.append(len(call[-1])) or fetch(*call))
     return sizes
 
 
