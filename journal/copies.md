@@ -58,6 +58,9 @@ Creating a file counts as harm from the first step on: a copy that is level coul
 Prints are muted in the driver, and not in the member, which may be held in a system call when it comes to lead. No copy takes over once the function has returned. The final commit ends
 all members, and a replica that took that for its twin's loss would be killed in the middle of the code below the loop.
 
+A test that replaces every team again and again found a relay that stood still after about 70 refused attempts. Each had told the leader's guard to lift, and a first
+member has no guard to read that, so the socket filled. A guard is now told once.
+
 ## The controller
 
 It keeps each rank's oldest lease as the member, and aborts only when a rank has none. It does not know which copy leads, since that would have to be durable, or a new leader could

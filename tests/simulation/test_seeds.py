@@ -18,9 +18,9 @@ from drumline.node.store import budget
 from drumline.node.store.free_space import FreeSpace
 from drumline.training.driver import generation_state
 from drumline.training.driver.copies import choosing
-from drumline.training.driver.copies import state as copies_state
 from drumline.training.driver.copies.snapshots import RankSnapshots
 from drumline.training.driver.copies.state import CopiesState
+from drumline.training.driver.copies.teams import Copy
 from drumline.training.driver.generation_state import GenerationState, Phase
 from drumline.training.repeats import Judge
 from tests.simulation.seeds import failure_of, simulate
@@ -135,8 +135,8 @@ DEFECTS = {
     "a start has no deadline": ("generation progress", (GenerationState, "_on_start_tick", lambda _: [])),
     "a gang shrinks too far": ("gang size", wrapped(gang_queue.GangQueue, "add", shrink_to_one)),
     "lost state passes for a clock": ("same result", wrapped(Judge, "compare", excuse_every_difference)),
-    "any copy may take over": ("same result", (copies_state, "_is_trusted", lambda copy: copy.stage > 3)),
-    "no copy may take over": ("needless restart", (copies_state, "_is_trusted", lambda copy: copy.id < 2)),
+    "any copy may take over": ("same result", (Copy, "is_trusted", property(lambda copy: copy.stage > 3))),
+    "no copy may take over": ("needless restart", (Copy, "is_trusted", property(lambda copy: copy.id < 2))),
     "a difference only drops a replica": (
         "difference",
         (CopiesState, "_on_difference", lambda state, team, copy, *_: state._drop(team, copy, "it differs")),

@@ -27,7 +27,7 @@ from drumline.training.checkpoints.saver import Saver
 from drumline.training.collectives.group import Peer
 from drumline.training.collectives.relay.layout import spans_machines
 from drumline.training.driver import generation_state as state
-from drumline.training.driver.copies.messages import SlotsWanted
+from drumline.training.driver.copies.messages import Closing, SlotsWanted
 from drumline.training.driver.copies.performer import Copies
 from drumline.training.driver.run_state import RunState
 from drumline.training.driver.stalls import TICK_S
@@ -221,6 +221,8 @@ class Generation:
                 return None
             case messages.AwaitSaveOrder():
                 return self.tasks.spawn(self._yielding.await_order())
+            case GenerationAborted():
+                self._copies.handle(Closing())
             case messages.AwaitRollCall():
                 return self.tasks.spawn(self._await_roll_call())
             case messages.MemberCutOff():

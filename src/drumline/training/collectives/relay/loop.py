@@ -95,6 +95,7 @@ class Relay:
             self.poller.remove(team.board.bell)
             team.rewind()
             self.poller.add(team.board.bell, team.on_offers)
+        sock.setblocking(False)
         self._members.append(sock)
         self.poller.add(sock.fileno(), partial(self._on_guard, sock))
         with contextlib.suppress(OSError):  # The driver hears of a member's end.

@@ -76,8 +76,8 @@ class LoopEnded(Event, frozen=True):
     step: int
 
 
-class Returned(Event, frozen=True):
-    """The function has returned on every rank."""
+class Closing(Event, frozen=True):
+    """The function has returned on every rank, or the controller has aborted the generation."""
 
 
 class Lost(Event, frozen=True):

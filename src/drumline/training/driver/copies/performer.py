@@ -67,6 +67,7 @@ class Crew:
     relay: ActorHandle | None = None
     relay_lease: Lease | None = None
     is_relay_launched: bool = False
+    is_guarded: bool = False
     connection: Connection | None = None
     unsent: list[RelayOrder] = field(default_factory=list)  # Until its relay has connected.
     work: asyncio.Task[None] | None = None
@@ -213,7 +214,7 @@ class Copies:
     def _perform(self, instruction: m.Instruction) -> None:
         match instruction:
             case m.Place(id, team, shunned):
-                crew = self._crews[id] = Crew(id, self._state.teams[team].ranks, id)
+                crew = self._crews[id] = Crew(id, self._state.teams[team].ranks, id, is_guarded=True)
                 self._set_to(crew, self._place(crew, shunned))
             case m.StartRelays():
                 self._host.tasks.spawn(self._switch_to_relays())
@@ -289,7 +290,7 @@ class Copies:
             saver.discard(taken)
             return self._run.pace.interval_s
         if taken.state.value:
-            self.handle(m.Returned())
+            self.handle(m.Closing())
         is_new = self._leads(crew) and taken.serial > self._snapshots[rank].used
         answer = saver.answer_to(taken) if is_new else self._run.pace.interval_s
         self._snapshots[rank].add(crew.id, taken)
@@ -456,7 +457,9 @@ class Copies:
             self._session.caller, self._name, self._host.number, crew.number or None, ids, reason
         )
         self._host.tasks.spawn(self._end(ending))
-        self._host.tasks.spawn(self._lift_after(crew, leader))
+        if leader.is_guarded:
+            leader.is_guarded = False
+            self._host.tasks.spawn(self._lift_after(crew, leader))
 
     async def _end(self, request: EndCopy) -> None:
         with contextlib.suppress(Error):  # The generation's end takes its leases along.

@@ -3,107 +3,23 @@
 Events enter through `CopiesState.handle`, which returns instructions for `performer.py`.
 """
 
-from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass, field
-from enum import IntEnum, auto
 from itertools import count
 
 from drumline.errors import GangFailedError
 from drumline.training.collectives.relay import reports
-from drumline.training.collectives.relay.layout import Layout, RelayPeer, Standing
+from drumline.training.collectives.relay.layout import Layout, RelayPeer
 from drumline.training.driver.copies import choosing
 from drumline.training.driver.copies import messages as m
 from drumline.training.driver.copies.choosing import Backoff, Suspicion, Times
+from drumline.training.driver.copies.teams import Copy, Stage, Team
 from drumline.training.driver.generation_state import DriverFailed, NoBetterCause
 from drumline.training.messages import MemberCutOff, Sender
-from drumline.training.repeats import Differs, Digests, Judge, RepeatAgainError, Undecided, some_of
+from drumline.training.repeats import Differs, Judge, RepeatAgainError, Undecided, some_of
 
 LONGEST_TRIAL_S = 600.0
 MOST_BACKLOG_BYTES = 2**30
 WANTED = "another gang is waiting for the free slots"
-
-
-class Stage(IntEnum):
-    """A new copy goes through these in order. It either races its twin, or stays as a replica that counts."""
-
-    STARTING = auto()
-    LINKING = auto()  # Until every hub sends it the results.
-    AWAITING_STATE = auto()
-    COMPARING = auto()
-    CATCHING_UP = auto()  # From here on it is trusted, holds its team's post, and could go on alone.
-    RACING = auto()
-    RELIEVING = auto()  # Its twin is ceasing to contribute, so that no sum mixes the two.
-    RETIRING = auto()  # It has been replaced, and stays until the new copy has made a call of its own.
-    COUNTING = auto()
-
-
-@dataclass(eq=False)
-class Copy:
-    id: int
-    node: str = ""
-    stage: Stage = Stage.STARTING
-    address: str = ""
-    since_s: float = 0  # When its stage, or the present measurement, began.
-    awaited: int = 0  # The version of the layout that its stage needs, or when it is retiring a call.
-    progress: reports.RelayProgress = field(
-        default_factory=lambda: reports.RelayProgress(-1, 0, 0, 0, 0, 0, {})
-    )
-    heard_s: float = 0
-    behind: deque[tuple[float, int]] = field(
-        default_factory=deque
-    )  # When results came that it has not taken.
-    times: Times = field(default_factory=Times)
-    marked: Times = field(default_factory=Times)  # Its times when the team's measurement began.
-    is_waited_for: bool = False  # By the gang, in every other tick, until it is level.
-    is_warm: bool = False  # In a race, once the hub's reports have none of its late arrivals.
-    digests: Digests | None = None
-    first_try: Digests | None = None
-    harm: str | None = None  # It is held in a call that would do this.
-    left_at: int | None = None  # The step at which its loop ended.
-
-    @property
-    def lag(self) -> int:
-        return self.progress.received - self.progress.delivered
-
-    @property
-    def is_level(self) -> bool:
-        return bool(self.progress.delivered) and self.lag <= 1 + self.progress.calls // 10
-
-    @property
-    def recent(self) -> Times:
-        return self.times.since(self.marked)
-
-
-@dataclass(eq=False)
-class Team:
-    ranks: tuple[int, ...]
-    leader: Copy
-    backoff: Backoff
-    second: Copy | None = None
-    waiting: Copy | None = None  # It contributes nothing for a moment, so that its twin can catch up.
-    asked_for: Copy | None = None  # The leader has yet to answer an order to hand over to this copy.
-    cause: str = ""  # Why the leader is to be replaced.
-    slowness: float = 1
-    is_mild: bool = False  # Then a failure to replace it is not worth telling the user.
-    must_leave: bool = False
-    refusal: str = ""  # Why it could not.
-
-    @property
-    def copies(self) -> list[Copy]:
-        return [self.leader, self.second] if self.second else [self.leader]
-
-    @property
-    def witnesses(self) -> tuple[int, list[tuple[int, int | None]]]:
-        """The leader, and any other copy that a checkpoint waits for, with where its loop ended."""
-        others = [each for each in self.copies[1:] if each.stage >= Stage.RETIRING]
-        return self.leader.id, [(each.id, each.left_at) for each in others]
-
-    def __str__(self) -> str:
-        first, *others = self.ranks
-        if others and others[-1] - first == len(others):
-            return f"ranks {first} to {others[-1]}"
-        return f"rank{'s' * bool(others)} {', '.join(map(str, self.ranks))}"
 
 
 class CopiesState:
@@ -134,7 +50,7 @@ class CopiesState:
         self._now_s = self._no_room_until_s = 0.0
         self._has_stepped = self._is_ending = self._wants_relays = self._spans_machines = False
         # From then on no copy may take over. The end would stop it in the middle of the code below the loop.
-        self._has_returned = False
+        self._is_closing = False
         self._out: list[m.Instruction] = []
 
     def handle(self, event: m.Event) -> list[m.Instruction]:
@@ -144,8 +60,8 @@ class CopiesState:
                 self._on_tick(event)
             case m.RelaysStarted(layout):
                 self._on_relays(layout)
-            case m.Returned():
-                self._has_returned = True
+            case m.Closing():
+                self._is_closing = self._is_ending = True
             case m.Leave(node, reason):
                 self._leave(node, reason)
             case m.Stay(node):
@@ -306,6 +222,7 @@ class CopiesState:
                     self._out += m.Note("copy started", text), m.TryAgain(copy.id, next(self._ids))
                 case _:
                     self._enter(copy, Stage.CATCHING_UP)
+                    team.refusal = ""
                     self._measure(team)
                     self._out.append(m.Order(copy.id, "accept"))
 
@@ -323,7 +240,7 @@ class CopiesState:
             case reports.LinkLost(id, is_silent) if found := self._find(id):
                 other_team, other = found
                 reason = f"node {copy.node} lost its link to node {other.node}"
-                ends = sorted([(other_team, other), (team, copy)], key=lambda end: _is_trusted(end[1]))
+                ends = sorted([(other_team, other), (team, copy)], key=lambda end: end[1].is_trusted)
                 if not any(self._drop(*end, reason) for end in ends):
                     rank, peer = team.ranks[0], other_team.ranks[0]
                     cut_off = MemberCutOff(
@@ -409,7 +326,7 @@ class CopiesState:
             self._catch_up(team, copy, may_wait)
         elif copy.stage is Stage.RACING:
             self._judge_race(team, copy, seconds)
-        elif copy.stage is Stage.RELIEVING and seconds > m.TICK_S:
+        elif copy.stage is Stage.RELIEVING and seconds >= m.TICK_S:
             self._take_over(team, copy)
 
     def _catch_up(self, team: Team, copy: Copy, may_wait: bool) -> None:
@@ -497,7 +414,7 @@ class CopiesState:
     def _drop(self, team: Team, copy: Copy, reason: str, is_shunned: bool = False) -> bool:
         """Returns False, and changes nothing, if the team cannot do without this copy."""
         if copy is team.leader:
-            if not (heir := team.second) or not _is_trusted(heir) or self._has_returned:
+            if not (heir := team.second) or not heir.is_trusted or self._is_closing:
                 return False
             team.leader, team.asked_for = heir, None
             self._out.append(m.Lead(heir.id))
@@ -529,7 +446,9 @@ class CopiesState:
         if was_counted:
             team.backoff = Backoff(team.backoff.first_s)
         team.backoff.begin(self._now_s)
-        team.refusal = reason
+        is_repeated, team.refusal = reason == team.refusal and not (team.second and team.second.node), reason
+        if is_repeated:
+            return
         if self._keeps_replicas:
             self._out.append(m.Note("replica missing", f"has one copy of {team}: {reason}"))
         elif not team.is_mild:
@@ -559,28 +478,15 @@ class CopiesState:
         if not (old := self.layout):
             return
         relays = {
-            copy.id: RelayPeer(copy.address, index, _standing(team, copy))
+            copy.id: RelayPeer(copy.address, index, team.standing_of(copy))
             for index, team in enumerate(self.teams)
             for copy in team.copies
             if copy.address
         }
-        hubs = [
-            [each.id for each in team.copies if _is_trusted(each)] for team in self.teams[: len(old.hubs)]
-        ]
+        hubs = [[each.id for each in team.copies if each.is_trusted] for team in self.teams[: len(old.hubs)]]
         if (relays, hubs) != (old.relays, old.hubs):
             self.layout = Layout(old.teams, relays, hubs, old.version + 1)
             self._out.append(m.Arrange(self.layout))
-
-
-def _is_trusted(copy: Copy) -> bool:
-    return copy.stage >= Stage.CATCHING_UP
-
-
-def _standing(team: Team, copy: Copy) -> Standing:
-    is_relieved = team.second and team.second.stage is Stage.RELIEVING
-    if copy is team.waiting or copy.stage is not Stage.COUNTING or is_relieved:
-        return "follows"
-    return "leads" if copy is team.leader else "counts"
 
 
 def _ms(seconds: float) -> str:

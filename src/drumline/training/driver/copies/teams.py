@@ -1,0 +1,102 @@
+"""What the driver knows of a team and its copies."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from enum import IntEnum, auto
+
+from drumline.training.collectives.relay import reports
+from drumline.training.collectives.relay.layout import Standing
+from drumline.training.driver.copies.choosing import Backoff, Times
+from drumline.training.repeats import Digests
+
+
+class Stage(IntEnum):
+    """A new copy goes through these in order. It either races its twin, or stays as a replica that counts."""
+
+    STARTING = auto()
+    LINKING = auto()  # Until every hub sends it the results.
+    AWAITING_STATE = auto()
+    COMPARING = auto()
+    CATCHING_UP = auto()  # From here on it is trusted, holds its team's post, and could go on alone.
+    RACING = auto()
+    RELIEVING = auto()  # Its twin is ceasing to contribute, so that no sum mixes the two.
+    RETIRING = auto()  # It has been replaced, and stays until the new copy has made a call of its own.
+    COUNTING = auto()
+
+
+@dataclass(eq=False)
+class Copy:
+    id: int
+    node: str = ""
+    stage: Stage = Stage.STARTING
+    address: str = ""
+    since_s: float = 0  # When its stage, or the present measurement, began.
+    awaited: int = 0  # The version of the layout that its stage needs, or when it is retiring a call.
+    progress: reports.RelayProgress = field(
+        default_factory=lambda: reports.RelayProgress(-1, 0, 0, 0, 0, 0, {})
+    )
+    heard_s: float = 0
+    behind: deque[tuple[float, int]] = field(
+        default_factory=deque
+    )  # When results came that it has not taken.
+    times: Times = field(default_factory=Times)
+    marked: Times = field(default_factory=Times)  # Its times when the team's measurement began.
+    is_waited_for: bool = False  # By the gang, in every other tick, until it is level.
+    is_warm: bool = False  # In a race, once the hub's reports have none of its late arrivals.
+    digests: Digests | None = None
+    first_try: Digests | None = None
+    harm: str | None = None  # It is held in a call that would do this.
+    left_at: int | None = None  # The step at which its loop ended.
+
+    @property
+    def is_trusted(self) -> bool:
+        return self.stage >= Stage.CATCHING_UP
+
+    @property
+    def lag(self) -> int:
+        return self.progress.received - self.progress.delivered
+
+    @property
+    def is_level(self) -> bool:
+        return bool(self.progress.delivered) and self.lag <= 1 + self.progress.calls // 10
+
+    @property
+    def recent(self) -> Times:
+        return self.times.since(self.marked)
+
+
+@dataclass(eq=False)
+class Team:
+    ranks: tuple[int, ...]
+    leader: Copy
+    backoff: Backoff
+    second: Copy | None = None
+    waiting: Copy | None = None  # It contributes nothing for a moment, so that its twin can catch up.
+    asked_for: Copy | None = None  # The leader has yet to answer an order to hand over to this copy.
+    cause: str = ""  # Why the leader is to be replaced.
+    slowness: float = 1
+    is_mild: bool = False  # Then a failure to replace it is not worth telling the user.
+    must_leave: bool = False
+    refusal: str = ""  # Why its last new copy came to nothing.
+
+    @property
+    def copies(self) -> list[Copy]:
+        return [self.leader, self.second] if self.second else [self.leader]
+
+    @property
+    def witnesses(self) -> tuple[int, list[tuple[int, int | None]]]:
+        """The leader, and any other copy that a checkpoint waits for, with where its loop ended."""
+        others = [each for each in self.copies[1:] if each.stage >= Stage.RETIRING]
+        return self.leader.id, [(each.id, each.left_at) for each in others]
+
+    def standing_of(self, copy: Copy) -> Standing:
+        is_relieved = self.second and self.second.stage is Stage.RELIEVING
+        if copy is self.waiting or copy.stage is not Stage.COUNTING or is_relieved:
+            return "follows"
+        return "leads" if copy is self.leader else "counts"
+
+    def __str__(self) -> str:
+        first, *others = self.ranks
+        if others and others[-1] - first == len(others):
+            return f"ranks {first} to {others[-1]}"
+        return f"rank{'s' * bool(others)} {', '.join(map(str, self.ranks))}"
