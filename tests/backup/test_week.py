@@ -62,6 +62,11 @@ class Week:
 
         return self.cluster.wait_for_status(find)[0]
 
+    def drain(self, node):
+        self.cluster.cli("drain", node)
+        self.cluster.kill(node)
+        self.cluster.up()
+
     def finish(self, day, night=None):
         self.slow.unlink(missing_ok=True)
         night = (night or self.submit(day)).wait(check=False)
@@ -89,7 +94,13 @@ def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
     assert (len(stops[0]), len(stops[1])) == (12, 18) and stops[1][:12] == stops[0]
 
     week = Week(make_cluster, tmp_path / "troubled", logs)
-    week.finish(DAYS[0])
+
+    # A machine of the gang is drained, and then the program's.
+    night = week.begin(DAYS[0])
+    week.drain(week.wait_for_run(DAYS[0], lambda run: run["members"])["members"][0]["node"])
+    week.drain(week.cluster.json("jobs")[0]["node"])
+    week.finish(DAYS[0], night)
+    assert week.cluster.json("jobs")[0]["attempt"] > 0
 
     # The scheduler stops the night and retries it, and then retries it once too often.
     night = week.begin(DAYS[1])
@@ -122,8 +133,7 @@ def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
     week.finish(DAYS[4], night)
     week.cluster.up()
 
-    # A rejected night is retried.
-    # The cluster is replaced between two nights, and the second starts from a model of three nights ago.
+    # A rejected night is retried. The cluster is then replaced, and goes on from a model of three nights ago.
     verdict = week.finish(DAYS[5])
     assert week.finish(DAYS[5]).splitlines()[0] in verdict
     assert [run["name"] for run in week.cluster.status()["gangs"]].count(f"minutes-{DAYS[5]}") == 1
