@@ -271,7 +271,7 @@ class GangQueue:
     def _place(self, ticket: Ticket, workers: int, room: list[tuple[NodeInfo, int]]) -> list[Machine]:
         request = ticket.request
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
-        needs = GangNeeds(workers, TYPICAL_LOAD, *past)
+        needs = GangNeeds(workers, TYPICAL_LOAD, *past, request.replicas)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
         return [self._table.machines[node.id] for node in place(needs, candidates)]
 

@@ -31,6 +31,7 @@ async def admit(
     lent: bool = False,
     sizes: tuple[int, int] | None = None,
     has_yielded: bool = False,
+    replicas: int = 1,
 ) -> Placement:
     """Wait for the run's next generation, and ask again whenever a link fails or is repaired."""
     changed = asyncio.Event()
@@ -39,7 +40,10 @@ async def admit(
         while True:
             changed.clear()
             request = replace(
-                admission(session, run, after, timeout_s, lent), sizes=sizes, has_yielded=has_yielded
+                admission(session, run, after, timeout_s, lent),
+                sizes=sizes,
+                has_yielded=has_yielded,
+                replicas=replicas,
             )
             with session.waiting_for(f"{slots} slots for the gang"), BackgroundTasks() as tasks:
                 asking = tasks.spawn(session.leader.call(request), is_awaited=True)

@@ -241,7 +241,17 @@ class Coordinator:
         required = self._state.required_workers
         sizes = required or self._spec.min_workers, required or self._spec.workers
         slots = sizes[0] * self._spec.slots_per_worker
-        return await admit(session, self._progress.run, after, slots, timeout_s, lent, sizes, has_yielded)
+        return await admit(
+            session,
+            self._progress.run,
+            after,
+            slots,
+            timeout_s,
+            lent,
+            sizes,
+            has_yielded,
+            self._spec.replicas,
+        )
 
     async def _open_start(self, number: int, saved: SavedCheckpoint | None) -> CheckpointReader | None:
         try:
