@@ -62,6 +62,28 @@ def test_a_gang_leaves_with_its_rows_and_its_bits(make_cluster, deterministic):
     assert sum(stage["redone_tasks"] for stage in job["stages"]) == 0
 
 
+def test_the_only_copy_of_rows_is_not_made_again(make_cluster):
+    c = make_cluster(nodes=3, slots=1)
+    program = """
+        import os, time, drumline as dl
+        def noted(batch):
+            open("calls", "a").write(".")
+            return batch
+        rows = dl.range(500_000).map_batches(noted).materialize()
+        before = os.path.getsize("calls")
+        print("ready", flush=True)
+        while not os.path.exists("go"):
+            time.sleep(0.05)
+        print(rows.collect()["id"].sum(), os.path.getsize("calls") - before)
+    """
+    run = c.start(program).wait_for_output("ready")
+    held = c.wait_for_status(lambda now: [node["id"] for node in now["nodes"] if node["store_bytes"]])
+    c.cli("drain", held[0])
+    c.kill(held[0])
+    (c.work / "go").touch()
+    assert run.wait().stdout == f"ready\n{sum(range(500_000))} 0\n"
+
+
 def test_a_submitted_program_goes_on_elsewhere_from_a_fresh_checkpoint(make_cluster):
     c = make_cluster(nodes=4, slots=2)
     run = training(c, "submit", workers=2)
@@ -70,7 +92,8 @@ def test_a_submitted_program_goes_on_elsewhere_from_a_fresh_checkpoint(make_clus
     c.kill(node)
     [job], gang = c.json("jobs"), gang_of(c)
     assert job["attempt"] == 1 and job["node"] != node and gang["saved_step"] >= 7
-    finish_with_clean_bits(c, run, 2)
+    [job] = finish_with_clean_bits(c, run, 2)["jobs"]
+    assert "Traceback" not in run.stdout and sum(stage["redone_tasks"] for stage in job["stages"]) == 0
 
 
 def test_sigterm_moves_the_gang_before_the_node_stops(make_cluster):

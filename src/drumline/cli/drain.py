@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Annotated
 
@@ -14,7 +15,7 @@ from drumline.cli.output import note
 from drumline.errors import Error
 from drumline.protocol.drain_messages import Drain
 
-POLL_S = 0.25
+POLL_S, POLLS_BEFORE_SHOWN = 0.25, 4
 
 
 def drain(
@@ -36,7 +37,7 @@ def drain(
 
 
 async def _drain(dir: Path | None, node: str, timeout_s: float | None) -> None:
-    deadline, shown = time.monotonic() + (timeout_s or math.inf), set[str]()
+    deadline, polls = time.monotonic() + (timeout_s or math.inf), Counter[str]()
     async with connected(dir) as client:
         while remainders := await client.ask(Drain(node, "asked")):
             texts = [each.text for each in remainders]
@@ -45,8 +46,8 @@ async def _drain(dir: Path | None, node: str, timeout_s: float | None) -> None:
                     f"node {node} cannot be stopped yet, because of {'; '.join(texts)}. It goes on draining. "
                     f"Ask again later, or undo this with `drumline drain --cancel {node}`"
                 )
+            polls.update(texts)
             for text in texts:
-                if text not in shown:
+                if polls[text] == POLLS_BEFORE_SHOWN:
                     note(f"Waiting for {text}.")
-            shown.update(texts)
             await asyncio.sleep(POLL_S)

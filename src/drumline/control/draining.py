@@ -11,7 +11,7 @@ from drumline.control.slots import Machine
 from drumline.control.state import ClusterState
 from drumline.errors import Error
 from drumline.protocol.control_messages import YIELD_REPEAT_S, YieldWanted
-from drumline.protocol.drain_messages import Drain, Remainder, Vacate, Vacating
+from drumline.protocol.drain_messages import Drain, EndProgram, Remainder, Vacate, Vacating
 from drumline.protocol.types import Artifact
 
 STOPPING_PATIENCE_S = 10.0  # For rows to move and members to be replaced. Then a checkpoint matters more.
@@ -156,6 +156,9 @@ class Draining:
                 return Remainder(node, f"a checkpoint of job {id}, whose program will start on another node")
         if not has_place:
             return Remainder(node, f"the program of job {id}, for which there is no other node", True)
+        if job.driver is not None:
+            self._outbox.confirm_term()  # So that the notice waits for the next attempt's record.
+            self._outbox.notify(job.driver, EndProgram())
         self._jobs.start_again(job, f"its node {node} is draining", is_loss=False)
         return Remainder(node, f"the program of job {id}, which is starting on another node")
 

@@ -36,3 +36,7 @@ class Vacating(Request[None], id=322):
     round: int
     remainders: list[Remainder]  # Rows and values. The controller knows of the rest.
     staying: dict[str, str]  # By run: why its members cannot be replaced while it runs.
+
+
+class EndProgram(Request[None], id=323):
+    """To a submitted program that starts again elsewhere. It dies, since unwinding would delete its rows."""

@@ -1,9 +1,11 @@
 """A program's part in a drain: it moves what it has on the draining nodes, and says what remains."""
 
 import contextlib
+import os
+import signal
 from collections.abc import Callable, Iterator
 
-from drumline.protocol.drain_messages import Vacate, Vacating
+from drumline.protocol.drain_messages import EndProgram, Vacate, Vacating
 from drumline.protocol.types import NodeInfo
 from drumline.runtime.cluster_link import ClusterLink
 
@@ -17,6 +19,7 @@ class Drains:
         self.nodes: frozenset[str] = frozenset()
         self.movers: list[Mover] = []
         cluster.routes.add(Vacate, lambda _, notice: self._on_notice(notice))
+        cluster.routes.add(EndProgram, lambda *_: os.kill(os.getpid(), signal.SIGKILL))
         cluster.on_new_leader.append(self._forget)
 
     @contextlib.contextmanager

@@ -1,0 +1,78 @@
+"""Drains, in the controller. The cluster has four nodes of two slots."""
+
+from drumline.control.draining import STOPPING_PATIENCE_S
+from drumline.control.effects import Disconnected
+from drumline.protocol.control_messages import YieldWanted
+from drumline.protocol.drain_messages import Drain, Remainder, Vacate, Vacating
+from tests.control.harness import Bench
+
+
+def remainders(bench, mode="asked"):
+    return bench.send(Drain("n0", mode)).result()
+
+
+def answer(bench, program, held=(), staying=None):
+    for _ in range(3):
+        bench.wait(0.5)
+        notice = [each for each in bench.notices[program.peer] if isinstance(each, Vacate)][-1]
+        program.send(Vacating(notice.round, list(held), staying or {}))
+
+
+def was_asked_to_yield(bench, program):
+    return any(isinstance(each, YieldWanted) for each in bench.notices[program.peer])
+
+
+def test_tasks_finish_and_their_rows_move_before_the_node_is_clear():
+    bench = Bench()
+    program = bench.program()
+    program.want(8)
+    remainders(bench)
+    bench.wait(60)
+    assert [lease.node for lease in program.pool().leases if lease.id in program.pool().revoked] == ["n0"] * 2
+    answer(bench, program)
+    program.give_back_revoked()
+    bench.wait(2)
+    assert remainders(bench), "the program's last report is older than its last task"
+    answer(bench, program, [rows := Remainder("n0", "rows")])
+    assert remainders(bench) == [rows]
+    answer(bench, program)
+    assert remainders(bench) == [] and len(program.pool().leases) == 6
+    remainders(bench, None)
+    assert len(program.pool().leases) == 8
+
+
+def test_a_node_drains_through_a_broken_connection_and_a_new_leader_until_it_starts_again():
+    bench = Bench()
+    remainders(bench)
+    bench.feed(Disconnected(bench.nodes["n0"].peer))
+    bench.register("n0")
+    bench.restart_controller()
+    program = bench.program()
+    program.want(8)
+    assert len(program.pool().leases) == 6
+    bench.kill("n0")
+    bench.register("n0")
+    assert len(program.pool().leases) == 8
+
+
+def test_a_gang_without_room_is_restarted_only_for_a_node_that_is_stopping():
+    bench = Bench()
+    program = bench.program()
+    program.admit(run := program.open_run(8, terms={"seed": "0"}))
+    remainders(bench)
+    answer(bench, program, staying={run.id: "no room"})
+    assert [each.is_stuck for each in remainders(bench)] == [True] and not was_asked_to_yield(bench, program)
+    remainders(bench, "stopping")
+    answer(bench, program)
+    assert was_asked_to_yield(bench, program)
+
+
+def test_a_slow_replacement_gives_way_to_a_checkpoint_when_the_node_is_stopping():
+    bench = Bench(nodes=4, slots=4)
+    program = bench.program()
+    placement = program.admit(program.open_run(8, terms={"seed": "0"})).result()
+    bench.send(Drain(placement.leases[0].node, "stopping"))
+    bench.wait(STOPPING_PATIENCE_S - 1)
+    assert not was_asked_to_yield(bench, program)
+    bench.wait(2)
+    assert was_asked_to_yield(bench, program)
