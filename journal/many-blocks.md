@@ -42,13 +42,18 @@ Later epochs get the count at once.
 
 ## Results
 
-The longest turn in each of three epochs, in seconds, from the first step on. Both workers ask for rows ahead, so a hold is not yet a stall.
+The longest turn in each of three epochs, in seconds, from the first step on. In brackets is the longest if only the time in which the driver ran is counted.
+The host had 32 cores and a load of 60 to 90, and each row is one run. Workers ask for rows ahead, so a hold is not yet a stall.
 
-| 800,000 blocks | Host's load | Epoch 1 | 2 | 3 |
+| 800,000 blocks, 160,000 files | Epoch 1 | 2 | 3 | A checkpoint's bytes |
 |---|---|---|---|---|
-| From 1,024 tasks (`--shuffled`) | About 70 | 0.16 | 0.08 | 0.05 |
-| The same | About 85 | 0.28 | 0.23 | 0.13 |
-| A task for each block, before sections and turns were made smaller | 25 to 60 | 0.13 | 0.12 | 0.12 |
+| 0.3.0, from 1,024 tasks (`--shuffled`) | 21 (12.8) | 0.14 (0.09) | 0.16 (0.16) | 58,330,000 |
+| Now, begun at the same time | 0.28 (0.06) | 0.23 (0.12) | 0.13 (0.11) | 66,760 |
+| Now, an earlier run | 0.16 (0.10) | 0.08 (0.08) | 0.05 (0.04) | |
+| Now, with a task for each block | 0.28 (0.05) | 0.07 (0.07) | 0.10 (0.10) | |
+
+With blocks this small a window is a whole epoch, so the next epoch's assignment falls in the one before. The aim was 0.1 s. It is about met in the driver's own time, and
+no run on an idle host has shown it by the clock. Two runs have no bytes because the benchmark then kept its timings in a list, which each checkpoint carried.
 
 **Not done.** While a dataset is planned, collections and naming its last stage still hold the loop for up to 0.45 s, and a resume replays its saved blocks in one turn. For training rows that is
 before the first step. Validation rows are planned when they are first asked for, so once in a run they can hold up a gang.
