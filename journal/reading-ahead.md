@@ -29,3 +29,15 @@ keeps objects in parts of 8 MiB, and reads a whole part for any range in it. The
 
 A split from the middle of a file still asks for the header, for the start of the next split, and for two partial blocks.
 
+## On one host
+
+Four slots, and SeaweedFS on the same host, whose 32 cores had a load of 60 to 100 from other work. Server and parser competed for cores, so these
+runs show the direction and cannot judge the target of 1.25. Each cell has two runs, of 1.75 and 1.31 GB, with the versions in turn.
+
+| Seconds | From memory | Plain download | The scan from S3 | Against the slower |
+|---|---|---|---|---|
+| 0.3.0 | 3.5, 5.1 | 6.4, 9.6 | 58.3, 47.3 | 9.1, 4.9 |
+| Now | 6.6, 5.1 | 17.9, 7.8 | 34.8, 20.6 | 1.9, 2.6 |
+
+That host's disk read 2.3 to 3 GB/s, twice what four cores parse. There the scan of 4.4 GB from a cold disk took 1.03, 1.03 and 1.09 times as long as from memory.
+With 0.3.0 it took 0.8 to 1.0 times, in a noisier spell, so reading ahead gained nothing that we could see on so fast a disk.
