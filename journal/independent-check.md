@@ -160,3 +160,53 @@ call, and the same defect fails that test. Each other change to a fault test in 
 Three fixes followed, to a join's pairs, a hot key's modes and that refusal, so the checks on one host ran once more on 62c8cc4, apart from the generated loops.
 All 232 random-fault runs, 100,000 simulated seeds and both loads passed at the first try; [Promises](../docs/promises.md#running-the-long-checks) has the figures.
 The summary of `--resizes` now counts only sizes at which steps were taken: 7 of its 16 seeds trained at more than one, and seed 13 was among them.
+
+## The check of restarts by rule
+
+The promises were listed from `training.md`, `resizing.md`, `reruns.md` and `trainers.md`. The generator of loops grew to 195 habits, kept in
+`tests/training/loops/habits`: the standard library, NumPy, pandas, Polars, scikit-learn, PyTorch with and without DDP, and `map_reduce`. A habit's
+objects are made in set-up, in the first epoch or in each. A program is sent by value or imported, and may start from another run. It runs clean, and
+then loses members or its driver, or is given another epoch. Results are compared exactly, and `load_checkpoint` with the variables' last values.
+It makes no resize and uses no Lightning. CI runs every ninth seed of one round.
+
+| After the last fix | Programs | Same | Refused another epoch, naming an obstacle | Any other |
+|---|---|---|---|---|
+| Python 3.11 | 588 | 567 | 21 | 0 |
+| Python 3.15, without PyTorch | 448 | 427 | 21 | 0 |
+
+The first 165 programs, with one habit each, gave five silent differences. Objects made in the loop and the check of `load_checkpoint` gave three more.
+
+| Finding | Now |
+|---|---|
+| A `StringIO` behind a writer, an array on a `bytearray`, a weak proxy, a record of an array, a lambda's defaults | [Exact](exact-state.md#what-the-independent-check-added), or an obstacle |
+| An object that a `with` block holds; entries under `id(p)` | Obstacles |
+| With no fault, checkpoints kept the first weights if a tracked global or nested attribute was rebound | The name follows. If two variables held the array and neither has the tracked name, it may still stay with the first |
+| A lock or queue that the loop made raised after a restart; a tracked masked array and a `cached_property` were refused | They work. A file or thread pool that only the first epoch makes is still missing after a restart, which raises |
+| Submitted programs: a day got the last day's result, and one was trained on its own | [Trained again, or refused](reruns.md#two-rules-from-the-independent-check) |
+
+One of these fixes left a tuple's iterator for the next snapshot to find, which saved 15 sound programs less often. Only the comparison below showed it.
+
+### What it costs, against 0.3.0
+
+Of 480 programs that ran on both, 0.3.0 got 258 right. It gave 127 a wrong result or checkpoint in silence, and stopped or refused 95. Now 463 are
+right, and 17 are refused a further epoch, of which 0.3.0 got 3 right. None is refused without a fault. The habits are chosen to be awkward, so these
+shares are not those of users' programs. In all, 134 are saved less often than before, and none more often.
+
+| Obstacle | Programs | 0.3.0 was right | Judgement |
+|---|---|---|---|
+| An object that a `with` block holds | 20 | 4 | Real, and ordinary. It is saved at the ends of epochs |
+| An `lru_cache` with a `maxsize` | 15 | 10 | **False** for a pure function, which cannot be seen. It is never saved. `functools.cache` is |
+| Entries under `id(p)` | 12 | 6 | Real |
+| A database in memory, `SimpleQueue`, `ContextVar` or `WeakKeyDictionary` | 49 | 4 | Real |
+| An iterator of a `DataLoader`, an array or a file | 17 | 5 | Real, but for a `flatiter` that is only indexed |
+| Made by the loop: a writer or array on a buffer, an `Event`, a `threading.local`, a parametrized module, a tensor's hook | 21 | 4 | Real, and rare |
+
+### Old runs and submitted programs
+
+The real 0.2.0 and 0.3.0 each began generated programs twice, and resumed one copy themselves. Wherever that gave the clean bits, 21 times and 32, so did
+this release. The others hold state that those releases did not save. In three of them 0.3.0 stopped its own resume, and this release went on with a wrong
+result, presumably because it cannot compare the old samples.
+
+Twenty-three submitted programs lost their machine 75 times in all: with tracker ids, temporary folders, days in a loop, late files, writes in place and `dl.once`.
+A run with a fresh id went on from its checkpoint even when no later step had been stored. A write in place with no key was refused unless a run
+was under way, as documented. Rows staged in a new temporary folder start their run from step 0, and it says so.
