@@ -44,8 +44,8 @@ And every rank asked for six buffers together, so the first step waited for most
   A member has about 150 steps of rows read ahead. The first version timed the whole request, with its wait in the node's own queue, which would have
   closed sound connections at every start of a large gang.
 - **They are sent evenly, and slowly to a node with members.** At first a node fetched a whole block at once, and rested to average 64 MiB/s. On the 12 machines, steps took
-  18 to 33 ms for the 32 s of copying, against 13 to 21 in the run with no copies. That cost far more than a loss. Now the source sends 128 KiB at a time, at 16 MiB/s if the
-  receiver has members. At 40 TB, 19 machines in 20 have none.
+  18 to 33 ms for the 32 s of copying, against 13 to 21 in the run with no copies. A machine was being replaced for part of that time, but the copying probably cost more than a loss. Now the source sends 128 KiB at a time, at 16 MiB/s if the
+  receiver has members. At 40 TB, 19 machines in 20 have none. The paced copies have not been timed on real machines.
 - **They leave some disk free.** The first rule was a tenth of it. The machines had 22 GB free of 252, so nothing was copied, and nothing said so. That is the run
   of the timeline above. The reserve is now at most the store's size, and the run prints a refusal.
 - **The last epoch releases nothing** if an earlier one kept all rows. It used to release them behind the slowest rank, and a restart goes back to a checkpoint.
@@ -54,11 +54,13 @@ And every rank asked for six buffers together, so the first step waited for most
 
 Seconds for which training stood still. All runs of one size ended with the same weights.
 
-| | 0.3.0 | With second copies |
+| | One copy | With second copies |
 |---|---|---|
-| Four nodes in network namespaces on a very busy host, 7 GB, in turn | 6.1, 5.0, 5.4 | 2.1, 2.6, 2.2 |
-| 12 machines, 137 GB, once each. The first figure is the new code's, with no copies | 7.2, and 2.2 in short stalls after | 3.7, and 0.6 after |
+| Four nodes in network namespaces on a very busy host, 7 GB, in turn with 0.3.0 | 6.1, 5.0, 5.4 | 2.1, 2.6, 2.2 |
+| 12 machines, 137 GB, once each, both with the new code | 7.2, and 2.2 in short stalls after | 3.7, and 0.6 after |
 | Five nodes on that host and `replicas=2`, once | | 0.5, while a new copy of the lost rank began |
+
+0.3.0's one run on the 12 machines gave no figure. Soon after its restart it waited for slots until its time ran out, and we do not know why.
 
 ## What is still poor
 
