@@ -51,6 +51,24 @@ result = dl.train(fit, dl.range(12_000), workers=4, replicas=int(replicas), max_
 print(json.dumps([result.values, result.metrics.rows(), result.generations]))
 """
 
+ELASTIC_PROGRAM = """
+import os, sys, time
+import numpy as np
+import drumline as dl
+
+def fit(gang):
+    gang.track(total=(total := np.zeros(1)))
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(1):
+            if not os.path.exists(released):
+                time.sleep(0.02)
+            total += gang.all_reduce(batch["id"].sum(keepdims=True))
+    return int(total[0])
+
+released = sys.argv[1]
+print(dl.train(fit, dl.range(12_000), workers=2, min_workers=1, replicas=2, checkpoint_every=10**6).values)
+"""
+
 
 class Run:
     """Two teams of two ranks, and a node to spare beside their replicas."""
@@ -159,6 +177,15 @@ def test_only_the_leader_writes_a_file_and_replicas_give_way_to_a_gang_that_wait
     assert "[0, 1, 2, 3, 4, 5]" in run.cluster.run(other).stdout
     run.await_events("replica missing", having="another gang is waiting")
     assert run.finish() == 1
+
+
+def test_a_gang_that_may_shrink_gets_a_copy_long_before_its_first_checkpoint_is_due(make_cluster):
+    skip_without_file_guard()
+    cluster = make_cluster(nodes=4, slots=1)
+    job = cluster.start(cluster.write(ELASTIC_PROGRAM), released := cluster.work / "released")
+    wait_for(lambda: "replica ready" in [each["kind"] for each in cluster.json("events")], "a replica")
+    released.touch()
+    assert json.loads(job.wait().stdout) == [sum(range(12_000))] * 2
 
 
 @pytest.mark.parametrize(

@@ -70,6 +70,8 @@ class Generation:
         self.lend = self._copies.lend
         self.saver = Saver(session, owner, nodes, self._snapshot_group, self._copies.node_of)
         self._yielding = Yielding(self._yield)
+        # A gang that may shrink surveys its state at its first snapshot, and hands none over before that.
+        self._awaits_survey = self._spec.may_shrink
         owner.after_saved = self._yielding.on_saved
         self._wait_shown = contextlib.ExitStack()
         self._recorder, self._check = owner.recorder, owner.check
@@ -119,6 +121,7 @@ class Generation:
         self._nodes[rank], member.node, member.pid = node, node, pid
 
     def save(self, taken: SnapshotTaken) -> None:
+        self._awaits_survey = False
         try:
             self.saver.add(taken)
         except GangFailedError as error:
@@ -153,7 +156,7 @@ class Generation:
 
     def _vacate(self, report: Vacating) -> None:
         self._copies.vacate(report)
-        # The node may stop too soon. Also, a gang that may shrink hands over only after its first snapshot.
+        # The node may stop before its ranks have moved.
         if not self._session.drains.nodes.isdisjoint(self._nodes):
             self._yielding.order_checkpoint()
 
@@ -194,6 +197,8 @@ class Generation:
         while True:
             self.handle(state.Ticked())
             self._recorder.tick()
+            if self._awaits_survey and self._copies.has_second_copy:
+                self._yielding.order_checkpoint()
             await asyncio.sleep(TICK_S)
 
     async def _stop(self, output_wait_s: float) -> None:
