@@ -77,10 +77,21 @@ The simulator and the first runs corrected these guesses:
 | With two teams, the other's turn can be held against the hub's own work | The other was always suspected, by one round trip | It is held against its own past |
 | One threshold fits all | On a busy host, 0.4 ms against 0.3 was suspected every few seconds | On one host, work must also take 1.8 times the usual |
 | A copy that has gained since it began will catch up | It had gained only while the gang waited, and then stayed two calls behind for good | Once the gang has waited for it, it does so until the copy is level |
+| A copy that has just taken over is sound | One that was paused at that moment stopped the gang, with the old copy still there | A silent leader gives way to any trusted twin |
 | A replica may lag by 2 s | When its twin was lost, the gang waited over 5 s for a copy that was three times slower | 1 s |
 
 Not solved: a hub that becomes distant delays every team's turn alike, so it is not suspected unless its work slows too.
 
 ## Results
 
-RESULTS
+These runs shared a host of 32 cores with a load of 20 to 100, so they show what works and not how fast.
+
+| Check | Result |
+|---|---|
+| `random_runs --replicas`, seeds 8 to 21 | No promise broken in 14 runs. In the last eight, 27 faults met 62 added members, and 5 copies took over |
+| `random_runs --moves`, seeds 0 to 5 | No promise broken. 10 faults struck within 2 s of a new copy's start |
+| The model of copies in the simulator | 3,000 seeds. It found four of the rows above |
+| `slow_machine`, 4 members, one node three times slower; one run | Suspected after 2.0 s, and replaced after 6.4 s, with a second try for its timings. No 128 steps took over 0.58 s. The host's load rose from 22 to 85 meanwhile, so the pace afterwards says nothing |
+| 4 members on one host, 0.7 ms of work and 42 KB; median step | Direct links 2.6, 2.3 and 1.8 ms. Relays, in turn with them, 3.1, 2.3 and 3.0 |
+
+The last row is what a gang on one host pays after its first new copy. It could return to direct links, but those would have to form again inside live processes.

@@ -8,7 +8,7 @@ import pytest
 
 from drumline.control.measurements import LANDMARKS, REPORT_HALF_LIFE_S, Measurements
 from drumline.control.placement import GangNeeds, place
-from drumline.control.step_model import Candidate, StepLoad, predict_step_s
+from drumline.control.step_model import Candidate, StepLoad, step_around_s
 from drumline.protocol.control_messages import Heartbeat, Processor, SpeedSample
 from drumline.protocol.sum_tree import ranks_in, sum_tree
 from drumline.protocol.types import NodeInfo
@@ -109,9 +109,14 @@ def test_a_kind_of_processor_with_a_node_to_spare_is_preferred_and_kinds_mix_onl
 
 def test_the_prediction_follows_the_worst_node():
     good, other = machines(2)
+    [(hub, round_trip_s)] = other.round_trips.items()
     steps_s = [
-        predict_step_s(HEAVY, [good, each])
-        for each in (other, replace(other, delay_s=0.005), replace(other, slowness=3))
+        step_around_s(HEAVY, {good: 1, each: 1}, hub)
+        for each in (
+            other,
+            replace(other, round_trips={hub: round_trip_s + 0.005}),
+            replace(other, slowness=3),
+        )
     ]
     assert steps_s == pytest.approx([0.0115, 0.017, 0.032], rel=0.05)
 
@@ -144,7 +149,7 @@ def test_one_odd_sample_changes_nothing_and_what_members_saw_fades():
     for node, work_s in [*itertools.product(nodes, (1, 1)), (nodes[0], 50)]:
         measurements.note_sample(node, SpeedSample(work_s, {}))
     assert slowness(0) == 1
-    measurements.note_members({"n0": 3}, {}, now=0)
+    measurements.note_members({"n0": 3}, now=0)
     assert [slowness(0), slowness(REPORT_HALF_LIFE_S)] == [3, 2]
 
 

@@ -122,7 +122,7 @@ class Copies:
         self.snapshots, self.saved = [RankSnapshots() for _ in range(size)], [0] * size
         self.machine = CopiesState([((id,), f"n{id}") for id in range(size)], Judge(), self.has_replicas)
         self.attempts, self.struck_at, self.end = 0, None, None
-        self.leaders, self.left_at = list(range(size)), None
+        self.leaders, self.left_at, self.excused_at = list(range(size)), None, 0
 
     def run(self):
         relays = {id: RelayPeer("first", id) for id in self.crews}
@@ -138,7 +138,9 @@ class Copies:
             self.world.run_until(self.world.now + m.TICK_S)
             self.deliver(m.Ticked())
             limit_s = LONGEST_PAUSE_S + 4 * (self.struck_at is not None)
-            still_s = self.world.now - (self.answered_at or [0])[-1]
+            if len(self.able_teams()) < self.size:  # A team's only copy is paused, and must be waited for.
+                self.excused_at = self.world.now
+            still_s = self.world.now - max(self.excused_at, *self.answered_at[-1:], 0)
             require(self.end or still_s < limit_s, "copy pause", f"no call has ended for {still_s:.1f} s")
         if not self.end:
             self.check_progress()
@@ -155,6 +157,10 @@ class Copies:
         require(behind < 10, "checkpoint progress", f"{behind} snapshots were never passed on")
 
     # The model.
+
+    def able_teams(self):
+        kept = (crew for crew in self.crews.values() if crew.id not in self.dropped)
+        return {crew.team for crew in kept if crew.is_alive and crew.is_accepted}
 
     def is_troubled(self, *kinds):
         ends_s = TROUBLE_AT_S + 0.6 if self.trouble == "brief" else RUN_S * 2
@@ -325,11 +331,5 @@ class Copies:
         if isinstance(cause, DriverFailed):
             require(self.diverges and isinstance(cause.error, GangFailedError), "needless restart", cause)
         else:
-            able = {
-                x.team
-                for x in self.crews.values()
-                if x.is_alive and x.is_accepted and x.id not in self.dropped
-            }
-            require(
-                len(able) < self.size and self.fault != "paused", "needless restart", f"{self.fault}: {cause}"
-            )
+            is_lost = len(self.able_teams()) < self.size and self.fault != "paused"
+            require(is_lost, "needless restart", f"{self.fault}: {cause}")

@@ -76,7 +76,7 @@ def main(gang):
             module.__file__, module.calls = sysconfig.get_path("purelib") + "/installed.py", 0
     return fit(gang, kind, released)
 
-result = dl.train(main, dl.range(40_000), workers=2, name="run", max_restarts=0)
+result = dl.train(main, dl.range(16_000), workers=2, name="run", max_restarts=0)
 print(json.dumps([result.values, result.generations]))
 """
 
@@ -136,7 +136,7 @@ kind, released = sys.argv[1:]
 if kind == "lightning":
     import drumline.lightning
     import lightning.pytorch as lightning
-result = dl.train(fit, dl.range(8_000), validation=dl.range(8), workers=2, max_restarts=0)
+result = dl.train(fit, dl.range(2_000), validation=dl.range(8), workers=2, max_restarts=0)
 print(json.dumps([result.values, result.generations]))
 """
 

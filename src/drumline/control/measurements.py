@@ -41,7 +41,6 @@ class _Report(NamedTuple):
     """How a node's members really fared."""
 
     slowness: float
-    delay_s: float
     at: float
 
 
@@ -108,13 +107,13 @@ class Measurements:
             known[landmark] = known.pop(landmark, deque(maxlen=TRIP_SAMPLES))
             known[landmark].append(round_trip_s)
 
-    def note_members(self, slowness: Mapping[str, float], delays_s: Mapping[str, float], now: float) -> None:
-        """What a gang has seen, by node: arithmetic against its median member's, and added round trip.
+    def note_members(self, slowness: Mapping[str, float], now: float) -> None:
+        """What a gang has seen, by node: its turns against those of the other nodes.
 
         This outweighs the samples at first, and then fades, so that a machine gets another chance.
         """
-        for id in (slowness.keys() | delays_s.keys()) & self.processors.keys():
-            self._reports[id] = _Report(slowness.get(id, 1), delays_s.get(id, 0), now)
+        for id in slowness.keys() & self.processors.keys():
+            self._reports[id] = _Report(slowness[id], now)
 
     def candidates(
         self, room: Iterable[tuple[NodeInfo, int]], slots_per_worker: int, now: float
@@ -131,7 +130,7 @@ class Measurements:
 
         def describe(node: NodeInfo, slots: int) -> Candidate:
             slowness = work_s.get(node.host, usual_work_s) / usual_work_s
-            report = self._reports.get(node.id, _Report(slowness, 0, now))
+            report = self._reports.get(node.id, _Report(slowness, now))
             weight = 0.5 ** ((now - report.at) / REPORT_HALF_LIFE_S)
             known = trips[site := _site_of(node)] | {site: 0}
             return Candidate(
@@ -145,7 +144,6 @@ class Measurements:
                 has_hyperthreads=node.id in self._hyperthreaded,
                 slowness=slowness + weight * (report.slowness - slowness),
                 round_trips={landmark: known.get(landmark, usual) for landmark, usual in usual_trips.items()},
-                delay_s=weight * report.delay_s,
             )
 
         return [describe(node, slots) for node, slots in room]

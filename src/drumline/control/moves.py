@@ -53,7 +53,7 @@ class Moves:
 
     def note(self, request: NoteMove) -> None:
         self._runs.checked(request.caller, request.run)
-        self._membership.measurements.note_members(request.slowness, {}, self._outbox.now)
+        self._membership.measurements.note_members(request.slowness, self._outbox.now)
         self._events.add(request.kind, request.run, request.text)
 
     def give_way(self) -> None:

@@ -6,7 +6,6 @@ journal/placement.md has the measurements behind the constants.
 """
 
 import math
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -47,7 +46,6 @@ class Candidate:
     has_hyperthreads: bool = False  # As far as it knows: a virtual machine may not be told.
     slowness: float = 1.0  # Its time for some arithmetic, over the median machine's.
     round_trips: Mapping[str, float] = field(default_factory=dict)  # In seconds, by landmark.
-    delay_s: float = 0  # Added to each round trip, as members have seen it.
 
     def slowdown(self, members: int) -> float:
         """The time for a member's arithmetic, over that of one alone on the median machine."""
@@ -64,7 +62,7 @@ class Candidate:
         return max(both_s, row_bytes / LINK_BYTES_PER_S)
 
     def round_trip_s(self, landmark: str) -> float:
-        return self.round_trips.get(landmark, 0) + self.delay_s
+        return self.round_trips.get(landmark, 0)
 
     def _slots_in_use(self, members: int) -> int:
         return self.taken + members * self.slots_per_worker
@@ -94,9 +92,3 @@ def step_around_s(load: StepLoad, members: Mapping[Candidate, int], landmark: st
         sums = [count.bit_count() for count in members.values()]
         step_s += PARTIAL_SUM_S * sum(sums) + 2 * max(sums) * load.gradient_bytes / LINK_BYTES_PER_S
     return step_s
-
-
-def predict_step_s(load: StepLoad, nodes: Sequence[Candidate]) -> float:
-    """`nodes` has one entry for each rank."""
-    members = Counter(nodes)
-    return min(step_around_s(load, members, landmark) for landmark in landmarks_of(nodes))

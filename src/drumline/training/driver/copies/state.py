@@ -320,6 +320,8 @@ class CopiesState:
             self._drop(team, copy, f"its code would {copy.harm}")  # Only now, in case its twin had been lost.
         elif copy.stage is Stage.COUNTING:
             self._review_replicas(team, copy, may_wait)
+        elif copy.is_trusted and self._is_silent(leader) and not self._is_silent(copy):
+            self._drop(team, leader, f"node {leader.node} fell silent", is_shunned=True)
         elif seconds > LONGEST_TRIAL_S or (copy.progress.version >= 0 and self._is_silent(copy)):
             self._drop(team, copy, f"new members made no progress on node {copy.node}", is_shunned=True)
         elif copy.stage is Stage.CATCHING_UP and seconds >= choosing.RACE_S and not copy.is_level:
