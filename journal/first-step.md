@@ -69,3 +69,10 @@ A task cost the driver about 0.6 ms on those machines, and pickling its argument
 plain `pickle`. While the gang started, the driver also ran thousands of the last stage's tasks, of which the first window needs 256. Until a rank
 has begun, it now asks for 1,024.
 
+## What has been timed
+
+The run of 54.2 s is the only one on 48 machines, and 0.3.0 did not run beside it. It came before the native call, the sites, the second pass's fetching
+ahead, plain `pickle` and the smaller first demand. Their gains on real machines have not been measured.
+
+Left as they are: the driver lists the input twice, which took 1.2 s; it plans for 0.4 to 0.5 s between large stages, while all machines wait; and it spent 3 s of CPU
+on handshakes, two for each executor and member.
