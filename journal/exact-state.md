@@ -80,6 +80,12 @@ runs on a host with a load of 80 on 32 cores:
 
 The default interval holds snapshots to 0.6% of the time, whatever they cost.
 
+A member keeps its epoch's first state until the epoch ends, since a [new copy](copies.md) of its rank needs all of it, and a rank
+stores only its share of a snapshot. With 256 MiB of weights, its own memory in mid-epoch was 2.22 times that, against 1.22 when the
+state was let go at the epoch's first snapshot. The peak was the same either way, 2.27 before a restart and 3.32 after, because each epoch
+holds that state until its first snapshot. So it stays. Fetching it from the other ranks' stores was not built: it would make a hand-over
+depend on nodes that the gang may have left.
+
 Of 37 small programs with ordinary objects made in set-up (layers, optimisers, schedulers, `torch.compile`, TorchScript, torchmetrics,
 scikit-learn, SciPy, pandas, pydantic, Matplotlib), two are now obstacles: an XGBoost `DMatrix`, and a `joblib.Parallel` that has been used.
 State that 0.3.0 wrote for the 37 comes back right in 34, and the other three are those that 0.3.0 could not restore either.
