@@ -95,6 +95,10 @@ class Inputs:
     async def records(self) -> dict[str, list[bytes]]:
         return {dataset: await service.record() for dataset, service in list(self._services.items())}
 
+    @property
+    def is_making_rows(self) -> bool:
+        return "data" in self._services and self._services["data"].is_making_rows
+
     def estimate_rows(self) -> int | None:
         service = self._services.get("data")
         return service.estimate_rows() if service else None

@@ -155,6 +155,11 @@ class RowService:
         """What a checkpoint must hold. The pieces, joined, are a successor's `saved`."""
         return [header_of(self._rules), *await self._stream.record()]
 
+    @property
+    def is_making_rows(self) -> bool:
+        """Those of a first pass, which later ones will read again."""
+        return self._prefetch.is_read_once is False and self._prefetch.rows is None
+
     def estimate_rows(self) -> int | None:
         """The rows of an epoch, judged in the first one by the partitions that have been made."""
         if not self._prefetch.keeps(0):
@@ -299,7 +304,9 @@ class RowService:
                 answer.set_result(self._prefetch.plan(epoch).forming.first_index)
                 continue
             if epoch not in self._locators:
-                self._locators[epoch] = Locator(self._prefetch.plan(epoch), self._stream.known)
+                self._locators[epoch] = Locator(
+                    self._prefetch.plan(epoch), self._stream.known, self.has_replicas
+                )
             rank = reader % self._rules.workers
             locate = self._locators[epoch].next_rows(rank, row, resizes, self._rules.workers)
             self._loop.run_in_executor(self._locating, locate).add_done_callback(

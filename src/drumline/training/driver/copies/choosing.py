@@ -23,6 +23,8 @@ SHUNNED_S, SHUNNED_BY_REPLICAS_S = 120.0, 20.0  # A node that was left, or that 
 # After an attempt, a team's next one waits. The wait doubles each time, and halves with each calm spell.
 FIRST_WAIT_S, FIRST_REPLICA_WAIT_S, LONGEST_WAIT_S, CALM_S = 4.0, 0.5, 600.0, 60.0
 NO_ROOM_WAIT_S = 4.0
+# With fewer slots than this many times the gang's, copies wait until the rows are made. See journal/steps.md.
+AMPLE_SLOTS = 3
 LONGEST_CATCHING_UP_S = 3.0  # If it would take longer, the gang waits for the copy in short spells.
 # Of a replica. If its twin is lost, the gang waits until it has caught up.
 LONGEST_LAG_S, SILENT_S = 1.0, 2.0
@@ -57,6 +59,10 @@ class Suspicion(NamedTuple):
     share: float  # Of a step, that it costs the gang.
     takes_s: float
     usual_s: float
+
+    @property
+    def is_mild(self) -> bool:
+        return self.share < SUSPICIONS[0][1]
 
 
 @dataclass

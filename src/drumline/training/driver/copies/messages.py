@@ -18,6 +18,7 @@ class Event(Struct, frozen=True):
 class Ticked(Event, frozen=True):
     left_s: float | None = None  # Of the run.
     lacks_rows: bool = False
+    rows_need_slots: bool = False  # Copies would take those that are making the gang's rows.
 
 
 class RelaysStarted(Event, frozen=True):

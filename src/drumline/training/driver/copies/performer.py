@@ -24,6 +24,7 @@ from drumline.training.collectives.connect import Peer
 from drumline.training.collectives.relay.layout import Layout, first_layout, teams_of
 from drumline.training.driver import generation_state
 from drumline.training.driver.copies import messages as m
+from drumline.training.driver.copies.choosing import AMPLE_SLOTS
 from drumline.training.driver.copies.snapshots import RankSnapshots
 from drumline.training.driver.copies.state import CopiesState
 from drumline.training.driver.generation_state import MemberExited, NoBetterCause
@@ -248,7 +249,10 @@ class Copies:
     async def _tick(self) -> None:
         while True:
             await asyncio.sleep(m.TICK_S)
-            self.handle(m.Ticked(self._run.progress.left_s, self._is_lent))
+            slots = sum(node.slots for node in self._session.nodes.values())
+            is_tight = slots < AMPLE_SLOTS * len(self._first_leases) * self._run.spec.slots_per_worker
+            rows_need_slots = is_tight and self._run.inputs.is_making_rows
+            self.handle(m.Ticked(self._run.progress.left_s, self._is_lent, rows_need_slots))
 
     # Messages.
 

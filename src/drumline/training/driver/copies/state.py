@@ -128,11 +128,13 @@ class CopiesState:
         if not self._keeps_replicas:
             self._watch.add(self._now_s, {team.leader.id: team.leader.times for team in self.teams})
             suspects = self._watch.suspects(self.teams[0].leader.id if self._spans_machines else None)
+            if tick.rows_need_slots:
+                suspects = {id: each for id, each in suspects.items() if not each.is_mild}
         if self._is_ending or self._now_s < self._no_room_until_s:
             return
         free = [team for team in self.teams if not team.second and self._now_s >= team.backoff.until_s]
         for team in free:
-            if self._keeps_replicas or team.must_leave:
+            if (self._keeps_replicas and not tick.rows_need_slots) or team.must_leave:
                 self._add(team)
         room = max(int(len(self.teams) * choosing.SHARE_REPLACED_AT_ONCE), 1)
         room -= sum(team.second is not None for team in self.teams)
@@ -140,7 +142,7 @@ class CopiesState:
             team = self._team_of[id]
             if room > 0 and team in free and not team.second and choosing.would_pay(suspicion, tick.left_s):
                 room, (_, takes_s, usual_s) = room - 1, suspicion
-                team.is_mild = suspicion.share < choosing.SUSPICIONS[0][1]
+                team.is_mild = suspicion.is_mild
                 team.slowness = takes_s / usual_s if usual_s else 1
                 team.cause = (
                     f"node {team.leader.node} is slow, with turns of {_ms(takes_s)} against {_ms(usual_s)}"
