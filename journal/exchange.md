@@ -1,5 +1,7 @@
 # The exchange between machines
 
+This is 0.3.0's design (91694ed), and files are named as they were then. [Relays](relays.md) have since taken over between machines.
+
 The night allows 8.4 ms for a step of 524,288 rows. One core needs about 1 ms for 1,024 rows, so that takes about 256
 workers on 32 or more machines, and an exchange of little more than one round trip. In 0.2.0 a node's members met over Unix
 sockets one after another, a hub served its nodes in a fixed order from Python, and anything over 128 KB went in pairs.

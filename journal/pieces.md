@@ -1,0 +1,54 @@
+# Sharing a node's work in pieces
+
+## The problem
+
+In a trace of 0.3.0's `night`, the mean member worked for 2.8 ms of a step, and each step's slowest for 7.7. Replaying it with each machine's work spread evenly over its members
+gave 4.6 ms. So most of the tail is single cores, which the host takes away for a few milliseconds.
+
+## The interface
+
+| Design | Verdict |
+|---|---|
+| Give slow ranks fewer rows | The bits would depend on timing, and a core is slow for too short a time to predict |
+| Go on without the last ranks | Other bits, and lost rows |
+| One member for each node, with threads | A small model holds the GIL for much of its step |
+| **`gang.map_reduce(fn, batch)`: fixed pieces that any member of the node may compute** | Chosen. It needs three changed lines in the user's loop |
+
+A piece is of one rank's batch, and a batch's pieces are added first to last. That sum then takes the rank's place in the usual tree. Adding all of a node's pieces as they come would
+save some copying, but the bits would depend on placement.
+
+## A late member must hold up nothing
+
+Three things tie a step to one member, and each is cut:
+
+- **Its rows.** While a member waits for the sum, it puts the loader's next batch into shared memory. The others can then do all of its pieces before it wakes.
+- **Its offer.** Whoever ends a batch's last piece adds that batch up, and offers it to the [relay](relays.md) in the owner's name.
+- **Its result.** The relay keeps four, so a member may be that far behind.
+
+A slow member that takes the last piece makes the step longer than if it had done nothing. So each member publishes its recent time for a piece, and one that is 1.5 times slower than
+the usual leaves pieces that the others would end sooner. Repeating an overdue piece is not built: the prototype gained nothing by it (9.2 to 11.6 ms against 9.2 to 10.6).
+
+Pieces of 1,024, 512 and 256 rows gave 7.85, 7.86 and 7.68 ms on three machines. Each piece costs a call of `fn`, which is dearer in PyTorch, so the default is 512.
+
+## Checking the function
+
+If `fn` reads anything that differs between members, the result silently depends on who took a piece. Documenting that would not do.
+
+| Check | When | What it finds |
+|---|---|---|
+| `gang.rank`, `gang.batch_rows`, reports and collectives raise | Always | The commonest mistake, at no cost |
+| The numbers and strings that `fn` names are hashed into the call's stamp | Always | A rank's own batch length as a divisor. That differs only in an epoch's last step, which sampling would miss |
+| All ranks run `fn` on rows of rank 0, and compare results and state | The first three calls, then one in 1,021 | Other unequal state, clocks, private generators, counts and lists |
+| Floats that `fn` wrote are set to NaN afterwards | The first three calls | Scratch space that the rest of the step reads |
+| The batch's digest, from when it was shared | Always, while the sum is under way | A change in place that others did not see |
+
+Forbidding every write would refuse the nightly model, which reuses its buffers. Hence "scratch space", and the check that nothing reads it.
+State that comes to differ only between two checks is still not noticed until the next.
+
+## What it gains
+
+[Steps](steps.md) has the figures for 256 workers, for a slow core and for one host. On 3 machines with no rows, pieces took 8.7, 8.5 and 8.0 ms, where `all_reduce` through
+relays took 9.5, 9.4 and 8.9. The prototype over plain sockets took 8.3, and MPICH 13.2.
+
+The first version took 1.3 times as long as `all_reduce` on a loaded host: 1,128 against 876 µs for 512 rows, and 3,515 against 2,693 for 2,048. Commit 0289675 does less between
+pieces, and digests the batch after the node's offer.
