@@ -1,7 +1,7 @@
 """Turns a position in one epoch's plan into byte ranges in the stores."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import islice
@@ -19,7 +19,7 @@ T = TypeVar("T")
 
 BUFFERS_PER_ANSWER = 16
 RANGES_PER_ANSWER = 8192  # No buffer is added past this many, since the driver's loop encodes the answer.
-WINDOWS_KEPT = 4
+WINDOWS_KEPT = 16  # A new copy of a rank reads this far behind the others.
 KEPT_FOR_TWIN = 2 * BUFFERS_PER_ANSWER
 
 Places = Mapping[int, Sequence[Block] | None]  # Where a window's blocks were at one moment, by partition.
@@ -34,12 +34,14 @@ class Locator:
     def __init__(
         self, plan: EpochPlan, blocks_of: Callable[[int], Sequence[Block] | None], has_replicas: bool = False
     ) -> None:
-        self._plan, self._has_replicas = plan, has_replicas
+        self._plan = plan
         self._blocks_of = blocks_of
         self._format = BLOCK_FORMATS[plan.rules.version]
         self._places: dict[int, Places] = {}  # By window. The rest belong to the thread that answers.
         self._assignments: dict[int, WindowAssignment] = {}
-        self._for_twin: dict[int, tuple[Places, deque[LocatedBuffer]]] = {}  # By rank, the latest buffers.
+        self._latest: defaultdict[int, deque[tuple[Places, LocatedBuffer]]] = defaultdict(
+            partial(deque, maxlen=KEPT_FOR_TWIN if has_replicas else 0)
+        )  # By rank.
         self._layouts: set[bytes] = set()
         self._columns: list[Columns | None] = [None]  # Before each window, the types so far.
 
@@ -91,16 +93,14 @@ class Locator:
 
     def _whole(self, places: Places, index: int, rank: int, row: int) -> Iterator[LocatedBuffer]:
         """A rank's two copies read the same buffers, and locating each twice would saturate the driver."""
-        earlier_places, latest = self._for_twin.get(rank, (None, deque()))
-        if earlier_places is not places:
-            self._for_twin[rank] = _, latest = places, deque(maxlen=KEPT_FOR_TWIN * self._has_replicas)
-        for located in list(latest):
-            if located.first_row <= row < located.first_row + located.rows:
+        for its_places, located in list(latest := self._latest[rank]):
+            if its_places is places and located.first_row <= row < located.first_row + located.rows:
                 row = located.first_row + located.rows
                 yield located
         assignment = self._assignment(index)
         for buffer in assignment.buffers(rank, row):
-            latest.append(located := self._locate(places, buffer, partial(assignment.is_at_home, rank)))
+            located = self._locate(places, buffer, partial(assignment.is_at_home, rank))
+            latest.append((places, located))
             yield located
 
     def _parts(
