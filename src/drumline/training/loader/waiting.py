@@ -62,9 +62,8 @@ class WaitingRoom(Generic[W]):
         if not place.formed:
             return plan.complete
         window = plan.windows[place.window]
-        at = self._made_until.pop(place, window.start)
+        at = self._made_until.get(place, window.start)
         while at < window.stop and self._is_made(plan.order[at]):
             at += 1
-        if at < window.stop:
-            self._made_until[place] = at
+        self._made_until[place] = at
         return at == window.stop
