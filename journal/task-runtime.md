@@ -81,3 +81,13 @@ would have been simpler, but adds a hold and a release to every call.
 
 The limit on lineage does not count a function's size, since most are shared. So a chain of large results, each
 from a new function with a large closure, can still hold more than 128 MiB.
+
+## A worker that outlives its node
+
+The independent check killed a machine, process by process, on a host with a load of 90. A task's result then was
+`Error: in make: [Errno 104] Connection reset by peer`. Its node had died first. The worker failed to store the result, and lived long
+enough to report that to the driver, which took it for the task's own error and never ran the task again.
+
+Now a worker that loses its own node's store ends at once, and the usual rules for a lost worker apply. Having the driver
+retry on that class of error would have missed `dl.put` and `dl.get` inside a task, whose errors the user's code can catch or wrap.
+If the node is in fact alive, the end counts as a crash, so the attempts are bounded.

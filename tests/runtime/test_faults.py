@@ -60,6 +60,22 @@ def test_a_running_task_moves_on(cluster, tmp_path, fault):
     assert dl.get(ref, timeout=60) == "done"
 
 
+@pytest.mark.parametrize("use", ["result", "put", "get"])
+def test_a_task_whose_worker_outlives_its_store_runs_again(cluster, tmp_path, use):
+    """A killed node's workers live on for a moment, and can still reach the driver."""
+
+    def lose_store_at_first(refs):
+        if len(places(tmp_path / "places")) == 1:
+            current_worker().store.close()
+        if use == "result":
+            return np.ones(LARGE)
+        return dl.get(dl.put(np.ones(LARGE)) if use == "put" else refs[0]).sum()
+
+    ref = make.remote(tmp_path / "places", lose_store_at_first, [dl.put(np.ones(LARGE))])
+    assert dl.get(ref, timeout=60).sum() == LARGE
+    assert len(places(tmp_path / "places")) == 2
+
+
 def test_a_task_without_retries_is_not_run_twice(cluster, tmp_path):
     ref = stuck_at_first.options(max_retries=0).remote(tmp_path / "places")
     cluster.kill(wait_for(lambda: places(tmp_path / "places"))[0][0])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import pickle
 import secrets
 import time
@@ -15,7 +16,7 @@ from drumline.errors import DataLostError, Error, GetTimeoutError, TaskError
 from drumline.protocol.store_messages import Keep, UnreadableError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.failure import Failure
-from drumline.rpc.frames import MAX_BODY_BYTES
+from drumline.rpc.frames import MAX_BODY_BYTES, ConnectionLostError
 from drumline.runtime.context import current_worker
 from drumline.runtime.failures import passed_through_user_code, sendable, task_error
 from drumline.runtime.serialization import dumps, unpack
@@ -34,9 +35,15 @@ READS_BEFORE_LOST = 5  # A dead node refuses each at once, and a paused one is g
 
 def _with_store(client: Client | None, use: Callable[[NodeInfo, Store], T]) -> T:
     """A worker ends with its node. A driver whose node goes moves to another."""
-    if client is None or client.local_store is None:
+    if client is not None and client.local_store is not None:
+        return client.local_store.use(use)
+    try:
         return use(current_worker().node, current_worker().store)
-    return client.local_store.use(use)
+    except ConnectionLostError as error:
+        # It may outlive its node for a moment. An error would be the call's result, with no second attempt.
+        with contextlib.suppress(OSError):
+            os.write(2, f"drumline: this worker ends, since it lost its node's store: {error}\n".encode())
+        os._exit(1)
 
 
 def write(
