@@ -223,6 +223,17 @@ In the random-fault runs, submitted programs now hold a fresh id. Fourteen seeds
 the program, passed under 64 faults. A job that 0.3.0 began, with a write in place and a filter on `now()`, went on from its
 checkpoint after the upgrade.
 
+### Jobs that 0.3.0 began
+
+Their notes lack the digests of data and code, so a finished run cannot answer a call and is trained again. An unfinished one is
+matched by the old digest, which leaves out the round. That was wrong: three equal warm-started rounds, upgraded in the third, gave
+240, 120 and 180 in place of 120, 180 and 240, because the first call took the third's run. Training anew instead is no remedy, since a
+program that skips its finished rounds would then start from the first checkpoint, and the code that read loops is gone.
+
+So a call is refused if it equals several old runs and one has finished. The two refusals of today's notes now cover old ones too:
+a file that a finished run read has changed, or a load passed over a finished run that the call does not repeat.
+Refusing every job with a finished run would be simpler, but would stop the common program of one finished run and one half done.
+
 ## The fingerprint
 
 Version 1 hashed a pickle with bytecode in it. It changed with Python's version, missed edits to an imported class or a

@@ -122,7 +122,7 @@ class _Call:
                 "Its call to train now differs. Put that query in a call of dl.once"
             )
         if is_main_thread():
-            loads_of(log).check_new_run(name, matcher.present.note)
+            loads_of(log).check_new_run(name, matcher.present.note, matcher.repeats_old_run)
         reason = self._reason or (matcher.changed_file and f"{matcher.changed_file} has changed")
         if not reason and any(call.state == "open" and call.name == name for call in log.unclaimed):
             reason = "its code, data or options are not the same, or several runs have its name"

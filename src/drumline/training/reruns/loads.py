@@ -67,11 +67,7 @@ class Loads:
 
     def _runs_ahead(self, name: str, index: int) -> list[str]:
         """Those to pass over. A program that asks more often than before has skipped any that have ended."""
-        # Releases 0.1.0 and 0.2.0 kept no notes, and 0.3.0 only the place of the question.
-        places = [
-            call.index for call, old in self._log.notes(LoadNote) if old.name == name and not old.answers
-        ]
-        since = min(places, default=self._log.first_index)
+        since = min(self._old_places(name), default=self._log.first_index)
         return [
             call.run
             for call in self._log.unclaimed
@@ -79,10 +75,16 @@ class Loads:
             and (not call.note or call.index > since or (call.index > index and call.state == "open"))
         ]
 
-    def check_new_run(self, name: str | None, now: TrainNote) -> None:
+    def _old_places(self, name: str | None) -> list[int]:
+        """Releases 0.1.0 and 0.2.0 kept no notes, and 0.3.0 only the place of the question."""
+        return [call.index for call, old in self._log.notes(LoadNote) if old.name == name and not old.answers]
+
+    def check_new_run(self, name: str | None, now: TrainNote, repeats_old_run: bool) -> None:
         """Refuse a run that may have been meant to start from one that the name has just passed over."""
         self._check_own_result(now)
         since = self._answered_again.get(name or "")
+        if since is None and not repeats_old_run and name not in self._log.last_run:
+            since = min(self._old_places(name), default=None)
         passed = (call for call in self._log.unclaimed if (call.name, call.state) == (name, "finished"))
         if since is not None and any(call.index > since for call in passed):
             raise ResumeError(

@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from drumline.data.reruns import side_files
 from drumline.data.reruns.description import is_same_version, nodes_of, times_follow
 from drumline.data.reruns.queries import queries_of, with_fixed_files, with_settings
+from drumline.errors import ResumeError
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.reruns.call_log import CallLog
 from drumline.training.driver.run_state import TrainSpec
@@ -47,6 +48,7 @@ class Matcher:
         self.present = self._forms[-1]
         self.changed_file = ""  # An ended run read it.
         self.doubtful_file = ""  # An earlier attempt changed it after a run that read it had ended.
+        self.repeats_old_run = False  # It is like a run that finished under release 0.3.0.
 
     def matches(self) -> Iterator[Match]:
         """The earlier runs that this call may be, surest first."""
@@ -54,6 +56,7 @@ class Matcher:
         notes = {call.index: note for call, note in log.notes(TrainNote) if note.keys == now.keys}
         named = [call for call in log.earlier if call.run and call.name == self._name]
         runs = [(call, notes[call.index]) for call in named if call.index in notes]
+        self._check_old_runs(runs)
         replaced = {old.replaces for _, old in runs}
         on_data = [
             (call, old, form)
@@ -76,6 +79,23 @@ class Matcher:
         yield from self._unchecked_matches(runs)
         yield from (Match(call, None, self.present.spec) for call in named if call.note is None)
 
+    def _check_old_runs(self, runs: list[tuple[LoggedCall, TrainNote]]) -> None:
+        """Release 0.3.0 told equal calls apart by their loops. Its finished runs are trained again."""
+        alike = [(call, old) for call, old in runs if self._is_like_old(old)]
+        for call, old in (each for each in alike if each[0].state == "finished"):
+            if len(alike) > 1:
+                raise ResumeError(
+                    "release 0.3.0 began this job, and made several equal calls to train, so this one's "
+                    "round is unknown. Their checkpoints are kept, under the ids that drumline runs lists. "
+                    "Submit the rounds that are left as a new job"
+                )
+            self.repeats_old_run = self._has_files_of(call, old)
+
+    def _is_like_old(self, old: TrainNote) -> bool:
+        """Whether release 0.3.0 noted it, and it may be this call."""
+        now = self.present.note
+        return not old.data and _may_have_moved(old, now) and bool(self._name or old.unstable == now.unstable)
+
     def _is_owner(self, call: LoggedCall, runs: list[tuple[LoggedCall, TrainNote]]) -> bool:
         """Whether it is the one run for which the job has used this name, apart from any that it replaced."""
         if self._name is None or self._log.last_run.get(self._name, -1) >= self._log.first_index:
@@ -85,12 +105,11 @@ class Matcher:
 
     def _unchecked_matches(self, runs: list[tuple[LoggedCall, TrainNote]]) -> Iterator[Match]:
         """The controller compares the data of these, and the check of repeated steps their function."""
-        spec, now = self.present.spec, self.present.note
+        spec = self.present.spec
         for call, old in runs:
             if call.state != "open":
                 continue
-            is_alike = _may_have_moved(old, now) and (self._name or old.unstable == now.unstable)
-            if not old.data and is_alike:  # Release 0.3.0 began it.
+            if self._is_like_old(old):
                 nodes, kept = nodes_of(spec.plans.values()), old.kept.settings
                 plans = {name: with_settings(plan, nodes, kept) for name, plan in spec.plans.items()}
                 yield Match(call, old, replace(spec, plans=plans))

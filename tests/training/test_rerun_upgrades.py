@@ -1,0 +1,64 @@
+"""A submitted job that release 0.3.0 began gives the right answer after the upgrade, or is refused."""
+
+from tests.training.restarting import answer_of
+
+# The first attempt keeps only the notes and fields that 0.3.0 had.
+AS_RELEASED = """
+from msgspec import structs
+from drumline.runtime.reruns.call_log import CallLog
+from drumline.training.reruns.loads import LoadNote
+from drumline.training.reruns.notes import TrainNote
+
+def note_as_released(log, index, note, store=CallLog.note):
+    if isinstance(note, TrainNote):
+        store(log, index, TrainNote(*structs.astuple(note)[:7]))
+    elif isinstance(note, LoadNote):
+        store(log, index, LoadNote(note.name))
+
+if not again:
+    CallLog.note, CallLog.note_soon = note_as_released, lambda *_: None
+    dl.train(summing(), dl.range(3), workers=1, name="daily")
+
+def one_round(day):
+    start = dl.load_checkpoint("daily").state["total"].item()
+    return dl.train(summing(start * day), dl.range(3), workers=1, name="daily").values[0][1]
+
+answer_refusals()
+"""
+
+
+def test_a_finished_run_is_trained_again_and_an_unfinished_one_goes_on(cluster):
+    program = """
+first = dl.train(summing(), dl.range(10), workers=1, name="first").values[0][1]
+answer(first, *train_and_lose_machine(dl.range(100)))
+"""
+    assert answer_of(cluster, AS_RELEASED + program) == [45, 4, sum(range(100))]
+
+
+def test_the_first_of_equal_rounds_does_not_take_the_last_ones_run(cluster):
+    program = """
+(top / "hold").unlink(missing_ok=True)
+first = dl.train(summing(), dl.range(100), workers=1, name="held").values[0]
+dl.load_checkpoint, load = lambda _: load("r3"), dl.load_checkpoint  # Wait for the second round's checkpoint.
+again or train_and_lose_machine(dl.range(100))
+answer(first)
+"""
+    [refusal] = answer_of(cluster, AS_RELEASED + program)
+    assert "several equal calls" in refusal
+
+
+def test_a_round_after_a_skipped_one_does_not_start_from_the_first_checkpoint(cluster):
+    program = "result = one_round(2 if again else 1)\nlose_machine(), answer(result)"
+    [refusal] = answer_of(cluster, AS_RELEASED + program)
+    assert "may be that run's next round" in refusal
+
+
+def test_a_run_is_not_trained_again_on_its_own_result(cluster):
+    program = """
+again or (top / "day").write_text("1")
+result = dl.train(lambda gang: int((top / "day").read_text()) + 1, workers=1).values[0]
+(top / "day").write_text(str(result))
+time.sleep(0.1), lose_machine(), answer(result)
+"""
+    [refusal] = answer_of(cluster, AS_RELEASED + program)
+    assert "day has changed since a run that read it ended" in refusal
