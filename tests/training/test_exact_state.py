@@ -388,9 +388,29 @@ def running_hash():
     return functools.partial(hashlib.sha256().update, b"x")
 
 
-@obstructed
 def limited_cache():
-    cached = functools.lru_cache(8)(lambda key: random.random())
+    keys = random.Random(0)
+    cached = functools.lru_cache(5)(lambda key=0, other=1: [keys.random()])
+    cached(0)
+    return lambda: [
+        (
+            cached(keys.randrange(4)).append(1),
+            list(cached(0)),
+            cached(),
+            cached((1,), other=keys.randrange(2)),
+        )
+    ]
+
+
+def limited_cache_by_type():
+    keys = random.Random(0)
+    cached = functools.lru_cache(4, typed=True)(lambda *_, **__: keys.random())
+    return lambda: (cached(keys.choice([1, 1.0])), cached(2, a=keys.choice([1, 1.0]), b=0), cached(a=1))
+
+
+@obstructed
+def limited_cache_of_no_function():
+    cached = functools.lru_cache(8)(functools.wraps(limited_cache)(functools.partial(random.uniform, 1)))
     return lambda: cached(0)
 
 
@@ -491,6 +511,11 @@ def test_what_is_attached_to_a_buffer_comes_back_only_from_set_up(program):
     step, baseline = start(lambda: made_in_the_loop(program))
     step()
     assert write(baseline).obstacle.startswith("fit.step holds")
+
+
+@pytest.mark.parametrize("program", [limited_cache, limited_cache_by_type])
+def test_a_limited_cache_comes_back_with_its_entries_in_their_order_of_use(program):
+    check(program)
 
 
 def test_a_function_that_the_loop_made_anew_replaces_its_earlier_form():

@@ -18,12 +18,13 @@ from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import ModulePickler
 from drumline.training.checkpoints.packing import pack
 from drumline.training.checkpoints.set_layouts import Layout, layout_of
-from drumline.training.member.carried import arrays, buffers, random_states
+from drumline.training.member.carried import arrays, buffers, caches, random_states
 from drumline.training.member.carried.bytecode import imported_names
 from drumline.training.member.carried.exempt import is_exempt, read_position, runs_elsewhere
 from drumline.training.member.carried.kinds import (
     CACHE,
     CONTAINERS,
+    PLAIN,
     Globals,
     Kind,
     are_plain,
@@ -54,7 +55,7 @@ class SeenObject:
     digest: Hashable = None  # Of a whole object or an array. Else, what `progress_of` said.
     hooks: int = 0  # Of a tensor.
     storage: Hashable = None  # Of an array. Assigning to a tensor's `data` gives it another.
-    copy: Any = None  # Of a small array, a Polars table or a buffer.
+    copy: Any = None  # Of a small array, a Polars table, a buffer or a cache's entries.
     layout: Layout | None = None  # Of a set.
     is_unordered: bool = False  # Whether it is a set whose members have other places in another process.
 
@@ -98,6 +99,9 @@ class Baseline:
             elif kind == "whole" and self._digest:
                 node.digest = self._digest
                 edges |= {("<code>", index): code for index, code in enumerate(_users_code_in(obj))}
+            elif cls is CACHE and kind == "link" and (entries := caches.entries_of(obj)) is not None:
+                node.copy = entries
+                edges |= {("<cached>", at): one for at, one in enumerate(entries) if type(one) not in PLAIN}
             elif kind not in CONTAINERS:
                 node.digest = progress_of(obj)
 

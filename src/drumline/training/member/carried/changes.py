@@ -22,7 +22,7 @@ from drumline.pickled import StoredUnpickler
 from drumline.runtime.serialization import ModulePickler
 from drumline.training.checkpoints import set_layouts
 from drumline.training.member import in_place
-from drumline.training.member.carried import arrays, buffers, by_value, overlaps, random_states
+from drumline.training.member.carried import arrays, buffers, by_value, caches, overlaps, random_states
 from drumline.training.member.carried.baseline import (
     MISSING,
     Baseline,
@@ -197,7 +197,7 @@ class ChangeWriter(ModulePickler):
             elif node.kind == "link":
                 if self._has_unnamed_members(node):
                     self._replaced.add(id(node.obj))
-                elif node.cls is CACHE and progress_of(node.obj) != node.digest:
+                elif node.cls is CACHE and node.copy is None and progress_of(node.obj) != node.digest:
                     self._obstruct(node.path[0], "an lru_cache with a maxsize, whose entries")
         links = [node for node in self._nodes.values() if node.kind == "link"] if self._replaced else []
         for node in reversed(links):
@@ -248,6 +248,8 @@ class ChangeWriter(ModulePickler):
             return None if position == node.digest else (position,)
         if node.cls in buffers.CLASSES and (state := buffers.state_of(obj)) not in (None, node.copy):
             return (state,)
+        if node.cls is CACHE and node.copy is not None:
+            return self._cache_change(node)
         if node.kind not in CONTAINERS:
             return None
         layout = node.layout and set_layouts.layout_of(obj)
@@ -262,6 +264,14 @@ class ChangeWriter(ModulePickler):
         # Plain values need no call of `persistent_id` each.
         is_plain = are_plain(now.values()) and are_plain(now)
         return pickle.dumps(now) if is_plain else now, None, *([layout] if layout else [])
+
+    def _cache_change(self, node: SeenObject) -> Change | None:
+        if (entries := caches.entries_of(node.obj)) is None:
+            self._obstruct(node.path[0], "an lru_cache with a maxsize, whose entries")
+            return None
+        ids = list(map(id, entries))
+        is_unchanged = ids == list(map(id, node.copy)) and self._replaced.isdisjoint(ids)
+        return None if is_unchanged else (caches.calls_of(node.obj, entries),)
 
     def _difference(self, now: dict[Any, Any], then: dict[Any, Any]) -> Change:
         changed = {
@@ -396,6 +406,10 @@ class ChangeReader(StoredUnpickler):
             self._restore(node, change, is_exact)
             if is_exact:
                 self._restore_extras(node, *(of_extras or ({}, [], None)))
+        for node in nodes.values():  # Last, since a key's hash may depend on what has just been restored.
+            if node.cls is CACHE and node.copy is not None:
+                [calls] = changes.get(id(node.obj)) or [caches.calls_of(node.obj, node.copy)]
+                caches.refill(node.obj, [call for call in calls if call[-1] is not MISSING])
         return {name: value for name, value in values.items() if value is not MISSING}
 
     def persistent_load(self, pid: Any) -> Any:
