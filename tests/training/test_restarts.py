@@ -101,6 +101,35 @@ def test_a_tracked_name_follows_a_global_and_a_nested_attribute():
     assert dl.load_checkpoint("rebinds far away").state == {"outer": [10], "w": [20]}
 
 
+@pytest.mark.parametrize("both", [False, True])
+def test_a_tracked_name_is_refused_if_its_two_holders_part(both):
+    def fit(gang):
+        w = best = np.zeros(1)
+        gang.track(weights=w)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                best, w = (w + 0 if both else best), w + 1
+        return best
+
+    with pytest.raises(dl.GangFailedError, match=r"tracked 'weights' was held by '(w|best)' and '(w|best)'"):
+        dl.train(fit, dl.range(20), workers=1)
+
+
+def test_a_tracked_name_follows_its_holder_and_not_a_variable_that_passed_over_it():
+    def fit(gang):
+        layers = [np.zeros(1), np.zeros(1)]
+        for index, layer in enumerate(layers):
+            gang.track(**{f"layer{index}": layer})
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                layers[0] = layers[0] + 1
+                for layer in layers:
+                    layer += 1
+
+    dl.train(fit, dl.range(20), workers=1, name="passed over")
+    assert dl.load_checkpoint("passed over").state == {"layer0": [8], "layer1": [4]}
+
+
 @pytest.mark.parametrize("tracks", [(), ("constant",), ("w",), ("w", "count")])
 def test_a_rebound_model_comes_back_whatever_is_tracked(tracks):
     name = f"rebinds {tracks}"

@@ -5,6 +5,7 @@ from functools import partial
 from types import FrameType
 from typing import Any
 
+from drumline.errors import GangFailedError
 from drumline.runtime.ownership import is_users
 from drumline.training.member.carried.frames import calls_below, read_variables
 from drumline.training.member.carried.kinds import Globals, contents, kind_of
@@ -20,7 +21,7 @@ class Holders:
     def __init__(self, top: FrameType | None, name: str, obj: object) -> None:
         self.first, found = obj, _places_of(obj, name, [call.frame for call in calls_below(top)])
         namesakes = [(read, key) for read, key in found if _is_called(key, name)]
-        self._places, self._is_named = namesakes or found, bool(namesakes)
+        self._name, self._places, self._is_named = name, namesakes or found, bool(namesakes)
 
     def current(self, last: object, tracked: Collection[int]) -> Any:
         """Return what stands in the object's place, or else `last`. `tracked` has the ids of all."""
@@ -28,10 +29,21 @@ class Holders:
         others = [value for value in values if value is not self.first]
         if values and not others:
             return self.first
-        # A variable of another name may be a loop's, which merely passed over the object.
-        if not self._is_named and (len(others) < len(values) or any(id(each) in tracked for each in others)):
-            return last
-        return next((value for value in others if type(value) is type(self.first)), last)
+        if self._is_named:
+            return next((value for value in others if type(value) is type(self.first)), last)
+        # A variable that holds another tracked object is a loop's, which merely passed over this one.
+        rivals = {
+            id(value): (key, value)
+            for (_, key), value in zip(self._places, values, strict=True)
+            if type(value) is type(self.first) and (value is last or id(value) not in tracked)
+        }
+        if len(rivals) > 1:
+            keys = " and ".join(repr(key) for key, _ in rivals.values())
+            raise GangFailedError(
+                f"tracked {self._name!r} was held by {keys}, which now hold different objects, so it is not "
+                "clear which to save. Track it under the name of the one to follow, or give the other a copy"
+            )
+        return next((value for _, value in rivals.values()), last)
 
 
 def _places_of(obj: object, name: str, frames: list[FrameType]) -> list[tuple[Reader, Any]]:

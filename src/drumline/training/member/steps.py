@@ -389,7 +389,8 @@ class StepController:
     def _leave_epochs(self) -> None:
         self.one_model.at_loop_end()
         is_spoiled = self.resizer and self.resizer.has_spoiled
-        self._tracker.leave_epochs("it changed size with no step left to take" if is_spoiled else None)
+        obstacle = "it changed size with no step left to take" if is_spoiled else None
+        self.guarded(self._tracker.leave_epochs, obstacle)
         self._copying.leave_loop(self.step)
 
     def _is_summarised(self) -> bool:
@@ -491,7 +492,7 @@ class StepController:
             self.resizer = self._tracker.resize = None
         self.step += 1
         if self.step <= self._summariser.until:
-            self._summariser.on_step(self._position())
+            self.guarded(self._summariser.on_step, self._position())
         reporter.rows += rows
         if monotonic() >= reporter.send_at:
             reporter.send(self.step)
