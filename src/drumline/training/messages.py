@@ -161,6 +161,7 @@ class StepSummary(FromMember[None], id=1007):
     digests: dict[str, str]  # Of the tracked arrays by name, or of the model if there are none.
     model: str  # One digest of the step's largest sum and of modules' parameters, or "" if it had neither.
     unsaved: list[str]
+    samples: dict[str, list[list[float]]] = {}  # If 0.3.0 began the run: what it may have sampled, by name.
 
 
 class FilesRead(FromMember[None], id=1012):

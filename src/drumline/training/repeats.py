@@ -13,6 +13,7 @@ from drumline.errors import Error, ResumeError
 from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import Position
 from drumline.training.messages import StepSummary
+from drumline.training.old_samples import OldSummary
 
 SUMMARISED_STEPS = 3
 VERSION = 2
@@ -93,9 +94,10 @@ class StoredSummaries(Struct, frozen=True):
     run: str
     code: str | None  # A digest of the function and the validation rows.
     workers: int
-    steps: list[StepRecord] = []  # Format 1 has samples instead, which no digest can be compared with.
+    steps: list[StepRecord] = []
     # Digests of the user's modules that workers imported, which `code` may miss.
     modules: dict[str, str] = {}
+    summaries: list[OldSummary] = []  # Format 1 has only these. They stay until a later step is saved.
 
     def encode(self) -> bytes:
         return bytes([VERSION]) + zlib.compress(msgspec.msgpack.encode(self), 1)

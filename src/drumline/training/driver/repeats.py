@@ -7,8 +7,9 @@ from drumline.errors import GangFailedError
 from drumline.protocol.control_messages import GetSummaries, Run, StoreSummaries
 from drumline.protocol.types import Artifact
 from drumline.runtime.session import Session
-from drumline.training import repeats
+from drumline.training import old_samples, repeats
 from drumline.training.messages import StepSummary
+from drumline.training.old_samples import OldSummary
 from drumline.training.repeats import (
     Differs,
     NotCompared,
@@ -40,6 +41,8 @@ class RepeatCheck:
         self.on_record: Callable[[StepRecord, int], None] | None = None
         self._session, self._warn = session, warn
         self._repeats, self._of_other_code = Repeats(), Repeats()
+        self._old: list[OldSummary] = []
+        self._old_of_other_code: list[OldSummary] = []
         self._arriving: dict[tuple[int, int], dict[int, StepSummary]] = {}  # By generation and step.
         self._run, self._workers = "", 0
         self._code: str | None = None
@@ -54,14 +57,15 @@ class RepeatCheck:
         if run.saved and (data := await self._session.leader.call(GetSummaries(run.saved.artifact.owner))):
             stored = StoredSummaries.decode(data)
             if stored.run == run.id or self._has_code_of(stored):
-                self._repeats = Repeats(stored.steps)
+                self._repeats, self._old = Repeats(stored.steps), stored.summaries
             else:
-                self._of_other_code = Repeats(stored.steps)
+                self._of_other_code, self._old_of_other_code = Repeats(stored.steps), stored.summaries
             self._workers, self._last_stored_step = stored.workers, max(self._repeats.records, default=0)
 
     def begin_generation(self, saved: Artifact | None, workers: int) -> None:
         if not saved or workers != self._workers:
             self._repeats, self._of_other_code, self._sent = Repeats(), Repeats(), {}
+            self._old, self._old_of_other_code = [], []
         self._workers, self._arriving = workers, {}
         if saved and saved != self._saved:
             self.on_saved(saved)
@@ -70,6 +74,7 @@ class RepeatCheck:
 
     def add(self, summary: StepSummary) -> None:
         """Raises an `Error` if the summary's generation must end."""
+        self._compare_samples(summary)
         key = summary.sender.generation, summary.position.step
         ranks = self._arriving.setdefault(key, {})
         ranks[summary.sender.rank] = summary
@@ -86,9 +91,9 @@ class RepeatCheck:
     def to_store_with(self, artifact: Artifact) -> bytes:
         steps = self._sent[artifact] = self._repeats.after(artifact.step)
         modules = self._session.modules.served if self._session.modules else {}
-        return (
-            StoredSummaries(self._run, self._code, self._workers, steps, modules).encode() if steps else b""
-        )
+        old = [each for each in self._old if each.position.step > artifact.step]
+        stored = StoredSummaries(self._run, self._code, self._workers, steps, modules, old)
+        return stored.encode() if steps or old else b""
 
     def on_saved(self, artifact: Artifact) -> None:
         self._saved, self._sent = artifact, {artifact: self._sent.get(artifact, [])}
@@ -132,12 +137,26 @@ class RepeatCheck:
 
     def _compare_with_other_code(self, record: StepRecord) -> None:
         if isinstance(verdict := self._of_other_code.compare(record), Differs | Undecided):
-            self._warn(
-                "edited",
-                f"got other values for {some_of(verdict.names)} in step {record.position.step - 1} than "
-                "before it was resumed. Its function or a value that it uses has changed. If that should not "
-                "affect the steps, some state was not saved",
+            self._warn_of_edit(verdict.names, record.position.step)
+
+    def _compare_samples(self, summary: StepSummary) -> None:
+        if names := list(old_samples.differing(self._old_of_other_code, summary)):
+            self._warn_of_edit(names, summary.position.step)
+        if names := list(old_samples.differing(self._old, summary)):
+            raise GangFailedError(
+                f"step {summary.position.step - 1} ran again, and {some_of(names)} came out differently than "
+                "under Drumline 0.3.0. Its checkpoint may lack state that 0.3.0 did not save, or a file that "
+                "set-up reads has changed. The checkpoint is kept. Start a new run, or pass "
+                "deterministic=False to go on with other bits"
             )
+
+    def _warn_of_edit(self, names: list[str], step: int) -> None:
+        self._warn(
+            "edited",
+            f"got other values for {some_of(names)} in step {step - 1} than before it was resumed. Its "
+            "function or a value that it uses has changed. If that should not affect the steps, some state "
+            "was not saved",
+        )
 
     def _has_code_of(self, stored: StoredSummaries) -> bool:
         library = self._session.modules

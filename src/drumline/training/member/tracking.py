@@ -77,6 +77,11 @@ class Tracker:
         return bool(self._saved and not (self._has_looped or self._fills_at_track))
 
     @property
+    def is_of_old_run(self) -> bool:
+        """True if 0.3.0 or an earlier release began the run, or it has had no loop."""
+        return self._fills_at_track
+
+    @property
     def saved_pieces(self) -> Mapping[str, bytes]:
         """Until the checkpoint has been restored for good."""
         return self._pieces
@@ -269,6 +274,10 @@ class Tracker:
             self.objects[name] = holders.current(self.objects[name], tracked)
         self.carrier.late = {name: self.objects[name] for name in self.carrier.late}
         return {name: _state_of(obj) for name, obj in self.objects.items()}
+
+    def first_states(self) -> dict[str, Any]:
+        """Of the objects that were given to `track`."""
+        return {name: _state_of(holders.first) for name, holders in self._holders.items()}
 
 
 def _load(name: str, obj: Any, saved: Any, kept: in_place.Kept) -> None:
