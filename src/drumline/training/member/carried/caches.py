@@ -43,7 +43,7 @@ def calls_of(cache: Any, entries: list[Any]) -> list[Call]:
 def refill(cache: Any, calls: Iterable[Call]) -> None:
     """Only a call makes an entry, so the function gets other code meanwhile, which gives the saved result."""
     function, results = cache.__wrapped__, list[Any]()
-    code, stub = function.__code__, (lambda *_, **__: [...].pop()()).__code__
+    code, stub = function.__code__, _stub.__code__
     constants = tuple(results.pop if each is ... else each for each in stub.co_consts)
     cache.cache_clear()
     with warnings.catch_warnings(action="ignore"):
@@ -54,3 +54,8 @@ def refill(cache: Any, calls: Iterable[Call]) -> None:
                 cache(*arguments, **keywords)
         finally:
             function.__code__ = code
+
+
+def _stub(*_: Any, **__: Any) -> Any:
+    next_result: Any = ...  # `refill` replaces this constant.
+    return next_result()
