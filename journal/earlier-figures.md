@@ -156,3 +156,182 @@ On commit 4a5d678, on 24 cores of a host that had other work, each ran once and 
 | Simulator, with `--processes 12` | 100,000 seeds | 111 s |
 | Independent check | 82 faults of 19 kinds and 24 killed programs; 70 runs, 85 restarts and 190 merged shuffles | 649 s |
 | The same, on 356ceb8 | 86 faults and 26 killed programs; 70 runs, 92 restarts and 204 merged shuffles | 600 s of faults |
+
+## One host, 0.3.0 against its targets
+
+Commit beafbb8 ran in turn with 0.2.0 (1386a5a), which runs `benchmarks/nightly.py` in a checkout of its own. At the `host` size they took
+61.6, 59.9 and 59.2 s against 62.7, 51.5 and 61.2 s, and the first step came after 3.3 s against 4.1 s. The MPI script took 44 s in one round and 61 s in the next.
+
+| What | Target | Measured | Worst round | Met |
+|---|---|---|---|---|
+| Time over 0.2.0's | 1x | 0.98x | 1.16x | In two rounds of three |
+| Time over the MPI script's | 1.1x | 1.01x | 1.37x | In two rounds of three |
+| Spark's time over Drumline's | 2.5x | 2.8x | 2.7x | Yes |
+| Ray's time over Drumline's | 3x | 3.4x | 3.2x | Yes |
+| Preprocessing over Polars' | 1x | 0.96x | 0.97x | Yes |
+| Waiting for rows after the first epoch | 2% | 1.2% | 1.3% | Yes. 0.2.0 waits 0.6% |
+| A killed machine: next step | 1 s | 0.78 s | 0.84 s | Yes |
+| A killed machine: whole run | 1.1x | 1.03x | 1.06x | Yes |
+| Input read again for one machine in 8 | 25% | 14% | 14% | Yes |
+| `drumline up` with 8 nodes | 2 s | 0.56 s | 0.58 s | Yes |
+
+The first two rows have their worst figures in the second round, where each of five runs in a row was faster than the one before.
+That suggests that the machine itself became faster. An [earlier series](#one-host-during-030) took 1.08 times the
+MPI script's time, so do not read 1.01x as a tie.
+
+Snapshots are [most of the difference from 0.2.0](start-up.md#host-snapshots) in waiting. The all-reduce met its targets beside 0.1.0's peers: twice MPICH's speed
+at 42 KB, and no slower than the better peer at 1 MB and 16 MB. Tasks met theirs of three times Ray's rate, and each median rate was within 7% of 0.2.0's.
+
+### A slow machine in 0.3.0
+
+That release moved a gang by restarting it. `python -m benchmarks.faults.slow_machine --size host` lets one node with members run only a third of the time, from 6 s after the first
+step, and compares that with a clean run. Both start on a cold cluster. These figures are of one pair of runs.
+
+| What | Target | Measured | Met |
+|---|---|---|---|
+| Back within a tenth of the earlier pace | 15 s | 4.9 s | Yes |
+| The whole run, over the clean one | 1.15x | 1.18x: 62.1 s against 52.6 s | **No** |
+
+The gang moved once, and the clean run's gang did not move. Before the fault the step already took 1.49 ms, against 1.30 ms in the clean
+run, so part of the miss may be drift. Three [earlier runs](#one-host-during-030) gave 1.09x, 1.11x and 1.26x.
+
+### Tight memory and pauses in 0.3.0
+
+| Size | What | Target | 0.3.0 | 0.2.0 | Met |
+|---|---|---|---|---|---|
+| `tight` | Seconds in each round | No worse | 58.4, 58.1, 55.2 | 61.2, 57.9, 52.1 | Level, within the noise |
+| `tight` with `--epochs 3` | The same | No worse | 12.2, 11.2, 12.5 | 12.4, 11.3, 13.3 | Yes |
+| `tight` with `--peak --epochs 1` | Most bytes stored or spilled, over the feature rows' | 2.5x | 1.9x, or 2.38 GB | | Yes |
+| `rough` | Seconds for both jobs | No worse | 25.3, 24.0 | 29.9, 27.8 | Yes |
+| `rough` | Both jobs, over two clean runs in a row | 1.25x | 1.12x, 1.15x | 1.30x, 1.18x | Yes |
+| `rough` | The paused machine: seconds to the next step | 3.5 s | 3.6, 3.1 | 4.1, 3.2 | In one round of two |
+
+At `tight`, 0.3.0 reaches its first step about a second sooner than 0.2.0. Its mean step was 0.98, 1.01 and 1.09 times as long.
+
+The next figures are of 0.1.0, from three rounds. `pause` ran 2 epochs.
+
+| Case | What | Target | Measured | Worst round | Met |
+|---|---|---|---|---|---|
+| `pause` | A paused machine: next step | 3.5 s | 2.85 s | 2.89 s | Yes |
+| `pause` | From rows ready to the first step | 0.3 s | 0.33 s | 0.39 s | **No** |
+| `small_model` | Checkpoints of 84 KB, share of training | 1% | 0.3% | 0.3% | Yes |
+| `large_model` | Checkpoints of 100 MB | 3% | 1.5% | 4.0% | Within the noise |
+
+The journal divides up [the time to the first step](preprocessing-speed.md#a-second-round), and a pause's
+[detection](suspicion.md) and [restart](restarts.md#what-else-was-in-the-gap). The pause in `rough` has no profile
+of its own, and a cut-off machine was not timed here.
+
+Whole runs with small checkpoints were 4 to 19% *faster* than those without, which is why that figure compares steps within one run.
+
+## 1,000 nodes, 0.3.0 beside 0.2.0
+
+Versions 0.3.0 and 0.2.0 ran in turn three times, on a host that ran nothing else. A single figure is the median. The last column has two runs with `--controllers 3`, on 24 shared cores.
+
+| | Target | 0.3.0 | 0.2.0 | 0.2.0 with three controllers |
+|---|---|---|---|---|
+| `up` returns | 30 s | 5.5, 6.6, 5.7 s | 13.2, 9.8, 9.5 s | 8.7 to 9.5 s |
+| The largest idle node, resident | 30 MB | 23.3 MB | 29.1 MB | 29.1 MB |
+| The idle leader, with its etcd member | 0.25 cores | 0.09 | 0.10 | 0.12 to 0.13 |
+| All idle nodes together | | 0.37 cores | 0.42 | |
+| `drumline status`, the worst of three | 1 s | 0.44 s | 0.46 s | 0.41 to 0.55 s |
+| A small job with 8 workers: first step | | 5.5, 4.7, 4.5 s | 5.5, 4.1, 4.0 s | |
+| Its whole run | | 9.4, 8.4, 8.1 s | 9.4, 7.8, 7.4 s | |
+| Host memory, with that job | | 14 GB | 23 GB | |
+| From killing the leader until every node has reported to the next | | | | 3.0 to 3.4 s |
+
+Version 0.3.0 meets these targets, but **its first step misses that of being no worse than 0.2.0.** It came 0.6 s later, because each worker there starts cold and has more code to
+import. Those runs preceded the last cuts in imports, with which the gap on 60 nodes is 7%. [The journal](start-up.md) has the profile.
+
+The nightly job on those nodes, with 0.2.0:
+
+| Controllers | Gang | Killed | First step | Median step | From the kill to the next step | Whole run | Host memory, with the nodes |
+|---|---|---|---|---|---|---|---|
+| 1 | 64 | 0 | 7.8 s | 7.8 ms | | 90 s | 28 GB |
+| 1 | 64 | 30 | 8.5 s | 7.3 ms | 2.2 s | 97 s | 34 GB |
+| 1 | 256 | 0 | 18 s | 25 ms | | 92 s | 45 GB |
+| 1 | 256 | 30 | 17 s | 24 ms | 12.2 s | 108 s | 60 GB |
+| 3 | 64 | 0 | 7.7 s | 11.3 ms | | 129 s | 29 GB |
+| 3 | 64 | 30 | 9.0 s | 7.0 ms | 1.9 s | 89 s | 36 GB |
+| 3 | 256 | 0 | 19 s | 26 ms | | 99 s | 45 GB |
+| 3 | 256 | 30 | 17 s | 30 ms | 11.2 s | 123 s | 58 GB |
+
+All four runs of each gang ended with the same bits, and no node that was not killed was declared dead. The steps are slow
+because the members outnumber the cores. The run of 129 s was not profiled, so why it was slower is unknown.
+The memory is the fall in what the host had available, so it counts other work too.
+
+## Shuffles, 0.3.0
+
+These figures are from single runs of the nightly job, with TLS.
+
+| | |
+|---|---|
+| To the first step: 243 GB of logs on 12 virtual machines of 8 cores and 6 GB stores | 22.2 s |
+| Stored and spilled by then | 46 GB |
+| Peak over the feature rows, for 61 GB on those machines | 2.3 times |
+| The same at the `tight` size (`python -m benchmarks.jobs.nightly --size tight --peak --epochs 1`) | 1.9 times |
+| Input read again at that size, after one node of eight is killed | 13% |
+
+## 20 jobs at once, 0.3.0 beside 0.2.0
+
+The two versions ran in turn on 8 cores of a busy host. Its load average was 16 to 36 as the runs began.
+
+| Seed | Version | All done | Slots held while a job waited | Slot time in the users' code, whole run | Wait: median, worst | Gangs only | Batch and tasks only |
+|---|---|---|---|---|---|---|---|
+| 31 | 0.2.0 | 44.1 s | 100% | 90% | 6.0 s, 31.6 s | 5.8 s, 31.6 s | 9.0 s, 10.7 s |
+| 31 | 0.3.0 | 43.8 s | 100% | 91% | 12.8 s, 30.6 s | 5.2 s, 30.6 s | 14.8 s, 16.3 s |
+| 34 | 0.2.0 | 46.6 s | 100% | 89% | 9.7 s, 33.1 s | 3.8 s, 33.1 s | 13.1 s, 14.2 s |
+| 34 | 0.3.0 | 46.2 s | 100% | 89% | 18.2 s, 31.6 s | 11.6 s, 31.6 s | 18.4 s, 19.8 s |
+| 35 | 0.2.0 | 45.1 s | 100% | 92% | 11.0 s, 34.6 s | 2.3 s, 34.6 s | 13.6 s, 14.1 s |
+| 35 | 0.3.0 | 46.9 s | 100% | 88% | 12.7 s, 35.6 s | 6.2 s, 35.6 s | 14.1 s, 16.5 s |
+
+Version 0.3.0 took 0.99, 0.99 and 1.04 times as long, which is within the noise. Its worst waits are alike, but **its median wait was longer on every seed.**
+That figure depends on the order in which the programs happen to ask: on seed 31, three runs of 0.2.0 gave 6 to 14 s.
+
+## The soak, 0.2.0
+
+These daemons lived through the second half of the hour:
+
+| | Highest in the third quarter | Median of the last |
+|---|---|---|
+| The leader's own memory | 34.4 MB | 34.4 MB |
+| Its etcd member's | 76.6 MB | 81.7 MB |
+| A follower's etcd member's | 68.4 MB | 63.6 MB |
+| Descriptors of the leader and its member | 64 | 63 |
+| etcd's database | 1.78 MB | 1.78 MB |
+| Each node's own memory | 21.5 and 20.7 MB | 21.5 and 21.4 MB |
+| Each node's descriptors | 57 and 57 | 58 and 57 |
+| Each node's disk, without logs | 25 KB | 25 KB |
+
+etcd's log took 128 MB. Its memory rises between snapshots, 10,000 writes apart. The leader's member had not clearly levelled, and
+took 97 MB in the last sample. The nodes' memory rose by 3 to 4 MB over the hour, and was level for the last ten minutes.
+[The journal](scaling.md) has what was traced.
+
+## The long checks, 0.3.0
+
+Each check below ran on 0.3.0, at commit 62c8cc4, and every seed and load passed. The generated training loops and the two runs on six machines
+are of an earlier commit, 38f9d81, which lacks three small fixes. One of them ended a wrong refusal of a resize, which had failed a seed of
+`--resizes`. [The journal](independent-check.md#the-second-check-of-030) has the case.
+Up to five checks shared a host of 32 cores, so the times are longer than on an idle host.
+
+| Check | What it met | Time |
+|---|---|---|
+| Random faults, with `--epochs 3 --jobs 10` | 200 runs, 733 faults and 485 generations. The longest stall was 21.5 s | 621 s |
+| Random faults, with `--moves --jobs 6` | 16 runs and 24 faults, all during a move | 185 s |
+| Random faults, with `--resizes --jobs 6` | 16 runs and 59 faults. In 7, the gang took steps at more than one size | 176 s |
+| Simulator, with `--processes 8` | 100,000 seeds | 866 s |
+| Generated training loops, at 38f9d81 | 500 loops in two overlapping parts, of which 389 resumed from a checkpoint and the rest from step 0 | About 1,060 s |
+| Independent check, with `--seconds 240` | 26 faults of 19 kinds and 5 killed programs; 19 runs and 23 restarts | 314 s |
+| Independent check, with `--seconds 240 --everyday` | 26 faults of 20 kinds; 45 runs, 6 moves, 2 resized runs, 24 programs started again and 81 queries | 409 s |
+
+At 38f9d81, the independent check also ran on six virtual machines of 4 cores each, and found no breach. One ran the load, and five were
+nodes, three of them with a controller. The faults were power losses, kills, pauses, partitions and network delays of 10 ms.
+In each load, one power loss struck all five nodes at once. The everyday load also met busy loops on a member's machine, and had one
+more trainer, whose four members span two machines for about 25 s.
+
+| Load | What it met | `--seconds` |
+|---|---|---|
+| First | 10 faults, including 3 power losses, and 11 killed programs; 35 runs and 13 restarts | 190 |
+| Everyday | 11 faults, including 3 power losses; 75 runs, 1 move, 5 resized runs, 11 programs started again and 137 queries | 200 |
+
+The gang that moved left a busy machine. Moves away from a distant one, DDP, boosting, writes to a shared folder and the packet
+capture were not part of these two runs.

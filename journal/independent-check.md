@@ -120,7 +120,7 @@ The everyday load gained the doublings, a named run for each region, and trainer
 
 ## The second check of 0.3.0
 
-Everything ran again on 38f9d81, after those fixes. [Promises](../docs/promises.md#running-the-long-checks) has the figures of the six machines. Both
+Everything ran again on 38f9d81, after those fixes. [Earlier figures](earlier-figures.md#the-long-checks-030) has the results of the six machines. Both
 loads held every check, on one host and on six machines. The first check's 24 programs that start again each ran clean and with
 up to four points of death, 92 deaths in all. Of them, 22 always gave the clean answer, and the other two were refused as documented.
 
@@ -158,7 +158,7 @@ call, and the same defect fails that test. Each other change to a fault test in 
 ## The third check of 0.3.0
 
 Three fixes followed, to a join's pairs, a hot key's modes and that refusal, so the checks on one host ran once more on 62c8cc4, apart from the generated loops.
-All 232 random-fault runs, 100,000 simulated seeds and both loads passed at the first try; [Promises](../docs/promises.md#running-the-long-checks) has the figures.
+All 232 random-fault runs, 100,000 simulated seeds and both loads passed at the first try; [Earlier figures](earlier-figures.md#the-long-checks-030) has the results.
 The summary of `--resizes` now counts only sizes at which steps were taken: 7 of its 16 seeds trained at more than one, and seed 13 was among them.
 
 ## The check of restarts by rule

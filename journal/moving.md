@@ -87,7 +87,7 @@ All are single runs, and each ended with the clean run's bits. The nightly job n
 
 In the last row two clean runs took 25 and 33 s, so the host's own drift was larger than a tenth. At the `host` size, on a quiet
 host, three runs took [1.09, 1.11 and 1.26 times the clean run](earlier-figures.md#one-host-during-030), against a target of 1.15.
-A later pair took [1.18 times](../docs/performance.md#a-slow-machine).
+A later pair took [1.18 times](earlier-figures.md#a-slow-machine-in-030).
 
 With nothing wrong, 70 s on the 32 machines had no trial. Nor had 19 minutes of four members on the busy host, which cost
 eight probes.

@@ -10,10 +10,9 @@ from benchmarks.harness import ROOT
 # Each bar is a case, a version and a fault.
 BARS = {
     "MPI script, no fault tolerance": ("mpi", None, None),
-    "Drumline": ("host", "0.3.0", None),
-    "Drumline, a machine killed": ("host", "0.3.0", "kill"),
-    "Drumline 0.2.0": ("host", "0.2.0", None),
-    "Drumline's baseline tag": ("host", "baseline", None),
+    "Drumline 0.3.0": ("host", "0.3.0", None),
+    "Drumline 0.3.0, a machine killed": ("host", "0.3.0", "kill"),
+    "Drumline, first version": ("host", "baseline", None),
     "Spark, tuned": ("spark", None, None),
     "Ray, tuned": ("ray", None, None),
 }

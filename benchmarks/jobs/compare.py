@@ -77,7 +77,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cases", nargs="*", help="all, by default")
     parser.add_argument("--peers", default=sys.executable, help="a Python that has peers/requirements.txt")
-    parser.add_argument("--baseline", type=Path, default=Path("baseline"), help="that tag, with a .venv")
+    parser.add_argument("--baseline", type=Path, default=Path("baseline"), help="7914183, with a .venv")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one round for each")
     parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
     args = parser.parse_args()
