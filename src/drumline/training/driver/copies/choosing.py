@@ -17,7 +17,9 @@ LEAST_LOSS_S = 1e-4  # Less is noise, however short the step.
 # On one host, times differ by chance with where processes run, and a gang first switches to relays for good.
 LAGGARD_ON_ONE_HOST = 1.8
 LEAST_SAVED_S, SHORTEST_REST_OF_RUN_S = 0.5, 3.0
-SHARE_REPLACED_AT_ONCE = 1 / 4
+# A new copy fetches all its rows, which slows others and makes them suspects too. See journal/steps.md.
+SHARE_REPLACED_AT_ONCE = 1 / 16
+FIRST_MILD_WAIT_S = 15.0  # Between the gang's attempts to leave machines that are only a little slow.
 RACE_S, LEAST_GAIN = 1.0, 0.04  # Of a step.
 SHUNNED_S, SHUNNED_BY_REPLICAS_S = 120.0, 20.0  # A node that was left, or that lost a race.
 # After an attempt, a team's next one waits. The wait doubles each time, and halves with each calm spell.

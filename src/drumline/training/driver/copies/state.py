@@ -46,6 +46,7 @@ class CopiesState:
         self._team_of = dict(enumerate(self.teams))  # By the id of each copy that has not been dropped.
         self._judge, self._keeps_replicas, self._obstacle = judge, keeps_replicas, obstacle
         self._ids, self._watch = count(len(teams)), choosing.Watch()
+        self._mild = Backoff(choosing.FIRST_MILD_WAIT_S)
         self._shunned: dict[str, float] = {}  # Until when.
         self._now_s = self._no_room_until_s = 0.0
         self._has_stepped = self._is_ending = self._wants_relays = self._spans_machines = False
@@ -128,8 +129,6 @@ class CopiesState:
         if not self._keeps_replicas:
             self._watch.add(self._now_s, {team.leader.id: team.leader.times for team in self.teams})
             suspects = self._watch.suspects(self.teams[0].leader.id if self._spans_machines else None)
-            if tick.rows_need_slots:
-                suspects = {id: each for id, each in suspects.items() if not each.is_mild}
         if self._is_ending or self._now_s < self._no_room_until_s:
             return
         free = [team for team in self.teams if not team.second and self._now_s >= team.backoff.until_s]
@@ -140,6 +139,8 @@ class CopiesState:
         room -= sum(team.second is not None for team in self.teams)
         for id, suspicion in sorted(suspects.items(), key=lambda each: -each[1].share):
             team = self._team_of[id]
+            if suspicion.is_mild and (tick.rows_need_slots or self._now_s < self._mild.until_s):
+                continue
             if room > 0 and team in free and not team.second and choosing.would_pay(suspicion, tick.left_s):
                 room, (_, takes_s, usual_s) = room - 1, suspicion
                 team.is_mild = suspicion.is_mild
@@ -147,6 +148,8 @@ class CopiesState:
                 team.cause = (
                     f"node {team.leader.node} is slow, with turns of {_ms(takes_s)} against {_ms(usual_s)}"
                 )
+                if suspicion.is_mild:
+                    self._mild.begin(self._now_s)
                 self._add(team)
 
     def _leave(self, node: str, reason: str) -> None:
