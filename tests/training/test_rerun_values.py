@@ -1,7 +1,12 @@
 """Values that differ between a submitted program's attempts."""
 
+import time
+from decimal import Decimal
+
+import polars as pl
 import pytest
 
+from drumline.data.reruns.description import digest_without_texts
 from tests.training.restarting import answer_of
 
 TOTAL = sum(range(100))
@@ -65,6 +70,17 @@ def test_an_unnamed_run_goes_on_if_its_function_only_holds_the_time(cluster):
         f"{using()}\nvalue = time.time()\nanswer(*train_and_lose_machine(dl.range(100), fit, name=None))"
     )
     assert answer_of(cluster, program) == [4, TOTAL]
+
+
+@pytest.mark.parametrize(
+    "holding", [lambda n: n * 10**9, lambda n: n * 1e9, lambda n: {n}, lambda n: pl.Series([n]), Decimal]
+)
+def test_a_number_is_not_taken_for_a_text_or_a_time(holding):
+    assert digest_without_texts(holding(1)) != digest_without_texts(holding(3))
+
+
+def test_texts_and_readings_of_the_clock_are_left_out():
+    assert len({digest_without_texts([each, time.time(), time.time_ns()]) for each in "ab"}) == 1
 
 
 @pytest.mark.parametrize(

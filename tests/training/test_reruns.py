@@ -416,6 +416,18 @@ answer(dl.load_checkpoint("daily").state["total"].item())
     assert answer_of(cluster, SETTINGS + program) == [27]
 
 
+def test_such_a_round_is_refused_if_it_has_the_rows_of_the_last(cluster):
+    program = """
+answer_refusals()
+for day in pending():
+    start = dl.load_checkpoint("daily").state["total"].item() if day > 1 else 1
+    dl.train(summing(start), dl.range(3), workers=1, name="daily")
+    finish(day)
+answer("not refused")
+"""
+    assert "It may be this call's own result" in answer_of(cluster, SETTINGS + program)[0]
+
+
 @pytest.mark.parametrize(
     "call", ["summing(), init_from='daily'", "summing(dl.load_checkpoint('daily').state['total'].item())"]
 )

@@ -103,6 +103,11 @@ def follows_clock(old: Reading, new: Reading, before: Interval, now: Interval, m
     return may_be_rounded and 0 < shift <= passed * unit
 
 
+def is_about_now(number: float) -> bool:
+    """Whether it is a time within a month of now, which a later attempt of the job would still call so."""
+    return abs((_seconds(number) or 0) - time.time()) < 30 * _DAY_S
+
+
 def _seconds(value: Any) -> float | None:
     if type(value) is dt.datetime:
         return (value.replace(tzinfo=None) - _EPOCH).total_seconds()

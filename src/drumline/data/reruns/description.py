@@ -4,15 +4,24 @@ import functools
 import types
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
+from decimal import Decimal
 from pathlib import PurePath
 from typing import Any, NamedTuple, Protocol
+
+import polars as pl
 
 from drumline.data.io.files import FileSource
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, Scan, walk
-from drumline.data.reruns.clock_readings import ClockDigester, Interval, Reading, all_follow_clock
+from drumline.data.reruns.clock_readings import (
+    ClockDigester,
+    Interval,
+    Reading,
+    all_follow_clock,
+    is_about_now,
+)
 from drumline.data.reruns.listings import FixedFiles
 from drumline.linux import machine_name
 
@@ -81,6 +90,10 @@ class _PartsDigester(Digester):
 
 class _TextlessDigester(ClockDigester):
     def form(self, value: Any) -> str:
+        # The forms of these hold their numbers as text. And a count of 2e9 is no time, as it is not near now.
+        is_count = type(value) in (int, float) and not is_about_now(value)
+        if is_count or isinstance(value, set | frozenset | Decimal | pl.DataFrame):
+            return Digester().form(value)
         return "text" if isinstance(value, str | PurePath | uuid.UUID) else super().form(value)
 
 
