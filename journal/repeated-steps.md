@@ -49,7 +49,12 @@ a guess says which element is which. The error names that cause.
 
 0.3.0 kept samples of at most 8 ranks and 12 arrays. A record now has one digest for each name over all ranks, so it covers every rank and
 has the same size for 2 and for 1,024. The error therefore no longer names a rank. A tracked object has at most 32 names, past which neighbouring arrays share one.
-Samples of 0.3.0 cannot be compared with digests. Keeping the sampler for three steps of one resume was not worth its code, so those steps go unchecked.
+Samples of 0.3.0 cannot be compared with digests. We first judged that the sampler was not worth keeping for three steps of one resume. That was wrong:
+of 58 generated runs that 0.3.0 began, three lacked state, and resumed with other bits where 0.3.0 had stopped them. Refusing all old checkpoints would break the
+promise that they resume, and nothing in a checkpoint shows what it lacks. So the members of an old run sample their first three steps as 0.3.0 did, and the
+driver compares with the stored margin. An exact comparison is not possible, since 0.3.0 did not note the processor. The samples stay in the record until a later step is saved, so
+a second resume is refused too. Begun again by the real 0.3.0, the three were refused twice each, and the 32 that 0.3.0 resumed exactly kept their bits. Another 14 were wrong
+under 0.3.0 with no error, and this check cannot do better than it did.
 
 ## Cost
 

@@ -266,3 +266,6 @@ Both programs skip finished days by marks of their own, and both ended with a wr
 - **A round on top of itself.** A day had ended, but was not yet marked. The next attempt skipped the earlier days, asked for the name, got that
   day's result, and trained the day again on it. With equal code and data this cannot be told from the next day, so it is refused. Rounds on the
   same rows are then refused after the mark too, where they used to be right.
+
+The digest of the first rule at first dropped some numbers too: those in a set, a `Decimal` or a Polars table, whose forms are text, and any
+between 1e9 and 4e9, which passed for times. They count now, and a number is a time only within a month of the present.
