@@ -38,7 +38,7 @@ place and the second is pickled.
 | `torch.from_numpy`, `.numpy()`, overlapping slices, `p.data = ...` | The sharing of memory | Arrays are grouped by address, and laid out as they were |
 | A generator under way | Its progress was judged by its variables, which `while True: yield rng.random()` never changes | An obstacle. One that has ended comes back ended |
 | A user's function inside a library's object; a module imported in a function | Their globals | Walked, or saved |
-| `functools.cache` | The entries, which matter if the function draws a number | Saved. With a `maxsize` they lie in a native list, so new entries are an obstacle |
+| `functools.cache` | The entries, which matter if the function draws a number | Saved, [with a `maxsize` too](#a-cache-with-a-limit) |
 | A file that is only read | The position | Restored. An obstacle if a text file hides it |
 | Hooks on a gradient | All that the loop added | An obstacle |
 
@@ -113,3 +113,30 @@ is not restored still holds the first one.
 | A weak reference or proxy; a record of a structured array | Saved with their targets |
 | The manager of a `with` block around the batch loop, which lies on the value stack | An obstacle if it holds anything that the loop made and the checkpoint saves. Restoring in place would need a second baseline in every epoch |
 | `id(p)` as a key | An obstacle. Only the first key of a dict is looked at |
+
+## A cache with a limit
+
+The entries of an `lru_cache` with a `maxsize` lie in a native list, so new ones were an obstacle. Such a loop was never saved, and lost all
+its work at a fault, although the function is usually pure.
+
+| Option | Outcome |
+|---|---|
+| Save without the entries, and let the check of repeated steps decide | Not built. It misses a drawn value that is next used after those three steps |
+| Call the function again for each key, and compare | Not built. A function that draws would move its generator, and a slow one would stall the snapshot |
+| **Save the entries, and put them back through calls** | Chosen. It needs no judgement of purity |
+
+`gc.get_referents` gives keys and results in their order of use, on Python 3.11 and 3.15. That layout is checked at each reading, and any
+other is an obstacle as before. Only a call makes an entry, so a restore gives the function other code for a moment, which returns the saved
+results. A cache around something that is not a Python function stays an obstacle, and so does one that the loop makes. What set-up cached is now
+walked like other state, so a cached object that cannot be saved is an obstacle too. The counts of `cache_info` are not restored.
+
+## A tracked object with two holders
+
+After `best = w`, `track(weights=w)` and `w = w - g`, the name stayed with `best`, and every checkpoint had the first weights. But in
+`w = start`, `track(first=start)`, staying is right, and the two programs look alike. The variable that was passed to `track` does not
+decide either: in `model.w = w`, `track(weights=w)`, it is the other that goes on. Excusing a first array that changes in place would make
+the refusal depend on when snapshots fall. So the run stops as soon as the holders have different objects, unless one has the tracked name.
+This also stops a sound program that updates `w` in place and rebinds `best`. A copy or a name mends it.
+
+If two holders have the name, it follows the one that is rebound, since `self.w = w` is ordinary. The run stops if the array that it left goes on
+changing. If both are rebound to different objects, it follows the nearest, unchecked.

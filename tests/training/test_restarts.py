@@ -115,6 +115,24 @@ def test_a_tracked_name_is_refused_if_its_two_holders_part(both):
         dl.train(fit, dl.range(20), workers=1)
 
 
+@pytest.mark.parametrize("first_changes", [False, True])
+def test_a_tracked_name_leaves_a_namesake_only_if_that_no_longer_changes(first_changes):
+    def fit(gang):
+        other = {"w": (w := np.zeros(1))}
+        gang.track(w=w)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(5):
+                other["w"] = other["w"] + 2
+                w += first_changes
+
+    if first_changes:
+        with pytest.raises(dl.GangFailedError, match="tracked 'w' was held in two places"):
+            dl.train(fit, dl.range(20), workers=1)
+    else:
+        dl.train(fit, dl.range(20), workers=1, name="namesakes")
+        assert dl.load_checkpoint("namesakes").state == {"w": [8]}
+
+
 def test_a_tracked_name_follows_its_holder_and_not_a_variable_that_passed_over_it():
     def fit(gang):
         layers = [np.zeros(1), np.zeros(1)]

@@ -1,12 +1,13 @@
 """Following a tracked name to the object that the function has since put in its place."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Hashable
 from functools import partial
 from types import FrameType
 from typing import Any
 
 from drumline.errors import GangFailedError
 from drumline.runtime.ownership import is_users
+from drumline.training.member.carried.arrays import digest_of
 from drumline.training.member.carried.frames import calls_below, read_variables
 from drumline.training.member.carried.kinds import Globals, contents, kind_of
 
@@ -22,6 +23,7 @@ class Holders:
         self.first, found = obj, _places_of(obj, name, [call.frame for call in calls_below(top)])
         namesakes = [(read, key) for read, key in found if _is_called(key, name)]
         self._name, self._places, self._is_named = name, namesakes or found, bool(namesakes)
+        self._left: Hashable = None  # The first array's digest, once the name has left it.
 
     def current(self, last: object, tracked: Collection[int]) -> Any:
         """Return what stands in the object's place, or else `last`. `tracked` has the ids of all."""
@@ -30,7 +32,10 @@ class Holders:
         if values and not others:
             return self.first
         if self._is_named:
-            return next((value for value in others if type(value) is type(self.first)), last)
+            chosen = next((value for value in others if type(value) is type(self.first)), last)
+            if len(others) < len(values) and chosen is not self.first and kind_of(chosen) == "array":
+                self._check_left(chosen)
+            return chosen
         # A variable that holds another tracked object is a loop's, which merely passed over this one.
         rivals = {
             id(value): (key, value)
@@ -44,6 +49,15 @@ class Holders:
                 "clear which to save. Track it under the name of the one to follow, or give the other a copy"
             )
         return next((value for _, value in rivals.values()), last)
+
+    def _check_left(self, chosen: Any) -> None:
+        """A namesake still holds the first array. If that goes on changing, it may be the model."""
+        before, self._left = self._left, digest_of(self.first)
+        if before not in (None, self._left) and self._left != digest_of(chosen):
+            raise GangFailedError(
+                f"tracked {self._name!r} was held in two places of that name. One now holds another array, "
+                "and the first still changes, so it is not clear which to save. Give one of them a copy"
+            )
 
 
 def _places_of(obj: object, name: str, frames: list[FrameType]) -> list[tuple[Reader, Any]]:
