@@ -180,7 +180,7 @@ The first 165 programs, with one habit each, gave five silent differences. Objec
 |---|---|
 | A `StringIO` behind a writer, an array on a `bytearray`, a weak proxy, a record of an array, a lambda's defaults | [Exact](exact-state.md#what-the-independent-check-added), or an obstacle |
 | An object that a `with` block holds; entries under `id(p)` | Obstacles |
-| With no fault, checkpoints kept the first weights if a tracked global or nested attribute was rebound | The name follows. If two variables held the array and neither has the tracked name, it may still stay with the first |
+| With no fault, checkpoints kept the first weights if a tracked global or nested attribute was rebound | The name follows. If two variables held the array and neither has the tracked name, the run is [refused](exact-state.md#a-tracked-object-with-two-holders) once they part |
 | A lock or queue that the loop made raised after a restart; a tracked masked array and a `cached_property` were refused | They work. A file or thread pool that only the first epoch makes is still missing after a restart, which raises |
 | Submitted programs: a day got the last day's result, and one was trained on its own | [Trained again, or refused](reruns.md#two-rules-from-the-independent-check) |
 
@@ -195,7 +195,7 @@ shares are not those of users' programs. In all, 134 are saved less often than b
 | Obstacle | Programs | 0.3.0 was right | Judgement |
 |---|---|---|---|
 | An object that a `with` block holds | 20 | 4 | Real, and ordinary. It is saved at the ends of epochs |
-| An `lru_cache` with a `maxsize` | 15 | 10 | **False** for a pure function, which cannot be seen. It is never saved. `functools.cache` is |
+| An `lru_cache` with a `maxsize` | 15 | 10 | **False** for a pure function, which cannot be seen. Its entries have [since been saved](exact-state.md#a-cache-with-a-limit) |
 | Entries under `id(p)` | 12 | 6 | Real |
 | A database in memory, `SimpleQueue`, `ContextVar` or `WeakKeyDictionary` | 49 | 4 | Real |
 | An iterator of a `DataLoader`, an array or a file | 17 | 5 | Real, but for a `flatiter` that is only indexed |
@@ -205,7 +205,7 @@ shares are not those of users' programs. In all, 134 are saved less often than b
 
 The real 0.2.0 and 0.3.0 each began generated programs twice, and resumed one copy themselves. Wherever that gave the clean bits, 21 times and 32, so did
 this release. The others hold state that those releases did not save. In three of them 0.3.0 stopped its own resume, and this release went on with a wrong
-result, presumably because it cannot compare the old samples.
+result, because it passed over the old samples. It now [compares them](repeated-steps.md#what-is-stored), and refuses all three.
 
 Twenty-three submitted programs lost their machine 75 times in all: with tracker ids, temporary folders, days in a loop, late files, writes in place and `dl.once`.
 A run with a fresh id went on from its checkpoint even when no later step had been stored. A write in place with no key was refused unless a run
