@@ -30,7 +30,9 @@ def test_3_a_restart_that_quietly_begins_afresh(planted, short_job):
 
 
 def test_3_a_rank_that_gets_another_ranks_state(planted, short_job):
-    cluster = planted(("training/driver/generation.py", "start.resumption(rank,", "start.resumption(0,"))
+    edit = "training/driver/generation.py", "start.resumption(sender.rank,", "start.resumption(0,"
+    unchecked = "training/api.py", "bool(deterministic)", "False"  # Or the run would stop by itself.
+    cluster = planted(edit, unchecked)
     assert "a state that it never had" in with_a_restart(cluster, short_job)["saved_for_good"][0]
 
 
